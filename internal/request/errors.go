@@ -1,0 +1,28 @@
+package request
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+var (
+	// ErrNotFound reports that the caller has no request with the given ID.
+	ErrNotFound = errors.New("request not found")
+	// ErrExpired reports that the request's result has expired or was deleted.
+	ErrExpired = errors.New("request result expired or deleted")
+	// ErrKeyConflict reports that an idempotency key was reused with another request body.
+	ErrKeyConflict = errors.New("idempotency key already used with a different request body")
+	// ErrUnavailable reports that no majority answered. The operation may or may not have taken effect.
+	ErrUnavailable = errors.New("no majority of replicas answered")
+)
+
+// RefusedError reports that admission refused a request: nothing was stored and nothing will run.
+type RefusedError struct {
+	Reason     string
+	RetryAfter time.Duration
+}
+
+func (err *RefusedError) Error() string {
+	return fmt.Sprintf("request refused: %s; retry after %s", err.Reason, err.RetryAfter)
+}

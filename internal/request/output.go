@@ -1,0 +1,49 @@
+package request
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// EventKind tells how to interpret an Event's data.
+type EventKind uint8
+
+const (
+	// TextEvent data is plain UTF-8 reply text of choice 0, not JSON-escaped.
+	TextEvent EventKind = iota
+	// ChunkEvent data is a JSON object: a server chunk that holds more than plain
+	// text (tool calls, reasoning, logprobs, other choices, unknown fields).
+	ChunkEvent
+
+	eventKindBits = 2
+)
+
+// Event is one numbered unit of a request's output.
+type Event struct {
+	Kind EventKind
+	Data []byte
+}
+
+// Output is a sequence of encoded events. The concatenation of two Outputs is
+// an Output, so replicas append without decoding and readers keep a byte offset.
+type Output []byte
+
+// Append returns output extended by one event.
+func (output Output) Append(kind EventKind, data []byte) Output {
+	output = binary.AppendUvarint(output, uint64(len(data))<<eventKindBits|uint64(kind))
+	return append(output, data...)
+}
+
+// Events iterates over the events in order. Their data aliases output.
+func (output Output) Events() iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		for remainder := output; len(remainder) > 0; {
+			header, start := binary.Uvarint(remainder)
+			end := start + int(header>>eventKindBits)
+			if !yield(Event{Kind: EventKind(header & (1<<eventKindBits - 1)), Data: remainder[start:end]}) {
+				return
+			}
+			remainder = remainder[end:]
+		}
+	}
+}

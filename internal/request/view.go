@@ -1,0 +1,21 @@
+package request
+
+// View is an immutable snapshot of a request's committed state.
+type View struct {
+	*Summary
+	// Output holds every committed event. It is a prefix of the Output of any later View.
+	Output Output
+	// TokenCount is the number of tokens in Output.
+	TokenCount int
+}
+
+// Subscription follows one request's committed state on the local replica.
+type Subscription interface {
+	// Read returns the current state without blocking. An error means that this
+	// replica cannot continue the stream, and the client must resume on another.
+	Read() (View, error)
+	// Updates receives a value after the result of Read has changed.
+	Updates() <-chan struct{}
+	// Close releases the subscription.
+	Close()
+}
