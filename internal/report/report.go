@@ -1,0 +1,76 @@
+package report
+
+import (
+	"encoding/json"
+	"io"
+	"slices"
+)
+
+// Report holds the figures of one run. Class figures cover the measured period; Series covers the whole run.
+type Report struct {
+	Workload string `json:"workload"`
+	// Label names the system under test, such as a policy.
+	Label         string  `json:"label,omitempty"`
+	TimeScale     float64 `json:"time_scale"`
+	WarmUpSeconds float64 `json:"warm_up_seconds"`
+
+	Short   ClassFigures `json:"short"`
+	Medium  ClassFigures `json:"medium"`
+	Long    ClassFigures `json:"long"`
+	Reports ClassFigures `json:"report"`
+
+	Pool   *PoolUsage `json:"pool,omitempty"`
+	Guards []Guard    `json:"guards"`
+	Series []Point    `json:"series"`
+}
+
+// ClassFigures holds the figures of one length class. A failed request has an infinite
+// wait and slowdown. So has a refused one, except in the workloads that are meant to overload the pool.
+type ClassFigures struct {
+	RequestCount   int `json:"request_count"`
+	CompletedCount int `json:"completed_count"`
+	RefusedCount   int `json:"refused_count"`
+	FailedCount    int `json:"failed_count"`
+	// ShortLookingCount and ShortLookingRefusedCount count the requests whose prompt does not ask for a report.
+	ShortLookingCount        int `json:"short_looking_count"`
+	ShortLookingRefusedCount int `json:"short_looking_refused_count"`
+	// PreemptedCount counts requests that were preempted at least once; PreemptionCount counts every preemption.
+	PreemptedCount  int `json:"preempted_count"`
+	PreemptionCount int `json:"preemption_count"`
+
+	// AddedWait is the time to the first token less that of an idle server, in seconds.
+	AddedWait Distribution `json:"added_wait_seconds"`
+	// Slowdown is the completion time divided by that of an idle server.
+	Slowdown Distribution `json:"slowdown"`
+	// LongestPause is each completed request's longest pause, in seconds.
+	LongestPause Distribution `json:"longest_pause_seconds"`
+}
+
+// Point summarizes the requests that were scheduled in one interval.
+type Point struct {
+	OffsetSeconds float64 `json:"offset_seconds"`
+	// The rates are per second.
+	ArrivalRate       float64      `json:"arrival_rate"`
+	ReportArrivalRate float64      `json:"report_arrival_rate"`
+	RefusalRate       float64      `json:"refusal_rate"`
+	FailureRate       float64      `json:"failure_rate"`
+	ShortAddedWait    Distribution `json:"short_added_wait_seconds"`
+	ReportSlowdown    Distribution `json:"report_slowdown"`
+}
+
+// GetClass returns the figures of class.
+func (report *Report) GetClass(class Class) *ClassFigures {
+	return [classCount]*ClassFigures{&report.Short, &report.Medium, &report.Long, &report.Reports}[class]
+}
+
+// MeetsGuards reports whether every evaluated guard holds.
+func (report *Report) MeetsGuards() bool {
+	return !slices.ContainsFunc(report.Guards, func(guard Guard) bool { return !guard.Passed })
+}
+
+// WriteJSON writes the report as indented JSON.
+func (report *Report) WriteJSON(writer io.Writer) error {
+	encoder := json.NewEncoder(writer)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(report)
+}

@@ -1,0 +1,84 @@
+// Package report turns per-request samples, from the load generator or the
+// simulator, into latency figures by reply length, guard verdicts and time
+// series, and renders them. Percentiles are exact (nearest rank). Every duration
+// is reported as measured, not multiplied by the run's time scale.
+package report
+
+import "time"
+
+// Class groups requests by their true reply length.
+type Class uint8
+
+// The length classes.
+const (
+	ClassShort  Class = iota // at most 200 tokens
+	ClassMedium              // 201 to 1,000
+	ClassLong                // 1,001 to 3,999
+	ClassReport              // 4,000 or more
+	classCount
+)
+
+// ClassifyLength returns the class of a reply of tokenCount tokens.
+func ClassifyLength(tokenCount int) Class {
+	switch {
+	case tokenCount <= 200:
+		return ClassShort
+	case tokenCount <= 1000:
+		return ClassMedium
+	case tokenCount < 4000:
+		return ClassLong
+	}
+	return ClassReport
+}
+
+func (class Class) String() string {
+	return [classCount]string{"short", "medium", "long", "report"}[class]
+}
+
+// Outcome says how a request ended.
+type Outcome uint8
+
+// The outcomes. Failed covers every request that neither completed nor was refused.
+const (
+	Completed Outcome = iota
+	Refused
+	Failed
+)
+
+// Sample is the measurement of one request. The latencies are read only if Outcome is Completed.
+type Sample struct {
+	// Offset is the scheduled send time from the start of the run.
+	Offset time.Duration
+	// OutputTokenCount is the true reply length, also for a request that did not complete.
+	OutputTokenCount int
+	LooksLong        bool
+	Outcome          Outcome
+	// FirstToken and Completion are measured from Offset.
+	FirstToken, Completion time.Duration
+	// IdleFirstToken and IdleCompletion are the same latencies on an idle server.
+	IdleFirstToken, IdleCompletion time.Duration
+	// LongestPause is the longest time without a slot after the start.
+	LongestPause    time.Duration
+	PreemptionCount int
+}
+
+// PoolUsage holds the figures that only the servers or the simulator know.
+type PoolUsage struct {
+	// SlotOverflowCount counts requests sent to a server with no free slot.
+	SlotOverflowCount int `json:"slot_overflow_count"`
+	// WaitingSeconds is the time during which at least one request was queued or paused.
+	WaitingSeconds float64 `json:"waiting_seconds"`
+	// BusyShareWhileWaiting is the mean share of busy slots during WaitingSeconds.
+	BusyShareWhileWaiting float64 `json:"busy_share_while_waiting"`
+	// RepeatedPrefillShare is the share of busy slot time spent on the prefill of attempts after a request's first.
+	RepeatedPrefillShare float64     `json:"repeated_prefill_share"`
+	Series               []PoolPoint `json:"series,omitempty"`
+}
+
+// PoolPoint is the state of the pool at, or averaged around, one time.
+type PoolPoint struct {
+	OffsetSeconds float64 `json:"offset_seconds"`
+	BusyShare     float64 `json:"busy_share"`
+	// WaitingCount is the number of queued and paused requests.
+	WaitingCount float64 `json:"waiting_count"`
+}
