@@ -1,0 +1,164 @@
+package openai
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/predictor"
+	"lengthwise/internal/request"
+)
+
+// Limits on request parameters.
+const (
+	MaxChoiceCount = 128
+	MaxStopCount   = 32
+	MaxStopBytes   = 1024
+	MaxModelBytes  = 256
+
+	bytesPerToken = 4
+)
+
+// Request is a validated chat or legacy completion request.
+type Request struct {
+	Endpoint request.Endpoint
+	// Body is the client's JSON without a byte order mark and surrounding whitespace.
+	Body         []byte
+	Model        string
+	Stream       bool
+	IncludeUsage bool
+	// ChoiceCount is n times the number of prompts, and at least 1.
+	ChoiceCount int
+	// MaxTokenCount is the output limit, or 0 if there is none.
+	MaxTokenCount int
+	// Continuable tells whether the parameters allow continuation from a text prefix.
+	Continuable bool
+
+	user   string
+	prompt promptSummary
+}
+
+// ParseRequest validates the fields that the gateway uses and the common
+// sampling parameters; the server judges the others. The Request aliases body.
+// Its errors are of type *Error.
+func ParseRequest(endpoint request.Endpoint, body []byte) (*Request, error) {
+	body, err := ValidateJSON(body)
+	if err != nil {
+		return nil, err
+	}
+	object := readObject("", gjson.ParseBytes(body))
+	parsed := &Request{
+		Endpoint:      endpoint,
+		Body:          body,
+		Model:         readModel(object),
+		Stream:        object.getBool("stream"),
+		IncludeUsage:  readIncludeUsage(object),
+		MaxTokenCount: readMaxTokenCount(object),
+		user:          cmp.Or(object.getString("user"), object.getString("safety_identifier")),
+	}
+	if endpoint == request.Endpoint_CHAT {
+		parsed.prompt = readMessages(object)
+	} else {
+		parsed.prompt = readLegacyPrompt(object)
+	}
+	parsed.ChoiceCount = max(1, object.getInteger("n", 1, MaxChoiceCount)) * parsed.prompt.promptCount
+	if parsed.ChoiceCount > MaxChoiceCount {
+		object.rejectField("prompt", fmt.Sprintf("at most %d choices over all prompts", MaxChoiceCount))
+	}
+	checkSamplingParameters(object)
+	checkStops(object)
+	parsed.Continuable = areParametersContinuable(endpoint, object) && parsed.ChoiceCount == 1 && parsed.prompt.extensible
+	if object.err != nil {
+		return nil, object.err
+	}
+	return parsed, nil
+}
+
+func readModel(object *objectReader) string {
+	model := object.requireString("model")
+	if len(model) > MaxModelBytes {
+		object.rejectField("model", fmt.Sprintf("a string of at most %d bytes", MaxModelBytes))
+	}
+	return strings.Clone(model) // A substring would keep the whole body in memory.
+}
+
+func readIncludeUsage(object *objectReader) bool {
+	if !object.hasField("stream_options") {
+		return false
+	}
+	options := readObject("stream_options", object.getValue("stream_options"))
+	includeUsage := options.getBool("include_usage")
+	object.recordError(options.err)
+	return includeUsage
+}
+
+// readMaxTokenCount prefers max_completion_tokens to max_tokens, as vLLM does.
+func readMaxTokenCount(object *objectReader) int {
+	return cmp.Or(object.getInteger("max_completion_tokens", 1, math.MaxInt32), object.getInteger("max_tokens", 1, math.MaxInt32))
+}
+
+func checkSamplingParameters(object *objectReader) {
+	object.checkNumber("temperature", 0, 2)
+	object.checkNumber("top_p", 0, 1)
+	object.checkNumber("presence_penalty", -2, 2)
+	object.checkNumber("frequency_penalty", -2, 2)
+	if tools := object.getValue("tools"); tools.Exists() && !tools.IsArray() {
+		object.rejectField("tools", "an array")
+	}
+}
+
+func checkStops(object *objectReader) {
+	stops := object.getValue("stop")
+	stopCount := 0
+	for _, stop := range stops.ForEach { // A scalar yields itself.
+		if stopCount++; stops.IsObject() || stop.Type != gjson.String || len(stop.Str) > MaxStopBytes || stopCount > MaxStopCount {
+			object.rejectField("stop", fmt.Sprintf("a string or up to %d strings, each of at most %d bytes", MaxStopCount, MaxStopBytes))
+			return
+		}
+	}
+}
+
+// BuildSpec returns the request's description, without Fingerprint,
+// Presentation, Background, Survival and Traceparent.
+func (parsed *Request) BuildSpec(caller string) *request.Spec {
+	return &request.Spec{
+		Caller:           caller,
+		Model:            parsed.Model,
+		Endpoint:         parsed.Endpoint,
+		Body:             parsed.Body,
+		Continuable:      parsed.Continuable,
+		MaxTokenCount:    uint32(parsed.MaxTokenCount),
+		PromptTokenCount: uint32(parsed.prompt.tokenCount),
+		AffinityKey:      hashStrings(caller, parsed.prompt.systemText, parsed.prompt.firstUserText),
+	}
+}
+
+// BuildPredictorInput returns the parts of the request that predict its reply length.
+func (parsed *Request) BuildPredictorInput(caller string) predictor.Input {
+	input := predictor.Input{
+		Prompt:                   parsed.prompt.lastUserText,
+		SystemPrompt:             parsed.prompt.systemText,
+		PromptTokenCount:         parsed.prompt.tokenCount,
+		MaxTokenCount:            parsed.MaxTokenCount,
+		PreviousReplyTokenCounts: parsed.prompt.replyTokenCounts,
+	}
+	if parsed.user != "" {
+		input.UserKey = hashStrings(caller, parsed.user)
+	}
+	return input
+}
+
+func hashStrings(parts ...string) uint64 {
+	digest := xxhash.New()
+	for _, part := range parts {
+		_, _ = digest.WriteString(part) // Documented never to fail.
+		_, _ = digest.WriteString("\xff")
+	}
+	return digest.Sum64()
+}
+
+func estimateTokenCount(text string) int { return (len(text) + bytesPerToken - 1) / bytesPerToken }
