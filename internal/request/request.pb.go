@@ -650,7 +650,11 @@ type Summary struct {
 	// Number that names the request in its shard's log records.
 	Serial uint64 `protobuf:"varint,14,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Digest of the caller and the idempotency key, or empty without a key.
-	KeyDigest     []byte `protobuf:"bytes,15,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	KeyDigest []byte `protobuf:"bytes,15,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	// Shard clock (see Entry.clock) at acceptance.
+	AcceptClock int64 `protobuf:"varint,16,opt,name=accept_clock,json=acceptClock,proto3" json:"accept_clock,omitempty"`
+	// Shard clock at which the request last began to wait for a slot.
+	WaitClock     int64 `protobuf:"varint,17,opt,name=wait_clock,json=waitClock,proto3" json:"wait_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +794,20 @@ func (x *Summary) GetKeyDigest() []byte {
 	return nil
 }
 
+func (x *Summary) GetAcceptClock() int64 {
+	if x != nil {
+		return x.AcceptClock
+	}
+	return 0
+}
+
+func (x *Summary) GetWaitClock() int64 {
+	if x != nil {
+		return x.WaitClock
+	}
+	return 0
+}
+
 var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
@@ -836,7 +854,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\tstop_time\x18\x03 \x01(\x03R\bstopTime\x12?\n" +
 	"\vstop_reason\x18\x04 \x01(\x0e2\x1e.lengthwise.request.StopReasonR\n" +
 	"stopReason\x12,\n" +
-	"\x12prefix_token_count\x18\x05 \x01(\rR\x10prefixTokenCount\"\xb7\x04\n" +
+	"\x12prefix_token_count\x18\x05 \x01(\rR\x10prefixTokenCount\"\xf9\x04\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x122\n" +
@@ -857,7 +875,10 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x06result\x18\r \x01(\v2\x1a.lengthwise.request.ResultR\x06result\x12\x16\n" +
 	"\x06serial\x18\x0e \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
-	"key_digest\x18\x0f \x01(\fR\tkeyDigest*%\n" +
+	"key_digest\x18\x0f \x01(\fR\tkeyDigest\x12!\n" +
+	"\faccept_clock\x18\x10 \x01(\x03R\vacceptClock\x12\x1d\n" +
+	"\n" +
+	"wait_clock\x18\x11 \x01(\x03R\twaitClock*%\n" +
 	"\bEndpoint\x12\b\n" +
 	"\x04CHAT\x10\x00\x12\x0f\n" +
 	"\vCOMPLETIONS\x10\x01*H\n" +

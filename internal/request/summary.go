@@ -1,0 +1,61 @@
+package request
+
+// IsFinished reports whether the request has its terminal result.
+func (summary *Summary) IsFinished() bool {
+	return summary.Status == Status_COMPLETED || summary.Status == Status_FAILED
+}
+
+// IsAbandonable reports whether the request is cancelled once no client reads or polls it.
+func (summary *Summary) IsAbandonable() bool {
+	return len(summary.KeyDigest) == 0 && !summary.Spec.Background && !summary.IsFinished()
+}
+
+// GetLastAttempt returns the most recent attempt, or nil before the first.
+func (summary *Summary) GetLastAttempt() *Attempt {
+	if len(summary.Attempts) == 0 {
+		return nil
+	}
+	return summary.Attempts[len(summary.Attempts)-1]
+}
+
+// WithSpec returns a shallow copy of summary that has the given spec.
+func (summary *Summary) WithSpec(spec *Spec) *Summary {
+	return &Summary{
+		Id:              summary.Id,
+		Spec:            spec,
+		Status:          summary.Status,
+		AcceptTime:      summary.AcceptTime,
+		StartTime:       summary.StartTime,
+		FirstTokenTime:  summary.FirstTokenTime,
+		FinishTime:      summary.FinishTime,
+		Attempts:        summary.Attempts,
+		AttemptCount:    summary.AttemptCount,
+		PreemptionCount: summary.PreemptionCount,
+		FailureCount:    summary.FailureCount,
+		Pinned:          summary.Pinned,
+		Result:          summary.Result,
+		Serial:          summary.Serial,
+		KeyDigest:       summary.KeyDigest,
+		AcceptClock:     summary.AcceptClock,
+		WaitClock:       summary.WaitClock,
+	}
+}
+
+// WithBody returns a shallow copy of spec that has the given body.
+func (spec *Spec) WithBody(body []byte) *Spec {
+	return &Spec{
+		Caller:           spec.Caller,
+		Model:            spec.Model,
+		Endpoint:         spec.Endpoint,
+		Body:             body,
+		Fingerprint:      spec.Fingerprint,
+		Presentation:     spec.Presentation,
+		Background:       spec.Background,
+		Continuable:      spec.Continuable,
+		MaxTokenCount:    spec.MaxTokenCount,
+		PromptTokenCount: spec.PromptTokenCount,
+		AffinityKey:      spec.AffinityKey,
+		Survival:         spec.Survival,
+		Traceparent:      spec.Traceparent,
+	}
+}
