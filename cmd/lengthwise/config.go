@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"lengthwise/internal/config"
+)
+
+func init() {
+	command := &cobra.Command{Use: "config", Short: "Work with the configuration file"}
+	command.AddCommand(newConfigValidateCommand())
+	rootCommand.AddCommand(command)
+}
+
+func newConfigValidateCommand() *cobra.Command {
+	var path string
+	var printEffective bool
+	command := &cobra.Command{
+		Use:     "validate FILE",
+		Short:   "Check a configuration file and the files that it names",
+		Example: "  lengthwise config validate lengthwise.yaml --print",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if path != "" {
+				arguments = append(arguments, path)
+			}
+			if len(arguments) != 1 {
+				return fmt.Errorf("expected one configuration file, as an argument or with --config, found %d", len(arguments))
+			}
+			configuration, err := config.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := configuration.CheckFiles(); err != nil {
+				return err
+			}
+			output := fmt.Appendf(nil, "%s is valid (replicas: %d, pools: %d)\n",
+				arguments[0], len(configuration.Replicas), len(configuration.Pools))
+			if printEffective {
+				if output, err = configuration.Marshal(); err != nil {
+					return err
+				}
+			}
+			_, err = command.OutOrStdout().Write(output)
+			return err
+		},
+	}
+	command.Flags().StringVar(&path, "config", "", "configuration file, instead of the FILE argument")
+	command.Flags().BoolVar(&printEffective, "print", false, "print the normalized configuration")
+	return command
+}

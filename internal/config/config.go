@@ -1,0 +1,193 @@
+// Package config reads and validates the cluster's YAML file and the two environment
+// variables that hold its secrets. Every error about the file names the file, the line and the key.
+//
+// A parsed Config has normalized addresses and URLs. A field that is still zero after parsing
+// selects the default of the package that consumes it. Marshal omits zero fields, so a program
+// can generate a file by filling only the fields that it needs.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Config is the configuration file, which is the same on every replica.
+type Config struct {
+	Replicas []Replica `yaml:"replicas"`
+	Pools    []Pool    `yaml:"pools"`
+	// ShardCount is the number of Raft groups. It is fixed when the cluster is founded.
+	ShardCount int       `yaml:"shards,omitempty"`
+	Scheduler  Scheduler `yaml:"scheduler,omitempty"`
+	// TLS applies to the client and admin listeners.
+	TLS           ListenerTLS   `yaml:"tls,omitempty"`
+	Retention     Retention     `yaml:"retention,omitempty"`
+	Streams       Streams       `yaml:"streams,omitempty"`
+	Limits        Limits        `yaml:"limits,omitempty"`
+	ShutdownGrace time.Duration `yaml:"shutdown_grace,omitempty"`
+}
+
+// Replica is one gateway process. Its addresses have the form host:port.
+type Replica struct {
+	Name   string `yaml:"name"`
+	Listen string `yaml:"listen"`
+	Peer   string `yaml:"peer"`
+	Admin  string `yaml:"admin"`
+}
+
+// Pool is the set of generation servers of one model.
+type Pool struct {
+	Model string `yaml:"model"`
+	// Slots is the number of concurrent generations of each server that does not set its own.
+	Slots int `yaml:"slots,omitempty"`
+	// Continuation is auto, prefill or none.
+	Continuation string   `yaml:"continuation,omitempty"`
+	Servers      []Server `yaml:"servers,omitempty"`
+	// ServersFile names a file that lists more servers. See DiscoverServers.
+	ServersFile string `yaml:"servers_file,omitempty"`
+	// ServersDNS is a URL whose host name resolves to more servers. See DiscoverServers.
+	ServersDNS string `yaml:"servers_dns,omitempty"`
+	// APIKeyEnv names the environment variable that holds the servers' bearer key.
+	APIKeyEnv         string        `yaml:"api_key_env,omitempty"`
+	TLS               UpstreamTLS   `yaml:"tls,omitempty"`
+	FirstTokenTimeout time.Duration `yaml:"first_token_timeout,omitempty"`
+	StallTimeout      time.Duration `yaml:"stall_timeout,omitempty"`
+	MaxAttempts       int           `yaml:"max_attempts,omitempty"`
+	// Scheduler overrides the top-level section. After parsing it holds the pool's effective settings.
+	Scheduler Scheduler `yaml:"scheduler,omitempty"`
+}
+
+// Server is a generation server, written as a URL or as {url, slots}.
+// After parsing, URL is normalized and Slots is positive.
+type Server struct {
+	URL   string `yaml:"url"`
+	Slots int    `yaml:"slots,omitempty"`
+}
+
+// Retention sets how long a request is remembered after it ends.
+type Retention struct {
+	Results time.Duration `yaml:"results,omitempty"`
+	Keys    time.Duration `yaml:"keys,omitempty"`
+}
+
+// Streams configures token delivery to clients.
+type Streams struct {
+	KeepAlive    time.Duration `yaml:"keep_alive,omitempty"`
+	AbandonAfter time.Duration `yaml:"abandon_after,omitempty"`
+	// Coalescing is CoalescingAuto, CoalescingAlways or CoalescingNever.
+	Coalescing string `yaml:"coalescing,omitempty"`
+}
+
+// Values of Streams.Coalescing.
+const (
+	CoalescingAuto   = "auto"
+	CoalescingAlways = "always"
+	CoalescingNever  = "never"
+)
+
+// Limits bounds the resources of one replica.
+type Limits struct {
+	MaxBodyBytes     ByteSize `yaml:"max_body_bytes,omitempty"`
+	MaxOutputBytes   ByteSize `yaml:"max_output_bytes,omitempty"`
+	MaxConnections   int      `yaml:"max_connections,omitempty"`
+	MaxBufferedBytes ByteSize `yaml:"max_buffered_bytes,omitempty"`
+	MinFreeDisk      ByteSize `yaml:"min_free_disk,omitempty"`
+}
+
+func newDefaultConfig() *Config {
+	return &Config{
+		ShardCount:    20,
+		Scheduler:     newDefaultScheduler(),
+		Retention:     Retention{Results: time.Hour, Keys: 24 * time.Hour},
+		Streams:       Streams{AbandonAfter: 30 * time.Second, Coalescing: CoalescingAuto},
+		Limits:        Limits{MaxBodyBytes: 8 << 20},
+		ShutdownGrace: 5 * time.Second,
+	}
+}
+
+// Load reads and parses the file at path.
+func Load(path string) (*Config, error) {
+	data, err := readBoundedFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	return Parse(path, data)
+}
+
+// Parse decodes, completes and validates data. It reports every problem that it finds, one per line.
+// fileName appears in errors, and relative paths in data are resolved against its directory.
+func Parse(fileName string, data []byte) (*Config, error) {
+	config := newDefaultConfig()
+	document := newDocument(fileName)
+	if err := decodeDocument(document, data, config); err != nil {
+		return nil, err
+	}
+	document.validateConfig(config)
+	if err := document.joinErrors(); err != nil {
+		return nil, err
+	}
+	directory, err := filepath.Abs(filepath.Dir(fileName))
+	if err != nil {
+		return nil, fmt.Errorf("resolve directory of %s: %w", fileName, err)
+	}
+	config.resolvePaths(directory)
+	return config, nil
+}
+
+// Marshal encodes the configuration as YAML that Parse accepts.
+func (c *Config) Marshal() ([]byte, error) {
+	var buffer bytes.Buffer
+	encoder := yaml.NewEncoder(&buffer)
+	encoder.SetIndent(2)
+	if err := encoder.Encode(c); err != nil {
+		return nil, fmt.Errorf("encode configuration: %w", err)
+	}
+	return buffer.Bytes(), nil
+}
+
+// CheckFiles loads every file that the configuration names and returns their errors.
+func (c *Config) CheckFiles() error {
+	_, err := c.TLS.LoadConfig()
+	for _, pool := range c.Pools {
+		_, tlsError := pool.TLS.LoadConfig()
+		_, serversError := pool.LoadServersFile()
+		err = errors.Join(err, tlsError, serversError)
+	}
+	return err
+}
+
+func (c *Config) resolvePaths(directory string) {
+	paths := []*string{&c.TLS.CertFile, &c.TLS.KeyFile, &c.Scheduler.PredictorModel}
+	for index := range c.Pools {
+		pool := &c.Pools[index]
+		paths = append(paths, &pool.ServersFile, &pool.TLS.CAFile, &pool.TLS.CertFile, &pool.TLS.KeyFile,
+			&pool.Scheduler.PredictorModel)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+}
+
+// maxFileSize bounds the configuration file and a servers file. 100,000 servers take about 4 MiB.
+const maxFileSize ByteSize = 16 << 20
+
+func readBoundedFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, int64(maxFileSize)+1))
+	if err == nil && ByteSize(len(data)) > maxFileSize {
+		return nil, fmt.Errorf("%s exceeds the size limit of %s", path, maxFileSize)
+	}
+	return data, err
+}

@@ -1,0 +1,221 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// maxNodeVisits bounds the expansion of YAML aliases, and maxMergeDepth the nesting of merge keys.
+const (
+	maxNodeVisits = 1 << 20
+	maxMergeDepth = 16
+)
+
+var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): (.*)`)
+
+// decoder copies YAML nodes into structs. Unlike the YAML library's decoder, it tracks each key's
+// path and line. Numbers must be positive, because zero selects a default in the consuming
+// packages; a field whose default is zero has the tag `minimum:"0"`.
+type decoder struct {
+	*document
+	visitCount int
+}
+
+// decodeDocument decodes data over the values that target already has.
+func decodeDocument[T any](document *document, data []byte, target *T) error {
+	var root, second yaml.Node
+	parser := yaml.NewDecoder(bytes.NewReader(data))
+	for _, node := range []*yaml.Node{&root, &second} {
+		if err := parser.Decode(node); err != nil && !errors.Is(err, io.EOF) {
+			return convertSyntaxError(document.fileName, err)
+		}
+	}
+	if len(second.Content) > 0 && !isNull(second.Content[0]) {
+		return &Error{File: document.fileName, Line: second.Line, Message: "expected one YAML document, found a second"}
+	}
+	if len(root.Content) > 0 {
+		(&decoder{document: document}).decodeValue(root.Content[0], reflect.ValueOf(target).Elem(), "", "")
+	}
+	return document.joinErrors()
+}
+
+func convertSyntaxError(fileName string, err error) error {
+	line, message := 1, strings.TrimPrefix(err.Error(), "yaml: ")
+	if match := syntaxErrorPattern.FindStringSubmatch(err.Error()); match != nil {
+		line, _ = strconv.Atoi(match[1])
+		message = match[2]
+	}
+	if strings.Contains(message, "cannot start any token") {
+		message += " (indent with spaces, not tabs)"
+	}
+	return &Error{File: fileName, Line: line, Message: "invalid YAML: " + message}
+}
+
+func isNull(node *yaml.Node) bool {
+	return node.ShortTag() == "!!null"
+}
+
+// visitNode resolves an alias. It returns nil once the document has exceeded maxNodeVisits.
+func (d *decoder) visitNode(node *yaml.Node, key string) *yaml.Node {
+	d.visitCount++
+	if d.visitCount == maxNodeVisits {
+		d.reportError(key, "the file expands to more than %d values", maxNodeVisits)
+	}
+	switch {
+	case d.visitCount >= maxNodeVisits:
+		return nil
+	case node.Kind == yaml.AliasNode:
+		return node.Alias
+	}
+	return node
+}
+
+func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value, key string, tag reflect.StructTag) {
+	node = d.visitNode(node, key)
+	switch {
+	case node == nil:
+	case isNull(node):
+		if target.Kind() != reflect.Struct && key != "" {
+			delete(d.lineByKey, key) // A key without a value counts as absent.
+		}
+	case target.Type() == reflect.TypeFor[Server]() && node.Kind == yaml.ScalarNode:
+		target.Set(reflect.ValueOf(Server{URL: node.Value}))
+	case target.Kind() == reflect.Struct:
+		d.decodeMapping(node, target, key, 0)
+	case target.Kind() == reflect.Slice && node.Kind == yaml.SequenceNode:
+		target.Set(reflect.MakeSlice(target.Type(), len(node.Content), len(node.Content)))
+		for index, element := range node.Content {
+			elementKey := formatElementKey(key, index)
+			d.lineByKey[elementKey] = element.Line
+			d.decodeValue(element, target.Index(index), elementKey, tag)
+		}
+	case node.Kind != yaml.ScalarNode || !decodeScalar(node, target, tag.Get("minimum") == "0"):
+		d.reportError(key, "expected %s, found %s", describeType(target.Type()), describeNode(node))
+	}
+}
+
+func (d *decoder) decodeMapping(node *yaml.Node, target reflect.Value, key string, mergeDepth int) {
+	names := listFieldNames(target.Type())
+	if node.Kind != yaml.MappingNode {
+		d.reportError(key, "expected a mapping with keys %s; found %s", strings.Join(names, ", "), describeNode(node))
+		return
+	}
+	for pair := range slices.Chunk(node.Content, 2) {
+		if pair[0].Value == "<<" {
+			d.decodeMerge(pair[1], target, key, mergeDepth+1)
+		}
+	}
+	lineByName := map[string]int{}
+	for pair := range slices.Chunk(node.Content, 2) {
+		name := pair[0].Value
+		fieldKey := strings.TrimPrefix(key+"."+name, ".")
+		d.lineByKey[fieldKey] = pair[0].Line
+		switch fieldIndex := slices.Index(names, name); {
+		case name == "<<":
+		case fieldIndex < 0:
+			d.reportError(fieldKey, "unknown key %+q; %s", name, suggestChoice(name, names))
+		case lineByName[name] != 0:
+			d.reportError(fieldKey, "key is already set on line %d", lineByName[name])
+		default:
+			lineByName[name] = pair[0].Line
+			d.decodeValue(pair[1], target.Field(fieldIndex), fieldKey, target.Type().Field(fieldIndex).Tag)
+		}
+	}
+}
+
+// decodeMerge applies the value of a merge key: a mapping, or a list in which earlier mappings win.
+func (d *decoder) decodeMerge(node *yaml.Node, target reflect.Value, key string, mergeDepth int) {
+	node = d.visitNode(node, key)
+	switch {
+	case node == nil:
+	case mergeDepth > maxMergeDepth:
+		d.reportError(key, "merge keys are nested more than %d deep", maxMergeDepth)
+	case node.Kind == yaml.SequenceNode:
+		for _, element := range slices.Backward(node.Content) {
+			d.decodeMerge(element, target, key, mergeDepth+1)
+		}
+	default:
+		d.decodeMapping(node, target, key, mergeDepth)
+	}
+}
+
+// decodeScalar reports whether node holds a valid value for target.
+func decodeScalar(node *yaml.Node, target reflect.Value, allowZero bool) bool {
+	text := strings.TrimSpace(node.Value)
+	var err error
+	switch pointer := target.Addr().Interface().(type) {
+	case *string:
+		*pointer = text
+	case *int:
+		*pointer, err = strconv.Atoi(strings.ReplaceAll(text, "_", ""))
+	case *float64:
+		*pointer, err = strconv.ParseFloat(text, 64)
+	case *time.Duration:
+		*pointer, err = time.ParseDuration(strings.ToLower(strings.ReplaceAll(text, " ", "")))
+	default:
+		err = node.Decode(pointer)
+	}
+	switch {
+	case err != nil:
+		return false
+	case allowZero && target.IsZero():
+		return true
+	case target.CanInt():
+		return target.Int() > 0
+	case target.CanFloat():
+		return target.Float() > 0 && !math.IsInf(target.Float(), 1)
+	}
+	return true
+}
+
+func formatElementKey(key string, index int) string {
+	return fmt.Sprintf("%s[%d]", key, index)
+}
+
+func listFieldNames(structType reflect.Type) []string {
+	names := make([]string, structType.NumField())
+	for index := range names {
+		names[index], _, _ = strings.Cut(structType.Field(index).Tag.Get("yaml"), ",")
+	}
+	return names
+}
+
+func describeType(valueType reflect.Type) string {
+	switch valueType {
+	case reflect.TypeFor[time.Duration]():
+		return "a positive duration with a unit, such as 500ms, 10s or 24h"
+	case reflect.TypeFor[ByteSize]():
+		return "a positive size, such as 8MiB, 1GB or 65536"
+	case reflect.TypeFor[int]():
+		return "a positive integer"
+	case reflect.TypeFor[float64]():
+		return "a positive number"
+	case reflect.TypeFor[bool]():
+		return "true or false"
+	}
+	if valueType.Kind() == reflect.Slice {
+		return "a list"
+	}
+	return "a " + valueType.Kind().String()
+}
+
+func describeNode(node *yaml.Node) string {
+	switch node.Kind {
+	case yaml.MappingNode:
+		return "a mapping"
+	case yaml.SequenceNode:
+		return "a list"
+	}
+	return fmt.Sprintf("%.60q", node.Value)
+}

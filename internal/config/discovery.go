@@ -1,0 +1,84 @@
+package config
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+)
+
+// LookupHost resolves a host name to IP addresses, like net.DefaultResolver.LookupHost.
+type LookupHost func(ctx context.Context, host string) ([]string, error)
+
+// HasDiscovery reports whether the pool's servers can change without a change of the configuration.
+func (p *Pool) HasDiscovery() bool {
+	return p.ServersFile != "" || p.ServersDNS != ""
+}
+
+// DiscoverServers returns the union of servers, servers_file and servers_dns, sorted by URL.
+// For a URL in several of them, the first sets the slot count. It fails if any source fails,
+// and the caller should then keep its previous list.
+func (p *Pool) DiscoverServers(ctx context.Context, lookupHost LookupHost) ([]Server, error) {
+	fileServers, err := p.LoadServersFile()
+	if err != nil {
+		return nil, err
+	}
+	dnsServers, err := p.resolveServers(ctx, lookupHost)
+	if err != nil {
+		return nil, fmt.Errorf("pool %q: servers_dns: %w", p.Model, err)
+	}
+	servers := slices.Concat(p.Servers, fileServers, dnsServers)
+	slices.SortStableFunc(servers, func(left, right Server) int { return cmp.Compare(left.URL, right.URL) })
+	return slices.CompactFunc(servers, func(left, right Server) bool { return left.URL == right.URL }), nil
+}
+
+// LoadServersFile reads servers_file, a YAML or JSON list in the form of the servers key.
+// An empty file is an error, because a file that is being rewritten is briefly empty.
+func (p *Pool) LoadServersFile() ([]Server, error) {
+	if p.ServersFile == "" {
+		return nil, nil
+	}
+	data, err := readBoundedFile(p.ServersFile)
+	if err != nil {
+		return nil, fmt.Errorf("pool %q: servers_file: %w", p.Model, err)
+	}
+	var servers []Server
+	document := newDocument(p.ServersFile)
+	if err := decodeDocument(document, data, &servers); err != nil {
+		return nil, err
+	}
+	if servers == nil {
+		document.reportError("", "the file is empty; write [] for no servers")
+	}
+	document.validateServers("", servers, p.Slots)
+	if err := document.joinErrors(); err != nil {
+		return nil, err
+	}
+	return servers, nil
+}
+
+func (p *Pool) resolveServers(ctx context.Context, lookupHost LookupHost) ([]Server, error) {
+	if p.ServersDNS == "" {
+		return nil, nil
+	}
+	template, err := url.Parse(p.ServersDNS)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := lookupHost(ctx, template.Hostname())
+	if err != nil {
+		return nil, err
+	}
+	port := cmp.Or(template.Port(), defaultPortByScheme[template.Scheme])
+	servers := make([]Server, len(addresses))
+	for index, address := range addresses {
+		template.Host = net.JoinHostPort(address, port)
+		servers[index].Slots = p.Slots
+		if servers[index].URL, err = NormalizeServerURL(template.String()); err != nil {
+			return nil, err
+		}
+	}
+	return servers, nil
+}

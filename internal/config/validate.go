@@ -1,0 +1,153 @@
+package config
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	maxShardCount = 256
+	maxSlotCount  = 65536
+)
+
+var (
+	replicaNamePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+	variableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+)
+
+// validateConfig checks the constraints that decoding does not, and normalizes config in place.
+func (d *document) validateConfig(config *Config) {
+	d.validateReplicas(config.Replicas)
+	if config.ShardCount > maxShardCount {
+		d.reportError("shards", "expected 1 to %d, found %d", maxShardCount, config.ShardCount)
+	}
+	d.validateScheduler("scheduler", &config.Scheduler)
+	d.validateKeyPair("tls", config.TLS.CertFile, config.TLS.KeyFile)
+	d.validateRetention(&config.Retention)
+	d.normalizeChoice("streams.coalescing", &config.Streams.Coalescing, CoalescingAuto, CoalescingAlways, CoalescingNever)
+	if len(config.Pools) == 0 {
+		d.reportError("pools", "at least one pool is required")
+	}
+	keyByModel := map[string]string{}
+	for index := range config.Pools {
+		key, pool := formatElementKey("pools", index), &config.Pools[index]
+		if pool.Model == "" {
+			d.reportError(key+".model", "a model name is required")
+		} else {
+			d.checkUnique(keyByModel, key+".model", pool.Model)
+		}
+		d.validatePool(key, pool)
+		d.inheritScheduler(key+".scheduler", &pool.Scheduler, config.Scheduler)
+	}
+}
+
+func (d *document) validateReplicas(replicas []Replica) {
+	if len(replicas) == 0 {
+		d.reportError("replicas", "at least one replica is required")
+	}
+	keyByName, keyByAddress := map[string]string{}, map[string]string{}
+	for index := range replicas {
+		key, replica := formatElementKey("replicas", index), &replicas[index]
+		if replicaNamePattern.MatchString(replica.Name) {
+			d.checkUnique(keyByName, key+".name", strings.ToLower(replica.Name))
+		} else {
+			d.reportError(key+".name", "expected a name of 1 to 63 letters, digits, '.', '_' or '-', found %q", replica.Name)
+		}
+		d.validateAddress(keyByAddress, key+".listen", &replica.Listen)
+		if d.validateAddress(keyByAddress, key+".peer", &replica.Peer) && isWildcardAddress(replica.Peer) && len(replicas) > 1 {
+			d.reportError(key+".peer", "other replicas cannot dial %q; name this replica's host and use --bind", replica.Peer)
+		}
+		d.validateAddress(keyByAddress, key+".admin", &replica.Admin)
+	}
+}
+
+// validateAddress reports whether address is well formed.
+func (d *document) validateAddress(keyByAddress map[string]string, key string, address *string) bool {
+	if *address == "" {
+		d.reportError(key, "an address of the form host:port is required")
+		return false
+	}
+	normalized, err := NormalizeAddress(*address)
+	if err != nil {
+		d.reportError(key, "%v", err)
+		return false
+	}
+	*address = normalized
+	if !isWildcardAddress(normalized) {
+		d.checkUnique(keyByAddress, key, normalized)
+	}
+	return true
+}
+
+// validateRetention keeps a key at least as long as its result, so that a retry finds the result.
+// A default yields to the other period's explicit value.
+func (d *document) validateRetention(retention *Retention) {
+	switch {
+	case retention.Keys >= retention.Results:
+	case !d.hasKey("retention.keys"):
+		retention.Keys = retention.Results
+	case !d.hasKey("retention.results"):
+		retention.Results = retention.Keys
+	default:
+		d.reportError("retention.keys", "expected at least retention.results (%s), found %s", retention.Results, retention.Keys)
+	}
+}
+
+func (d *document) validateKeyPair(key, certFile, keyFile string) {
+	if (certFile == "") != (keyFile == "") {
+		d.reportError(key, "cert_file and key_file must be set together")
+	}
+}
+
+func (d *document) validatePool(key string, pool *Pool) {
+	pool.Continuation = cmp.Or(pool.Continuation, "auto")
+	d.normalizeChoice(key+".continuation", &pool.Continuation, "auto", "prefill", "none")
+	d.validateKeyPair(key+".tls", pool.TLS.CertFile, pool.TLS.KeyFile)
+	d.validateScheduler(key+".scheduler", &pool.Scheduler)
+	if pool.APIKeyEnv != "" && !variableNamePattern.MatchString(pool.APIKeyEnv) {
+		d.reportError(key+".api_key_env", "expected the name of an environment variable, without '$'")
+	}
+	if pool.ServersDNS != "" {
+		d.validateURL(key+".servers_dns", &pool.ServersDNS)
+	}
+	if len(pool.Servers) == 0 && !pool.HasDiscovery() {
+		d.reportError(key+".servers", "at least one of servers, servers_file and servers_dns is required")
+	}
+	d.validateSlots(key+".slots", pool.Slots)
+	d.validateServers(key+".servers", pool.Servers, pool.Slots)
+	hasNoSlots := func(server Server) bool { return server.Slots == 0 }
+	if pool.Slots == 0 && (pool.HasDiscovery() || slices.ContainsFunc(pool.Servers, hasNoSlots)) {
+		d.reportError(key+".slots", "the number of concurrent generations per server is required")
+	}
+}
+
+func (d *document) validateServers(key string, servers []Server, defaultSlots int) {
+	keyByURL := map[string]string{}
+	for index := range servers {
+		serverKey, server := formatElementKey(key, index), &servers[index]
+		if d.validateURL(serverKey, &server.URL) {
+			d.checkUnique(keyByURL, serverKey, server.URL)
+		}
+		d.validateSlots(serverKey+".slots", server.Slots)
+		server.Slots = cmp.Or(server.Slots, defaultSlots)
+	}
+}
+
+func (d *document) validateSlots(key string, slots int) {
+	if slots > maxSlotCount {
+		d.reportError(key, "expected 1 to %d, found %d", maxSlotCount, slots)
+	}
+}
+
+// validateURL reports whether serverURL is well formed.
+func (d *document) validateURL(key string, serverURL *string) bool {
+	normalized, err := NormalizeServerURL(*serverURL)
+	if err != nil {
+		d.reportError(key, "%v", err)
+		return false
+	}
+	*serverURL = normalized
+	return true
+}
