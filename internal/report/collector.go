@@ -35,11 +35,13 @@ type Evidence struct {
 	BrokenPromiseCount *int
 }
 
-// Collector accumulates samples in any order, at about 16 bytes each. It is not safe for concurrent use.
+// Collector accumulates samples in any order, at about 20 bytes each. It is not safe for concurrent use.
 type Collector struct {
-	options   Options
-	classes   [classCount]classValues
-	intervals []intervalValues
+	options    Options
+	classes    [classCount]classValues
+	intervals  []intervalValues
+	sendLags   []float32
+	tokenCount int
 }
 
 type classValues struct {
@@ -71,6 +73,7 @@ func (collector *Collector) Add(sample Sample) {
 	class := ClassifyLength(sample.OutputTokenCount)
 	addedWait, slowdown := float32(math.Inf(1)), float32(math.Inf(1))
 	if sample.Outcome == Completed {
+		collector.tokenCount += sample.OutputTokenCount
 		addedWait = float32((sample.FirstToken - sample.IdleFirstToken).Seconds())
 		slowdown = float32(float64(sample.Completion) / float64(max(1, sample.IdleCompletion)))
 	}
@@ -89,6 +92,9 @@ func (collector *Collector) Add(sample Sample) {
 
 	if sample.Offset < collector.options.WarmUp || (collector.options.End > 0 && sample.Offset >= collector.options.End) {
 		return
+	}
+	if sample.SendLag > 0 {
+		collector.sendLags = append(collector.sendLags, float32(sample.SendLag.Seconds()))
 	}
 	values := &collector.classes[class]
 	values.counts.countSample(sample)
@@ -135,6 +141,7 @@ func (collector *Collector) BuildReport(evidence Evidence) *Report {
 	report := &Report{
 		Workload: options.Workload, Label: options.Label, TimeScale: options.TimeScale,
 		WarmUpSeconds: options.WarmUp.Seconds(), Pool: evidence.Pool,
+		TokenCount: collector.tokenCount, SendLag: SummarizeValues(collector.sendLags),
 	}
 	for class := range classCount {
 		values, figures := &collector.classes[class], report.GetClass(class)

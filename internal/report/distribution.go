@@ -30,12 +30,13 @@ func (figure *Figure) UnmarshalJSON(text []byte) error {
 
 // Distribution summarizes a set of values. Every field is 0 for an empty set.
 type Distribution struct {
-	Mean Figure `json:"mean"`
-	P50  Figure `json:"p50"`
-	P90  Figure `json:"p90"`
-	P99  Figure `json:"p99"`
-	P999 Figure `json:"p999"`
-	Max  Figure `json:"max"`
+	Count int    `json:"count"`
+	Mean  Figure `json:"mean"`
+	P50   Figure `json:"p50"`
+	P90   Figure `json:"p90"`
+	P99   Figure `json:"p99"`
+	P999  Figure `json:"p999"`
+	Max   Figure `json:"max"`
 }
 
 // SummarizeValues sorts values in place and returns their distribution.
@@ -50,7 +51,7 @@ func SummarizeValues(values []float32) Distribution {
 	}
 	getPermille := func(permille int) Figure { return Figure(values[(len(values)*permille+999)/1000-1]) }
 	return Distribution{
-		Mean: Figure(sum / float64(len(values))),
-		P50:  getPermille(500), P90: getPermille(900), P99: getPermille(990), P999: getPermille(999), Max: getPermille(1000),
+		Count: len(values), Mean: Figure(sum / float64(len(values))),
+		P50: getPermille(500), P90: getPermille(900), P99: getPermille(990), P999: getPermille(999), Max: getPermille(1000),
 	}
 }

@@ -19,6 +19,11 @@ type Report struct {
 	Long    ClassFigures `json:"long"`
 	Reports ClassFigures `json:"report"`
 
+	// TokenCount counts the tokens of completed requests, warm-up included.
+	TokenCount int `json:"token_count"`
+	// SendLag is the load generator's own delay in seconds. A simulation has none.
+	SendLag Distribution `json:"send_lag_seconds,omitzero"`
+
 	Pool   *PoolUsage `json:"pool,omitempty"`
 	Guards []Guard    `json:"guards"`
 	Series []Point    `json:"series"`

@@ -60,6 +60,8 @@ type Sample struct {
 	// LongestPause is the longest time without a slot after the start.
 	LongestPause    time.Duration
 	PreemptionCount int
+	// SendLag is the load generator's own delay after Offset. The latencies include it.
+	SendLag time.Duration
 }
 
 // PoolUsage holds the figures that only the servers or the simulator know.

@@ -90,6 +90,10 @@ func (report *Report) WriteTable(writer io.Writer) error {
 		}
 		fmt.Fprintln(table)
 	}
+	if lag := report.SendLag; lag.Max > 0 {
+		fmt.Fprintf(table, "load generator lag, included in the waits: p50 %s, p99 %s, max %s\n",
+			UnitSeconds.Format(lag.P50), UnitSeconds.Format(lag.P99), UnitSeconds.Format(lag.Max))
+	}
 	fmt.Fprintf(table, "short p99 added wait: %s (guards: %s)\n", UnitSeconds.Format(report.Short.AddedWait.P99), FormatVerdict(report.MeetsGuards()))
 	return table.Flush()
 }

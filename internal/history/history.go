@@ -1,0 +1,116 @@
+// Package history defines what the load generator's clients observed, and its
+// file format. A file is written and read one request at a time, so a history of
+// millions of requests never has to fit in memory.
+package history
+
+import (
+	"fmt"
+	"time"
+
+	"lengthwise/internal/report"
+)
+
+// Recorder receives a history: one header, then its requests in any order. Calls are never concurrent.
+type Recorder interface {
+	RecordHeader(*Header) error
+	RecordRequest(*Request) error
+}
+
+// History is a Recorder that keeps everything in memory.
+type History struct {
+	Header   *Header
+	Requests []*Request
+}
+
+// RecordHeader implements Recorder.
+func (history *History) RecordHeader(header *Header) error {
+	history.Header = header
+	return nil
+}
+
+// RecordRequest implements Recorder.
+func (history *History) RecordRequest(request *Request) error {
+	history.Requests = append(history.Requests, request)
+	return nil
+}
+
+// BuildReportOptions describes the run to a report collector.
+func (header *Header) BuildReportOptions() report.Options {
+	return report.Options{
+		Workload: header.Workload, Label: header.Label, LoadFactor: header.LoadFactor,
+		TimeScale: header.TimeScale, WarmUp: time.Duration(header.WarmUpEndTime),
+	}
+}
+
+func (header *Header) describeRun() string {
+	return fmt.Sprintf("workload=%s seed=%d scale=%g load=%g time_scale=%g partitions=%d",
+		header.Workload, header.Seed, header.Scale, header.LoadFactor, header.TimeScale, header.PartitionCount)
+}
+
+// IsTerminal reports whether the client received the request's terminal result.
+func (client *Client) IsTerminal() bool {
+	return client.Ending == Ending_COMPLETED || client.Ending == Ending_EXPLICIT_ERROR
+}
+
+// FindAcceptance returns the exchange that first returned a request ID to any client, or nil.
+func (request *Request) FindAcceptance() *Exchange {
+	var first *Exchange
+	for exchange := range request.IterateExchanges {
+		if exchange.RequestId != "" && (first == nil || exchange.ResponseTime < first.ResponseTime) {
+			first = exchange
+		}
+	}
+	return first
+}
+
+// IterateExchanges yields the exchanges of every client.
+func (request *Request) IterateExchanges(yield func(*Exchange) bool) {
+	for _, client := range request.Clients {
+		for _, exchange := range client.Exchanges {
+			if !yield(exchange) {
+				return
+			}
+		}
+	}
+}
+
+// BuildSample returns the first client's measurements. A stream with a defect counts as
+// failed. It returns false if the client stopped reading or the run was cancelled before it ended.
+func (request *Request) BuildSample() (report.Sample, bool) {
+	client := request.Clients[0]
+	sample := report.Sample{
+		Offset:           time.Duration(request.ScheduledTime),
+		OutputTokenCount: int(request.OutputTokenCount),
+		LooksLong:        request.LooksLong,
+		Outcome:          report.Failed,
+		FirstToken:       time.Duration(client.FirstTokenTime - request.ScheduledTime),
+		Completion:       time.Duration(client.EndTime - request.ScheduledTime),
+		IdleFirstToken:   time.Duration(request.IdleFirstTokenDuration),
+		IdleCompletion:   time.Duration(request.IdleCompletionDuration),
+		LongestPause:     time.Duration(max(0, client.LongestGapDuration-request.IdleContinuationDuration)),
+	}
+	if len(client.Exchanges) > 0 {
+		sample.SendLag = time.Duration(client.Exchanges[0].SendTime - request.ScheduledTime)
+	}
+	if client.Ending == Ending_REFUSED {
+		sample.Outcome = report.Refused
+	} else if client.Ending == Ending_COMPLETED && client.StreamDefect == "" {
+		sample.Outcome = report.Completed
+	}
+	return sample, !client.StoppedReading && client.Ending != Ending_INTERRUPTED
+}
+
+// shiftTimes adds offset to every time of the request.
+func (request *Request) shiftTimes(offset int64) {
+	request.ScheduledTime += offset
+	for _, client := range request.Clients {
+		client.FirstTokenTime += offset
+		client.EndTime += offset
+		client.LongestGapEndTime += offset
+	}
+	for exchange := range request.IterateExchanges {
+		exchange.SendTime += offset
+		exchange.ResponseTime += offset
+		exchange.EndTime += offset
+	}
+}

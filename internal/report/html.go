@@ -1,0 +1,134 @@
+package report
+
+import (
+	_ "embed"
+	"errors"
+	"html/template"
+	"io"
+	"os"
+)
+
+//go:embed report.html.tmpl
+var pageTemplate string
+
+const colorCount = 8
+
+type page struct {
+	Runs  []runSection
+	Plots []plot
+}
+
+type runSection struct {
+	Title, ShortWait, ReportSlowdown, Verdict string
+	Tables                                    [][][]string
+}
+
+// WriteHTML writes one page that compares the reports. It has no scripts and loads no other resource.
+func WriteHTML(writer io.Writer, reports ...*Report) error {
+	if len(reports) == 0 {
+		return errors.New("write HTML report: expected at least 1 report")
+	}
+	content := page{Plots: buildPlots(reports)}
+	for _, report := range reports {
+		content.Runs = append(content.Runs, runSection{
+			Title:          report.FormatTitle(),
+			ShortWait:      UnitSeconds.Format(report.Short.AddedWait.P99),
+			ReportSlowdown: UnitRatio.Format(report.Reports.Slowdown.P99),
+			Verdict:        FormatVerdict(report.MeetsGuards()),
+			Tables:         [][][]string{report.buildClassRows(), report.buildGuardRows()},
+		})
+	}
+	functions := template.FuncMap{"selectColor": func(runIndex int) int { return runIndex % colorCount }}
+	parsed, err := template.New("report").Funcs(functions).Parse(pageTemplate)
+	if err != nil {
+		return err
+	}
+	return parsed.Execute(writer, content)
+}
+
+// WriteFiles writes the report as JSON and as HTML. An empty path omits that format.
+func (report *Report) WriteFiles(jsonPath, htmlPath string) error {
+	return errors.Join(
+		writeFile(jsonPath, report.WriteJSON),
+		writeFile(htmlPath, func(writer io.Writer) error { return WriteHTML(writer, report) }),
+	)
+}
+
+func writeFile(path string, writeContent func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeContent(file), file.Close())
+}
+
+var plotDefinitions = []struct {
+	title         string
+	unit          Unit
+	extractPoints func(*Report) []dataPoint
+}{
+	{"Short replies: p99 added wait", UnitSeconds, selectP99(func(point Point) Distribution { return point.ShortAddedWait })},
+	{"Reports: p99 slowdown, by arrival time", UnitRatio, selectP99(func(point Point) Distribution { return point.ReportSlowdown })},
+	{"Reports arriving per second", UnitCount, selectRate(func(point Point) float64 { return point.ReportArrivalRate })},
+	{"Requests refused or failed per second", UnitCount, selectRate(func(point Point) float64 { return point.RefusalRate + point.FailureRate })},
+	{"Busy slots", UnitShare, selectPoolValue(func(point PoolPoint) float64 { return point.BusyShare })},
+	{"Queued and paused requests", UnitCount, selectPoolValue(func(point PoolPoint) float64 { return point.WaitingCount })},
+}
+
+func buildPlots(reports []*Report) []plot {
+	var endSeconds float64
+	runsByPlot := make([][][]dataPoint, len(plotDefinitions))
+	for index, definition := range plotDefinitions {
+		for _, report := range reports {
+			points := definition.extractPoints(report)
+			if len(points) > 0 {
+				endSeconds = max(endSeconds, points[len(points)-1].seconds)
+			}
+			runsByPlot[index] = append(runsByPlot[index], points)
+		}
+	}
+	timeAxis := buildLinearAxis(endSeconds, plotLeft, plotRight)
+	var plots []plot
+	for index, definition := range plotDefinitions {
+		if plot := buildPlot(definition.title, definition.unit, timeAxis, runsByPlot[index]); len(plot.Lines) > 0 {
+			plot.WarmUpWidth = min(timeAxis.computePosition(reports[0].WarmUpSeconds), plotRight) - plotLeft
+			plots = append(plots, plot)
+		}
+	}
+	return plots
+}
+
+func selectP99(getDistribution func(Point) Distribution) func(*Report) []dataPoint {
+	return func(report *Report) (points []dataPoint) {
+		for _, point := range report.Series {
+			if distribution := getDistribution(point); distribution.Count > 0 {
+				points = append(points, dataPoint{point.OffsetSeconds, float64(distribution.P99)})
+			}
+		}
+		return points
+	}
+}
+
+func selectRate(getRate func(Point) float64) func(*Report) []dataPoint {
+	return func(report *Report) (points []dataPoint) {
+		for _, point := range report.Series {
+			points = append(points, dataPoint{point.OffsetSeconds, getRate(point)})
+		}
+		return points
+	}
+}
+
+func selectPoolValue(getValue func(PoolPoint) float64) func(*Report) []dataPoint {
+	return func(report *Report) (points []dataPoint) {
+		if report.Pool == nil {
+			return nil
+		}
+		for _, point := range report.Pool.Series {
+			points = append(points, dataPoint{point.OffsetSeconds, getValue(point)})
+		}
+		return points
+	}
+}
