@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 )
 
 // Phase says whether an AttemptRecord was written at the start or at the end of an attempt.
@@ -59,6 +60,8 @@ type AttemptRecord struct {
 	PrefixChecksum uint64 `json:"prefix_checksum,string"`
 	// CachedTokenCount is the number of prompt and prefix tokens found in the prefix cache.
 	CachedTokenCount int `json:"cached_tokens,omitempty"`
+	// PrefillDuration is the simulated time from StartTime to the start of decoding.
+	PrefillDuration time.Duration `json:"prefill_ns,omitempty"`
 	// Full is true if, on arrival, connected attempts held or awaited every slot.
 	Full bool `json:"full,omitempty"`
 	// AwaitedRelease is true if the server was not Full but no slot was free on

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lengthwise/internal/simserver"
+)
+
+func init() { rootCommand.AddCommand(newSimServerCommand()) }
+
+type simServerFlags struct {
+	bindAddress, engine, logPath string
+	firstPort, serverCount       int
+	options                      simserver.Options
+	// quirks overrides the quirks of engine.
+	quirks       simserver.Quirks
+	joinSchedule simserver.JoinSchedule
+}
+
+func newSimServerCommand() *cobra.Command {
+	var values simServerFlags
+	command := &cobra.Command{
+		Use:   "sim-server",
+		Short: "Run simulated OpenAI-compatible generation servers",
+		Long: "Run simulated OpenAI-compatible generation servers on consecutive ports and print their URLs.\n" +
+			"If LENGTHWISE_SIM_API_KEY is set, requests need it as their bearer key.",
+		Example: "  lengthwise sim-server --count 80 --port 10001 --log attempts.jsonl",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runSimServers(command, values) },
+	}
+	flags, options, cost := command.Flags(), &values.options, simserver.GetDefaultCostModel()
+	flags.SortFlags = false
+	flags.StringVar(&values.bindAddress, "bind", "127.0.0.1", "IP address to listen on")
+	flags.IntVar(&values.firstPort, "port", 10001, "port of the first server; 0 selects any free ports")
+	flags.IntVar(&values.serverCount, "count", 1, "number of servers")
+	flags.StringVar(&options.Model, "model", simserver.DefaultModel, "model name")
+	flags.IntVar(&options.SlotCount, "slots", simserver.DefaultSlotCount, "concurrent generations per server")
+	flags.BoolVar(&options.RefuseWhenFull, "refuse-when-full", false, "answer 429 when no slot is free, instead of queueing")
+	flags.StringVar(&values.logPath, "log", "", "append the JSON Lines attempt log to this file")
+	flags.Float64Var(&options.TimeScale, "time-scale", 1, "divide all simulated durations by this factor")
+	flags.DurationVar(&options.Cost.Fixed, "fixed-cost", cost.Fixed, "time per attempt")
+	flags.DurationVar(&options.Cost.PerInputToken, "input-token-cost", cost.PerInputToken, "time per input token")
+	flags.DurationVar(&options.Cost.PerOutputToken, "output-token-cost", cost.PerOutputToken, "time per output token")
+	flags.Float64Var(&options.BatchSlowdown, "batch-slowdown", 0, "relative increase of the time per token when every slot is busy")
+	flags.IntVar(&options.PrefixCacheTokenCount, "prefix-cache-tokens", 0, "capacity of each server's prefix cache")
+	flags.IntVar(&options.MaxInputTokenCount, "max-input-tokens", 0, "answer 400 to longer inputs; 0 is unlimited")
+	flags.StringVar(&values.engine, "engine", "plain", "imitate the quirks of an engine: plain, vllm or sglang")
+	flags.StringVar((*string)(&values.quirks.Continuation), "continuation", "honor", "reaction to continue_final_message: honor, reject or ignore")
+	flags.DurationVar(&values.quirks.ReleaseDelay, "release-delay", 0, "time for which a slot stays busy after a disconnect (default: up to one token)")
+	flags.IntVar(&values.quirks.TokensPerChunk, "tokens-per-chunk", 1, "tokens in each chunk after the first")
+	flags.BoolVar(&values.quirks.TrailingSpaces, "trailing-spaces", false, "end each token with a space instead of starting the next with it")
+	flags.IntVar(&values.joinSchedule.Count, "join-count", 0, "number of servers, the last ones, that start down and join later")
+	flags.DurationVar(&values.joinSchedule.Delay, "join-delay", 4*time.Minute, "time until the first of them joins")
+	flags.DurationVar(&values.joinSchedule.Interval, "join-interval", 10*time.Second, "time between joins")
+	return command
+}
+
+func runSimServers(command *cobra.Command, values simServerFlags) (err error) {
+	options := values.options
+	if options.Quirks, err = simserver.GetEngineQuirks(strings.ToLower(values.engine)); err != nil {
+		return err
+	}
+	options.Quirks.Continuation, options.Quirks.TokensPerChunk = values.quirks.Continuation, values.quirks.TokensPerChunk
+	options.Quirks.TrailingSpaces = values.quirks.TrailingSpaces
+	options.Quirks.ReleaseDelay = cmp.Or(values.quirks.ReleaseDelay, options.Quirks.ReleaseDelay)
+	options.APIKey = os.Getenv("LENGTHWISE_SIM_API_KEY")
+	if values.serverCount < 1 || options.SlotCount < 1 {
+		return fmt.Errorf("--count=%d and --slots=%d, expected at least 1 each", values.serverCount, options.SlotCount)
+	}
+	if values.logPath != "" {
+		logFile, openError := os.OpenFile(values.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		if openError != nil {
+			return fmt.Errorf("open attempt log: %w", openError)
+		}
+		options.Log = simserver.NewAttemptLog(logFile)
+		defer func() { err = errors.Join(err, options.Log.GetError(), logFile.Close()) }()
+	}
+	listeners := make([]net.Listener, values.serverCount)
+	for index := range listeners {
+		port := 0
+		if values.firstPort != 0 {
+			port = values.firstPort + index
+		}
+		if listeners[index], err = net.Listen("tcp", net.JoinHostPort(values.bindAddress, strconv.Itoa(port))); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "http://%s\n", listeners[index].Addr())
+	}
+	return simserver.ServeGroup(command.Context(), listeners, options, values.joinSchedule)
+}
