@@ -30,7 +30,7 @@ func ValidateJSON(body []byte) ([]byte, error) {
 		return nil, NewInvalidRequestError("", "invalid_json", "The request body is empty; expected a JSON object.")
 	case !utf8.Valid(body):
 		return nil, NewInvalidRequestError("", "invalid_json", "The request body is not valid UTF-8.")
-	case exceedsNestingDepth(body):
+	case ExceedsNestingDepth(body):
 		return nil, NewInvalidRequestError("", "invalid_json",
 			"The request body exceeds the JSON nesting limit of %d levels.", MaxNestingDepth)
 	case !gjson.ValidBytes(body):
@@ -49,8 +49,9 @@ func describeSyntaxError(body []byte) *Error {
 	return NewInvalidRequestError("", "invalid_json", "The request body is not valid JSON.")
 }
 
-// exceedsNestingDepth runs before any recursive parser, so it accepts malformed input.
-func exceedsNestingDepth(body []byte) bool {
+// ExceedsNestingDepth reports whether body nests deeper than MaxNestingDepth.
+// It runs before any recursive parser, so it accepts malformed input.
+func ExceedsNestingDepth(body []byte) bool {
 	depth := 0
 	for index := 0; index < len(body); index++ {
 		switch body[index] {

@@ -1,0 +1,154 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"golang.org/x/net/http/httpguts"
+
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// Attempt describes one run of a request on one server.
+type Attempt struct {
+	ID     request.ID
+	Number int
+	// Server is the server's base URL.
+	Server string
+	Spec   *request.Spec
+	// Output holds the committed events of earlier attempts, and TokenCount their tokens.
+	Output     request.Output
+	TokenCount int
+	// FailureCount is the number of earlier attempts that ended with SERVER_FAILED.
+	// It extends the timeouts, so that a slow request does not exhaust its attempts.
+	FailureCount int
+}
+
+// Sink receives an attempt's output on the goroutine that called Generate.
+type Sink interface {
+	// Append receives the new events of one read and their token count, and must
+	// copy events. pinned means that the reply cannot be continued after these
+	// events. A result of false ends the attempt as PREEMPTED.
+	Append(events request.Output, tokenCount int, pinned bool) bool
+}
+
+// Outcome tells how an attempt ended.
+type Outcome struct {
+	// Reason is FINISHED, PREEMPTED, SERVER_FAILED or SERVER_BUSY.
+	Reason request.StopReason
+	// Result is the request's terminal result, a success or a failure, if Reason is FINISHED.
+	Result *request.Result
+	// Err describes SERVER_FAILED and SERVER_BUSY. It may quote the server's error message.
+	Err error
+	// Unreached marks a SERVER_FAILED attempt whose request was never sent, because no connection was established.
+	Unreached bool
+}
+
+// Generate runs one attempt and blocks until it ends. Cancelling ctx closes the
+// connection, which stops the generation; that is done when Generate returns.
+func (pool *Pool) Generate(ctx context.Context, attempt Attempt, sink Sink) Outcome {
+	if len(attempt.Output) > 0 {
+		if outcome, ended := pool.checkContinuation(ctx, attempt); ended {
+			return outcome
+		}
+	}
+	return pool.runAttempt(ctx, attempt, sink)
+}
+
+// checkContinuation returns true, with the outcome, if the continuation must not be sent.
+func (pool *Pool) checkContinuation(ctx context.Context, attempt Attempt) (Outcome, bool) {
+	spec := attempt.Spec
+	if spec.Continuable && spec.MaxTokenCount > 0 && attempt.TokenCount >= int(spec.MaxTokenCount) {
+		usage := &request.Usage{PromptTokenCount: spec.PromptTokenCount, CompletionTokenCount: uint32(attempt.TokenCount)}
+		return newFinishedOutcome(&request.Result{FinishReason: "length", Usage: usage}), true
+	}
+	if spec.Continuable && spec.Endpoint == request.Endpoint_CHAT && pool.prober.getMode() == ContinuationAuto {
+		if outcome := pool.prober.probeServer(ctx, attempt.Server); pool.prober.getMode() == ContinuationAuto {
+			return outcome, true
+		}
+	}
+	if !spec.Continuable || !pool.CanContinue() {
+		return newGatewayErrorOutcome("continuation_unsupported",
+			"The generation was interrupted, and server %s cannot continue it.", attempt.Server), true
+	}
+	return Outcome{}, false
+}
+
+func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink) Outcome {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	continuable := attempt.Spec.Continuable && pool.CanContinue()
+	body := buildRequestBody(attempt, continuable, pool.isLlamaCpp.Load())
+	progress := &streamProgress{
+		abort:            cancel,
+		promptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
+		failureCount:     attempt.FailureCount,
+		hasAlternative:   len(*pool.servers.Load()) > 1,
+	}
+	progress.extendedTimeout.Store(!continuable || body.offersTools)
+	pool.watchdog.addStream(progress)
+	defer pool.watchdog.removeStream(progress)
+
+	outcome := newStream(pool, attempt, body, continuable, progress, sink).run(ctx, buildHTTPRequest(attempt, body.data))
+	if outcome.Err == nil {
+		return outcome
+	}
+	if parent.Err() != nil {
+		return Outcome{Reason: request.StopReason_PREEMPTED}
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, ErrStalled) {
+		outcome.Err = cause
+	}
+	outcome.Err = fmt.Errorf("server %s: %w", attempt.Server, outcome.Err)
+	return outcome
+}
+
+func buildHTTPRequest(attempt Attempt, body []byte) httpRequest {
+	path := "/v1/chat/completions"
+	if attempt.Spec.Endpoint == request.Endpoint_COMPLETIONS {
+		path = "/v1/completions"
+	}
+	headers := "Content-Type: application/json\r\nAccept: text/event-stream\r\n"
+	if attempt.ID != (request.ID{}) { // A probe has no ID.
+		headers += "X-Request-Id: " + attempt.ID.String() + "\r\nX-Lengthwise-Attempt: " + strconv.Itoa(attempt.Number) + "\r\n"
+	}
+	if traceparent := attempt.Spec.Traceparent; traceparent != "" && httpguts.ValidHeaderFieldValue(traceparent) {
+		headers += "Traceparent: " + traceparent + "\r\n"
+	}
+	return httpRequest{method: http.MethodPost, path: path, headers: headers, body: body}
+}
+
+// classifyServerError maps an error response or frame to an outcome. An error
+// after output is never the request's fault: vLLM labels any exception in a stream 400.
+func classifyServerError(serverError *openai.Error, afterOutput bool) Outcome {
+	err := fmt.Errorf("status %d: %w", serverError.Status, serverError)
+	switch status := serverError.Status; {
+	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:
+		return Outcome{Reason: request.StopReason_SERVER_BUSY, Err: err}
+	case status == http.StatusUnauthorized, status == http.StatusForbidden: // The message may quote the key.
+		return newGatewayErrorOutcome("upstream_authentication_failed",
+			"The generation server refused the gateway's credentials with status %d.", status)
+	case afterOutput, status/100 != 4, status == http.StatusRequestTimeout:
+		return newFailedOutcome(err)
+	default:
+		return newFinishedOutcome(&request.Result{Failure: serverError.BuildFailure()})
+	}
+}
+
+func newFinishedOutcome(result *request.Result) Outcome {
+	return Outcome{Reason: request.StopReason_FINISHED, Result: result}
+}
+
+func newFailedOutcome(err error) Outcome {
+	return Outcome{Reason: request.StopReason_SERVER_FAILED, Err: err, Unreached: errors.Is(err, errUnreached)}
+}
+
+func newGatewayErrorOutcome(code, format string, arguments ...any) Outcome {
+	return newFinishedOutcome(&request.Result{Failure: &request.Failure{
+		HttpStatus: http.StatusBadGateway, Type: openai.TypeServer, Code: code, Message: fmt.Sprintf(format, arguments...),
+	}})
+}

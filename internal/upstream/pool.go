@@ -1,0 +1,169 @@
+// Package upstream runs generations on OpenAI-compatible servers. It turns a
+// server's stream into request events, continues a reply from its committed
+// text, and tells a finished reply from a failed or busy server.
+//
+// An attempt runs on its caller's goroutine, over a connection that the package
+// owns. Relaying plain text allocates nothing and resets no timer per token.
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/sse"
+)
+
+// Values of Options.Continuation.
+const (
+	// ContinuationAuto probes whether the pool's engine continues a reply.
+	ContinuationAuto = "auto"
+	// ContinuationPrefill continues replies without a probe.
+	ContinuationPrefill = "prefill"
+	// ContinuationNone never continues a reply.
+	ContinuationNone = "none"
+)
+
+// DefaultMaxOutputBytes is the default of Options.MaxOutputBytes.
+const DefaultMaxOutputBytes = 16 << 20
+
+// Options configures a Pool. Zero values select the defaults.
+type Options struct {
+	// Model is the model name that the probe requests.
+	Model string
+	// Continuation is ContinuationAuto (the default), ContinuationPrefill or ContinuationNone.
+	Continuation string
+	// ReplicaIndex is this replica's position in the cluster. It spreads the replicas' probes over servers and time.
+	ReplicaIndex int
+	// APIKey is sent to the servers as a bearer token.
+	APIKey string
+	// TLS configures connections to https servers.
+	TLS  *tls.Config
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// FirstTokenTimeout and StallTimeout replace the adaptive limits on silence before and after the first token.
+	FirstTokenTimeout time.Duration
+	StallTimeout      time.Duration
+	// MaxOutputBytes bounds a request's stored output, and MaxEventBytes one event of a server.
+	MaxOutputBytes int
+	MaxEventBytes  int
+	Logger         *slog.Logger
+}
+
+// Status is a snapshot of a Pool's state and counters.
+type Status struct {
+	// Continuation is ContinuationPrefill or ContinuationNone, or ContinuationAuto until the probe concludes.
+	Continuation        string
+	StreamCount         int
+	IdleConnectionCount int
+	DialCount           uint64
+	ReuseCount          uint64
+	StallCount          uint64
+	// TokenInterval is the observed mean time per token, or 0 before the first observation.
+	TokenInterval      time.Duration
+	CoalescingInterval time.Duration
+}
+
+// Pool is the client of one model's servers. It is safe for concurrent use.
+type Pool struct {
+	options     Options
+	connections *connectionPool
+	watchdog    *watchdog
+	prober      *prober
+	startTime   time.Time
+
+	servers            atomic.Pointer[[]string]
+	coalescingInterval atomic.Int64
+	// isLlamaCpp is set once a reply has carried llama.cpp's timings.
+	isLlamaCpp atomic.Bool
+
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewPool returns a Pool. The caller must call SetServers, and finally Close.
+func NewPool(options Options) *Pool {
+	options.Continuation = cmp.Or(options.Continuation, ContinuationAuto)
+	options.MaxOutputBytes = cmp.Or(options.MaxOutputBytes, DefaultMaxOutputBytes)
+	options.MaxEventBytes = cmp.Or(options.MaxEventBytes, sse.DefaultMaxEventBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The watchdog detects dead peers.
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	pool := &Pool{options: options, connections: newConnectionPool(options), watchdog: newWatchdog(options), startTime: time.Now(), stop: stop}
+	pool.servers.Store(new([]string))
+	pool.prober = newProber(pool)
+	pool.goroutines.Go(func() { pool.runMaintenance(ctx) })
+	pool.goroutines.Go(func() { pool.prober.probeUntilConclusive(ctx) })
+	return pool
+}
+
+func (pool *Pool) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(watchdogInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			pool.watchdog.checkStreams()
+			pool.connections.closeExpired()
+		}
+	}
+}
+
+// SetServers sets the base URLs of the pool's servers. Generate and CheckHealth accept other URLs too.
+func (pool *Pool) SetServers(urls []string) {
+	pool.servers.Store(new(slices.Clone(urls)))
+	pool.prober.notifyServersChanged()
+}
+
+// CanContinue reports whether replies may be preempted and continued. It is
+// true while the probe is inconclusive: Generate then probes before it continues
+// a reply, so a replica that has just started does not fail the requests it inherits.
+func (pool *Pool) CanContinue() bool { return pool.prober.getMode() != ContinuationNone }
+
+// IsProbing reports whether the first probe is pending, for at most a few seconds after NewPool.
+// That probe uses a slot that no scheduler has granted, so a replica should not report readiness meanwhile.
+func (pool *Pool) IsProbing() bool { return pool.prober.isFirstProbePending() }
+
+// SetCoalescing makes streams past CoalescingThreshold tokens read once per interval. 0 turns that off.
+func (pool *Pool) SetCoalescing(interval time.Duration) {
+	pool.coalescingInterval.Store(int64(min(interval, MaxCoalescingInterval)))
+}
+
+// CheckHealth returns nil if GET /health on server answers with status 200 before ctx ends.
+func (pool *Pool) CheckHealth(ctx context.Context, server string) error {
+	response, err := pool.connections.sendRequest(ctx, server, httpRequest{method: http.MethodGet, path: "/health"})
+	if err != nil {
+		return fmt.Errorf("check health of %s: %w", server, err)
+	}
+	response.drainAndClose()
+	if response.status != http.StatusOK {
+		return fmt.Errorf("check health of %s: status %d, expected 200", server, response.status)
+	}
+	return nil
+}
+
+// GetStatus returns a snapshot of the pool's state.
+func (pool *Pool) GetStatus() Status {
+	status := Status{Continuation: pool.prober.getMode(), CoalescingInterval: time.Duration(pool.coalescingInterval.Load())}
+	pool.connections.fillStatus(&status)
+	pool.watchdog.fillStatus(&status)
+	return status
+}
+
+// Close stops the pool's goroutines and closes its idle connections. Running attempts end with their contexts.
+func (pool *Pool) Close() {
+	pool.stop()
+	pool.goroutines.Wait()
+	pool.connections.closeAll()
+}

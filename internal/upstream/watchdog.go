@@ -1,0 +1,148 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// ErrStalled is wrapped by Outcome.Err when a server produced no token in time, or far too few.
+var ErrStalled = errors.New("generation stalled")
+
+const (
+	// watchdogInterval is the watchdog's unit of time. It counts ticks instead of reading
+	// the clock, so a pause of this process counts as one tick against each stream.
+	watchdogInterval = 100 * time.Millisecond
+	// slowdownFactor is the multiple of the pool's token interval past which a stream accumulates lag.
+	slowdownFactor = 6
+	// extendedTimeoutFactor applies to streams with streamProgress.extendedTimeout.
+	extendedTimeoutFactor = 5
+	// maxBackoffExponent bounds the doubling of timeouts after failed attempts.
+	maxBackoffExponent = 5
+)
+
+// streamProgress is the watchdog's view of one attempt.
+type streamProgress struct {
+	abort            context.CancelCauseFunc
+	promptTokenCount int
+	failureCount     int
+	// hasAlternative is set if the pool has another server.
+	hasAlternative bool
+
+	tokenCount atomic.Int64
+	// extendedTimeout is set if an abort would fail the request, or if the engine may buffer a tool call.
+	extendedTimeout atomic.Bool
+
+	// The watchdog's mutex guards the remaining fields.
+	observedTokenCount int64
+	// silence is the time since the last token, or since the start.
+	silence time.Duration
+	// lag is the time by which the stream trails one that is slowdownFactor times slower than the pool.
+	lag time.Duration
+}
+
+// watchdog aborts stalled streams. One periodic scan replaces a timer reset per token.
+type watchdog struct {
+	firstTokenTimeout, stallTimeout time.Duration
+
+	mutex      sync.Mutex
+	streams    map[*streamProgress]struct{}
+	speed      speedEstimator
+	stallCount uint64
+}
+
+func newWatchdog(options Options) *watchdog {
+	return &watchdog{
+		firstTokenTimeout: options.FirstTokenTimeout, stallTimeout: options.StallTimeout,
+		streams: make(map[*streamProgress]struct{}),
+	}
+}
+
+func (watchdog *watchdog) addStream(stream *streamProgress) {
+	watchdog.mutex.Lock()
+	defer watchdog.mutex.Unlock()
+	watchdog.streams[stream] = struct{}{}
+}
+
+func (watchdog *watchdog) removeStream(stream *streamProgress) {
+	watchdog.mutex.Lock()
+	defer watchdog.mutex.Unlock()
+	if stream.observedTokenCount == 0 { // It may have ended within one tick.
+		watchdog.observeProgress(stream, 0)
+	}
+	delete(watchdog.streams, stream)
+}
+
+// checkStreams advances the watchdog by one tick.
+func (watchdog *watchdog) checkStreams() {
+	watchdog.mutex.Lock()
+	defer watchdog.mutex.Unlock()
+	tokenInterval := watchdog.speed.getTokenInterval()
+	for stream := range watchdog.streams {
+		watchdog.observeProgress(stream, tokenInterval)
+		if err := watchdog.detectStall(stream); err != nil {
+			watchdog.stallCount++
+			delete(watchdog.streams, stream)
+			stream.abort(err)
+		}
+	}
+	watchdog.speed.decayTokenSamples()
+}
+
+func (watchdog *watchdog) observeProgress(stream *streamProgress, tokenInterval time.Duration) {
+	stream.silence += watchdogInterval
+	newCount := stream.tokenCount.Load() - stream.observedTokenCount
+	if stream.observedTokenCount > 0 && tokenInterval > 0 {
+		stream.lag = max(0, stream.lag+watchdogInterval-time.Duration(newCount)*slowdownFactor*tokenInterval)
+	}
+	switch {
+	case newCount == 0:
+		return
+	case stream.observedTokenCount > 0:
+		watchdog.speed.addTokenSample(stream.silence, newCount)
+	default:
+		watchdog.speed.addPrefillSample(stream.promptTokenCount, stream.silence)
+		watchdog.speed.addTokenSample(watchdogInterval, newCount-1)
+	}
+	stream.observedTokenCount += newCount
+	stream.silence = 0
+}
+
+func (watchdog *watchdog) detectStall(stream *streamProgress) error {
+	timeout := watchdog.computeTimeout(stream)
+	if stream.silence > timeout {
+		return fmt.Errorf("%w: no token for %s after %d tokens", ErrStalled, stream.silence, stream.observedTokenCount)
+	}
+	// Slowness alone moves a request once, so it never exhausts the attempts.
+	if stream.lag > timeout && stream.failureCount == 0 && stream.hasAlternative && !stream.extendedTimeout.Load() {
+		return fmt.Errorf("%w: over %d times slower than the pool's %s per token", ErrStalled, slowdownFactor, watchdog.speed.getTokenInterval())
+	}
+	return nil
+}
+
+func (watchdog *watchdog) computeTimeout(stream *streamProgress) time.Duration {
+	started := stream.observedTokenCount > 0
+	backoffExponent := min(stream.failureCount, maxBackoffExponent)
+	switch {
+	case !started && watchdog.firstTokenTimeout > 0:
+		return watchdog.firstTokenTimeout
+	case !started:
+		return watchdog.speed.computeFirstTokenTimeout(stream.promptTokenCount) << backoffExponent
+	case watchdog.stallTimeout > 0:
+		return watchdog.stallTimeout
+	case stream.extendedTimeout.Load():
+		return extendedTimeoutFactor * watchdog.speed.computeStallTimeout() << backoffExponent
+	default:
+		// One earlier failure is usually a crash and says nothing about this request's speed.
+		return watchdog.speed.computeStallTimeout() << max(0, 2*(backoffExponent-1))
+	}
+}
+
+func (watchdog *watchdog) fillStatus(status *Status) {
+	watchdog.mutex.Lock()
+	defer watchdog.mutex.Unlock()
+	status.StreamCount, status.StallCount, status.TokenInterval = len(watchdog.streams), watchdog.stallCount, watchdog.speed.getTokenInterval()
+}
