@@ -1,0 +1,81 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+)
+
+const (
+	// smallBodyBytes is the largest first reservation. Only bodies within it may use
+	// the last quarter of Limits.MaxBufferedBodyBytes, so large uploads cannot starve them.
+	smallBodyBytes   = 64 << 10
+	bodyGrowthFactor = 8
+)
+
+// readBody reserves memory as data arrives, so a declared length alone holds
+// little. The caller must call releaseBody, also after an error.
+func (call *call) readBody() ([]byte, error) {
+	if encoding := call.request.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {
+		return nil, newError(http.StatusUnsupportedMediaType, "unsupported_encoding", "Content-Encoding %.32q is not supported; expected an uncompressed body.", encoding)
+	}
+	maxBytes := call.server.options.Limits.MaxBodyBytes
+	if length := call.request.ContentLength; length > maxBytes {
+		return nil, call.newBodySizeError()
+	} else if length >= 0 {
+		maxBytes = length
+	}
+	var body []byte
+	for call.hasUnreadBody {
+		if len(body) == cap(body) {
+			capacity := min(max(smallBodyBytes, bodyGrowthFactor*int64(len(body))), maxBytes+1)
+			if err := call.reserveBodyBytes(capacity); err != nil {
+				return nil, err
+			}
+			body = append(make([]byte, 0, capacity), body...)
+		}
+		byteCount, err := call.request.Body.Read(body[len(body):cap(body)])
+		body = body[:len(body)+byteCount]
+		switch {
+		case int64(len(body)) > maxBytes:
+			return nil, call.newBodySizeError()
+		case errors.Is(err, io.EOF):
+			call.hasUnreadBody = false
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return nil, newError(http.StatusRequestTimeout, "body_timeout", "The request body did not arrive within %s.", call.server.options.Limits.BodyTimeout)
+		case err != nil:
+			return nil, newError(http.StatusBadRequest, "incomplete_body", "Cannot read the request body after %d bytes: %v.", len(body), err)
+		}
+	}
+	return body, nil
+}
+
+func (call *call) newBodySizeError() error {
+	return newError(http.StatusRequestEntityTooLarge, "request_too_large", "The request body exceeds the limit of %d bytes.", call.server.options.Limits.MaxBodyBytes)
+}
+
+// reserveBodyBytes raises the call's reservation to byteCount.
+func (call *call) reserveBodyBytes(byteCount int64) error {
+	limit := call.server.options.Limits.MaxBufferedBodyBytes
+	if byteCount > smallBodyBytes {
+		limit -= limit / 4
+	}
+	increase := byteCount - call.reservedBytes
+	for {
+		total := call.server.bufferedBodyBytes.Load()
+		if total+increase > limit {
+			return call.newCapacityError("body_buffer_full", "This replica has reached its limit of %d bytes of buffered request bodies.", limit)
+		}
+		if call.server.bufferedBodyBytes.CompareAndSwap(total, total+increase) {
+			call.reservedBytes = byteCount
+			return nil
+		}
+	}
+}
+
+func (call *call) releaseBody() {
+	call.server.bufferedBodyBytes.Add(-call.reservedBytes)
+	call.reservedBytes = 0
+}

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"lengthwise/internal/request"
+)
+
+// errAborted makes a call close its connection without completing the response.
+var errAborted = errors.New("response aborted")
+
+// call is the state of one HTTP exchange.
+type call struct {
+	server     *Server
+	backend    Backend
+	writer     http.ResponseWriter
+	request    *http.Request
+	connection clientConnection
+	// observation also holds the call's caller and request ID.
+	observation   Observation
+	hasUnreadBody bool
+	reservedBytes int64
+}
+
+func (server *Server) adaptHandler(route string, handle handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, httpRequest *http.Request) {
+		call := &call{
+			server: server, backend: server.options.Backend, writer: writer, request: httpRequest,
+			connection:    httpRequest.Context().Value(connectionKey{}).(clientConnection),
+			observation:   Observation{Route: route, StartTime: time.Now(), Traceparent: parseTraceparent(httpRequest.Header)},
+			hasUnreadBody: httpRequest.ContentLength != 0,
+		}
+		call.runHandler(handle)
+		if observe := server.options.Observer; observe != nil {
+			call.observation.Duration = time.Since(call.observation.StartTime)
+			observe(call.observation)
+		}
+		if call.observation.Aborted {
+			panic(http.ErrAbortHandler)
+		}
+	}
+}
+
+func (call *call) runHandler(handle handler) {
+	limits := &call.server.options.Limits
+	if call.hasUnreadBody { // net/http clears the deadline at the end of the body.
+		_ = call.connection.SetReadDeadline(call.observation.StartTime.Add(limits.BodyTimeout))
+	}
+	var err error
+	if call.connection.exceedsLimit {
+		call.writer.Header().Set("Connection", "close")
+		err = call.newCapacityError("too_many_connections", "This replica has reached its limit of %d connections.", limits.MaxConnections)
+	} else {
+		err = handle(call)
+	}
+	switch {
+	case err == nil:
+	case call.observation.Status != 0 || errors.Is(err, errAborted):
+		call.observation.Aborted = true
+	default:
+		call.observation.Aborted = call.writeError(err) != nil
+	}
+	if call.observation.Status == 0 {
+		call.observation.Status = statusClientClosedRequest
+	}
+}
+
+func (call *call) setRequestID(id request.ID) {
+	call.observation.ID = id
+	call.writer.Header().Set("X-Request-Id", id.String())
+}
+
+// getView performs a linearizable read of the call's request.
+func (call *call) getView() (request.View, error) {
+	view, err := call.backend.Get(call.request.Context(), call.observation.Caller, call.observation.ID)
+	if err == nil {
+		call.recordView(view)
+	}
+	return view, err
+}
+
+func (call *call) openSubscription() (request.Subscription, error) {
+	return call.backend.Subscribe(call.request.Context(), call.observation.Caller, call.observation.ID)
+}
+
+func (call *call) recordView(view request.View) {
+	observation := &call.observation
+	if observation.Summary != view.Summary {
+		observation.Summary, observation.Model = view.Summary, view.GetSpec().GetModel()
+	}
+	observation.TokenCount = view.TokenCount
+	if observation.TimeToFirstToken == 0 && len(view.Output) > 0 {
+		observation.TimeToFirstToken = max(time.Since(observation.StartTime), time.Nanosecond)
+	}
+}
+
+func (call *call) writeValue(value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return newError(http.StatusInternalServerError, "encoding_failed", "Cannot encode the response: %v.", err)
+	}
+	return call.writeResult(body)
+}
+
+func (call *call) writeResult(body []byte) error { return call.writeJSON(http.StatusOK, body) }
+
+func (call *call) writeJSON(status int, body []byte) error {
+	body = append(body, '\n')
+	header := call.writer.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	refusesBody := call.hasUnreadBody && status != http.StatusOK
+	if refusesBody {
+		header.Set("Connection", "close")
+		_ = http.NewResponseController(call.writer).EnableFullDuplex()
+	}
+	call.writeHeader(status)
+	if _, err := call.writer.Write(body); err != nil {
+		return err
+	}
+	if refusesBody {
+		call.discardBody()
+	}
+	return nil
+}
+
+func (call *call) writeHeader(status int) {
+	call.observation.Status = status
+	call.writer.Header().Set("Cache-Control", "no-store")
+	call.extendWriteDeadline()
+	call.writer.WriteHeader(status)
+}
+
+// extendWriteDeadline gives at least Limits.WriteTimeout to every write that starts before the next keep-alive tick.
+func (call *call) extendWriteDeadline() {
+	options := &call.server.options
+	_ = call.connection.SetWriteDeadline(time.Now().Add(options.Limits.WriteTimeout + options.KeepAliveInterval))
+}
+
+// discardBody sends the refusal and then reads on, because many clients read no response until their upload ends.
+func (call *call) discardBody() {
+	const maxDiscardedBytes = 64 << 20
+	if http.NewResponseController(call.writer).Flush() == nil {
+		_, _ = io.CopyN(io.Discard, call.request.Body, call.server.options.Limits.MaxBodyBytes+maxDiscardedBytes)
+	}
+}

@@ -1,0 +1,130 @@
+// Package completion renders a request's committed state in the chat and legacy
+// completion formats, as a stream or as one result. It performs no I/O.
+package completion
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// dialect holds the JSON fragments in which the two endpoints differ.
+type dialect struct {
+	chunkObject, resultObject string
+	// openingChunk is choice 0 before any output, in the form of a ChunkEvent.
+	openingChunk           string
+	textPrefix, textSuffix string
+	emptyDelta             string
+}
+
+var (
+	chatDialect = dialect{
+		chunkObject: "chat.completion.chunk", resultObject: "chat.completion",
+		openingChunk: `{"choices":[{"index":0,"delta":{"role":"assistant","content":""},"finish_reason":null}]}`,
+		textPrefix:   `"choices":[{"index":0,"delta":{"content":`, textSuffix: `},"finish_reason":null}]}`,
+		emptyDelta: `"delta":{}`,
+	}
+	legacyDialect = dialect{
+		chunkObject: "text_completion", resultObject: "text_completion",
+		textPrefix: `"choices":[{"index":0,"text":`, textSuffix: `,"finish_reason":null}]}`,
+		emptyDelta: `"text":""`,
+	}
+)
+
+func selectDialect(spec *request.Spec) *dialect {
+	if spec.GetEndpoint() == request.Endpoint_CHAT {
+		return &chatDialect
+	}
+	return &legacyDialect
+}
+
+// buildFinishChunk returns choice 0's last chunk, in the form of a ChunkEvent.
+func (dialect *dialect) buildFinishChunk(result *request.Result) []byte {
+	if len(result.FinalChunk) > 0 {
+		return result.FinalChunk
+	}
+	return fmt.Appendf(nil, `{"choices":[{"index":0,%s,"finish_reason":%s}]}`, dialect.emptyDelta, quoteString(result.FinishReason))
+}
+
+// buildEnvelope returns the fields that open every chunk and result, and a comma.
+func buildEnvelope(id request.ID, object, model string) []byte {
+	return fmt.Appendf(nil, `{"id":"%s","object":"%s","created":%d,"model":%s,`, id, object, id.Time().Unix(), quoteString(model))
+}
+
+func quoteString(text string) []byte {
+	quoted, _ := json.Marshal(text) // Strings always encode.
+	return quoted
+}
+
+// EncodeUsage returns the OpenAI usage object.
+func EncodeUsage(usage *request.Usage) []byte {
+	promptCount, completionCount := int64(usage.GetPromptTokenCount()), int64(usage.GetCompletionTokenCount())
+	encoded := fmt.Appendf(nil, `{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d`, promptCount, completionCount, promptCount+completionCount)
+	if details := usage.GetDetails(); len(details) > len("{}") {
+		return append(append(encoded, ','), details[1:]...)
+	}
+	return append(encoded, '}')
+}
+
+// Renderer is the eventstream.Renderer of chat and legacy completion chunks.
+type Renderer struct {
+	dialect      *dialect
+	envelope     []byte
+	includeUsage bool
+}
+
+// NewRenderer returns a renderer that does not retain spec.
+func NewRenderer(id request.ID, spec *request.Spec, includeUsage bool) *Renderer {
+	dialect := selectDialect(spec)
+	return &Renderer{dialect: dialect, envelope: buildEnvelope(id, dialect.chunkObject, spec.GetModel()), includeUsage: includeUsage}
+}
+
+// GetFirstNumber returns 1, so that Last-Event-ID 0 means the whole stream.
+func (renderer *Renderer) GetFirstNumber() int { return 1 }
+
+// RenderStart emits the role chunk of a chat completion.
+func (renderer *Renderer) RenderStart(encoder *eventstream.Encoder) {
+	if chunk := renderer.dialect.openingChunk; chunk != "" {
+		renderer.renderChunk(encoder, []byte(chunk))
+	}
+}
+
+// RenderEvent emits one chunk. It does not allocate.
+func (renderer *Renderer) RenderEvent(encoder *eventstream.Encoder, event request.Event) {
+	if event.Kind == request.ChunkEvent {
+		renderer.renderChunk(encoder, event.Data)
+		return
+	}
+	encoder.BeginEvent("")
+	encoder.AppendBytes(renderer.envelope)
+	encoder.AppendString(renderer.dialect.textPrefix)
+	encoder.AppendQuoted(event.Data)
+	encoder.AppendString(renderer.dialect.textSuffix)
+	encoder.EndEvent()
+}
+
+// RenderEnd emits one error event, or the finish chunk, the usage chunk if requested, and [DONE].
+func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.View) {
+	lastData := []byte("[DONE]")
+	if failure := view.Result.Failure; failure != nil {
+		lastData = openai.ConvertFailure(failure).EncodeBody()
+	} else {
+		renderer.renderChunk(encoder, renderer.dialect.buildFinishChunk(view.Result))
+		if renderer.includeUsage {
+			renderer.renderChunk(encoder, fmt.Appendf(nil, `{"choices":[],"usage":%s}`, EncodeUsage(view.Result.Usage)))
+		}
+	}
+	encoder.BeginEvent("")
+	encoder.AppendBytes(lastData)
+	encoder.EndEvent()
+}
+
+func (renderer *Renderer) renderChunk(encoder *eventstream.Encoder, chunk []byte) {
+	encoder.BeginEvent("")
+	encoder.AppendBytes(renderer.envelope)
+	encoder.AppendBytes(chunk[1:])
+	encoder.EndEvent()
+}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+const (
+	// statusClientClosedRequest is the observed status of a call that ended before any response.
+	statusClientClosedRequest = 499
+	defaultRetryAfter         = time.Second
+)
+
+func newError(status int, code, format string, arguments ...any) *openai.Error {
+	errorType := openai.TypeInvalidRequest
+	switch {
+	case status == http.StatusUnauthorized:
+		errorType = openai.TypeAuthentication
+	case status == http.StatusTooManyRequests:
+		errorType = openai.TypeRateLimit
+	case status >= http.StatusInternalServerError:
+		errorType = openai.TypeServer
+	}
+	return &openai.Error{Status: status, Type: errorType, Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// newCapacityError refuses a call for lack of a local resource. A 429 claims that
+// nothing is stored, which without a lookup holds only for a new request with no key.
+func (call *call) newCapacityError(code, format string, arguments ...any) *openai.Error {
+	status := http.StatusServiceUnavailable
+	if call.request.Method == http.MethodPost && call.request.PathValue("id") == "" && call.request.Header.Get(idempotencyKeyHeader) == "" {
+		status = http.StatusTooManyRequests
+	}
+	return newError(status, code, format, arguments...)
+}
+
+func (call *call) writeError(err error) error {
+	apiError := call.convertError(err)
+	if apiError == nil {
+		return errAborted
+	}
+	if apiError.Status == http.StatusTooManyRequests || apiError.Status == http.StatusServiceUnavailable {
+		retryAfter := defaultRetryAfter
+		if refusal, ok := errors.AsType[*request.RefusedError](err); ok && refusal.RetryAfter > 0 {
+			retryAfter = refusal.RetryAfter
+		}
+		call.writer.Header().Set("Retry-After", strconv.Itoa(int((retryAfter+time.Second-1)/time.Second)))
+		call.writer.Header().Set("Retry-After-Ms", strconv.FormatInt(max(retryAfter.Milliseconds(), 1), 10))
+	}
+	call.observation.ErrorCode = apiError.Code
+	return call.writeJSON(apiError.Status, apiError.EncodeBody())
+}
+
+// convertError returns nil if err only reports that the client has disconnected.
+func (call *call) convertError(err error) *openai.Error {
+	if apiError, ok := errors.AsType[*openai.Error](err); ok {
+		return apiError
+	}
+	if refusal, ok := errors.AsType[*request.RefusedError](err); ok {
+		return newError(http.StatusTooManyRequests, "overloaded", "The request was refused and nothing was stored: %s.", refusal.Reason)
+	}
+	switch {
+	case errors.Is(err, request.ErrNotFound):
+		return newError(http.StatusNotFound, "request_not_found", "This caller has no request with the given ID.")
+	case errors.Is(err, request.ErrExpired):
+		return newError(http.StatusGone, "result_expired", "The request's result has expired or was deleted. It will not run again.")
+	case errors.Is(err, request.ErrKeyConflict):
+		return newError(http.StatusUnprocessableEntity, "idempotency_key_conflict", "The Idempotency-Key was already used with a different request body.")
+	case call.request.Context().Err() != nil:
+		return nil
+	case !errors.Is(err, request.ErrUnavailable):
+		call.server.options.Logger.Warn("backend call failed", "route", call.observation.Route, "error", err)
+	}
+	return newError(http.StatusServiceUnavailable, "unavailable", "No majority of replicas answered. Retry on any replica, with the same Idempotency-Key.")
+}
+
+// newTerminalError reports a failed request to a non-streaming call. An SDK retry
+// would repeat the stored failure or, without a key, start a second generation.
+func (call *call) newTerminalError(failure *request.Failure) *openai.Error {
+	call.writer.Header().Set("X-Should-Retry", "false")
+	apiError := openai.ConvertFailure(failure)
+	isReserved := apiError.Status == http.StatusTooManyRequests || apiError.Status == http.StatusServiceUnavailable
+	if isReserved || apiError.Status < http.StatusBadRequest {
+		apiError.Status = http.StatusBadGateway
+	}
+	return apiError
+}

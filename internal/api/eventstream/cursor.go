@@ -1,0 +1,71 @@
+package eventstream
+
+import "lengthwise/internal/request"
+
+const (
+	// FromStart is the resume position of a client that has no event yet.
+	FromStart = -1
+	// MaxBatchBytes is the buffer size at which Advance stops. It bounds the memory that a slow reader holds.
+	MaxBatchBytes = 64 << 10
+)
+
+// Renderer turns one request's output into the events of one wire format.
+type Renderer interface {
+	// GetFirstNumber returns the number of the stream's first event.
+	GetFirstNumber() int
+	// RenderStart emits the events that precede all output.
+	RenderStart(*Encoder)
+	// RenderEvent emits the events for one output event.
+	RenderEvent(*Encoder, request.Event)
+	// RenderEnd emits the events for the result of a terminal view.
+	RenderEnd(*Encoder, request.View)
+}
+
+// Cursor is one reader's position in a stream. It is not safe for concurrent use.
+type Cursor struct {
+	renderer     Renderer
+	encoder      Encoder
+	outputOffset int
+	started      bool
+	ended        bool
+}
+
+// NewCursor returns a cursor that yields the events whose numbers exceed resumeAfter.
+func NewCursor(renderer Renderer, resumeAfter int) *Cursor {
+	return &Cursor{renderer: renderer, encoder: Encoder{nextNumber: renderer.GetFirstNumber(), resumeAfter: resumeAfter}}
+}
+
+// Advance appends the events of view that follow the cursor to buffer. hasMore
+// reports that it stopped at MaxBatchBytes. view may be older than an earlier
+// one, and the zero View yields only the events that precede all output.
+func (cursor *Cursor) Advance(buffer []byte, view request.View) (extended []byte, hasMore bool) {
+	cursor.encoder.buffer = buffer
+	hasMore = !cursor.ended && cursor.renderView(view)
+	extended, cursor.encoder.buffer = cursor.encoder.buffer, nil
+	return extended, hasMore
+}
+
+func (cursor *Cursor) renderView(view request.View) (hasMore bool) {
+	if !cursor.started {
+		cursor.started = true
+		cursor.renderer.RenderStart(&cursor.encoder)
+	}
+	for event := range view.Output[min(cursor.outputOffset, len(view.Output)):].Events() {
+		if len(cursor.encoder.buffer) >= MaxBatchBytes {
+			return true
+		}
+		cursor.outputOffset = cap(view.Output) - cap(event.Data) + len(event.Data) // Data is a subslice of Output.
+		cursor.renderer.RenderEvent(&cursor.encoder, event)
+	}
+	if view.GetResult() != nil {
+		cursor.ended = true
+		cursor.renderer.RenderEnd(&cursor.encoder, view)
+	}
+	return false
+}
+
+// HasEnded reports whether the cursor has passed the stream's last event.
+func (cursor *Cursor) HasEnded() bool { return cursor.ended }
+
+// GetLastNumber returns the number of the last event that the cursor has passed, yielded or not.
+func (cursor *Cursor) GetLastNumber() int { return cursor.encoder.nextNumber - 1 }

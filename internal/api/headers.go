@@ -1,0 +1,79 @@
+package api
+
+import (
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/openai"
+)
+
+const (
+	// MaxIdempotencyKeyBytes bounds an Idempotency-Key, without its quotes.
+	MaxIdempotencyKeyBytes = 256
+
+	idempotencyKeyHeader = "Idempotency-Key"
+	lastEventIDHeader    = "Last-Event-ID"
+)
+
+var (
+	quotedKeyPattern   = regexp.MustCompile(`^"([^"\\]|\\["\\])*"$`)
+	traceparentPattern = regexp.MustCompile(`^00-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}$`)
+	keyUnescaper       = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
+)
+
+// parseIdempotencyKey accepts a bare key or a structured-field string. It returns "" if the header is absent.
+func parseIdempotencyKey(header http.Header) (string, error) {
+	rejectKey := func(format string, arguments ...any) (string, error) {
+		return "", openai.NewInvalidRequestError(idempotencyKeyHeader, "invalid_idempotency_key", format, arguments...)
+	}
+	values := header.Values(idempotencyKeyHeader)
+	if len(values) == 0 {
+		return "", nil
+	}
+	if len(values) > 1 {
+		return rejectKey("The request has %d Idempotency-Key headers; expected one.", len(values))
+	}
+	key := values[0]
+	if strings.HasPrefix(key, `"`) {
+		if !quotedKeyPattern.MatchString(key) {
+			return rejectKey("Idempotency-Key starts with a quote but is not a valid quoted string.")
+		}
+		key = keyUnescaper.Replace(key[1 : len(key)-1])
+	}
+	if key == "" || len(key) > MaxIdempotencyKeyBytes {
+		return rejectKey("Idempotency-Key has %d bytes; expected 1 to %d.", len(key), MaxIdempotencyKeyBytes)
+	}
+	return key, nil
+}
+
+func parseLastEventID(header http.Header) (int, error) {
+	return parseEventNumber(lastEventIDHeader, header.Get(lastEventIDHeader))
+}
+
+// parseEventNumber returns eventstream.FromStart for empty text.
+func parseEventNumber(param, text string) (int, error) {
+	if text == "" {
+		return eventstream.FromStart, nil
+	}
+	number, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, openai.NewInvalidRequestError(param, "invalid_event_id",
+			"Invalid value for '%s': expected the number of a received event, got %.64q.", param, text)
+	}
+	return int(number), nil
+}
+
+// parseTraceparent returns "" for an invalid header, which W3C Trace Context says to ignore.
+func parseTraceparent(header http.Header) string {
+	traceparent := header.Get("Traceparent")
+	if !traceparentPattern.MatchString(traceparent) {
+		return ""
+	}
+	if fields := strings.Split(traceparent, "-"); strings.Trim(fields[1], "0") == "" || strings.Trim(fields[2], "0") == "" {
+		return ""
+	}
+	return traceparent
+}

@@ -1,0 +1,120 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"lengthwise/internal/predictor"
+	"lengthwise/internal/request"
+)
+
+// Backend stores and runs requests. Its errors are those of package request;
+// any other error is treated as request.ErrUnavailable.
+type Backend interface {
+	// Submit returns after the request is committed. For a known idempotencyKey it
+	// returns the existing ID, request.ErrKeyConflict or request.ErrExpired.
+	Submit(ctx context.Context, spec *request.Spec, idempotencyKey string) (request.ID, error)
+	// Subscribe follows a request on the local replica.
+	Subscribe(ctx context.Context, caller string, id request.ID) (request.Subscription, error)
+	// Get is a linearizable read.
+	Get(ctx context.Context, caller string, id request.ID) (request.View, error)
+	// Cancel ends a request, unless it has already ended.
+	Cancel(ctx context.Context, caller string, id request.ID) error
+	// Delete cancels a request and erases its result.
+	Delete(ctx context.Context, caller string, id request.ID) error
+	// CheckReady returns nil if this replica can accept and run a request.
+	CheckReady() error
+}
+
+// Options configures a Server. Backend, Predict and GetModels are required.
+type Options struct {
+	Backend Backend
+	// Predict returns the reply length distribution of a request.
+	Predict func(predictor.Input) predictor.Distribution
+	// GetModels returns the configured models. It is called for every request.
+	GetModels func() []string
+	// APIKeys maps each bearer key to its caller. A caller may have several keys.
+	// Without any, every client is AnonymousCaller and calls from web pages are refused.
+	APIKeys map[string]string
+	// TLS enables HTTPS.
+	TLS *tls.Config
+	// KeepAliveInterval is the longest idle time on a stream. The default is 1 s.
+	KeepAliveInterval time.Duration
+	Limits            Limits
+	// Observer, if set, is called once after every call, on the call's goroutine.
+	Observer func(Observation)
+	Logger   *slog.Logger
+}
+
+// Limits bounds the resources that clients can hold.
+type Limits struct {
+	// MaxBodyBytes bounds one request body. The default is 8 MiB.
+	MaxBodyBytes int64
+	// MaxBufferedBodyBytes bounds the sum of the bodies that are being read or
+	// submitted. The default is 256 MiB, and the minimum twice MaxBodyBytes.
+	MaxBufferedBodyBytes int64
+	// MaxHeaderBytes bounds the request line and headers. The default is 32 KiB.
+	MaxHeaderBytes int
+	// MaxConnections bounds the open client connections. The default is 50,000.
+	MaxConnections int
+	// HeaderTimeout bounds the TLS handshake and the reading of headers. The default is 10 s.
+	HeaderTimeout time.Duration
+	// BodyTimeout bounds the reading of one body. The default is 30 s.
+	BodyTimeout time.Duration
+	// WriteTimeout bounds one blocked write to a client. The default is 30 s.
+	WriteTimeout time.Duration
+	// IdleTimeout bounds the time between calls on a connection. The default is 120 s.
+	IdleTimeout time.Duration
+}
+
+func (options *Options) applyDefaults() {
+	options.KeepAliveInterval = cmp.Or(options.KeepAliveInterval, time.Second)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	limits := &options.Limits
+	limits.MaxBodyBytes = cmp.Or(limits.MaxBodyBytes, 8<<20)
+	limits.MaxBufferedBodyBytes = max(cmp.Or(limits.MaxBufferedBodyBytes, 256<<20), 2*limits.MaxBodyBytes)
+	limits.MaxHeaderBytes = cmp.Or(limits.MaxHeaderBytes, 32<<10)
+	limits.MaxConnections = cmp.Or(limits.MaxConnections, 50_000)
+	limits.HeaderTimeout = cmp.Or(limits.HeaderTimeout, 10*time.Second)
+	limits.BodyTimeout = cmp.Or(limits.BodyTimeout, 30*time.Second)
+	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, 30*time.Second)
+	limits.IdleTimeout = cmp.Or(limits.IdleTimeout, 120*time.Second)
+}
+
+// Observation describes one finished HTTP call. Route, Status and Model have bounded cardinality.
+type Observation struct {
+	// Route is the matched pattern, such as "POST /v1/chat/completions", or "unmatched".
+	Route  string
+	Status int
+	// ErrorCode is the code of the error response or terminal error event, if any.
+	ErrorCode string
+	// Aborted reports that the response did not reach its end.
+	Aborted bool
+	Stream  bool
+	// Resumed reports that the call continued a stream after a given event.
+	Resumed bool
+	Caller  string
+	// Model is a configured model, or empty if the call named none.
+	Model string
+	// ID is zero if the call reached no request.
+	ID          request.ID
+	Traceparent string
+	StartTime   time.Time
+	// TimeToFirstToken is the time from StartTime until the call first saw output, or 0 if it saw none.
+	TimeToFirstToken time.Duration
+	Duration         time.Duration
+	// TokenCount is the request's output token count when the call ended.
+	TokenCount int
+	// Summary is the last state of the request that the call read, or nil.
+	Summary *request.Summary
+}
+
+// Status is a snapshot of a Server's resource use.
+type Status struct {
+	ConnectionCount   int64
+	StreamCount       int64
+	BufferedBodyBytes int64
+}

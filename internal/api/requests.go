@@ -1,0 +1,121 @@
+package api
+
+import (
+	"encoding/json"
+	"strings"
+
+	"lengthwise/internal/api/completion"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+type requestStatus struct {
+	ID              string          `json:"id"`
+	Object          string          `json:"object"`
+	Model           string          `json:"model"`
+	Status          string          `json:"status"`
+	OutputText      string          `json:"output_text"`
+	OutputTokens    int             `json:"output_tokens"`
+	FinishReason    *string         `json:"finish_reason"`
+	Error           *openai.Error   `json:"error"`
+	Usage           json.RawMessage `json:"usage"`
+	AttemptCount    uint32          `json:"attempt_count"`
+	PreemptionCount uint32          `json:"preemption_count"`
+	Timings         requestTimings  `json:"timings"`
+	// Result is the non-streaming response body of a completed request.
+	Result json.RawMessage `json:"result"`
+}
+
+// requestTimings holds Unix seconds and durations from acceptance. A field is null before its event.
+type requestTimings struct {
+	AcceptedAt                   *float64 `json:"accepted_at"`
+	StartedAt                    *float64 `json:"started_at"`
+	FirstTokenAt                 *float64 `json:"first_token_at"`
+	FinishedAt                   *float64 `json:"finished_at"`
+	QueueMilliseconds            *float64 `json:"queue_ms"`
+	TimeToFirstTokenMilliseconds *float64 `json:"time_to_first_token_ms"`
+	TotalMilliseconds            *float64 `json:"total_ms"`
+}
+
+type deletion struct {
+	ID      string `json:"id"`
+	Object  string `json:"object"`
+	Deleted bool   `json:"deleted"`
+}
+
+func requireID(next handler) handler {
+	return func(call *call) error {
+		id, ok := request.ParseID(call.request.PathValue("id"))
+		if !ok {
+			return request.ErrNotFound
+		}
+		call.setRequestID(id)
+		return next(call)
+	}
+}
+
+func getRequest(call *call) error {
+	view, err := call.getView()
+	if err != nil {
+		return err
+	}
+	return call.writeValue(buildRequestStatus(call.observation.ID, view))
+}
+
+func streamRequest(call *call) error {
+	resumeAfter, err := parseLastEventID(call.request.Header)
+	if err != nil {
+		return err
+	}
+	return call.streamStored(resumeAfter, newRenderer)
+}
+
+func cancelRequest(call *call) error {
+	if err := call.backend.Cancel(call.request.Context(), call.observation.Caller, call.observation.ID); err != nil {
+		return err
+	}
+	return getRequest(call)
+}
+
+func deleteRequest(call *call) error { return call.deleteObject("request") }
+
+func (call *call) deleteObject(object string) error {
+	if err := call.backend.Delete(call.request.Context(), call.observation.Caller, call.observation.ID); err != nil {
+		return err
+	}
+	return call.writeValue(deletion{ID: call.observation.ID.String(), Object: object, Deleted: true})
+}
+
+func buildRequestStatus(id request.ID, view request.View) requestStatus {
+	status := requestStatus{
+		ID: id.String(), Object: "request", Model: view.GetSpec().GetModel(),
+		Status:     strings.ToLower(view.Status.String()),
+		OutputText: openai.ExtractText(view.Output), OutputTokens: view.TokenCount,
+		AttemptCount: view.AttemptCount, PreemptionCount: view.PreemptionCount,
+		Timings: buildTimings(view.Summary),
+	}
+	if failure := view.Result.GetFailure(); failure != nil {
+		status.Error = openai.ConvertFailure(failure)
+	} else if view.Result != nil {
+		status.FinishReason, status.Result = &view.Result.FinishReason, completion.BuildResult(id, view)
+	}
+	if usage := view.Result.GetUsage(); usage != nil {
+		status.Usage = completion.EncodeUsage(usage)
+	}
+	return status
+}
+
+func buildTimings(summary *request.Summary) (timings requestTimings) {
+	convertTime := func(microseconds int64) (unixSeconds, elapsedMilliseconds *float64) {
+		if microseconds == 0 {
+			return nil, nil
+		}
+		elapsed := max(microseconds-summary.AcceptTime, 0) // Successive leaders' clocks may be skewed.
+		return new(float64(microseconds) / 1e6), new(float64(elapsed) / 1e3)
+	}
+	timings.AcceptedAt, _ = convertTime(summary.AcceptTime)
+	timings.StartedAt, timings.QueueMilliseconds = convertTime(summary.StartTime)
+	timings.FirstTokenAt, timings.TimeToFirstTokenMilliseconds = convertTime(summary.FirstTokenTime)
+	timings.FinishedAt, timings.TotalMilliseconds = convertTime(summary.FinishTime)
+	return timings
+}

@@ -1,0 +1,109 @@
+// Package api serves the OpenAI-compatible client API over HTTP/1.1. It holds no
+// request state: every response is rendered from a Backend's committed state, so
+// any replica can answer any call and resume any stream.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+)
+
+// refusalConnectionCount is the number of connections over Limits.MaxConnections
+// that receive an error response. Further ones are closed at once.
+const refusalConnectionCount = 256
+
+// Server is one replica's client API.
+type Server struct {
+	options       Options
+	httpServer    *http.Server
+	mux           *http.ServeMux
+	authenticator authenticator
+	cancelCalls   context.CancelFunc
+	connections   sync.WaitGroup
+	batchBuffers  sync.Pool
+
+	connectionCount   atomic.Int64
+	streamCount       atomic.Int64
+	bufferedBodyBytes atomic.Int64
+}
+
+// clientConnection is the value of connectionKey in a request's context.
+type clientConnection struct {
+	net.Conn
+	exceedsLimit bool
+}
+
+type connectionKey struct{}
+
+// NewServer returns a server that is not yet listening.
+func NewServer(options Options) *Server {
+	options.applyDefaults()
+	ctx, cancel := context.WithCancel(context.Background())
+	server := &Server{options: options, authenticator: newAuthenticator(options.APIKeys), cancelCalls: cancel}
+	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
+	server.mux = server.buildMux()
+	server.httpServer = &http.Server{
+		Handler:           http.HandlerFunc(server.routeRequest),
+		MaxHeaderBytes:    options.Limits.MaxHeaderBytes,
+		ReadHeaderTimeout: options.Limits.HeaderTimeout,
+		IdleTimeout:       options.Limits.IdleTimeout,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       server.registerConnection,
+		ConnState:         server.trackConnection,
+		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+	}
+	return server
+}
+
+// Serve accepts connections until Close, and then returns nil. It closes listener.
+func (server *Server) Serve(listener net.Listener) error {
+	if server.options.TLS != nil {
+		config := server.options.TLS.Clone()
+		config.NextProtos = []string{"http/1.1"}
+		config.DynamicRecordSizingDisabled = true // Otherwise a batch over 1.2 KB takes several writes.
+		listener = tls.NewListener(listener, config)
+	}
+	if err := server.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close aborts every connection, so that clients resume elsewhere, and waits for all calls to return.
+func (server *Server) Close() error {
+	err := server.httpServer.Close()
+	server.cancelCalls()
+	server.connections.Wait()
+	return err
+}
+
+// GetStatus returns the current resource use.
+func (server *Server) GetStatus() Status {
+	return Status{
+		ConnectionCount:   server.connectionCount.Load(),
+		StreamCount:       server.streamCount.Load(),
+		BufferedBodyBytes: server.bufferedBodyBytes.Load(),
+	}
+}
+
+func (server *Server) registerConnection(ctx context.Context, connection net.Conn) context.Context {
+	server.connections.Add(1)
+	excessCount := server.connectionCount.Add(1) - int64(server.options.Limits.MaxConnections)
+	if excessCount > refusalConnectionCount {
+		_ = connection.Close()
+	}
+	return context.WithValue(ctx, connectionKey{}, clientConnection{Conn: connection, exceedsLimit: excessCount > 0})
+}
+
+func (server *Server) trackConnection(_ net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		server.connectionCount.Add(-1)
+		server.connections.Done()
+	}
+}

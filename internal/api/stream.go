@@ -1,0 +1,147 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// stream sends one request's events to one client.
+type stream struct {
+	*call
+	cursor *eventstream.Cursor
+	// isActive records a write since the last keep-alive tick.
+	isActive bool
+}
+
+// streamAccepted answers a streaming POST. Unless it resumes, the headers and
+// the first events do not wait for the local replica to apply the request.
+func (call *call) streamAccepted(accepted acceptance) error {
+	if accepted.resumeAfter != eventstream.FromStart {
+		return call.streamStored(accepted.resumeAfter, newRenderer)
+	}
+	stream := &stream{call: call, cursor: eventstream.NewCursor(accepted.renderer, eventstream.FromStart)}
+	if err := stream.writeView(request.View{}); err != nil {
+		return err
+	}
+	subscription, err := call.openSubscription()
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	return stream.followSubscription(subscription)
+}
+
+// streamStored sends the events of an existing request whose numbers exceed resumeAfter.
+func (call *call) streamStored(resumeAfter int, buildRenderer func(request.ID, *request.Spec) (eventstream.Renderer, error)) error {
+	call.observation.Stream, call.observation.Resumed = true, resumeAfter != eventstream.FromStart
+	subscription, err := call.openSubscription()
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	view, err := subscription.Read()
+	if err != nil {
+		return err
+	}
+	renderer, err := buildRenderer(call.observation.ID, view.GetSpec())
+	if err != nil {
+		return err
+	}
+	stream := &stream{call: call, cursor: eventstream.NewCursor(renderer, resumeAfter)}
+	if err := stream.writeFirstBatch(view, resumeAfter); err != nil || call.request.Method == http.MethodHead {
+		return err
+	}
+	return stream.followSubscription(subscription)
+}
+
+// writeFirstBatch checks that event resumeAfter exists. If the local view lacks
+// it, a linearizable read tells a lagging replica from an invalid number.
+func (stream *stream) writeFirstBatch(view request.View, resumeAfter int) error {
+	stream.recordView(view)
+	batch, _ := stream.cursor.Advance(make([]byte, chunkHeaderBytes), view)
+	if stream.cursor.GetLastNumber() < resumeAfter && !stream.cursor.HasEnded() {
+		latest, err := stream.getView()
+		if err != nil {
+			return err
+		}
+		batch, _ = stream.cursor.Advance(batch, latest)
+	}
+	if lastNumber := stream.cursor.GetLastNumber(); lastNumber < resumeAfter {
+		return openai.NewInvalidRequestError(lastEventIDHeader, "invalid_event_id",
+			"Cannot resume after event %d: the stream's latest event is %d.", resumeAfter, lastNumber)
+	}
+	return stream.writeBatch(batch)
+}
+
+// followSubscription is the per-token path. Its select has no timer channel and no channel
+// shared between streams: ticks and cancellation both arrive through interrupts.
+func (stream *stream) followSubscription(subscription request.Subscription) error {
+	stream.server.streamCount.Add(1)
+	defer stream.server.streamCount.Add(-1)
+	interrupts := make(chan struct{}, 1)
+	sendInterrupt := func() {
+		select {
+		case interrupts <- struct{}{}:
+		default:
+		}
+	}
+	defer context.AfterFunc(stream.request.Context(), sendInterrupt)()
+	tickInterval := stream.server.options.KeepAliveInterval / 2
+	timer := time.AfterFunc(tickInterval, sendInterrupt)
+	defer timer.Stop()
+
+	err := stream.writeUpdate(subscription)
+	for err == nil && !stream.cursor.HasEnded() {
+		select {
+		case <-subscription.Updates():
+			err = stream.writeUpdate(subscription)
+		case <-interrupts:
+			timer.Reset(tickInterval)
+			err = stream.handleInterrupt(subscription)
+		}
+	}
+	stream.observation.ErrorCode = stream.observation.Summary.GetResult().GetFailure().GetCode()
+	return err
+}
+
+func (stream *stream) handleInterrupt(subscription request.Subscription) error {
+	if stream.request.Context().Err() != nil {
+		return errAborted
+	}
+	stream.extendWriteDeadline()
+	if stream.isActive {
+		stream.isActive = false
+		return nil
+	}
+	// A keep-alive claims that this replica can still continue the stream.
+	if err := stream.writeUpdate(subscription); err != nil || stream.isActive {
+		return err
+	}
+	return stream.writeBatch(append(make([]byte, chunkHeaderBytes, 32), eventstream.KeepAlive...))
+}
+
+func (stream *stream) writeUpdate(subscription request.Subscription) error {
+	view, err := subscription.Read()
+	if err != nil {
+		return err
+	}
+	stream.recordView(view)
+	return stream.writeView(view)
+}
+
+func (stream *stream) writeView(view request.View) (err error) {
+	batch := stream.server.batchBuffers.Get().(*[]byte)
+	for hasMore := true; hasMore && err == nil; {
+		*batch, hasMore = stream.cursor.Advance((*batch)[:chunkHeaderBytes], view)
+		err = stream.writeBatch(*batch)
+	}
+	if cap(*batch) <= 2*eventstream.MaxBatchBytes {
+		stream.server.batchBuffers.Put(batch)
+	}
+	return err
+}

@@ -1,0 +1,127 @@
+package api
+
+import (
+	"lengthwise/internal/api/completion"
+	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/api/fingerprint"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// submission is a parsed request body of any endpoint.
+type submission struct {
+	parsed       *openai.Request
+	fingerprint  []byte
+	presentation presentation
+	stream       bool
+	background   bool
+}
+
+// acceptance is what a call needs after Submit. It does not reference the body.
+type acceptance struct {
+	renderer    eventstream.Renderer
+	resumeAfter int
+	background  bool
+}
+
+func newCompletionHandler(endpoint request.Endpoint) handler {
+	parseBody := func(body []byte) (submission, error) {
+		parsed, err := openai.ParseRequest(endpoint, body)
+		if err != nil {
+			return submission{}, err
+		}
+		return submission{
+			parsed: parsed, fingerprint: fingerprint.Compute(endpoint.String(), parsed.Body),
+			presentation: newCompletionPresentation(parsed.IncludeUsage), stream: parsed.Stream,
+		}, nil
+	}
+	return func(call *call) error {
+		accepted, err := call.submitRequest(parseBody)
+		if err != nil {
+			return err
+		}
+		if call.observation.Stream {
+			return call.streamAccepted(accepted)
+		}
+		view, err := call.waitForSuccess()
+		if err != nil {
+			return err
+		}
+		return call.writeResult(completion.BuildResult(call.observation.ID, view))
+	}
+}
+
+func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acceptance, error) {
+	defer call.releaseBody()
+	key, err := parseIdempotencyKey(call.request.Header)
+	if err != nil {
+		return acceptance{}, err
+	}
+	resumeAfter, err := parseLastEventID(call.request.Header)
+	if err != nil {
+		return acceptance{}, err
+	}
+	if key == "" && resumeAfter > 0 {
+		return acceptance{}, openai.NewInvalidRequestError(idempotencyKeyHeader, "missing_idempotency_key",
+			"Last-Event-ID needs an Idempotency-Key: the original key, or the request ID.")
+	}
+	body, err := call.readBody()
+	if err != nil {
+		return acceptance{}, err
+	}
+	submitted, err := parseBody(body)
+	if err != nil {
+		return acceptance{}, err
+	}
+	if err := call.selectModel(submitted.parsed.Model); err != nil {
+		return acceptance{}, err
+	}
+	call.observation.Stream = submitted.stream
+	spec := call.buildSpec(submitted)
+	id, err := call.backend.Submit(call.request.Context(), spec, key)
+	if err != nil {
+		return acceptance{}, err
+	}
+	call.setRequestID(id)
+	renderer, err := newRenderer(id, spec)
+	return acceptance{renderer: renderer, resumeAfter: resumeAfter, background: submitted.background}, err
+}
+
+func (call *call) buildSpec(submitted submission) *request.Spec {
+	caller := call.observation.Caller
+	survival := call.server.options.Predict(submitted.parsed.BuildPredictorInput(caller))
+	spec := submitted.parsed.BuildSpec(caller)
+	spec.Fingerprint = submitted.fingerprint
+	spec.Presentation = submitted.presentation
+	spec.Background = submitted.background
+	spec.Survival = survival[:]
+	spec.Traceparent = call.observation.Traceparent
+	return spec
+}
+
+// waitForSuccess returns the request's terminal view, or its failure as an error.
+func (call *call) waitForSuccess() (request.View, error) {
+	subscription, err := call.openSubscription()
+	if err != nil {
+		return request.View{}, err
+	}
+	defer subscription.Close()
+	for {
+		view, err := subscription.Read()
+		if err != nil {
+			return view, err
+		}
+		call.recordView(view)
+		if failure := view.GetResult().GetFailure(); failure != nil {
+			return view, call.newTerminalError(failure)
+		}
+		if view.GetResult() != nil {
+			return view, nil
+		}
+		select {
+		case <-subscription.Updates():
+		case <-call.request.Context().Done():
+			return view, errAborted
+		}
+	}
+}
