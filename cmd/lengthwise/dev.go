@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"lengthwise/internal/config"
+	"lengthwise/internal/devcluster"
+	"lengthwise/internal/simserver"
+)
+
+func init() { rootCommand.AddCommand(newDevCommand()) }
+
+func newDevCommand() *cobra.Command {
+	var policy string
+	options := devcluster.Options{
+		PreferDefaultPorts: true,
+		EditConfig:         func(generated *config.Config) { generated.Scheduler.Policy = policy },
+	}
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a local cluster with simulated servers",
+		Long: "Run gateway replicas and simulated servers as separate processes on loopback, until Ctrl-C or SIGTERM.\n" +
+			"Ports start at 8081 (clients), 7081 (peers), 9081 (admin) and 10001 (servers). A busy port is replaced by a free one.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runDevCluster(command, options) },
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.GatewayCount, "gateways", devcluster.DefaultGatewayCount, "number of gateway replicas")
+	flags.IntVar(&options.ServerCount, "servers", devcluster.DefaultServerCount, "number of simulated servers")
+	flags.IntVar(&options.SlotCount, "slots", simserver.DefaultSlotCount, "concurrent generations per server")
+	flags.Float64Var(&options.TimeScale, "time-scale", 1, "speed up the simulated servers by this factor")
+	flags.StringVar(&policy, "policy", "", "scheduling policy, as scheduler.policy in the configuration")
+	flags.StringVar(&options.Directory, "dir", "", "keep the configuration, data and logs in this directory (default: temporary)")
+	return command
+}
+
+func runDevCluster(command *cobra.Command, options devcluster.Options) (err error) {
+	if min(options.GatewayCount, options.ServerCount, options.SlotCount) < 1 {
+		return fmt.Errorf("--gateways=%d, --servers=%d and --slots=%d, expected at least 1 each",
+			options.GatewayCount, options.ServerCount, options.SlotCount)
+	}
+	if options.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	ctx := command.Context()
+	cluster, err := devcluster.Start(ctx, options)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	if err = printDevCluster(command.OutOrStdout(), cluster); err == nil {
+		<-ctx.Done()
+	}
+	return errors.Join(err, cluster.Close())
+}
+
+func printDevCluster(output io.Writer, cluster *devcluster.Cluster) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Lengthwise is ready: %d gateways and %d simulated servers.\n\n", len(cluster.Gateways), len(cluster.Servers))
+	fmt.Fprintln(table, "REPLICA\tAPI\tDASHBOARD\tPID")
+	for _, gateway := range cluster.Gateways {
+		fmt.Fprintf(table, "%s\t%s/v1\t%s\t%d\n", gateway.Name, gateway.URL, gateway.AdminURL, gateway.GetPID())
+	}
+	fmt.Fprintf(table, "\nConfiguration, data and logs: %s\nPress Ctrl-C to stop. Stream a reply with:\n\n", cluster.Directory)
+	fmt.Fprintf(table, `curl -N %s/v1/chat/completions -H 'Content-Type: application/json' `+
+		`-d '{"model":%q,"stream":true,"messages":[{"role":"user","content":"Hello"}]}'`+"\n",
+		cluster.Gateways[0].URL, cluster.Config.Pools[0].Model)
+	return table.Flush()
+}

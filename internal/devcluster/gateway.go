@@ -1,0 +1,75 @@
+package devcluster
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+)
+
+// Gateway is a `lengthwise serve` process.
+type Gateway struct {
+	*Process
+	// URL and AdminURL are the base URLs of the client API (without /v1) and of the admin API.
+	URL, AdminURL string
+	DataDirectory string
+	cluster       *Cluster
+}
+
+// ReplicaStatus is the part of GET /admin/v1/replica that locates leaders.
+type ReplicaStatus struct {
+	// Shards holds every shard's leader as this replica knows it.
+	Shards []ShardStatus `json:"shards"`
+	// Cells holds the cells that this replica hosts.
+	Cells []CellStatus `json:"cells"`
+}
+
+// ShardStatus names a shard's leader. Leader is empty if it is unknown.
+type ShardStatus struct {
+	Leader string `json:"leader"`
+	Term   uint64 `json:"term"`
+}
+
+// CellStatus identifies a cell.
+type CellStatus struct {
+	Model string `json:"model"`
+	Index int    `json:"index"`
+}
+
+func (c *Cluster) newGateway(index int) *Gateway {
+	replica, scheme := c.Config.Replicas[index], "http://"
+	if c.Config.TLS.CertFile != "" {
+		scheme = "https://"
+	}
+	dataDirectory := filepath.Join(c.Directory, replica.Name, "data")
+	process := c.newProcess(replica.Name, "serve", "--config", c.ConfigPath, "--node", replica.Name, "--data-dir", dataDirectory)
+	if prepareThread := c.options.PrepareGatewayThread; prepareThread != nil {
+		process.prepareThread = func() error { return prepareThread(index) }
+	}
+	return &Gateway{Process: process, URL: scheme + replica.Listen, AdminURL: scheme + replica.Admin, DataDirectory: dataDirectory, cluster: c}
+}
+
+// FindGateway returns the gateway with the given replica name, or nil.
+func (c *Cluster) FindGateway(name string) *Gateway {
+	for _, gateway := range c.Gateways {
+		if gateway.Name == name {
+			return gateway
+		}
+	}
+	return nil
+}
+
+// WaitUntilReady waits until /readyz answers 200. It fails if the process exits.
+func (g *Gateway) WaitUntilReady(ctx context.Context) error {
+	return g.cluster.waitUntilHealthy(ctx, g.Process, g.URL+"/readyz")
+}
+
+// GetStatus queries the admin API.
+func (g *Gateway) GetStatus(ctx context.Context) (ReplicaStatus, error) {
+	return fetchJSON[ReplicaStatus](ctx, g.cluster, g.AdminURL+"/admin/v1/replica", g.cluster.options.ClusterSecret)
+}
+
+// WipeData kills the gateway and removes its data directory.
+func (g *Gateway) WipeData() error {
+	g.Kill()
+	return os.RemoveAll(g.DataDirectory)
+}
