@@ -1,0 +1,121 @@
+// Package memnet is an in-memory TCP-like network with fault injection, for
+// tests inside a testing/synctest bubble. Addresses have the form "host:port";
+// hosts exist once they are named. It starts no goroutines, and all methods are
+// safe for concurrent use.
+package memnet
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// Options configures a Network. The zero value has no latency.
+type Options struct {
+	// Seed determines the sequence of latencies.
+	Seed uint64
+	// Latency is the least one-way delay between two hosts; Jitter is the largest random addition.
+	Latency, Jitter time.Duration
+}
+
+// route is one direction between two hosts.
+type route struct{ from, to string }
+
+// Network connects hosts.
+type Network struct {
+	mutex       sync.Mutex // Guards the network and all its listeners and connections.
+	options     Options
+	random      *rand.Rand
+	lastPort    int
+	listeners   map[address]*listener
+	connections map[*connection]struct{}
+	blocked     map[route]bool
+	silentHosts map[string]bool
+	// routesChanged is closed and replaced when a route may have opened.
+	routesChanged chan struct{}
+}
+
+// New returns a network without faults.
+func New(options Options) *Network {
+	return &Network{
+		options:       options,
+		random:        rand.New(rand.NewPCG(options.Seed, 0)),
+		lastPort:      32767,
+		listeners:     map[address]*listener{},
+		connections:   map[*connection]struct{}{},
+		blocked:       map[route]bool{},
+		silentHosts:   map[string]bool{},
+		routesChanged: make(chan struct{}),
+	}
+}
+
+// SetLatency changes the one-way delay of later writes and dials.
+func (n *Network) SetLatency(latency, jitter time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.options.Latency, n.options.Jitter = latency, jitter
+}
+
+// Partition stalls all data and dials between two sets of hosts until Heal. Partitions accumulate.
+func (n *Network) Partition(left, right []string) {
+	n.PartitionOneWay(left, right)
+	n.PartitionOneWay(right, left)
+}
+
+// PartitionOneWay stalls data from sources to destinations, and dials in both directions, until Heal.
+func (n *Network) PartitionOneWay(sources, destinations []string) {
+	n.changeRoutes(func() {
+		for _, from := range sources {
+			for _, to := range destinations {
+				n.blocked[route{from, to}] = true
+			}
+		}
+	})
+}
+
+// Heal ends all partitions. Stalled data is then delivered.
+func (n *Network) Heal() { n.changeRoutes(func() { clear(n.blocked) }) }
+
+// SetSilent stalls or resumes all traffic between host and other hosts.
+// SetSilent followed by Crash models a power loss: nobody sees the resets.
+func (n *Network) SetSilent(host string, silent bool) {
+	n.changeRoutes(func() { n.silentHosts[host] = silent })
+}
+
+// Crash closes the host's listeners and resets its connections. Dials to it are refused until it listens again.
+func (n *Network) Crash(host string) {
+	n.changeRoutes(func() {
+		for _, l := range n.listeners {
+			if l.address.host == host {
+				l.closeLocked()
+			}
+		}
+		for c := range n.connections {
+			if c.address.host == host {
+				c.resetLocked()
+			}
+		}
+	})
+}
+
+func (n *Network) changeRoutes(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+	close(n.routesChanged)
+	n.routesChanged = make(chan struct{})
+	for c := range n.connections {
+		c.changed.Broadcast()
+	}
+}
+
+func (n *Network) isOpenLocked(from, to string) bool {
+	return from == to || !n.blocked[route{from, to}] && !n.silentHosts[from] && !n.silentHosts[to]
+}
+
+func (n *Network) drawLatencyLocked(from, to string) time.Duration {
+	if from == to {
+		return 0
+	}
+	return n.options.Latency + time.Duration(n.random.Int64N(int64(n.options.Jitter)+1))
+}

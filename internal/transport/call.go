@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// ErrUnreachable reports that a peer is not Connected or its queue is full. The call may have run.
+var ErrUnreachable = errors.New("peer unreachable")
+
+// RemoteError is the error returned by a call's handler. Only its text is transmitted, also for a local call.
+type RemoteError struct{ Message string }
+
+func (err *RemoteError) Error() string { return err.Message }
+
+type callResult struct {
+	payload []byte
+	err     error
+}
+
+// Call runs the peer's handler for kind and returns its reply. It takes ownership
+// of payload, and fails with ErrUnreachable as soon as the peer is not Connected.
+// The local name is a valid destination.
+func (t *Transport) Call(ctx context.Context, to string, kind Kind, payload []byte) ([]byte, error) {
+	result := t.routeCall(ctx, to, frame{frameType: frameCall, kind: kind, payload: payload})
+	if result.err != nil {
+		return nil, fmt.Errorf("call replica %q with kind=%d: %w", to, kind, result.err)
+	}
+	return result.payload, nil
+}
+
+func (t *Transport) routeCall(ctx context.Context, to string, call frame) callResult {
+	if err := errors.Join(ctx.Err(), checkPayloadSize(len(call.payload))); err != nil {
+		return callResult{err: err}
+	}
+	if to == t.name {
+		return t.callLocally(ctx, call)
+	}
+	if p := t.getPeer(to); p != nil {
+		if c := p.connection.Load(); c != nil {
+			return c.callPeer(ctx, call)
+		}
+	}
+	return callResult{err: ErrUnreachable}
+}
+
+func (t *Transport) callLocally(ctx context.Context, call frame) callResult {
+	result := t.runCallHandler(ctx, t.name, call)
+	if result.err != nil && ctx.Err() != nil {
+		result.err = ctx.Err()
+	}
+	return result
+}
+
+func (t *Transport) runCallHandler(ctx context.Context, from string, call frame) callResult {
+	handler := t.callHandlers[call.kind].Load()
+	if handler == nil {
+		return callResult{err: &RemoteError{Message: "no handler registered"}}
+	}
+	reply, err := (*handler)(ctx, from, call.payload)
+	if err == nil {
+		err = checkPayloadSize(len(reply))
+	}
+	if err != nil {
+		return callResult{err: &RemoteError{Message: err.Error()}}
+	}
+	return callResult{payload: reply}
+}
+
+func (c *connection) callPeer(ctx context.Context, call frame) callResult {
+	results := make(chan callResult, 1)
+	c.mutex.Lock()
+	c.lastCallID++
+	call.callID = c.lastCallID
+	c.outboundCalls[call.callID] = results
+	c.mutex.Unlock()
+	// The state is checked after registration, so that a concurrent failOutboundCalls cannot miss this call.
+	if c.ctx.Err() != nil || c.peer.getState() != Connected || !c.queue.push(call, maxQueueSize) {
+		c.finishOutboundCall(call.callID, callResult{err: ErrUnreachable})
+	}
+	select {
+	case result := <-results:
+		return result
+	case <-ctx.Done():
+		c.queue.push(frame{frameType: frameCancel, callID: call.callID}, maxQueueSize)
+		c.finishOutboundCall(call.callID, callResult{err: ctx.Err()})
+		return <-results
+	}
+}
+
+func (c *connection) finishOutboundCall(callID uint32, result callResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if results, pending := c.outboundCalls[callID]; pending {
+		delete(c.outboundCalls, callID)
+		results <- result
+	}
+}
+
+func (c *connection) failOutboundCalls() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, results := range c.outboundCalls {
+		results <- callResult{err: ErrUnreachable}
+	}
+	clear(c.outboundCalls)
+}
+
+func (c *connection) startInboundCall(call frame) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.mutex.Lock()
+	c.inboundCalls[call.callID] = cancel
+	c.mutex.Unlock()
+	c.peer.transport.goroutines.Go(func() {
+		defer c.cancelInboundCall(call.callID)
+		result := c.peer.transport.runCallHandler(ctx, c.peer.name, call)
+		reply := frame{frameType: frameReply, callID: call.callID, payload: result.payload}
+		if result.err != nil {
+			reply.frameType, reply.payload = frameError, []byte(result.err.Error())
+		}
+		if !c.queue.push(reply, maxQueueSize) {
+			c.cancel() // Otherwise the caller would wait for a dropped reply.
+		}
+	})
+}
+
+func (c *connection) cancelInboundCall(callID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cancel, running := c.inboundCalls[callID]; running {
+		delete(c.inboundCalls, callID)
+		cancel()
+	}
+}

@@ -1,0 +1,217 @@
+// Package transport carries messages, calls and streams between the replicas of a cluster.
+//
+// Each pair of replicas shares one TCP connection. Messages to a peer arrive in
+// order and at most once. A message for which Send returned true is lost only
+// with its connection, and both ends then get a Connected notification once the
+// next connection is established. With a secret, every connection uses mutual TLS 1.3.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+)
+
+// MaxPayloadSize is the largest payload of a message, call or reply, in bytes.
+const MaxPayloadSize = 64 << 20
+
+// Kind identifies a handler. Ranges: 1-31 replication, 32-63 cell, 64-95 executor, 96-127 admin.
+type Kind uint8
+
+// DialFunc opens a connection, like net.Dialer.DialContext.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Options configures a Transport. Name and Listener are required.
+type Options struct {
+	Name string
+	// Peers maps replica names to addresses. An entry for Name is ignored.
+	Peers map[string]string
+	// Secret authenticates and encrypts all connections unless it is empty.
+	Secret string
+	// Listener is closed by Close.
+	Listener net.Listener
+	Dial     DialFunc
+	Logger   *slog.Logger
+}
+
+// Transport is one replica's endpoint. All methods are safe for concurrent use.
+type Transport struct {
+	name      string
+	listener  net.Listener
+	dial      DialFunc
+	logger    *slog.Logger
+	tlsConfig *tls.Config
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	messageHandlers [256]atomic.Pointer[func(string, []byte)]
+	callHandlers    [256]atomic.Pointer[func(context.Context, string, []byte) ([]byte, error)]
+	streamHandlers  [256]atomic.Pointer[func(string, net.Conn)]
+	localQueue      *frameQueue
+	notifier        *notifier
+	rejectionLog    rate.Sometimes
+
+	mutex   sync.Mutex // Guards started and serializes replacements of peers.
+	started bool
+	peers   atomic.Pointer[map[string]*peer] // Copy-on-write.
+}
+
+// New returns a Transport that does nothing until Start.
+func New(options Options) (*Transport, error) {
+	if options.Name == "" || len(options.Name) > maxNameLength {
+		return nil, fmt.Errorf("create transport: name=%q, expected 1 to %d bytes", options.Name, maxNameLength)
+	}
+	if options.Listener == nil {
+		return nil, fmt.Errorf("create transport %q: Listener is nil", options.Name)
+	}
+	tlsConfig, err := deriveTLSConfig(options.Secret)
+	if err != nil {
+		return nil, fmt.Errorf("create transport %q: %w", options.Name, err)
+	}
+	t := &Transport{
+		name:         options.Name,
+		listener:     options.Listener,
+		dial:         options.Dial,
+		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		tlsConfig:    tlsConfig,
+		localQueue:   newFrameQueue(),
+		notifier:     &notifier{ready: make(chan struct{}, 1)},
+		rejectionLog: rate.Sometimes{Interval: rejectionLogInterval},
+	}
+	if t.dial == nil {
+		t.dial = new(net.Dialer).DialContext
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.peers.Store(&map[string]*peer{})
+	t.SetPeers(options.Peers)
+	return t, nil
+}
+
+// GetName returns the local replica's name.
+func (t *Transport) GetName() string { return t.name }
+
+// HandleMessage registers the handler of a message kind. It runs on the sender's
+// reader goroutine, must not block, and owns the payload. Messages without a handler are dropped.
+func (t *Transport) HandleMessage(kind Kind, handler func(from string, payload []byte)) {
+	t.messageHandlers[kind].Store(&handler)
+}
+
+// HandleCall registers the handler of a call kind. Each call runs on its own
+// goroutine; ctx ends when the caller abandons the call or disconnects.
+func (t *Transport) HandleCall(kind Kind, handler func(ctx context.Context, from string, payload []byte) ([]byte, error)) {
+	t.callHandlers[kind].Store(&handler)
+}
+
+// HandleStream registers the handler of a stream kind. The stream is closed when the handler returns.
+func (t *Transport) HandleStream(kind Kind, handler func(from string, stream net.Conn)) {
+	t.streamHandlers[kind].Store(&handler)
+}
+
+// Start accepts connections and dials the peers.
+func (t *Transport) Start() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.started || t.ctx.Err() != nil {
+		return
+	}
+	t.started = true
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.deliverLocalMessages)
+	t.goroutines.Go(t.monitorPeers)
+	t.goroutines.Go(func() { t.notifier.run(t.ctx) })
+	for _, p := range *t.peers.Load() {
+		t.goroutines.Go(p.maintainConnection)
+	}
+}
+
+// Close closes the listener and all connections and waits for running handlers.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	// The listener closes first, so that a peer's immediate redial is refused.
+	_ = t.listener.Close()
+	t.cancel()
+	t.mutex.Unlock()
+	t.goroutines.Wait()
+}
+
+// SetPeers replaces the peers to dial and disconnects those that were removed.
+// An unlisted replica may still connect, because a replica that missed a
+// membership change may have to learn of it from the new member.
+func (t *Transport) SetPeers(addresses map[string]string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peers := maps.Clone(*t.peers.Load())
+	for name, p := range peers {
+		if _, listed := addresses[name]; !listed && p.getAddress() != "" {
+			p.cancel()
+			delete(peers, name)
+		}
+	}
+	t.peers.Store(&peers)
+	for name, address := range addresses {
+		if name != t.name {
+			t.ensurePeerLocked(name).setAddress(address)
+		}
+	}
+}
+
+func (t *Transport) getPeer(name string) *peer { return (*t.peers.Load())[name] }
+
+func (t *Transport) ensurePeerLocked(name string) *peer {
+	if p := t.getPeer(name); p != nil {
+		return p
+	}
+	p := newPeer(t, name)
+	peers := maps.Clone(*t.peers.Load())
+	peers[name] = p
+	t.peers.Store(&peers)
+	if t.started && t.ctx.Err() == nil {
+		t.goroutines.Go(p.maintainConnection)
+	}
+	return p
+}
+
+// Send queues a message without blocking and takes ownership of payload. It
+// returns false if the message was dropped: the peer is disconnected, its queue
+// is full, or payload exceeds MaxPayloadSize. The local name is a valid destination.
+func (t *Transport) Send(to string, kind Kind, payload []byte) bool {
+	message := frame{frameType: frameMessage, kind: kind, payload: payload}
+	if to == t.name {
+		return t.localQueue.push(message, maxQueueSize)
+	}
+	p := t.getPeer(to)
+	return p != nil && p.send(message)
+}
+
+func (t *Transport) deliverMessage(from string, message frame) {
+	if handler := t.messageHandlers[message.kind].Load(); handler != nil {
+		(*handler)(from, message.payload)
+	}
+}
+
+func (t *Transport) deliverLocalMessages() {
+	t.localQueue.consume(t.ctx, func(batch []frame) bool {
+		for _, message := range batch {
+			t.deliverMessage(t.name, message)
+		}
+		return true
+	})
+}
+
+// signal wakes the receiver of a channel of capacity 1 without blocking.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
