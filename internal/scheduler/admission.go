@@ -1,0 +1,241 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+var (
+	// pauseTargetFraction is the part of max_pause after which a paused job preempts another.
+	pauseTargetFraction = 0.75
+	// slowdownSpread is the ratio of the worst to the mean waiting share of long jobs.
+	slowdownSpread = 1.35
+	// refusalRampFraction is the excess of long jobs, relative to their limit, that divides the admitted long probability by e.
+	refusalRampFraction = 0.03
+)
+
+const (
+	// capacitySlack is the fraction of the slots that admission counts on; the rest allows for a failure.
+	capacitySlack = 0.9
+	// minLongShare is the fraction of the slots for which long jobs are admitted under any load of short ones.
+	minLongShare = 0.2
+	// minRefusalRamp is the lower bound, in jobs, of the ramp. It keeps a small pool open to short jobs.
+	minRefusalRamp = 4
+	// unpinnedReserveFraction is the fraction of the slots that likely-long non-continuable jobs may not take.
+	unpinnedReserveFraction = 0.04
+
+	minRetryAfter seconds = 1
+	maxRetryAfter seconds = 60
+)
+
+// Reasons of a Refusal.
+const (
+	ReasonNoCapacity  = "no generation server is available"
+	ReasonMaxWait     = "a start within max_wait cannot be guaranteed"
+	ReasonMaxPause    = "resumptions within max_pause cannot be guaranteed"
+	ReasonMaxSlowdown = "the forecast slowdown of long replies exceeds max_slowdown"
+	ReasonPinnedSlots = "too many slots are held by replies that cannot be paused"
+)
+
+// Refusal tells why a job was not admitted and when a retry is likely to succeed.
+type Refusal struct {
+	Reason     string
+	RetryAfter time.Duration
+}
+
+// demand is one job's claim on the slots, or the sum over all jobs.
+type demand struct {
+	// committedWork is the worst-case slot time that precedes a new start. Each job counts for at most the wait horizon.
+	committedWork seconds
+	// pausedWork is the slot time of the next quantum of paused jobs.
+	pausedWork seconds
+	// longCount is the expected number of long jobs, and longTokens their expected remaining tokens.
+	longCount, longTokens float64
+	// pinnedCount counts jobs that cannot be preempted, and blockingCount those of them that may outlast the wait horizon.
+	pinnedCount, blockingCount int
+	// preemptorCount counts jobs in stateQueued that preempt others without waiting for their deadline.
+	preemptorCount int
+	// unstartedCount counts jobs that wait for their first start.
+	unstartedCount int
+}
+
+func (total *demand) addScaled(term *demand, factor int) {
+	total.committedWork += float64(factor) * term.committedWork
+	total.pausedWork += float64(factor) * term.pausedWork
+	total.longCount += float64(factor) * term.longCount
+	total.longTokens += float64(factor) * term.longTokens
+	total.pinnedCount += factor * term.pinnedCount
+	total.blockingCount += factor * term.blockingCount
+	total.preemptorCount += factor * term.preemptorCount
+	total.unstartedCount += factor * term.unstartedCount
+}
+
+func (scheduler *Scheduler) setDemand(job *jobRecord, current demand) {
+	scheduler.demand.addScaled(&job.demand, -1)
+	job.demand = current
+	scheduler.demand.addScaled(&job.demand, 1)
+}
+
+func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
+	result := demand{longCount: job.forecast.longProbability, longTokens: job.forecast.longProbability * job.forecast.remainingMean}
+	horizon := scheduler.subtractMargin(scheduler.options.MaxWait)
+	work := scheduler.computeProtectedDuration(job)
+	if !scheduler.isPreemptible(job) {
+		result.pinnedCount = 1
+		if work >= horizon {
+			result.blockingCount = 1
+		}
+	}
+	if job.state == statePaused {
+		result.pausedWork = min(work, horizon)
+	} else {
+		result.committedWork = min(work, horizon)
+	}
+	if job.state == stateQueued && (scheduler.options.Policy.isSpeculative() || job.hasStarted || !job.isLikelyLong()) {
+		result.preemptorCount = 1
+	}
+	if job.server == nil && !job.hasStarted {
+		result.unstartedCount = 1
+	}
+	return result
+}
+
+func (job *jobRecord) isLikelyLong() bool { return job.forecast.longProbability > 0.5 }
+
+// computeProtectedDuration returns the longest time for which job can hold a slot against a waiting job. It uses no prediction.
+func (scheduler *Scheduler) computeProtectedDuration(job *jobRecord) seconds {
+	tokenCount, factor := max(1, job.getTokenLimit()-job.tokenCount), float64(pinnedSafetyFactor)
+	if scheduler.isPreemptible(job) {
+		tokenCount, factor = min(tokenCount, scheduler.getQuantumRemainder(job)), 1
+	}
+	interval := scheduler.getTokenInterval()
+	if job.server != nil {
+		interval = job.server.speed.getInterval(interval)
+	}
+	duration := float64(tokenCount) * interval
+	if job.server == nil || job.tokenCount == job.grantTokenCount {
+		duration += scheduler.prefill.estimateDuration(job.getInputTokenCount())
+	}
+	return factor * duration
+}
+
+// Admit queues job and returns nil, or refuses it and keeps no record of it.
+// Admitting a live ID again has no effect.
+func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
+	scheduler.advanceClock(now)
+	if scheduler.jobs[job.ID] != nil {
+		return nil
+	}
+	record := scheduler.newJobRecord(&job)
+	record.forecast = record.hazards.computeForecast(0, record.getTokenLimit())
+	if reason := scheduler.findRefusalReason(record); reason != "" {
+		scheduler.refusalCount++
+		return &Refusal{Reason: reason, RetryAfter: scheduler.computeRetryAfter(reason, record)}
+	}
+	scheduler.admissionCount++
+	scheduler.arrivalRate.setValue(scheduler.arrivalRate.getValue(scheduler.now)+1/arrivalRateWindow, scheduler.now)
+	scheduler.jobs[job.ID] = record
+	scheduler.setState(record, stateQueued)
+	return nil
+}
+
+func (scheduler *Scheduler) findRefusalReason(job *jobRecord) string {
+	added := scheduler.computeDemand(job)
+	switch {
+	case scheduler.getCapacity() == 0:
+		return ReasonNoCapacity
+	case added.blockingCount > 0 && job.isLikelyLong() && scheduler.isUnpinnedReserveExhausted():
+		return ReasonPinnedSlots
+	case scheduler.freeCount > len(scheduler.jobs)-scheduler.runningCount:
+		return ""
+	case !scheduler.canMeetMaxWait(&added):
+		return ReasonMaxWait
+	case !scheduler.options.Policy.isPreemptive():
+		return ""
+	case !scheduler.canMeetMaxPause(&added):
+		return ReasonMaxPause
+	case added.longCount > scheduler.computeMaxLongProbability():
+		return ReasonMaxSlowdown
+	default:
+		return ""
+	}
+}
+
+func (scheduler *Scheduler) isUnpinnedReserveExhausted() bool {
+	capacity := scheduler.getCapacity()
+	reservedCount := int(unpinnedReserveFraction * float64(capacity))
+	return scheduler.options.Policy.isPreemptive() && reservedCount > 0 && capacity-scheduler.demand.blockingCount <= reservedCount
+}
+
+// computeStartBound returns the time within which every queued job, and one more, starts in any order. It is the
+// list scheduling bound: while a job waits, every slot performs committed work. It is valid below the wait horizon.
+func (scheduler *Scheduler) computeStartBound() seconds {
+	dueFraction := min(1, scheduler.subtractMargin(scheduler.options.MaxWait)/scheduler.getPauseTarget())
+	work := scheduler.demand.committedWork + dueFraction*scheduler.demand.pausedWork
+	return work / (capacitySlack * float64(max(1, scheduler.getCapacity())))
+}
+
+// getQuantumDuration returns the slot time of a typical quantum, with its prefill and release.
+func (scheduler *Scheduler) getQuantumDuration() seconds {
+	interval := scheduler.getTokenInterval()
+	return scheduler.prefill.duration.value + float64(scheduler.options.QuantumTokenCount)*interval + scheduler.getReleaseDelay(interval)
+}
+
+// canMeetMaxWait tests two sufficient conditions: the list scheduling bound, and that each
+// preemptible slot starts one job per quantum. The second is tighter for simultaneous arrivals.
+func (scheduler *Scheduler) canMeetMaxWait(added *demand) bool {
+	horizon := scheduler.subtractMargin(scheduler.options.MaxWait)
+	precedingCount := len(scheduler.jobs) - scheduler.runningCount - scheduler.pausedByRank.Len()
+	if scheduler.freeCount > precedingCount || scheduler.computeStartBound() < horizon {
+		return true
+	}
+	preemptibleCount := scheduler.getCapacity() - scheduler.demand.pinnedCount - added.pinnedCount
+	roundCount := math.Floor(horizon / scheduler.getQuantumDuration())
+	return float64(precedingCount) < capacitySlack*float64(preemptibleCount)*roundCount
+}
+
+// canMeetMaxPause reports whether the preemptible slots can give every job a quantum per pause if no job ever ends.
+func (scheduler *Scheduler) canMeetMaxPause(added *demand) bool {
+	jobCount := len(scheduler.jobs) + 1
+	excessCount := jobCount - scheduler.getCapacity()
+	if excessCount <= 0 || scheduler.demand.pinnedCount+added.pinnedCount == jobCount {
+		return true
+	}
+	rotatingCount := scheduler.getCapacity() - scheduler.demand.blockingCount - added.blockingCount
+	// A max_pause below one quantum shortens the quantum instead of refusing every preemption.
+	roundCount := max(2, scheduler.subtractMargin(scheduler.options.MaxPause)/scheduler.getQuantumDuration())
+	return float64(excessCount) <= capacitySlack*float64(rotatingCount)*roundCount
+}
+
+// computeLongLimit returns the number of slots that short jobs leave, and the number of long jobs that can share them within max_slowdown.
+func (scheduler *Scheduler) computeLongLimit() (slotCount, jobCount float64) {
+	capacity := float64(scheduler.getCapacity())
+	slotCount = max(minLongShare*capacity, capacity-scheduler.meanShortCount)
+	return slotCount, slotCount * (1 + (scheduler.options.MaxSlowdown-1)/slowdownSpread)
+}
+
+// computeMaxLongProbability returns the highest probability of being long with which a job is admitted.
+// It falls continuously with the excess of long jobs, so admission has no on-off cycle.
+func (scheduler *Scheduler) computeMaxLongProbability() float64 {
+	_, limit := scheduler.computeLongLimit()
+	return math.Exp((limit - scheduler.demand.longCount) / max(minRefusalRamp, refusalRampFraction*limit))
+}
+
+// computeRetryAfter forecasts when the cell has room for job. Refused jobs form a virtual
+// queue that drains at the forecast completion rate, so that their retries do not collide.
+func (scheduler *Scheduler) computeRetryAfter(reason string, job *jobRecord) time.Duration {
+	retryTime := &scheduler.startRetryTime
+	spacing := scheduler.getQuantumDuration() / float64(max(1, scheduler.getCapacity()))
+	switch reason {
+	case ReasonNoCapacity:
+		spacing = 0
+	case ReasonMaxSlowdown, ReasonPinnedSlots:
+		slotCount, _ := scheduler.computeLongLimit()
+		meanDuration := scheduler.demand.longTokens / max(1, scheduler.demand.longCount) * scheduler.getTokenInterval()
+		retryTime, spacing = &scheduler.longRetryTime, job.forecast.longProbability*meanDuration/slotCount
+	}
+	delay := min(maxRetryAfter, max(0, *retryTime-scheduler.now)+spacing)
+	*retryTime = scheduler.now + delay
+	upper := min(maxRetryAfter, 1.5*max(minRetryAfter, delay))
+	return convertToDuration(upper * (1 - scheduler.random.Float64()/3))
+}

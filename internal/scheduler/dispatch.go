@@ -1,0 +1,147 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+var (
+	// headroomDeviationCount is the headroom in standard deviations of the net arrivals during one preemption.
+	headroomDeviationCount = 3.0
+	// maxHeadroomFraction and maxHysteresisFraction bound the idle slots while paused jobs wait.
+	maxHeadroomFraction   = 0.02
+	maxHysteresisFraction = 0.01
+)
+
+// preemptionTimeout is the time after which an unconfirmed preemption is replaced by another.
+const preemptionTimeout seconds = 0.5
+
+// Grant assigns a slot of Server to Job.
+type Grant struct {
+	Job    JobID
+	Server string
+}
+
+// Decisions is the result of one Schedule step. Its slices are valid until the next step.
+type Decisions struct {
+	Grants []Grant
+	// Preemptions lists jobs to stop. Each keeps its slot until Requeue or Finish; Pin cancels the preemption.
+	Preemptions []JobID
+	// WakeTime is the latest time of the next Schedule call, or zero if no timer is pending.
+	WakeTime time.Time
+}
+
+// Schedule grants free slots and selects jobs to preempt. Call it after every
+// batch of other calls, and at Decisions.WakeTime.
+func (scheduler *Scheduler) Schedule(now time.Time) Decisions {
+	scheduler.advanceClock(now)
+	scheduler.expireJobTimers()
+	decisions := Decisions{Grants: scheduler.decisions.Grants[:0], Preemptions: scheduler.decisions.Preemptions[:0]}
+	headroom := scheduler.computeHeadroom()
+	for scheduler.freeCount > 0 {
+		job := scheduler.selectWaitingJob(headroom)
+		if job == nil {
+			break
+		}
+		server := scheduler.selectServer(job)
+		job.waitedTokens += scheduler.tokenClock - job.waitStartClock
+		scheduler.occupySlot(job, server)
+		decisions.Grants = append(decisions.Grants, Grant{Job: job.id, Server: server.name})
+	}
+	for victim := scheduler.selectVictim(headroom); victim != nil; victim = scheduler.selectVictim(headroom) {
+		scheduler.setState(victim, statePreempting)
+		decisions.Preemptions = append(decisions.Preemptions, victim.id)
+	}
+	if wakeTime := scheduler.computeWakeTime(); wakeTime < infinity {
+		// The extra microsecond keeps rounding from waking the caller before the timer has expired.
+		decisions.WakeTime = scheduler.epoch.Add(convertToDuration(wakeTime) + time.Microsecond)
+	}
+	scheduler.decisions = decisions
+	return decisions
+}
+
+func (scheduler *Scheduler) expireJobTimers() {
+	expire := func(queue *priorityQueue[jobRecord], nextState jobState) {
+		for queue.getFirstKey() <= scheduler.now {
+			scheduler.setState(queue.getFirst(), nextState)
+		}
+	}
+	expire(&scheduler.pausedByDeadline, stateDue)
+	expire(&scheduler.dueJobs, stateCritical)
+	expire(&scheduler.queuedByDeadline, stateCritical)
+	expire(&scheduler.preemptingJobs, stateUnresponsive)
+}
+
+func (scheduler *Scheduler) computeWakeTime() seconds {
+	wakeTime := min(scheduler.releases.getFirstKey(), scheduler.suspendedServers.getFirstKey(),
+		scheduler.pausedByDeadline.getFirstKey(), scheduler.dueJobs.getFirstKey(),
+		scheduler.queuedByDeadline.getFirstKey(), scheduler.preemptingJobs.getFirstKey())
+	if orderTime := scheduler.computeDeadlineOrderTime(); orderTime > scheduler.now {
+		return min(wakeTime, orderTime)
+	}
+	return wakeTime
+}
+
+// computeDeadlineOrderTime returns the time from which overtaking the oldest queued job could make it miss its deadline.
+func (scheduler *Scheduler) computeDeadlineOrderTime() seconds {
+	if scheduler.queuedByDeadline.Len() == 0 {
+		return infinity
+	}
+	return scheduler.queuedByDeadline.getFirstKey() - scheduler.computeStartBound()
+}
+
+// computeHeadroom returns the number of slots to keep free. While a preemption is in progress,
+// arrivals less completions have a variance of twice the arrival rate times its latency.
+func (scheduler *Scheduler) computeHeadroom() int {
+	capacity := float64(scheduler.getCapacity())
+	switch fraction := scheduler.options.HeadroomFraction; {
+	case fraction < 0 || !scheduler.options.Policy.isSpeculative():
+		return 0
+	case fraction > 0:
+		return int(min(fraction, 0.5) * capacity)
+	}
+	latency := scheduler.confirmationLatency.value + scheduler.getReleaseDelay(scheduler.getTokenInterval())
+	deviation := math.Sqrt(2 * scheduler.arrivalRate.getValue(scheduler.now) * latency)
+	return int(min(math.Ceil(headroomDeviationCount*deviation), maxHeadroomFraction*capacity))
+}
+
+// selectWaitingJob returns the job that gets the next free slot, or nil to keep the slot free.
+func (scheduler *Scheduler) selectWaitingJob(headroom int) *jobRecord {
+	hysteresis := min(headroom, int(maxHysteresisFraction*float64(scheduler.getCapacity())))
+	switch {
+	case scheduler.criticalStarts.Len() > 0:
+		return scheduler.criticalStarts.getFirst()
+	case scheduler.criticalResumptions.Len() > 0:
+		return scheduler.criticalResumptions.getFirst()
+	case scheduler.computeDeadlineOrderTime() <= scheduler.now:
+		return scheduler.queuedByDeadline.getFirst()
+	case scheduler.demand.preemptorCount > 0:
+		return scheduler.queuedByRank.getFirst()
+	case scheduler.dueJobs.Len() > 0 && (scheduler.freeCount > headroom || scheduler.victims.Len() == 0):
+		return scheduler.dueJobs.getFirst()
+	case scheduler.queuedByRank.getFirstKey() < scheduler.pausedByRank.getFirstKey():
+		return scheduler.queuedByRank.getFirst()
+	case scheduler.freeCount > headroom+hysteresis:
+		return scheduler.pausedByRank.getFirst()
+	default:
+		return nil
+	}
+}
+
+// selectVictim returns the next job to preempt, or nil if enough slots are free or about to be.
+func (scheduler *Scheduler) selectVictim(headroom int) *jobRecord {
+	supply := scheduler.freeCount + scheduler.preemptingJobs.Len() + scheduler.releases.Len()
+	criticalCount := scheduler.criticalStarts.Len() + scheduler.criticalResumptions.Len()
+	queuedCount := scheduler.demand.preemptorCount
+	if scheduler.computeDeadlineOrderTime() <= scheduler.now {
+		queuedCount = scheduler.queuedByRank.Len()
+	}
+	switch {
+	case scheduler.victims.Len() > 0 && supply < criticalCount+queuedCount+scheduler.dueJobs.Len()+headroom:
+		return scheduler.victims.getFirst()
+	case supply < criticalCount:
+		return scheduler.protectedJobs.getFirst()
+	default:
+		return nil
+	}
+}

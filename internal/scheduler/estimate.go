@@ -1,0 +1,99 @@
+package scheduler
+
+import "math"
+
+const (
+	// initialTokenInterval applies until the first tokens have been observed.
+	initialTokenInterval seconds = 0.03
+	// poolSampleWindow and serverSampleWindow are the approximate numbers of samples that an estimate covers.
+	poolSampleWindow   = 256
+	serverSampleWindow = 32
+)
+
+// movingAverage is the mean of its first samples and an exponentially weighted mean afterwards.
+type movingAverage struct {
+	value       float64
+	sampleCount int
+}
+
+func (average *movingAverage) addSample(sample float64, window int) {
+	average.sampleCount = min(average.sampleCount+1, window)
+	average.value += (sample - average.value) / float64(average.sampleCount)
+}
+
+// speedEstimator learns the time per output token.
+type speedEstimator struct{ duration, tokenCount movingAverage }
+
+func (estimator *speedEstimator) addSample(duration seconds, tokenCount, window int) {
+	estimator.duration.addSample(duration, window)
+	estimator.tokenCount.addSample(float64(tokenCount), window)
+}
+
+func (estimator *speedEstimator) getInterval(fallback seconds) seconds {
+	if estimator.duration.value <= 0 {
+		return fallback
+	}
+	return estimator.duration.value / estimator.tokenCount.value
+}
+
+// prefillEstimator learns the time to the first token as a linear function of the input token count.
+type prefillEstimator struct{ size, duration, sizeSquared, product movingAverage }
+
+func (estimator *prefillEstimator) addSample(inputTokenCount int, duration seconds) {
+	size := float64(inputTokenCount)
+	estimator.size.addSample(size, poolSampleWindow)
+	estimator.duration.addSample(duration, poolSampleWindow)
+	estimator.sizeSquared.addSample(size*size, poolSampleWindow)
+	estimator.product.addSample(size*duration, poolSampleWindow)
+}
+
+func (estimator *prefillEstimator) estimateDuration(inputTokenCount int) seconds {
+	// ridgeVariance keeps the slope near zero while all inputs have about the same size.
+	const ridgeVariance = 100 * 100
+	meanSize, meanDuration := estimator.size.value, estimator.duration.value
+	covariance := estimator.product.value - meanSize*meanDuration
+	slope := max(0, covariance/(estimator.sizeSquared.value-meanSize*meanSize+ridgeVariance))
+	return max(0, meanDuration+slope*(float64(inputTokenCount)-meanSize))
+}
+
+// decayingValue decays exponentially with a time constant.
+type decayingValue struct {
+	timeConstant seconds
+	value        float64
+	updateTime   seconds
+}
+
+func (decaying *decayingValue) getValue(now seconds) float64 {
+	if decaying.value == 0 {
+		return 0
+	}
+	return decaying.value * math.Exp((decaying.updateTime-now)/decaying.timeConstant)
+}
+
+func (decaying *decayingValue) setValue(value float64, now seconds) {
+	decaying.value, decaying.updateTime = value, now
+}
+
+func (scheduler *Scheduler) getTokenInterval() seconds {
+	return scheduler.speed.getInterval(scheduler.grossSpeed.getInterval(initialTokenInterval))
+}
+
+// learnTiming updates the speed and prefill estimates from a running job's new tokenCount.
+func (scheduler *Scheduler) learnTiming(job *jobRecord, tokenCount int) {
+	elapsed, addedCount := scheduler.now-job.progressTime, tokenCount-job.tokenCount
+	switch {
+	case job.isProgressTimeUnknown:
+		job.isProgressTimeUnknown = false
+	case job.tokenCount > job.grantTokenCount:
+		scheduler.speed.addSample(elapsed, addedCount, max(poolSampleWindow, scheduler.slotCount))
+		job.server.speed.addSample(elapsed, addedCount, serverSampleWindow)
+	default:
+		// Replies that end within one progress period yield no other sample.
+		if addedCount >= rankStepTokenCount/2 {
+			scheduler.grossSpeed.addSample(elapsed, addedCount, poolSampleWindow)
+		}
+		decodeDuration := float64(addedCount) * job.server.speed.getInterval(scheduler.getTokenInterval())
+		scheduler.prefill.addSample(job.getInputTokenCount(), max(0, elapsed-decodeDuration))
+	}
+	job.progressTime = scheduler.now
+}

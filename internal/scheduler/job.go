@@ -1,0 +1,238 @@
+package scheduler
+
+import (
+	"time"
+
+	"lengthwise/internal/predictor"
+)
+
+const (
+	// assumedTokenLimit is the worst-case length of a job without an output limit.
+	assumedTokenLimit = 32768
+	// pinnedSafetyFactor allows for a job that cannot be preempted to run slower than the learned speed.
+	pinnedSafetyFactor = 2
+	// rankStepTokenCount is the progress after which a running job is ranked again.
+	rankStepTokenCount = 32
+	// readerTokenRate is the reading speed, in tokens per second, that VictimFurthestAhead assumes.
+	readerTokenRate = 6
+)
+
+// JobID identifies a job. The caller chooses it, and it must be unique among live jobs.
+type JobID uint64
+
+// Job describes a request to the scheduler.
+type Job struct {
+	ID               JobID
+	Distribution     predictor.Distribution
+	PromptTokenCount int
+	// MaxTokenCount is the output limit, or 0 if there is none.
+	MaxTokenCount int
+	// AffinityKey is equal for jobs that share a prompt prefix, or 0.
+	AffinityKey uint64
+	// Continuable is false for a job that must never be preempted.
+	Continuable bool
+}
+
+// History is the past of a job that another scheduler admitted.
+type History struct {
+	// Age is the time since acceptance.
+	Age time.Duration
+	// Waited is the duration of the current wait or pause.
+	Waited     time.Duration
+	TokenCount int
+	Started    bool
+	// Interrupted is set if a failure, not a preemption, ended the last attempt. Such a job resumes as soon as possible.
+	Interrupted bool
+	// RunningOn is the server on which the job holds a slot, or "" if the job waits.
+	RunningOn string
+	// PreviousServer is the server of the last attempt, if any.
+	PreviousServer string
+}
+
+type jobState uint8
+
+const (
+	// stateQueued waits for a first start, or for a resumption after a failure.
+	stateQueued jobState = iota
+	// statePaused was preempted and waits for a spare slot.
+	statePaused
+	// stateDue is near max_pause and preempts jobs that have completed their quantum.
+	stateDue
+	// stateCritical is about to miss its deadline and preempts jobs even within their quantum.
+	stateCritical
+	stateRunning
+	// statePreempting holds a slot until the preemption is confirmed.
+	statePreempting
+	// stateUnresponsive holds a slot and did not confirm its preemption within preemptionTimeout.
+	stateUnresponsive
+)
+
+type jobRecord struct {
+	id                              JobID
+	state                           jobState
+	isContinuable, hasStarted       bool
+	isProgressTimeUnknown           bool
+	isCountedLong                   bool
+	tokenCount, grantTokenCount     int
+	rankedTokenCount                int
+	progressTime                    seconds
+	server                          *serverRecord
+	lifeTable                       *lifeTable
+	promptTokenCount, maxTokenCount int
+	affinityKey                     uint64
+	previousServer, avoidedServer   string
+	acceptTime, waitStartTime       seconds
+	// waitStartClock is the token clock at waitStartTime; waitedTokens sums the earlier waits on that clock.
+	waitStartClock, waitedTokens float64
+	hazards                      hazards
+	forecast                     lengthForecast
+	demand                       demand
+	rankNode, timerNode          queueNode[jobRecord]
+}
+
+func (job *jobRecord) getInputTokenCount() int { return job.promptTokenCount + job.tokenCount }
+
+func (job *jobRecord) getTokenLimit() int {
+	if job.maxTokenCount > 0 {
+		return job.maxTokenCount
+	}
+	return max(assumedTokenLimit, 2*job.tokenCount)
+}
+
+func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
+	record := &jobRecord{
+		id: job.ID, isContinuable: job.Continuable, affinityKey: job.AffinityKey,
+		promptTokenCount: job.PromptTokenCount, maxTokenCount: job.MaxTokenCount,
+		acceptTime: scheduler.now, waitStartTime: scheduler.now, waitStartClock: scheduler.tokenClock,
+	}
+	record.rankNode.item, record.timerNode.item = record, record
+	distribution := &job.Distribution
+	if scheduler.options.Policy == PolicyFeedback {
+		distribution = &predictor.Distribution{}
+	}
+	class := classifyPrediction(distribution)
+	if record.lifeTable = scheduler.lifeTables[class]; record.lifeTable == nil {
+		record.lifeTable = &lifeTable{}
+		scheduler.lifeTables[class] = record.lifeTable
+	}
+	observations := record.lifeTable
+	if scheduler.options.DisableCalibration {
+		observations = &lifeTable{}
+	}
+	record.hazards = observations.calibratePrediction(distribution)
+	return record
+}
+
+func (scheduler *Scheduler) isPreemptible(job *jobRecord) bool {
+	return job.isContinuable && job.state != stateUnresponsive && scheduler.options.Policy.isPreemptive()
+}
+
+// getQuantumRemainder returns the number of protected tokens left in the job's current or next attempt.
+func (scheduler *Scheduler) getQuantumRemainder(job *jobRecord) int {
+	if job.server == nil {
+		return scheduler.options.QuantumTokenCount
+	}
+	return max(0, job.grantTokenCount+scheduler.options.QuantumTokenCount-job.tokenCount)
+}
+
+// setState puts job in the queues of state and updates its rank and its share of the total demand.
+func (scheduler *Scheduler) setState(job *jobRecord, state jobState) {
+	job.state, job.rankedTokenCount = state, job.tokenCount
+	job.forecast = job.hazards.computeForecast(job.tokenCount, job.getTokenLimit())
+	scheduler.setDemand(job, scheduler.computeDemand(job))
+	switch state {
+	case stateQueued:
+		scheduler.queuedByRank.setKey(&job.rankNode, scheduler.computeWaitingKey(job))
+		scheduler.queuedByDeadline.setKey(&job.timerNode, scheduler.computeCriticalTime(job))
+	case statePaused:
+		scheduler.pausedByRank.setKey(&job.rankNode, scheduler.computeWaitingKey(job))
+		scheduler.pausedByDeadline.setKey(&job.timerNode, job.waitStartTime+scheduler.getPauseTarget())
+	case stateDue:
+		job.rankNode.remove()
+		scheduler.dueJobs.setKey(&job.timerNode, scheduler.computeCriticalTime(job))
+	case stateCritical:
+		job.rankNode.remove()
+		queue := &scheduler.criticalStarts
+		if job.hasStarted {
+			queue = &scheduler.criticalResumptions
+		}
+		queue.setKey(&job.timerNode, job.waitStartTime)
+	case stateRunning, stateUnresponsive:
+		job.timerNode.remove()
+		scheduler.indexRunningJob(job)
+	case statePreempting:
+		job.rankNode.remove()
+		if job.timerNode.queue == nil {
+			scheduler.preemptingJobs.setKey(&job.timerNode, scheduler.now+preemptionTimeout)
+		}
+	}
+}
+
+func (scheduler *Scheduler) indexRunningJob(job *jobRecord) {
+	if !job.isCountedLong && job.tokenCount >= scheduler.options.QuantumTokenCount {
+		job.isCountedLong = true
+		job.server.longCount++
+	}
+	switch {
+	case !scheduler.isPreemptible(job):
+		job.rankNode.remove()
+	case scheduler.getQuantumRemainder(job) > 0:
+		scheduler.protectedJobs.setKey(&job.rankNode, -float64(job.tokenCount))
+	default:
+		scheduler.victims.setKey(&job.rankNode, -scheduler.computeVictimScore(job))
+	}
+}
+
+// computeRank returns the policy's rank in tokens, before aging. Lower ranks run first.
+func (scheduler *Scheduler) computeRank(job *jobRecord) float64 {
+	switch scheduler.options.Policy {
+	case PolicyFCFS:
+		return 0
+	case PolicyShortest, PolicyShortestPreemptive:
+		return job.forecast.remainingMean
+	case PolicyFeedback:
+		return float64(job.tokenCount)
+	default:
+		return job.forecast.gittinsRank
+	}
+}
+
+// computeWaitingKey returns the aged rank plus a term that is equal for all waiting jobs, which makes it constant in time.
+func (scheduler *Scheduler) computeWaitingKey(job *jobRecord) float64 {
+	return scheduler.computeRank(job) + scheduler.options.AgingRate*(job.waitStartClock-job.waitedTokens)
+}
+
+// computeVictimScore returns a score that is highest for the job to preempt first.
+func (scheduler *Scheduler) computeVictimScore(job *jobRecord) float64 {
+	switch scheduler.options.Victim {
+	case VictimMostRemaining:
+		return job.forecast.remainingMean
+	case VictimCheapest:
+		return -float64(job.getInputTokenCount())
+	case VictimFurthestAhead:
+		return float64(job.tokenCount) + readerTokenRate*job.acceptTime
+	default:
+		resumptionCost := scheduler.prefill.estimateDuration(job.getInputTokenCount()) / scheduler.getTokenInterval()
+		return scheduler.computeRank(job) - scheduler.options.AgingRate*job.waitedTokens - resumptionCost
+	}
+}
+
+// subtractMargin returns the part of a wait bound that is left after the time to preempt a job and deliver a grant.
+func (scheduler *Scheduler) subtractMargin(bound time.Duration) seconds {
+	const minHorizon, maxDeliveryMargin seconds = 0.001, 1
+	margin := min(bound.Seconds()/5, maxDeliveryMargin) + scheduler.getReleaseDelay(scheduler.getTokenInterval())
+	return max(minHorizon, bound.Seconds()-margin)
+}
+
+// computeCriticalTime returns the time at which a waiting job enters stateCritical.
+func (scheduler *Scheduler) computeCriticalTime(job *jobRecord) seconds {
+	if job.hasStarted {
+		return job.waitStartTime + scheduler.subtractMargin(scheduler.options.MaxPause)
+	}
+	return job.waitStartTime + scheduler.subtractMargin(scheduler.options.MaxWait)
+}
+
+// getPauseTarget returns the duration after which a paused job enters stateDue.
+func (scheduler *Scheduler) getPauseTarget() seconds {
+	return pauseTargetFraction * scheduler.subtractMargin(scheduler.options.MaxPause)
+}
