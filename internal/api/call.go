@@ -88,6 +88,16 @@ func (call *call) openSubscription() (request.Subscription, error) {
 	return call.backend.Subscribe(call.request.Context(), call.observation.Caller, call.observation.ID)
 }
 
+// readLocalView returns the local replica's state of the call's request, which may lag.
+func (call *call) readLocalView() (request.View, error) {
+	subscription, err := call.openSubscription()
+	if err != nil {
+		return request.View{}, err
+	}
+	defer subscription.Close()
+	return subscription.Read()
+}
+
 func (call *call) recordView(view request.View) {
 	observation := &call.observation
 	if observation.Summary != view.Summary {

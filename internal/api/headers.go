@@ -24,6 +24,21 @@ var (
 	keyUnescaper       = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
 )
 
+// parseRetryHeaders refuses to resume without a key, which would splice a second generation onto the first.
+func parseRetryHeaders(header http.Header) (key string, resumeAfter int, err error) {
+	if key, err = parseIdempotencyKey(header); err != nil {
+		return "", 0, err
+	}
+	if resumeAfter, err = parseLastEventID(header); err != nil || key != "" {
+		return key, resumeAfter, err
+	}
+	if resumeAfter > 0 {
+		return "", 0, openai.NewInvalidRequestError(idempotencyKeyHeader, "missing_idempotency_key",
+			"Last-Event-ID needs an Idempotency-Key: the original key, or the request ID.")
+	}
+	return "", eventstream.FromStart, nil
+}
+
 // parseIdempotencyKey accepts a bare key or a structured-field string. It returns "" if the header is absent.
 func parseIdempotencyKey(header http.Header) (string, error) {
 	rejectKey := func(format string, arguments ...any) (string, error) {
@@ -53,9 +68,9 @@ func parseLastEventID(header http.Header) (int, error) {
 	return parseEventNumber(lastEventIDHeader, header.Get(lastEventIDHeader))
 }
 
-// parseEventNumber returns eventstream.FromStart for empty text.
+// parseEventNumber returns eventstream.FromStart for empty text and for -1.
 func parseEventNumber(param, text string) (int, error) {
-	if text == "" {
+	if text == "" || text == "-1" {
 		return eventstream.FromStart, nil
 	}
 	number, err := strconv.ParseUint(text, 10, 31)

@@ -5,6 +5,7 @@ import (
 
 	"lengthwise/internal/api/completion"
 	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/api/responses"
 	"lengthwise/internal/request"
 )
 
@@ -15,6 +16,7 @@ type presentation []byte
 const (
 	formatCompletion          byte = 0
 	formatCompletionWithUsage byte = 1
+	formatResponses           byte = 2
 )
 
 func newCompletionPresentation(includeUsage bool) presentation {
@@ -36,6 +38,8 @@ func newRenderer(id request.ID, spec *request.Spec) (eventstream.Renderer, error
 	switch format := presentation(spec.GetPresentation()).getFormat(); format {
 	case formatCompletion, formatCompletionWithUsage:
 		return completion.NewRenderer(id, spec, format == formatCompletionWithUsage), nil
+	case formatResponses:
+		return responses.NewRenderer(id, spec, spec.Presentation[1:]), nil
 	default:
 		return nil, newError(http.StatusServiceUnavailable, "unknown_format",
 			"The request has stream format %d, which this replica's version cannot render. Retry on another replica.", format)

@@ -138,6 +138,9 @@ func (stream *stream) writeView(view request.View) (err error) {
 	batch := stream.server.batchBuffers.Get().(*[]byte)
 	for hasMore := true; hasMore && err == nil; {
 		*batch, hasMore = stream.cursor.Advance((*batch)[:chunkHeaderBytes], view)
+		if hasMore {
+			stream.extendWriteDeadline() // A long replay handles no ticks.
+		}
 		err = stream.writeBatch(*batch)
 	}
 	if cap(*batch) <= 2*eventstream.MaxBatchBytes {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"lengthwise/internal/api/completion"
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/api/fingerprint"
@@ -13,7 +15,6 @@ type submission struct {
 	parsed       *openai.Request
 	fingerprint  []byte
 	presentation presentation
-	stream       bool
 	background   bool
 }
 
@@ -32,7 +33,7 @@ func newCompletionHandler(endpoint request.Endpoint) handler {
 		}
 		return submission{
 			parsed: parsed, fingerprint: fingerprint.Compute(endpoint.String(), parsed.Body),
-			presentation: newCompletionPresentation(parsed.IncludeUsage), stream: parsed.Stream,
+			presentation: newCompletionPresentation(parsed.IncludeUsage),
 		}, nil
 	}
 	return func(call *call) error {
@@ -53,17 +54,9 @@ func newCompletionHandler(endpoint request.Endpoint) handler {
 
 func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acceptance, error) {
 	defer call.releaseBody()
-	key, err := parseIdempotencyKey(call.request.Header)
+	key, resumeAfter, err := parseRetryHeaders(call.request.Header)
 	if err != nil {
 		return acceptance{}, err
-	}
-	resumeAfter, err := parseLastEventID(call.request.Header)
-	if err != nil {
-		return acceptance{}, err
-	}
-	if key == "" && resumeAfter > 0 {
-		return acceptance{}, openai.NewInvalidRequestError(idempotencyKeyHeader, "missing_idempotency_key",
-			"Last-Event-ID needs an Idempotency-Key: the original key, or the request ID.")
 	}
 	body, err := call.readBody()
 	if err != nil {
@@ -76,7 +69,7 @@ func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acc
 	if err := call.selectModel(submitted.parsed.Model); err != nil {
 		return acceptance{}, err
 	}
-	call.observation.Stream = submitted.stream
+	call.observation.Stream = submitted.parsed.Stream
 	spec := call.buildSpec(submitted)
 	id, err := call.backend.Submit(call.request.Context(), spec, key)
 	if err != nil {
@@ -106,6 +99,8 @@ func (call *call) waitForSuccess() (request.View, error) {
 		return request.View{}, err
 	}
 	defer subscription.Close()
+	ticker := time.NewTicker(call.server.options.KeepAliveInterval)
+	defer ticker.Stop()
 	for {
 		view, err := subscription.Read()
 		if err != nil {
@@ -120,6 +115,7 @@ func (call *call) waitForSuccess() (request.View, error) {
 		}
 		select {
 		case <-subscription.Updates():
+		case <-ticker.C:
 		case <-call.request.Context().Done():
 			return view, errAborted
 		}
