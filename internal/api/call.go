@@ -54,6 +54,8 @@ func (call *call) runHandler(handle handler) {
 	var err error
 	if call.connection.exceedsLimit {
 		call.writer.Header().Set("Connection", "close")
+	}
+	if call.connection.exceedsLimit && call.observation.Route != healthRoute { // A failed liveness probe would restart a busy replica.
 		err = call.newCapacityError("too_many_connections", "This replica has reached its limit of %d connections.", limits.MaxConnections)
 	} else {
 		err = handle(call)

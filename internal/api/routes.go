@@ -8,7 +8,10 @@ import (
 	"lengthwise/internal/request"
 )
 
-const unmatchedRoute = "unmatched"
+const (
+	unmatchedRoute = "unmatched"
+	healthRoute    = "GET /healthz"
+)
 
 type handler func(*call) error
 
@@ -29,7 +32,7 @@ func (server *Server) buildMux() *http.ServeMux {
 		{"POST /v1/responses/{id}/cancel", requireCaller(requireResponse(cancelResponse))},
 		{"GET /v1/models", requireCaller(listModels)},
 		{"GET /v1/models/{model...}", requireCaller(getModel)},
-		{"GET /healthz", checkHealth},
+		{healthRoute, checkHealth},
 		{"GET /readyz", checkReadiness},
 	}
 	mux := http.NewServeMux()

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const benchmarkStreamCount = 5000
+
+// notifyingListener calls pendingWrites.Done after each write while isCounting is set.
+type notifyingListener struct {
+	net.Listener
+	isCounting    atomic.Bool
+	pendingWrites sync.WaitGroup
+}
+
+type notifyingConnection struct {
+	net.Conn
+	listener *notifyingListener
+}
+
+func (listener *notifyingListener) Accept() (net.Conn, error) {
+	connection, err := listener.Listener.Accept()
+	return notifyingConnection{connection, listener}, err
+}
+
+func (connection notifyingConnection) Write(data []byte) (int, error) {
+	if connection.listener.isCounting.Load() {
+		defer connection.listener.pendingWrites.Done()
+	}
+	return connection.Conn.Write(data)
+}
+
+func listenOnLoopback(b *testing.B) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireSuccess(b, err)
+	return listener
+}
+
+func getCPUTimes(b *testing.B) (user, system time.Duration) {
+	var usage syscall.Rusage
+	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())
+}
+
+func drainEvents(b *testing.B, connection net.Conn, buffer []byte, eventCount int) {
+	for eventCount > 0 {
+		byteCount, err := connection.Read(buffer)
+		requireSuccess(b, err)
+		eventCount -= bytes.Count(buffer[:byteCount], []byte("]")) // Each chunk has one.
+	}
+}
+
+// BenchmarkStreamWrite reports CPU time per token over loopback TCP. One operation is
+// 20 updates of every stream. The clients read outside the measured interval.
+func BenchmarkStreamWrite(b *testing.B) {
+	serverConfig, clientConfig := createTLSConfigs()
+	for _, tokensPerUpdate := range []int{1, 3, 8} {
+		b.Run(fmt.Sprintf("plain/%d", tokensPerUpdate), func(b *testing.B) { measureStreamWrites(b, nil, nil, tokensPerUpdate) })
+	}
+	b.Run("tls/1", func(b *testing.B) { measureStreamWrites(b, serverConfig, clientConfig, 1) })
+}
+
+func measureStreamWrites(b *testing.B, serverConfig, clientConfig *tls.Config, tokensPerUpdate int) {
+	const updateCount = 20
+	backend, listener := newFakeBackend(), &notifyingListener{Listener: listenOnLoopback(b)}
+	startServer(b, listener, backend, Options{TLS: serverConfig, KeepAliveInterval: time.Hour})
+	clients, buffer := make([]net.Conn, benchmarkStreamCount), make([]byte, 64<<10)
+	for index := range clients {
+		client, err := net.Dial("tcp", listener.Addr().String())
+		requireSuccess(b, err)
+		b.Cleanup(func() { _ = client.Close() })
+		if clients[index] = client; clientConfig != nil {
+			clients[index] = tls.Client(client, clientConfig)
+		}
+		_, err = io.WriteString(clients[index], formatRawPost("HTTP/1.1", len(streamingChatBody), streamingChatBody))
+		requireSuccess(b, err)
+		drainEvents(b, clients[index], buffer, 1)
+	}
+	listener.isCounting.Store(true)
+	defer listener.isCounting.Store(false)
+	tokens := slices.Repeat([]string{" token"}, tokensPerUpdate)
+	var userTime, systemTime time.Duration
+	for b.Loop() {
+		userStart, systemStart := getCPUTimes(b)
+		for range updateCount {
+			listener.pendingWrites.Add(benchmarkStreamCount)
+			for _, stored := range backend.requests {
+				stored.appendTokens(tokens...)
+			}
+			listener.pendingWrites.Wait()
+		}
+		userEnd, systemEnd := getCPUTimes(b)
+		userTime, systemTime = userTime+userEnd-userStart, systemTime+systemEnd-systemStart
+		for _, client := range clients {
+			drainEvents(b, client, buffer, updateCount*tokensPerUpdate)
+		}
+	}
+	tokenCount := float64(b.N * updateCount * benchmarkStreamCount * tokensPerUpdate)
+	b.ReportMetric(float64(userTime)/tokenCount, "user-ns/token")
+	b.ReportMetric(float64(userTime+systemTime)/tokenCount, "cpu-ns/token")
+}
+
+// BenchmarkEndpoint times a non-streaming call over loopback TCP, with a backend that answers at once.
+func BenchmarkEndpoint(b *testing.B) {
+	const line = `The \"quarterly\" figures are in the table below, as agreed in the café on Monday morning.\n`
+	for _, size := range []int{100, 48_000, 2_000_000} {
+		lineCount := size / len(line)
+		text := `"` + strings.Repeat(line, lineCount) + `"`
+		history := `[` + strings.Repeat(`{"role":"user","content":"`+line+`"},`, lineCount*3/4) + `{"role":"user","content":"Hi"}]`
+		for _, endpoint := range []struct{ name, path, fields string }{
+			{"chat", chatPath, `"messages":[{"role":"user","content":` + text + `}]`},
+			{"chat_history", chatPath, `"messages":` + history},
+			{"completions", "/v1/completions", `"prompt":` + text},
+			{"responses", "/v1/responses", `"input":` + text},
+			{"responses_history", "/v1/responses", `"input":` + history},
+		} {
+			b.Run(fmt.Sprintf("%s/%d", endpoint.name, size), func(b *testing.B) {
+				measureEndpoint(b, endpoint.path, `{"model":"sim",`+endpoint.fields+`}`)
+			})
+		}
+	}
+}
+
+func measureEndpoint(b *testing.B, path, body string) {
+	backend, listener := newFakeBackend(), listenOnLoopback(b)
+	backend.onSubmit = func(stored *fakeRequest) {
+		stored.spec.Body = nil
+		completeImmediately(stored)
+	}
+	startServer(b, listener, backend, Options{})
+	b.ReportAllocs()
+	for b.Loop() {
+		response, err := http.Post("http://"+listener.Addr().String()+path, "application/json", strings.NewReader(body))
+		requireSuccess(b, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		requireSuccess(b, err)
+		requireSuccess(b, response.Body.Close())
+		assertEqual(b, "status", http.StatusOK, response.StatusCode)
+	}
+}

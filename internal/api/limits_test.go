@@ -1,0 +1,100 @@
+package api
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func formatRawPost(protocol string, contentLength int, body string) string {
+	return fmt.Sprintf("POST %s %s\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n%s", chatPath, protocol, contentLength, body)
+}
+
+func (f *fixture) readResponse(connection net.Conn) exchange {
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	requireSuccess(f, err)
+	f.Cleanup(func() { _ = response.Body.Close() })
+	return exchange{f.T, response.StatusCode, response.Header, response.Body}
+}
+
+func padBody(byteCount int) string { return chatBody + strings.Repeat(" ", byteCount-len(chatBody)) }
+
+func TestBodySizeLimit(t *testing.T) {
+	const limit = 1 << 20
+	runWithFixture(t, Options{Limits: Limits{MaxBodyBytes: limit}}, func(f *fixture) {
+		f.backend.onSubmit = completeImmediately
+		sendChunked := func(body string) exchange {
+			return f.readResponse(f.sendRawBytes(fmt.Sprintf(
+				"POST %s HTTP/1.1\r\nHost: gateway\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", chatPath, len(body), body)))
+		}
+		for _, response := range []exchange{
+			f.sendPost(chatPath, padBody(limit+1)),
+			sendChunked(padBody(limit + 1)),
+			f.readResponse(f.sendRawBytes(formatRawPost("HTTP/1.1", limit+1, ""))),
+			f.readResponse(f.sendRawBytes(formatRawPost("HTTP/1.1", 16*limit, padBody(16*limit)))),
+		} {
+			response.assertError(http.StatusRequestEntityTooLarge, "request_too_large")
+			assertEqual(f, "X-Request-Id", "", response.header.Get("X-Request-Id"))
+		}
+		f.sendPost(chatPath, padBody(limit)).readBody(http.StatusOK)
+		sendChunked(padBody(limit)).readBody(http.StatusOK)
+	})
+}
+
+func TestLargeUploadsCannotStarveSmallOnes(t *testing.T) {
+	const limit = 1 << 20
+	runWithFixture(t, Options{Limits: Limits{MaxBodyBytes: limit, MaxBufferedBodyBytes: 2 * limit}}, func(f *fixture) {
+		f.backend.onSubmit = completeImmediately
+		slowSender := f.sendRawBytes(formatRawPost("HTTP/1.1", limit, padBody(limit-1)))
+		f.sendPost(chatPath, padBody(limit)).assertError(http.StatusTooManyRequests, "body_buffer_full")
+		f.sendPost(chatPath, padBody(limit), "Idempotency-Key: k").assertError(http.StatusServiceUnavailable, "body_buffer_full")
+		f.sendPost(chatPath, chatBody).readBody(http.StatusOK)
+		f.readResponse(slowSender).assertError(http.StatusRequestTimeout, "body_timeout")
+		f.sendPost(chatPath, padBody(limit)).readBody(http.StatusOK)
+	})
+}
+
+func TestHeaderLimits(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.sendGet("/v1/models", "X-Padding: "+strings.Repeat("x", 40<<10)).readBody(http.StatusRequestHeaderFieldsTooLarge)
+		startTime := time.Now()
+		_, err := io.ReadAll(f.sendRawBytes("GET /v1/models HTTP/1.1\r\n"))
+		requireSuccess(f, err)
+		assertEqual(f, "virtual time until incomplete headers are dropped", 10*time.Second, time.Since(startTime))
+	})
+}
+
+func TestConnectionLimit(t *testing.T) {
+	runWithFixture(t, Options{Limits: Limits{MaxConnections: 1}}, func(f *fixture) {
+		first := f.sendPost(chatPath, streamingChatBody)
+		refused := f.sendPost(chatPath, chatBody)
+		refused.assertError(http.StatusTooManyRequests, "too_many_connections")
+		assertEqual(f, "Retry-After", "1", refused.header.Get("Retry-After"))
+		f.sendGet("/readyz").assertError(http.StatusServiceUnavailable, "too_many_connections")
+		f.sendGet("/healthz").readBody(http.StatusOK)
+		requireSuccess(f, first.body.Close())
+		time.Sleep(time.Second)
+		f.sendGet("/readyz").readBody(http.StatusOK)
+	})
+}
+
+func TestReaderThatNeverReadsIsDisconnected(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.sendRawBytes(formatRawPost("HTTP/1.1", len(streamingChatBody), streamingChatBody))
+		stored, startTime := f.backend.getLatest(), time.Now()
+		stored.appendTokens(make([]string, 50_000)...)
+		stored.setSuccess()
+		f.sendGet(f.getRequestPath() + "/stream").readBody(http.StatusOK)
+		assertEqual(f, "virtual time of another reader", 0, time.Since(startTime))
+		synctest.Wait()
+		assertEqual(f, "subscriptions before WriteTimeout", 1, stored.countSubscriptions())
+		time.Sleep(32 * time.Second)
+		assertEqual(f, "subscriptions after WriteTimeout", 0, stored.countSubscriptions())
+	})
+}
