@@ -1,0 +1,81 @@
+package request
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+func TestIDRoundTripsInEitherLetterCase(t *testing.T) {
+	now := time.UnixMilli(1_800_000_000_123)
+	id := NewID(19, now)
+	for _, text := range []string{id.String(), strings.ToUpper(id.String())} {
+		if parsed, ok := ParseID(text); !ok || parsed != id {
+			t.Errorf("ParseID(%q): expected %s, actual %s", text, id, parsed)
+		}
+	}
+	if id.Shard() != 19 || !id.Time().Equal(now) {
+		t.Errorf("expected shard 19 and time %s, actual %d and %s", now, id.Shard(), id.Time())
+	}
+	for _, text := range []string{"", "req_", id.String() + "0", "key_" + id.String()[4:], id.String()[:51] + "g"} {
+		if _, ok := ParseID(text); ok {
+			t.Errorf("ParseID(%q): expected failure", text)
+		}
+	}
+}
+
+func TestDigestKeySeparatesCallers(t *testing.T) {
+	if DigestKey("ab", "c") == DigestKey("a", "bc") {
+		t.Error("expected different digests for different callers")
+	}
+}
+
+func TestFragmentsRoundTrip(t *testing.T) {
+	expected := []Fragment{
+		{Serial: 1, Attempt: 1, TokenCount: 1, Events: Output(nil).Append(TextEvent, []byte("one"))},
+		{Serial: 1 << 40, Attempt: 300, TokenCount: 900, Pinned: true, Events: Output(nil).Append(ChunkEvent, make([]byte, 70_000))},
+	}
+	var outputs Outputs
+	for _, fragment := range expected {
+		outputs.Append(fragment)
+	}
+	if actual := slices.Collect(outputs.All()); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("decoded %d fragments that differ from the %d encoded", len(actual), len(expected))
+	}
+}
+
+// fillExportedFields gives every exported field of the struct at pointer a non-zero value.
+func fillExportedFields[T any](pointer *T) *T {
+	for _, field := range reflect.ValueOf(pointer).Elem().Fields() {
+		switch {
+		case !field.CanSet():
+		case field.CanInt():
+			field.SetInt(1)
+		case field.CanUint():
+			field.SetUint(1)
+		case field.Kind() == reflect.Bool:
+			field.SetBool(true)
+		case field.Kind() == reflect.String:
+			field.SetString("value")
+		case field.Kind() == reflect.Slice:
+			field.Set(reflect.MakeSlice(field.Type(), 1, 1))
+		default:
+			field.Set(reflect.New(field.Type().Elem()))
+		}
+	}
+	return pointer
+}
+
+func TestShallowCopiesKeepEveryField(t *testing.T) {
+	summary, spec := fillExportedFields(&Summary{}), fillExportedFields(&Spec{})
+	if actual := summary.WithSpec(summary.Spec); !proto.Equal(actual, summary) {
+		t.Errorf("WithSpec: expected %v, actual %v", summary, actual)
+	}
+	if actual := spec.WithBody(spec.Body); !proto.Equal(actual, spec) {
+		t.Errorf("WithBody: expected %v, actual %v", spec, actual)
+	}
+}
