@@ -34,16 +34,22 @@ func (output Output) Append(kind EventKind, data []byte) Output {
 	return append(output, data...)
 }
 
+// DecodeEvent returns the first event of a non-empty output and its encoded size.
+func (output Output) DecodeEvent() (event Event, size int) {
+	header, start := binary.Uvarint(output)
+	size = start + int(header>>eventKindBits)
+	return Event{Kind: EventKind(header & (1<<eventKindBits - 1)), Data: output[start:size]}, size
+}
+
 // Events iterates over the events in order. Their data aliases output.
 func (output Output) Events() iter.Seq[Event] {
 	return func(yield func(Event) bool) {
 		for remainder := output; len(remainder) > 0; {
-			header, start := binary.Uvarint(remainder)
-			end := start + int(header>>eventKindBits)
-			if !yield(Event{Kind: EventKind(header & (1<<eventKindBits - 1)), Data: remainder[start:end]}) {
+			event, size := remainder.DecodeEvent()
+			if !yield(event) {
 				return
 			}
-			remainder = remainder[end:]
+			remainder = remainder[size:]
 		}
 	}
 }
