@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"syscall"
 	"time"
 
@@ -42,7 +43,7 @@ func Open(directory string, options *pebble.Options, logger *slog.Logger, onCorr
 			onCorruption(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
 	}
-	if err := options.FS.MkdirAll(directory, 0o700); err != nil {
+	if err := createDirectory(options.FS, directory); err != nil {
 		return nil, fmt.Errorf("create directory %s: %w", directory, err)
 	}
 	opened, err := pebble.Open(directory, options)
@@ -61,7 +62,45 @@ func Open(directory string, options *pebble.Options, logger *slog.Logger, onCorr
 // isDamaged distinguishes bad or missing content from an environment error,
 // such as a full disk or a held lock, for which discarding the data would be wrong.
 func isDamaged(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)
+	// Pebble does not mark all damage, such as an unparsable OPTIONS file, as corruption.
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) ||
+		!isSystemError && !strings.Contains(err.Error(), "lock held") && !strings.Contains(err.Error(), "format major version")
+}
+
+// createDirectory syncs the parent of each directory that it creates, so that
+// the path survives a power loss.
+func createDirectory(fileSystem vfs.FS, directory string) error {
+	parent := fileSystem.PathDir(directory)
+	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
+		return nil // Pebble reports any other error.
+	}
+	if err := errors.Join(createDirectory(fileSystem, parent), fileSystem.MkdirAll(directory, 0o700)); err != nil {
+		return err
+	}
+	handle, err := fileSystem.OpenDir(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// fatalError is the value with which Fatalf panics.
+type fatalError struct{ error }
+
+// CommitSynced commits batch durably. It returns the failure of the write or
+// sync, for which Pebble would end the process. The database can then only be closed.
+func CommitSynced(batch *pebble.Batch) (err error) {
+	defer func() {
+		switch recovered := recover().(type) {
+		case nil:
+		case fatalError:
+			err = recovered.error
+		default:
+			panic(recovered)
+		}
+	}()
+	return batch.Commit(pebble.Sync)
 }
 
 type pebbleLogger struct{ logger *slog.Logger }
@@ -77,5 +116,5 @@ func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
 // Fatalf must not return: Pebble calls it when it cannot tell whether a write is durable.
 func (adapter pebbleLogger) Fatalf(format string, arguments ...any) {
 	adapter.Errorf(format, arguments...)
-	panic(fmt.Sprintf(format, arguments...))
+	panic(fatalError{fmt.Errorf(format, arguments...)})
 }

@@ -1,0 +1,111 @@
+package replication
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// applyTask is a function to run in order with Apply or, if run is nil,
+// committed entries.
+type applyTask struct {
+	run      func()
+	entries  []*raftpb.Entry
+	reads    []entryRead
+	response *raftpb.Message
+}
+
+// applier makes all ordered calls to one shard's state machine and observer on
+// its own goroutine.
+type applier struct {
+	shard        *shard
+	stateMachine StateMachine
+	tasks        *queue[applyTask]
+	appliedIndex atomic.Uint64
+	leaderTerm   uint64 // the term announced to the observer, or 0
+}
+
+func newApplier(s *shard, stateMachine StateMachine) *applier {
+	a := &applier{shard: s, stateMachine: stateMachine, tasks: newQueue[applyTask]()}
+	a.appliedIndex.Store(stateMachine.GetDurableIndex())
+	return a
+}
+
+// dispatchEntries passes committed entries from the event loop to the applier.
+func (s *shard) dispatchEntries(entries []*raftpb.Entry, response *raftpb.Message) {
+	last := entries[len(entries)-1]
+	s.dispatchedIndex = last.GetIndex()
+	s.applier.tasks.push(applyTask{entries: entries, reads: s.log.locatePlaceholders(entries), response: response})
+	if l := s.leadership; l != nil && !l.announced && last.GetTerm() == l.term {
+		l.announced = true
+		s.applier.queueFunction(func() { s.applier.beginLeadership(l.term) })
+		s.requestReadIndex()
+	}
+	s.applyMembership(s.log.getCommittedMembership())
+}
+
+func (a *applier) queueFunction(run func()) { a.tasks.push(applyTask{run: run}) }
+
+func (a *applier) runTasks() {
+	n := a.shard.node
+	defer a.endLeadership()
+	a.tasks.consumeUntilDone(n.ctx, func(tasks []applyTask) {
+		for _, task := range tasks {
+			if n.ctx.Err() != nil {
+				return
+			}
+			if task.run != nil {
+				task.run()
+			} else if err := a.applyEntries(task); err != nil {
+				n.reportFailure(fmt.Errorf("apply shard=%d index=%d: %w", a.shard.number, a.appliedIndex.Load()+1, err))
+			}
+		}
+	})
+}
+
+func (a *applier) applyEntries(task applyTask) error {
+	s := a.shard
+	if err := s.node.disk.loadEntries(task.reads); err != nil {
+		return classifyReadError(err)
+	}
+	byteCount := 0
+	for _, entry := range task.entries {
+		byteCount += len(entry.Data)
+		if entry.GetIndex() <= a.appliedIndex.Load() {
+			continue
+		}
+		var data []byte
+		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
+			data = entry.Data
+		}
+		if err := a.stateMachine.Apply(entry.GetIndex(), entry.GetTerm(), data); err != nil {
+			return err
+		}
+		a.appliedIndex.Store(entry.GetIndex())
+	}
+	lastIndex, response := task.entries[len(task.entries)-1].GetIndex(), task.response
+	confirmation := event{run: func() {
+		s.appliedIndex = max(s.appliedIndex, lastIndex)
+		s.stepMessage(response)
+	}}
+	// The confirmation only frees flow control quota, so a small one can wait.
+	if byteCount < maxAppendBytes/2 {
+		s.node.events.pushWithoutSignal(confirmation)
+	} else {
+		s.node.events.push(confirmation)
+	}
+	return nil
+}
+
+func (a *applier) beginLeadership(term uint64) {
+	a.leaderTerm = term
+	a.shard.node.observer.OnLeadershipAcquired(a.shard.number, term)
+}
+
+func (a *applier) endLeadership() {
+	if a.leaderTerm != 0 {
+		a.shard.node.observer.OnLeadershipLost(a.shard.number, a.leaderTerm)
+		a.leaderTerm = 0
+	}
+}

@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// freshnessState decides the value of IsCurrent.
+type freshnessState struct {
+	// messageTime is when a leader's message last arrived. contactTime is when a
+	// leader, or for a leader a majority, was last known to hear this replica.
+	messageTime, contactTime time.Duration
+	leaderCommit             uint64
+	// targetIndex was the leader's commit index at targetTime.
+	targetIndex uint64
+	targetTime  time.Duration
+	// catchUpRound is the read barrier whose completion makes the shard current.
+	catchUpRound *readRound
+}
+
+func (s *shard) recordLeaderContact(p *peer, message *raftpb.Message) {
+	if f := &s.freshness; message.GetTerm() >= s.log.term {
+		f.messageTime = s.node.now
+		f.contactTime = max(f.contactTime, p.confirmTime)
+		f.leaderCommit = max(f.leaderCommit, message.GetCommit())
+	}
+}
+
+// computeQuorumContactTime returns when a majority last heard this replica.
+func (s *shard) computeQuorumContactTime() time.Duration {
+	times := make([]time.Duration, 0, 32)
+	for _, id := range s.voters {
+		if id == s.node.id {
+			times = append(times, s.node.now)
+		} else {
+			times = append(times, s.node.peers[id].confirmTime)
+		}
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}
+
+func (s *shard) isFollowingLeader() bool {
+	f, now := &s.freshness, s.node.now
+	timeout := contactTimeout
+	if s.election.termTime > f.contactTime {
+		// A new term proves that a majority is connected and electing a leader.
+		timeout = lagTimeout
+	}
+	return !s.installing && now-f.contactTime <= timeout && now-f.targetTime <= lagTimeout
+}
+
+func (s *shard) updateFreshness() {
+	f := &s.freshness
+	if s.leadership != nil {
+		f.contactTime = max(f.contactTime, s.computeQuorumContactTime())
+	}
+	if s.applier.appliedIndex.Load() >= f.targetIndex {
+		f.targetIndex, f.targetTime = f.leaderCommit, s.node.now
+	}
+	switch {
+	case !s.isFollowingLeader():
+		s.published.current.Store(false)
+		f.catchUpRound = nil
+	case !s.published.current.Load() && f.catchUpRound == nil && s.leaderID != raft.None:
+		f.catchUpRound = s.joinReadRound()
+	}
+}
+
+// finishCatchUp runs on the applier goroutine. If the shard has lost its leader
+// in the meantime, the next tick reverts it.
+func (s *shard) finishCatchUp() { s.published.current.Store(true) }

@@ -1,0 +1,36 @@
+package replication
+
+import "time"
+
+// Points in time are durations since Open on the monotonic clock.
+const (
+	tickInterval      = 20 * time.Millisecond
+	heartbeatTicks    = 5
+	heartbeatInterval = heartbeatTicks * tickInterval
+
+	// electionTimeout applies when the transport reports no failure.
+	electionTimeout = time.Second
+	// campaignStagger separates the campaigns of successive candidates.
+	campaignStagger = 80 * time.Millisecond
+	// voteTimeout is the time allowed for the first election after a failure.
+	// It grows with each further term, up to acknowledgementLifetime.
+	voteTimeout = 300 * time.Millisecond
+
+	// acknowledgementLifetime bounds how long a vote or an acknowledgement
+	// counts after its sender was last known to be running.
+	acknowledgementLifetime = 1500 * time.Millisecond
+	// partialPollDelay exceeds acknowledgementLifetime, so that a peer that
+	// misses a poll no longer counts anything sent before the restart.
+	partialPollDelay = 2 * time.Second
+
+	// contactTimeout without a leader, or lagTimeout behind it, ends IsCurrent.
+	contactTimeout = 1500 * time.Millisecond
+	lagTimeout     = 3 * time.Second
+
+	readRetryInterval = 250 * time.Millisecond
+
+	// A replica receives leadership for balance once it has been the preferred
+	// leader for rebalanceDelay, at most once per rebalanceInterval from each peer.
+	rebalanceDelay    = 5 * time.Second
+	rebalanceInterval = 2 * time.Second
+)
