@@ -27,7 +27,7 @@ func areParametersContinuable(endpoint request.Endpoint, object *objectReader) b
 		return value.Exists() && value.Type != gjson.False && value.Raw != `""`
 	}
 	switch {
-	case hasResponseFormat(object),
+	case hasResponseFormat(object), object.getValue("best_of").Int() > 1,
 		forcesCall(object.getValue("tool_choice")), forcesCall(object.getValue("function_call")),
 		slices.ContainsFunc(statefulParameters, isEnabled),
 		object.hasField("stop") && slices.ContainsFunc(stopModifiers, isEnabled), isEnabled("stop_regex"):

@@ -20,6 +20,8 @@ type requestBody struct {
 	prefix      string
 	stops       []string
 	offersTools bool
+	// hasSeveralChoices is set for n above 1 or several prompts.
+	hasSeveralChoices bool
 	// keepsTimings is set if the client itself asked for llama.cpp's timings in every chunk.
 	keepsTimings bool
 }
@@ -72,6 +74,10 @@ func (body *requestBody) noteParameter(name string, value gjson.Result) {
 		}
 	case "tools", "functions":
 		body.offersTools = body.offersTools || !isEmptyValue(value)
+	case "n":
+		body.hasSeveralChoices = body.hasSeveralChoices || value.Int() > 1
+	case "prompt":
+		body.hasSeveralChoices = body.hasSeveralChoices || value.IsArray() && value.Get("1").Exists() && value.Get("1").Type != gjson.Number
 	case "timings_per_token":
 		body.keepsTimings = value.Bool()
 	}

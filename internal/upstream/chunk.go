@@ -142,13 +142,14 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 		return fmt.Errorf("the generation ended with finish_reason %q", choice.finishReason)
 	}
 	pinned := choice.index != 0 || len(choice.deltaFields) > 0
-	if choice.index != 0 {
-		parser.unfinished[choice.index] = choice.finishReason == "" && (parser.unfinished[choice.index] || choice.hasOutput() || choice.role != "")
-	} else if !parser.separateFinish(&choice) {
+	switch {
+	case choice.index != 0:
+		hasStarted := parser.unfinished[choice.index] || choice.hasOutput() || choice.role != ""
+		parser.unfinished[choice.index] = hasStarted && choice.finishReason == ""
+	case !parser.separateFinish(&choice):
 		return nil
-	} else {
-		// A second choice 0 in one chunk is kept as it is.
-		pinned = pinned || chunk.text.Exists()
+	default:
+		pinned = pinned || chunk.text.Exists() // A second choice 0 in one chunk is stored as it is.
 		chunk.text = choice.text
 	}
 	chunk.pinned = chunk.pinned || pinned

@@ -58,6 +58,7 @@ func (sample *probeSample) describeFailure() Outcome {
 	}
 }
 
+// getPromptTokenCount excludes the prefix.
 func (sample *probeSample) getPromptTokenCount() int {
 	return int(sample.outcome.Result.GetUsage().GetPromptTokenCount())
 }
@@ -79,7 +80,7 @@ func compareSamples(original, continued *probeSample, prefixLength int) probeVer
 		return verdictContinues
 	case haveCommonStart(text, original.joinText()), restartsNumbering(original.texts, continued.texts):
 		return verdictNewTurn
-	case continued.getPromptTokenCount()-original.getPromptTokenCount() >= prefixLength+minTurnMarkerTokenCount:
+	case continued.getPromptTokenCount()-original.getPromptTokenCount() >= minTurnMarkerTokenCount:
 		return verdictNewTurnIfDeterministic
 	default:
 		return verdictContinues

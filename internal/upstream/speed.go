@@ -20,6 +20,8 @@ const (
 	// initialTimeout and initialPrefillPerToken apply until the pool has produced a token.
 	initialTimeout         = 10 * time.Second
 	initialPrefillPerToken = 20 * time.Millisecond
+	// minPrefillSampleCount is the number of samples over which the first token timeout descends from initialTimeout.
+	minPrefillSampleCount = 32
 
 	// tokenSampleDecay, applied once per watchdog tick, gives a half-life of 7 s.
 	// It stops at minTokenSampleCount, so an idle pool keeps its estimate.
@@ -36,7 +38,8 @@ type speedEstimator struct {
 	// prefillBySize holds the smoothed time to the first token by size class, or 0 without a sample.
 	prefillBySize [sizeClassCount]time.Duration
 	// typicalPrefill is the same over all prompts.
-	typicalPrefill time.Duration
+	typicalPrefill     time.Duration
+	prefillSampleCount int
 }
 
 // getSizeClass groups prompts by powers of two. Prompts under 256 tokens share a class, since a fixed cost dominates.
@@ -66,6 +69,7 @@ func (speed *speedEstimator) getTokenInterval() time.Duration {
 func (speed *speedEstimator) addPrefillSample(promptTokenCount int, elapsed time.Duration) {
 	class := getSizeClass(promptTokenCount)
 	speed.prefillBySize[class] = smoothDuration(speed.prefillBySize[class], elapsed)
+	speed.prefillSampleCount = min(speed.prefillSampleCount+1, minPrefillSampleCount)
 	speed.typicalPrefill = smoothDuration(speed.typicalPrefill, elapsed)
 }
 
@@ -93,7 +97,8 @@ func (speed *speedEstimator) computeFirstTokenTimeout(promptTokenCount int) time
 		return min(initialTimeout+size*initialPrefillPerToken, maxFirstTokenTimeout)
 	}
 	expected := speed.estimatePrefill(getSizeClass(promptTokenCount))
-	return min(max(minTimeout, prefillMargin*expected, size*minPrefillPerToken), maxFirstTokenTimeout)
+	uncertainty := initialTimeout * time.Duration(minPrefillSampleCount-speed.prefillSampleCount) / minPrefillSampleCount
+	return min(max(minTimeout, uncertainty, prefillMargin*expected, size*minPrefillPerToken), maxFirstTokenTimeout)
 }
 
 // estimatePrefill extrapolates linearly from the nearest sampled class at or below

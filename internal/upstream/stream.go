@@ -38,15 +38,18 @@ type stream struct {
 	// outputBytes is the size of the request's output over all attempts.
 	outputBytes int
 	pinned      bool
+	// requiresDone is set if a choice that has not started could be missing from a cut stream.
+	requiresDone bool
 }
 
 func newStream(pool *Pool, attempt Attempt, body requestBody, continuable bool, progress *streamProgress, sink Sink) *stream {
 	return &stream{
 		pool: pool, attempt: attempt, sink: sink, progress: progress,
-		decoder:     sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes},
-		parser:      chunkParser{isChat: attempt.Spec.Endpoint == request.Endpoint_CHAT, keepsTimings: body.keepsTimings},
-		buffer:      newOutputBuffer(body.prefix, body.stops, continuable),
-		outputBytes: len(attempt.Output),
+		decoder:      sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes},
+		parser:       chunkParser{isChat: attempt.Spec.Endpoint == request.Endpoint_CHAT, keepsTimings: body.keepsTimings},
+		buffer:       newOutputBuffer(body.prefix, body.stops, continuable),
+		outputBytes:  len(attempt.Output),
+		requiresDone: body.hasSeveralChoices,
 	}
 }
 
@@ -108,7 +111,10 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 		tokenCount = 0 // Only metadata.
 	}
 	stream.tokenCount += tokenCount
-	stream.pinned = stream.pinned || payload.pinned
+	if payload.pinned {
+		stream.pinned = true
+		stream.progress.extendedTimeout.Store(true)
+	}
 	if stream.buffer.addPayload(payload, tokenCount) {
 		stream.parser.finishReason = "stop"
 		return errStopMatched
@@ -132,8 +138,8 @@ func (stream *stream) flushOutput() error {
 	return nil
 }
 
-// buildOutcome interprets the error that ended the stream. After the last
-// finish_reason the reply is complete, however the stream then ends.
+// buildOutcome interprets the error that ended the stream. After its
+// finish_reason a single choice is complete, however the stream then ends.
 func (stream *stream) buildOutcome(err error) Outcome {
 	switch {
 	case errors.Is(err, errSinkClosed):
@@ -142,7 +148,7 @@ func (stream *stream) buildOutcome(err error) Outcome {
 		return newGatewayErrorOutcome("output_too_large", "The reply exceeds the output limit of %d bytes.", stream.pool.options.MaxOutputBytes)
 	case errors.Is(err, sse.ErrEventTooLarge):
 		return newGatewayErrorOutcome("event_too_large", "The server sent an event over the limit of %d bytes.", stream.pool.options.MaxEventBytes)
-	case stream.parser.isFinished():
+	case stream.parser.isFinished() && (!stream.requiresDone || errors.Is(err, errDone)):
 		return stream.finishReply()
 	case errors.Is(err, errDone), errors.Is(err, io.EOF):
 		return newFailedOutcome(errors.New("the event stream ended without a finish_reason"))

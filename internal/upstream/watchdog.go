@@ -18,7 +18,9 @@ const (
 	watchdogInterval = 100 * time.Millisecond
 	// slowdownFactor is the multiple of the pool's token interval past which a stream accumulates lag.
 	slowdownFactor = 6
-	// extendedTimeoutFactor applies to streams with streamProgress.extendedTimeout.
+	// minCrawlInterval is the token interval below which a stream accumulates no lag, however fast the pool is.
+	minCrawlInterval = 250 * time.Millisecond
+	// extendedTimeoutFactor applies where an abort costs much or gains little.
 	extendedTimeoutFactor = 5
 	// maxBackoffExponent bounds the doubling of timeouts after failed attempts.
 	maxBackoffExponent = 5
@@ -42,6 +44,11 @@ type streamProgress struct {
 	silence time.Duration
 	// lag is the time by which the stream trails one that is slowdownFactor times slower than the pool.
 	lag time.Duration
+}
+
+// isMovable reports whether lag may abort the stream. That happens once per request, so it never exhausts the attempts.
+func (stream *streamProgress) isMovable() bool {
+	return stream.failureCount == 0 && stream.hasAlternative && !stream.extendedTimeout.Load()
 }
 
 // watchdog aborts stalled streams. One periodic scan replaces a timer reset per token.
@@ -96,11 +103,12 @@ func (watchdog *watchdog) observeProgress(stream *streamProgress, tokenInterval 
 	stream.silence += watchdogInterval
 	newCount := stream.tokenCount.Load() - stream.observedTokenCount
 	if stream.observedTokenCount > 0 && tokenInterval > 0 {
-		stream.lag = max(0, stream.lag+watchdogInterval-time.Duration(newCount)*slowdownFactor*tokenInterval)
+		stream.lag = max(0, stream.lag+watchdogInterval-time.Duration(newCount)*max(slowdownFactor*tokenInterval, minCrawlInterval))
 	}
 	switch {
 	case newCount == 0:
 		return
+	case stream.lag > 0 && stream.isMovable(): // It must not lower the speed that it is compared with.
 	case stream.observedTokenCount > 0:
 		watchdog.speed.addTokenSample(stream.silence, newCount)
 	default:
@@ -116,8 +124,7 @@ func (watchdog *watchdog) detectStall(stream *streamProgress) error {
 	if stream.silence > timeout {
 		return fmt.Errorf("%w: no token for %s after %d tokens", ErrStalled, stream.silence, stream.observedTokenCount)
 	}
-	// Slowness alone moves a request once, so it never exhausts the attempts.
-	if stream.lag > timeout && stream.failureCount == 0 && stream.hasAlternative && !stream.extendedTimeout.Load() {
+	if stream.lag > timeout && stream.isMovable() {
 		return fmt.Errorf("%w: over %d times slower than the pool's %s per token", ErrStalled, slowdownFactor, watchdog.speed.getTokenInterval())
 	}
 	return nil
@@ -129,6 +136,8 @@ func (watchdog *watchdog) computeTimeout(stream *streamProgress) time.Duration {
 	switch {
 	case !started && watchdog.firstTokenTimeout > 0:
 		return watchdog.firstTokenTimeout
+	case !started && !stream.hasAlternative: // Another attempt could only repeat the prefill on the same server.
+		return extendedTimeoutFactor * watchdog.speed.computeFirstTokenTimeout(stream.promptTokenCount) << backoffExponent
 	case !started:
 		return watchdog.speed.computeFirstTokenTimeout(stream.promptTokenCount) << backoffExponent
 	case watchdog.stallTimeout > 0:
