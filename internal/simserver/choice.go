@@ -43,13 +43,17 @@ type choice struct {
 func newChoices(j *job, quirks Quirks) ([]choice, error) {
 	choices := make([]choice, j.choiceCount)
 	for index := range choices {
-		generator, err := simtext.NewGenerator(j.reply, j.prefix, rand.Uint64())
+		seed := rand.Uint64()
+		if j.greedy {
+			seed = simtext.GreedySeed
+		}
+		generator, err := simtext.NewGenerator(j.reply, j.prefix, seed)
 		if err != nil {
 			return nil, err
 		}
 		c := choice{job: j, index: index, generator: generator, trailingSpaces: quirks.TrailingSpaces}
 		if j.reasoning {
-			c.reasoning, _ = simtext.NewGenerator(simtext.Reply{Nonce: j.reply.Nonce, TokenCount: reasoningTokenCount}, "", rand.Uint64())
+			c.reasoning, _ = simtext.NewGenerator(simtext.Reply{Nonce: j.reply.Nonce, TokenCount: reasoningTokenCount}, "", seed)
 		}
 		if j.needsSeparator {
 			c.pending[kindContent] = []byte{' '}

@@ -25,7 +25,7 @@ var errUnknownModel = errors.New("unknown model")
 type job struct {
 	chat, stream                  bool
 	includeUsage, continuousUsage bool
-	logprobs, reasoning           bool
+	logprobs, reasoning, greedy   bool
 	choiceCount, maxTokenCount    int
 	stops                         []string
 	// jsonKey, if set, wraps the text in a JSON object with this one key.
@@ -98,6 +98,7 @@ func (j *job) parseFormat(fields requestFields) {
 	j.includeUsage = fields["stream_options"].Get("include_usage").Bool()
 	j.continuousUsage = j.includeUsage && fields["stream_options"].Get("continuous_usage_stats").Bool()
 	j.logprobs = fields["logprobs"].Type == gjson.True || fields["logprobs"].Type == gjson.Number
+	j.greedy = fields["temperature"].Type == gjson.Number && fields["temperature"].Num == 0
 	if !j.chat {
 		return
 	}

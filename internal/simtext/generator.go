@@ -1,5 +1,8 @@
 package simtext
 
+// GreedySeed imitates greedy decoding: each word then depends only on the text before it.
+const GreedySeed = 1<<64 - 1
+
 // Generator produces one attempt at a reply.
 type Generator struct {
 	position    Verifier
@@ -23,8 +26,12 @@ func (g *Generator) GenerateToken() string {
 		position.remainder = ""
 		return token
 	}
-	g.randomState = mixBits(g.randomState)
-	token := position.chain.appendWord(position.chain.getWordIndex(int(g.randomState % variantCount)))
+	randomBits := mixBits(position.chain.hash)
+	if g.randomState != GreedySeed {
+		g.randomState = mixBits(g.randomState)
+		randomBits = g.randomState
+	}
+	token := position.chain.appendWord(position.chain.getWordIndex(int(randomBits % variantCount)))
 	if !position.needsSpace {
 		position.needsSpace = true
 		return token[1:]
