@@ -16,7 +16,10 @@ import (
 	"time"
 )
 
-const benchmarkStreamCount = 5000
+const (
+	benchmarkStreamCount = 5000
+	promptLine           = `The \"quarterly\" figures are in the table below, as agreed in the café on Monday morning.\n`
+)
 
 // notifyingListener calls pendingWrites.Done after each write while isCounting is set.
 type notifyingListener struct {
@@ -114,11 +117,9 @@ func measureStreamWrites(b *testing.B, serverConfig, clientConfig *tls.Config, t
 
 // BenchmarkEndpoint times a non-streaming call over loopback TCP, with a backend that answers at once.
 func BenchmarkEndpoint(b *testing.B) {
-	const line = `The \"quarterly\" figures are in the table below, as agreed in the café on Monday morning.\n`
 	for _, size := range []int{100, 48_000, 2_000_000} {
-		lineCount := size / len(line)
-		text := `"` + strings.Repeat(line, lineCount) + `"`
-		history := `[` + strings.Repeat(`{"role":"user","content":"`+line+`"},`, lineCount*3/4) + `{"role":"user","content":"Hi"}]`
+		text := `"` + strings.Repeat(promptLine, size/len(promptLine)) + `"`
+		history := buildHistory(size)
 		for _, endpoint := range []struct{ name, path, fields string }{
 			{"chat", chatPath, `"messages":[{"role":"user","content":` + text + `}]`},
 			{"chat_history", chatPath, `"messages":` + history},
@@ -127,26 +128,67 @@ func BenchmarkEndpoint(b *testing.B) {
 			{"responses_history", "/v1/responses", `"input":` + history},
 		} {
 			b.Run(fmt.Sprintf("%s/%d", endpoint.name, size), func(b *testing.B) {
-				measureEndpoint(b, endpoint.path, `{"model":"sim",`+endpoint.fields+`}`)
+				url, body := startInstantServer(b)+endpoint.path, `{"model":"sim",`+endpoint.fields+`}`
+				b.ReportAllocs()
+				for b.Loop() {
+					postBody(b, url, body)
+				}
 			})
 		}
 	}
 }
 
-func measureEndpoint(b *testing.B, path, body string) {
+func buildHistory(byteCount int) string {
+	return `[` + strings.Repeat(`{"role":"user","content":"`+promptLine+`"},`, byteCount/len(promptLine)*3/4) + `{"role":"user","content":"Hi"}]`
+}
+
+func startInstantServer(b *testing.B) (baseURL string) {
 	backend, listener := newFakeBackend(), listenOnLoopback(b)
 	backend.onSubmit = func(stored *fakeRequest) {
 		stored.spec.Body = nil
 		completeImmediately(stored)
 	}
 	startServer(b, listener, backend, Options{})
-	b.ReportAllocs()
-	for b.Loop() {
-		response, err := http.Post("http://"+listener.Addr().String()+path, "application/json", strings.NewReader(body))
-		requireSuccess(b, err)
-		_, err = io.Copy(io.Discard, response.Body)
-		requireSuccess(b, err)
-		requireSuccess(b, response.Body.Close())
-		assertEqual(b, "status", http.StatusOK, response.StatusCode)
+	return "http://" + listener.Addr().String()
+}
+
+func postBody(b *testing.B, url, body string) {
+	response, err := http.Post(url, "application/json", strings.NewReader(body))
+	if err != nil {
+		b.Error(err)
+		return
 	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	assertEqual(b, "read error", nil, err)
+	assertEqual(b, "status", http.StatusOK, response.StatusCode)
+}
+
+// BenchmarkSmallCallBesideLargeBodies reports the latency of a 100-byte call while 8 clients send 2 MB bodies.
+func BenchmarkSmallCallBesideLargeBodies(b *testing.B) {
+	url := startInstantServer(b) + chatPath
+	largeBody := `{"model":"sim","messages":` + buildHistory(2_000_000) + `}`
+	var senders sync.WaitGroup
+	var isStopped atomic.Bool
+	var largeCount atomic.Int64
+	for range 8 {
+		senders.Go(func() {
+			for ; !isStopped.Load(); largeCount.Add(1) {
+				postBody(b, url, largeBody)
+			}
+		})
+	}
+	var latencies []time.Duration
+	for b.Loop() {
+		sendTime := time.Now().Add(5 * time.Millisecond)
+		time.Sleep(time.Until(sendTime))
+		postBody(b, url, chatBody)
+		latencies = append(latencies, time.Since(sendTime))
+	}
+	b.ReportMetric(float64(largeCount.Load())/b.Elapsed().Seconds(), "large/s")
+	isStopped.Store(true)
+	senders.Wait()
+	slices.Sort(latencies)
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
 }

@@ -77,7 +77,7 @@ func (call *call) convertError(err error) *openai.Error {
 	case !errors.Is(err, request.ErrUnavailable):
 		call.server.options.Logger.Warn("backend call failed", "route", call.observation.Route, "error", err)
 	}
-	return newError(http.StatusServiceUnavailable, "unavailable", "No majority of replicas answered. Retry on any replica, with the same Idempotency-Key.")
+	return newError(http.StatusServiceUnavailable, "unavailable", "No majority of replicas answered. Retry on any replica, with the same Idempotency-Key, or with X-Request-Id as the key if it is present.")
 }
 
 // newTerminalError reports a failed request to a non-streaming call. An SDK retry

@@ -88,7 +88,7 @@ func assertEqual[T comparable](t testing.TB, subject string, expected, actual T)
 
 func startServer(t testing.TB, listener net.Listener, backend Backend, options Options) *Server {
 	options.Backend, options.Logger = backend, slog.New(slog.DiscardHandler)
-	options.Predict = func(predictor.Input) predictor.Distribution { return predictor.Distribution{0.5} }
+	options.Predict = func(string, predictor.Input) predictor.Distribution { return predictor.Distribution{0.5} }
 	options.GetModels = func() []string { return []string{"sim", "vendor/large"} }
 	server := NewServer(options)
 	result := make(chan error)

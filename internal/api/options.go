@@ -33,7 +33,7 @@ type Backend interface {
 type Options struct {
 	Backend Backend
 	// Predict returns the reply length distribution of a request.
-	Predict func(predictor.Input) predictor.Distribution
+	Predict func(model string, input predictor.Input) predictor.Distribution
 	// GetModels returns the configured models. It is called for every request.
 	GetModels func() []string
 	// APIKeys maps each bearer key to its caller. A caller may have several keys.

@@ -1,9 +1,7 @@
 package api
 
 import (
-	"context"
 	"net/http"
-	"time"
 
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/openai"
@@ -78,41 +76,30 @@ func (stream *stream) writeFirstBatch(view request.View, resumeAfter int) error 
 	return stream.writeBatch(batch)
 }
 
-// followSubscription is the per-token path. Its select has no timer channel and no channel
-// shared between streams: ticks and cancellation both arrive through interrupts.
+// followSubscription is the per-token path. It makes no allocation, timer or deadline call for an update.
 func (stream *stream) followSubscription(subscription request.Subscription) error {
 	stream.server.streamCount.Add(1)
 	defer stream.server.streamCount.Add(-1)
-	interrupts := make(chan struct{}, 1)
-	sendInterrupt := func() {
-		select {
-		case interrupts <- struct{}{}:
-		default:
-		}
-	}
-	defer context.AfterFunc(stream.request.Context(), sendInterrupt)()
-	tickInterval := stream.server.options.KeepAliveInterval / 2
-	timer := time.AfterFunc(tickInterval, sendInterrupt)
-	defer timer.Stop()
+	interrupts := stream.startInterrupts()
+	defer interrupts.stop()
 
 	err := stream.writeUpdate(subscription)
 	for err == nil && !stream.cursor.HasEnded() {
 		select {
 		case <-subscription.Updates():
 			err = stream.writeUpdate(subscription)
-		case <-interrupts:
-			timer.Reset(tickInterval)
-			err = stream.handleInterrupt(subscription)
+		case <-interrupts.signals:
+			if !interrupts.scheduleTick() {
+				return errAborted
+			}
+			err = stream.handleTick(subscription)
 		}
 	}
 	stream.observation.ErrorCode = stream.observation.Summary.GetResult().GetFailure().GetCode()
 	return err
 }
 
-func (stream *stream) handleInterrupt(subscription request.Subscription) error {
-	if stream.request.Context().Err() != nil {
-		return errAborted
-	}
+func (stream *stream) handleTick(subscription request.Subscription) error {
 	stream.extendWriteDeadline()
 	if stream.isActive {
 		stream.isActive = false

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"time"
-
 	"lengthwise/internal/api/completion"
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/api/fingerprint"
@@ -82,7 +80,7 @@ func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acc
 
 func (call *call) buildSpec(submitted submission) *request.Spec {
 	caller := call.observation.Caller
-	survival := call.server.options.Predict(submitted.parsed.BuildPredictorInput(caller))
+	survival := call.server.options.Predict(submitted.parsed.Model, submitted.parsed.BuildPredictorInput(caller))
 	spec := submitted.parsed.BuildSpec(caller)
 	spec.Fingerprint = submitted.fingerprint
 	spec.Presentation = submitted.presentation
@@ -99,8 +97,8 @@ func (call *call) waitForSuccess() (request.View, error) {
 		return request.View{}, err
 	}
 	defer subscription.Close()
-	ticker := time.NewTicker(call.server.options.KeepAliveInterval)
-	defer ticker.Stop()
+	interrupts := call.startInterrupts()
+	defer interrupts.stop()
 	for {
 		view, err := subscription.Read()
 		if err != nil {
@@ -115,9 +113,10 @@ func (call *call) waitForSuccess() (request.View, error) {
 		}
 		select {
 		case <-subscription.Updates():
-		case <-ticker.C:
-		case <-call.request.Context().Done():
-			return view, errAborted
+		case <-interrupts.signals:
+			if !interrupts.scheduleTick() {
+				return view, errAborted
+			}
 		}
 	}
 }

@@ -50,11 +50,12 @@ func (cursor *Cursor) renderView(view request.View) (hasMore bool) {
 		cursor.started = true
 		cursor.renderer.RenderStart(&cursor.encoder)
 	}
-	for event := range view.Output[min(cursor.outputOffset, len(view.Output)):].Events() {
+	for cursor.outputOffset < len(view.Output) {
 		if len(cursor.encoder.buffer) >= MaxBatchBytes {
 			return true
 		}
-		cursor.outputOffset = cap(view.Output) - cap(event.Data) + len(event.Data) // Data is a subslice of Output.
+		event, size := view.Output[cursor.outputOffset:].DecodeEvent()
+		cursor.outputOffset += size
 		cursor.renderer.RenderEvent(&cursor.encoder, event)
 	}
 	if view.GetResult() != nil {
