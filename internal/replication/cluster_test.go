@@ -109,10 +109,10 @@ func (c *testCluster) createDisk() testDisk {
 	return disk
 }
 
-func (c *testCluster) requireNoError(err error) {
-	c.t.Helper()
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
 	if err != nil {
-		c.t.Fatal(err)
+		t.Fatal(err)
 	}
 }
 
@@ -124,9 +124,9 @@ func (r *testReplica) startNode() error {
 	c, options := r.cluster, r.cluster.options
 	options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("replica", r.name)
 	listener, err := c.network.Listen(r.getMember().PeerAddress)
-	c.requireNoError(err)
+	requireSuccess(c.t, err)
 	r.transport, err = transport.New(transport.Options{Name: r.name, Listener: listener, Dial: c.network.NewDialer(r.name), Logger: options.Logger})
-	c.requireNoError(err)
+	requireSuccess(c.t, err)
 	options.Name, options.Transport, options.FS = r.name, r.transport, r.disk.fs
 	for _, stateMachine := range r.disk.stateMachines {
 		options.StateMachines = append(options.StateMachines, stateMachine)
@@ -157,7 +157,7 @@ func (w delayedWriter) writeRecords(records []record) error {
 func startReplicas(replicas ...*testReplica) {
 	for _, r := range replicas {
 		if r.node == nil {
-			r.cluster.requireNoError(r.startNode())
+			requireSuccess(r.cluster.t, r.startNode())
 		}
 	}
 }

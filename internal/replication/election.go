@@ -46,7 +46,8 @@ func (n *Node) computeFlags() uint64 {
 }
 
 func (n *Node) mustTransferLeadership() bool {
-	return n.ineligible.Load() || findMember(n.members.Load(), n.options.Name) == nil
+	member := findMember(n.members.Load(), n.options.Name)
+	return n.ineligible.Load() || member == nil || member.Leaving
 }
 
 // computeRank returns the number of reachable voters that campaign before this
@@ -131,7 +132,7 @@ func (s *shard) scheduleElection(termChanged bool) {
 	if termChanged {
 		e.termTime = now
 		e.termCount++
-		e.startTime += min(time.Duration(e.termCount)*voteTimeout, acknowledgementLifetime)
+		e.startTime += min(time.Duration(e.termCount)*voteTimeout+2*s.node.diskMonitor.getLastDuration(), acknowledgementLifetime)
 	}
 	if s.leaderID != raft.None {
 		e.termCount = 0

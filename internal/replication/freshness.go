@@ -46,8 +46,8 @@ func (s *shard) computeQuorumContactTime() time.Duration {
 func (s *shard) isFollowingLeader() bool {
 	f, now := &s.freshness, s.node.now
 	timeout := contactTimeout
-	if s.election.termTime > f.contactTime {
-		// A new term proves that a majority is connected and electing a leader.
+	if s.election.termTime > f.contactTime && now-s.computeQuorumContactTime() <= contactTimeout {
+		// A majority is reachable and is electing a leader.
 		timeout = lagTimeout
 	}
 	return !s.installing && now-f.contactTime <= timeout && now-f.targetTime <= lagTimeout

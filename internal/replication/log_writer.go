@@ -120,10 +120,11 @@ const (
 )
 
 // diskMonitor detects a persistently slow or stalled disk. The writer goroutine
-// calls beginSync and endSync, and the event loop calls checkSlow.
+// calls beginSync and endSync, and any goroutine the other methods.
 type diskMonitor struct {
 	syncDeadline atomic.Int64 // 0 between syncs
 	slowUntil    atomic.Int64
+	lastDuration atomic.Int64
 	startTime    time.Duration
 	slowDuration time.Duration
 }
@@ -139,8 +140,11 @@ func (m *diskMonitor) endSync(duration time.Duration) {
 	} else if m.slowDuration += duration; m.slowDuration >= slowDiskThreshold {
 		m.slowUntil.Store(int64(m.startTime + duration + slowDiskPenalty))
 	}
+	m.lastDuration.Store(int64(duration))
 	m.syncDeadline.Store(0)
 }
+
+func (m *diskMonitor) getLastDuration() time.Duration { return time.Duration(m.lastDuration.Load()) }
 
 func (m *diskMonitor) checkSlow(now time.Duration) bool {
 	deadline := m.syncDeadline.Load()

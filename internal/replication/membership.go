@@ -167,7 +167,7 @@ func (n *Node) updatePeers() {
 }
 
 // GetMembers returns the members sorted by name, including any that are still
-// being added. Before the cluster is founded or joined they are the configured ones.
+// being added or removed. Before the cluster is founded or joined they are the configured ones.
 func (n *Node) GetMembers() []Member {
 	var members []Member
 	for _, stored := range n.members.Load().Members {

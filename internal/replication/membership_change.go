@@ -5,18 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lengthwise/internal/replication/schema"
-	"lengthwise/internal/transport"
 )
 
 // A membership change is decided in shard 0. The leader of every other shard
 // converges to shard 0's membership one member at a time, so a change completes
-// even if its caller or any leader fails.
+// even if its caller or any leader fails. A member leaves shard 0 last, so that
+// it learns of its removal and transfers its leadership.
 
 var errChangePending = errors.New("membership change is pending")
 
@@ -35,33 +34,38 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 // that remain would not be a majority. The call is idempotent, and the change
 // continues if ctx ends first.
 func (n *Node) RemoveMember(ctx context.Context, name string) error {
-	change := &schema.MembershipChange{Member: &schema.Member{Name: name}, Remove: true}
-	if name != n.options.Name {
-		return n.changeMembership(ctx, change)
-	}
-	if err := n.callOnLoop(func() error { return n.validateChange(change) }); err != nil {
-		return err
-	}
-	// A removed replica receives no further commits, so a peer awaits the result.
-	err := transport.ErrUnreachable
-	for _, member := range n.GetMembers() {
-		if member.Name != name && errors.Is(err, transport.ErrUnreachable) {
-			_, err = n.options.Transport.Call(ctx, member.Name, kindRemoveCaller, nil)
-		}
-	}
-	return err
+	return n.changeMembership(ctx, &schema.MembershipChange{Member: &schema.Member{Name: name}, Remove: true})
 }
 
 func (n *Node) changeMembership(ctx context.Context, change *schema.MembershipChange) error {
-	for {
-		if err := n.ReadBarrier(ctx, 0); err != nil {
-			return fmt.Errorf("wait for membership change of replica %q: %w", change.Member.Name, err)
+	for ctx.Err() == nil {
+		// A removed replica receives no further commits, so it asks its peers.
+		if change.Remove && change.Member.Name == n.options.Name && n.callOnLoop(n.checkOwnRemoval) == nil {
+			return nil
 		}
-		if err := n.callOnLoop(func() error { return n.requestChange(change) }); !errors.Is(err, errChangePending) {
+		barrierContext, cancel := context.WithTimeout(ctx, electionTimeout)
+		err := n.ReadBarrier(barrierContext, 0)
+		cancel()
+		if err == nil {
+			err = n.callOnLoop(func() error { return n.requestChange(change) })
+		}
+		if !errors.Is(err, errChangePending) && !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
 		time.Sleep(heartbeatInterval)
 	}
+	return fmt.Errorf("wait for membership change of replica %q: %w", change.Member.Name, ctx.Err())
+}
+
+func (n *Node) checkOwnRemoval() error {
+	for _, p := range n.peers {
+		reported := p.report.GetMembership()
+		if reported != nil && reported.Revision >= n.members.Load().Revision && findMember(reported, n.options.Name) == nil {
+			return nil
+		}
+		n.sendControlMessage(p, kindPoll, nil)
+	}
+	return errChangePending
 }
 
 // requestChange returns nil if the change is complete in all shards. Otherwise
@@ -70,7 +74,7 @@ func (n *Node) requestChange(change *schema.MembershipChange) error {
 	if err := n.validateChange(change); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(n.shards, func(s *shard) bool { return !s.hasCompletedChange(change) }) {
+	if haveCompletedChange(n.shards, change) {
 		return nil
 	}
 	if p := n.peers[n.shards[0].leaderID]; p != nil {
@@ -81,19 +85,22 @@ func (n *Node) requestChange(change *schema.MembershipChange) error {
 	return errChangePending
 }
 
-func (s *shard) hasCompletedChange(change *schema.MembershipChange) bool {
-	member := findMember(s.log.getCommittedMembership(), change.Member.Name)
-	if change.Remove {
-		return member == nil && s.published.current.Load()
+func haveCompletedChange(shards []*shard, change *schema.MembershipChange) bool {
+	for _, s := range shards {
+		member := findMember(s.log.getCommittedMembership(), change.Member.Name)
+		isRemoved, isAdded := member == nil && s.published.current.Load(), member != nil && !member.Learner && !member.Leaving
+		if change.Remove && !isRemoved || !change.Remove && !isAdded {
+			return false
+		}
 	}
-	return member != nil && !member.Learner
+	return true
 }
 
 func (n *Node) validateChange(change *schema.MembershipChange) error {
 	name, address := change.Member.GetName(), change.Member.GetPeerAddress()
 	membership := n.members.Load()
 	if change.Remove {
-		if !n.hasReachableQuorum(replaceMember(membership, name, nil)) {
+		if !n.hasReachableQuorum(replaceMember(n.buildTargetMembership(), name, nil)) {
 			return fmt.Errorf("%w: without replica %q, no majority of the voters is reachable", ErrInvalidMembership, name)
 		}
 		return nil
@@ -132,10 +139,11 @@ func (n *Node) proposeChange(change *schema.MembershipChange) {
 	if !s.canChangeMembership() {
 		return
 	}
-	switch exists := findMember(s.membership, name) != nil; {
-	case change.Remove && exists:
-		s.proposeMember(name, nil)
-	case !change.Remove && !exists:
+	switch member := findMember(s.membership, name).CloneVT(); {
+	case change.Remove && member != nil && !member.Leaving:
+		member.Leaving = true
+		s.proposeMember(name, member)
+	case !change.Remove && member == nil:
 		s.proposeMember(name, copyWithRole(change.Member, true))
 	}
 }
@@ -153,9 +161,20 @@ func (s *shard) canChangeMembership() bool {
 	return s.leadership != nil && s.leadership.announced && s.log.getLatestMembership() == s.membership
 }
 
+// buildTargetMembership returns shard 0's membership without the leaving members.
+func (n *Node) buildTargetMembership() *schema.Membership {
+	membership := n.members.Load()
+	for _, member := range membership.Members {
+		if member.Leaving {
+			membership = replaceMember(membership, member.Name, nil)
+		}
+	}
+	return membership
+}
+
 // reconcileMembership proposes the next step toward shard 0's membership.
 func (s *shard) reconcileMembership() {
-	target := s.node.members.Load()
+	target := s.node.buildTargetMembership()
 	if !s.canChangeMembership() || target.Revision < s.membership.Revision {
 		return
 	}
@@ -167,7 +186,11 @@ func (s *shard) reconcileMembership() {
 		}
 	}
 	for _, member := range s.membership.Members {
-		if findMember(target, member.Name) == nil && s.proposeMember(member.Name, nil) {
+		if findMember(target, member.Name) != nil {
+			continue
+		}
+		isDue := s.number != 0 || haveCompletedChange(s.node.shards[1:], &schema.MembershipChange{Member: member, Remove: true})
+		if isDue && s.proposeMember(member.Name, nil) {
 			return
 		}
 	}
@@ -181,7 +204,7 @@ func (s *shard) proposeMember(name string, replacement *schema.Member) bool {
 	if !s.node.hasReachableQuorum(membership) {
 		return false
 	}
-	if name == s.node.options.Name {
+	if name == s.node.options.Name && replacement == nil {
 		s.transferLeadership(s.findSuccessor(s.voters, flagCurrent))
 		return true
 	}

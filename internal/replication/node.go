@@ -152,9 +152,6 @@ func (n *Node) registerHandlers() {
 		})
 	}
 	n.options.Transport.HandleStream(kindSnapshot, n.handleSnapshotStream)
-	n.options.Transport.HandleCall(kindRemoveCaller, func(ctx context.Context, from string, _ []byte) ([]byte, error) {
-		return nil, n.RemoveMember(ctx, from)
-	})
 	n.options.Transport.WatchPeers(func(name string, state transport.PeerState) {
 		n.postFunction(func() { n.handlePeerState(n.getPeer(name), state) })
 	})

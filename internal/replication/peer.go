@@ -114,12 +114,17 @@ func (n *Node) recordEnvelope(p *peer, header envelope) {
 			if s.raft != nil {
 				s.drainReady()
 			}
+			if s.leaderID == p.id {
+				s.forgetLeader() // The restart was too quick for the transport to report.
+			}
 		}
 		// Queued heartbeats hold commit indexes that are valid only for the old log.
 		p.batch, p.batchBytes = nil, 0
 		n.scheduleBatch(p)
 	}
 	p.received = header
+	// Messages on a new connection can overtake its notification.
+	p.connected = p.connected || n.options.Transport.GetPeerState(p.name) == transport.Connected
 	if header.echoIncarnation == n.incarnation {
 		p.confirmTime = time.Duration(header.echoTime)
 		p.confirmed = n.now-p.confirmTime <= acknowledgementLifetime

@@ -118,8 +118,11 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 	case messageCommitNotice:
 		s.receiveCommitNotice(message)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		s.recordLeaderContact(p, message)
-		s.stepMessage(message)
+		// A leader that can send but not receive must not prevent an election.
+		if p.connected {
+			s.recordLeaderContact(p, message)
+			s.stepMessage(message)
+		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		if p.confirmed {
 			s.leadership.recordResponse(message)
@@ -239,9 +242,12 @@ func (s *shard) routeMessage(message *raftpb.Message) {
 // entries that a majority has synced are applied without waiting for this disk.
 func (s *shard) deferResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
-		if response.GetType() == raftpb.MsgStorageAppendResp {
+		switch isPreVote := response.GetType() == raftpb.MsgPreVoteResp; {
+		case isPreVote && response.GetTo() != s.node.id:
+			s.sendMessage(response) // A pre-vote promises nothing.
+		case isPreVote, response.GetType() == raftpb.MsgStorageAppendResp:
 			s.stepMessage(response)
-		} else {
+		default:
 			s.node.pendingWrite.responses = append(s.node.pendingWrite.responses, shardMessage{s, response})
 		}
 	}

@@ -149,3 +149,9 @@ func (m *testStateMachine) Restore(index uint64, reader io.Reader) error {
 	m.entries, m.durableIndex = entries, index
 	return nil
 }
+
+func (m *testStateMachine) saveCheckpoint() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.durableIndex = uint64(len(m.entries))
+}

@@ -13,7 +13,8 @@ const (
 	// campaignStagger separates the campaigns of successive candidates.
 	campaignStagger = 80 * time.Millisecond
 	// voteTimeout is the time allowed for the first election after a failure.
-	// It grows with each further term, up to acknowledgementLifetime.
+	// It grows with the sync latency and with each further term,
+	// up to acknowledgementLifetime.
 	voteTimeout = 300 * time.Millisecond
 
 	// acknowledgementLifetime bounds how long a vote or an acknowledgement

@@ -19,7 +19,6 @@ const (
 	kindReport           transport.Kind = 3 // envelope, then schema.Report
 	kindMembershipChange transport.Kind = 4 // envelope, then schema.MembershipChange
 	kindSnapshot         transport.Kind = 5 // stream
-	kindRemoveCaller     transport.Kind = 6 // call
 )
 
 // messageCommitNotice carries a leader's commit index and has no response.

@@ -30,7 +30,9 @@ type Member struct {
 	PeerAddress   string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	AdminAddress  string                 `protobuf:"bytes,4,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
 	// A learner receives the log but counts toward no quorum.
-	Learner       bool `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
+	Learner bool `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
+	// Only in shard 0: the member is being removed from the other shards.
+	Leaving       bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +98,13 @@ func (x *Member) GetAdminAddress() string {
 func (x *Member) GetLearner() bool {
 	if x != nil {
 		return x.Learner
+	}
+	return false
+}
+
+func (x *Member) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
 	}
 	return false
 }
@@ -724,13 +733,14 @@ var File_internal_replication_schema_schema_proto protoreflect.FileDescriptor
 
 const file_internal_replication_schema_schema_proto_rawDesc = "" +
 	"\n" +
-	"(internal/replication/schema/schema.proto\x12\x16lengthwise.replication\"\xa5\x01\n" +
+	"(internal/replication/schema/schema.proto\x12\x16lengthwise.replication\"\xbf\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0elisten_address\x18\x02 \x01(\tR\rlistenAddress\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12#\n" +
 	"\radmin_address\x18\x04 \x01(\tR\fadminAddress\x12\x18\n" +
-	"\alearner\x18\x05 \x01(\bR\alearner\"b\n" +
+	"\alearner\x18\x05 \x01(\bR\alearner\x12\x18\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\"b\n" +
 	"\n" +
 	"Membership\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x128\n" +
