@@ -14,7 +14,8 @@ import (
 
 const (
 	// fileSignature names the format and its version. A Zstandard stream of length-prefixed Records follows.
-	fileSignature = "lengthwise history 1\n"
+	fileSignature = formatName + " 1\n"
+	formatName    = "lengthwise history"
 	maxRecordSize = 64 << 20
 )
 
@@ -154,4 +155,15 @@ func (merger *merger) addHeader(header *Header) error {
 	}
 	merger.firstHeader = header
 	return merger.recorder.RecordHeader(header)
+}
+
+// IsHistoryFile reports whether the file at path is a history, of any format version.
+func IsHistoryFile(path string) (bool, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	prefix, err := io.ReadAll(io.LimitReader(file, int64(len(formatName))))
+	return string(prefix) == formatName, err
 }

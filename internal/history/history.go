@@ -5,6 +5,8 @@ package history
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"lengthwise/internal/report"
@@ -34,11 +36,34 @@ func (history *History) RecordRequest(request *Request) error {
 	return nil
 }
 
+// ReportRecorder is a Recorder that keeps only what a report needs.
+type ReportRecorder struct{ collector *report.Collector }
+
+// RecordHeader implements Recorder.
+func (recorder *ReportRecorder) RecordHeader(header *Header) error {
+	recorder.collector = report.NewCollector(header.BuildReportOptions())
+	return nil
+}
+
+// RecordRequest implements Recorder.
+func (recorder *ReportRecorder) RecordRequest(request *Request) error {
+	if sample, ok := request.BuildSample(); ok {
+		recorder.collector.Add(sample)
+	}
+	return nil
+}
+
+// BuildReport returns the figures and the guards that need no server log.
+func (recorder *ReportRecorder) BuildReport() *report.Report {
+	return recorder.collector.BuildReport(report.Evidence{})
+}
+
 // BuildReportOptions describes the run to a report collector.
 func (header *Header) BuildReportOptions() report.Options {
 	return report.Options{
 		Workload: header.Workload, Label: header.Label, LoadFactor: header.LoadFactor,
 		TimeScale: header.TimeScale, WarmUp: time.Duration(header.WarmUpEndTime),
+		MaxPause: time.Minute, // A time scale does not divide a real gateway's default.
 	}
 }
 
@@ -50,6 +75,19 @@ func (header *Header) describeRun() string {
 // IsTerminal reports whether the client received the request's terminal result.
 func (client *Client) IsTerminal() bool {
 	return client.Ending == Ending_COMPLETED || client.Ending == Ending_EXPLICIT_ERROR
+}
+
+// DescribeEnding says how the client ended and why.
+func (client *Client) DescribeEnding() string {
+	parts := []string{strings.ToLower(strings.ReplaceAll(client.Ending.String(), "_", " ")), client.ErrorCode, client.StreamDefect}
+	if !client.IsTerminal() && len(client.Exchanges) > 0 {
+		last := client.Exchanges[len(client.Exchanges)-1]
+		if last.HttpStatus != 0 {
+			parts = append(parts, fmt.Sprintf("HTTP %d", last.HttpStatus))
+		}
+		parts = append(parts, last.Error)
+	}
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ": ")
 }
 
 // FindAcceptance returns the exchange that first returned a request ID to any client, or nil.
