@@ -10,8 +10,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // refusalConnectionCount is the number of connections over Limits.MaxConnections
@@ -20,13 +23,14 @@ const refusalConnectionCount = 256
 
 // Server is one replica's client API.
 type Server struct {
-	options       Options
-	httpServer    *http.Server
-	mux           *http.ServeMux
-	authenticator authenticator
-	cancelCalls   context.CancelFunc
-	connections   sync.WaitGroup
-	batchBuffers  sync.Pool
+	options          Options
+	httpServer       *http.Server
+	mux              *http.ServeMux
+	authenticator    authenticator
+	cancelCalls      context.CancelFunc
+	connections      sync.WaitGroup
+	batchBuffers     sync.Pool
+	largeBodyParsers *semaphore.Weighted
 
 	connectionCount   atomic.Int64
 	streamCount       atomic.Int64
@@ -47,6 +51,7 @@ func NewServer(options Options) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	server := &Server{options: options, authenticator: newAuthenticator(options.APIKeys), cancelCalls: cancel}
 	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
+	server.largeBodyParsers = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
 	server.mux = server.buildMux()
 	server.httpServer = &http.Server{
 		Handler:           http.HandlerFunc(server.routeRequest),

@@ -56,11 +56,7 @@ func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acc
 	if err != nil {
 		return acceptance{}, err
 	}
-	body, err := call.readBody()
-	if err != nil {
-		return acceptance{}, err
-	}
-	submitted, err := parseBody(body)
+	submitted, err := call.readSubmission(parseBody)
 	if err != nil {
 		return acceptance{}, err
 	}
@@ -76,6 +72,22 @@ func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acc
 	call.setRequestID(id)
 	renderer, err := newRenderer(id, spec)
 	return acceptance{renderer: renderer, resumeAfter: resumeAfter, background: submitted.background}, err
+}
+
+// readSubmission parses large bodies on at most a quarter of the processors, so
+// that they do not delay other calls. See journal/large-request-bodies.md.
+func (call *call) readSubmission(parseBody func([]byte) (submission, error)) (submission, error) {
+	body, err := call.readBody()
+	if err != nil {
+		return submission{}, err
+	}
+	if len(body) > smallBodyBytes {
+		if err := call.server.largeBodyParsers.Acquire(call.request.Context(), 1); err != nil {
+			return submission{}, err
+		}
+		defer call.server.largeBodyParsers.Release(1)
+	}
+	return parseBody(body)
 }
 
 func (call *call) buildSpec(submitted submission) *request.Spec {
