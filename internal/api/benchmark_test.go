@@ -45,12 +45,6 @@ func (connection notifyingConnection) Write(data []byte) (int, error) {
 	return connection.Conn.Write(data)
 }
 
-func listenOnLoopback(b *testing.B) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(b, err)
-	return listener
-}
-
 func getCPUTimes(b *testing.B) (user, system time.Duration) {
 	var usage syscall.Rusage
 	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -48,6 +49,9 @@ func (call *call) readBody() ([]byte, error) {
 		case err != nil:
 			return nil, newError(http.StatusBadRequest, "incomplete_body", "Cannot read the request body after %d bytes: %v.", len(body), err)
 		}
+	}
+	if cap(body) > 2*len(body) { // Only without Content-Length. The backend may retain the buffer.
+		body = bytes.Clone(body)
 	}
 	return body, nil
 }

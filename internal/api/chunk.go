@@ -1,6 +1,9 @@
 package api
 
-import "net/http"
+import (
+	"net"
+	"net/http"
+)
 
 // chunkHeaderBytes is the space before a batch's events: up to 8 hexadecimal digits and CRLF.
 const chunkHeaderBytes = 10
@@ -23,7 +26,9 @@ func (stream *stream) writeBatch(batch []byte) error {
 		return nil
 	}
 	stream.isActive = true
-	if !isFirst && !stream.cursor.HasEnded() && stream.request.ProtoAtLeast(1, 1) {
+	if !stream.request.ProtoAtLeast(1, 1) {
+		stream.setResetOnClose(!stream.cursor.HasEnded())
+	} else if !isFirst && !stream.cursor.HasEnded() {
 		_, err := stream.connection.Write(frameChunk(batch))
 		return err
 	}
@@ -31,6 +36,18 @@ func (stream *stream) writeBatch(batch []byte) error {
 		return err
 	}
 	return http.NewResponseController(stream.writer).Flush()
+}
+
+// setResetOnClose makes an abort or a crash visible over HTTP/1.0, which some
+// proxies use by default. There an ordinary close would complete the response.
+func (stream *stream) setResetOnClose(isEnabled bool) {
+	lingerSeconds := -1
+	if isEnabled {
+		lingerSeconds = 0
+	}
+	if connection, ok := stream.connection.Conn.(*net.TCPConn); ok {
+		_ = connection.SetLinger(lingerSeconds)
+	}
 }
 
 // frameChunk adds HTTP/1.1 chunk framing around batch[chunkHeaderBytes:], in place.

@@ -86,6 +86,12 @@ func assertEqual[T comparable](t testing.TB, subject string, expected, actual T)
 	}
 }
 
+func listenOnLoopback(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireSuccess(t, err)
+	return listener
+}
+
 func startServer(t testing.TB, listener net.Listener, backend Backend, options Options) *Server {
 	options.Backend, options.Logger = backend, slog.New(slog.DiscardHandler)
 	options.Predict = func(string, predictor.Input) predictor.Distribution { return predictor.Distribution{0.5} }

@@ -30,6 +30,9 @@ func createResponse(call *call) error {
 	switch {
 	case err != nil:
 		return err
+	case call.observation.Stream && call.request.Header.Get(idempotencyKeyHeader) != "":
+		// Events repeat the parameters as first sent, and a retry may order their keys differently.
+		return call.streamStored(accepted.resumeAfter, newRenderer)
 	case call.observation.Stream:
 		return call.streamAccepted(accepted)
 	case accepted.background:

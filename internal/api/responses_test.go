@@ -51,3 +51,13 @@ func TestResponseRoutesIgnoreChatRequests(t *testing.T) {
 		assertFields(f, f.sendGet(f.getRequestPath()).readBody(http.StatusOK), map[string]string{"status": `"queued"`})
 	})
 }
+
+func TestResponseRetryWithReorderedKeysHasIdenticalBytes(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.backend.onSubmit = completeImmediately
+		createStream := func(metadata string) string {
+			return f.sendPost("/v1/responses", `{"model":"sim","input":"Hi","stream":true,"metadata":`+metadata+`}`, "Idempotency-Key: k").readBody(http.StatusOK)
+		}
+		assertEqual(f, "retry", createStream(`{"a":"1","b":"2"}`), createStream(`{"b":"2","a":"1"}`))
+	})
+}

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -182,6 +184,22 @@ func TestHTTP10StreamHasNoChunkFraming(t *testing.T) {
 		f.backend.getLatest().setSuccess()
 		assertEqual(f, "stream", f.sendGet(f.getRequestPath()+"/stream").readBody(http.StatusOK), f.readResponse(connection).readBody(http.StatusOK))
 	})
+}
+
+func TestHTTP10AbortResetsConnection(t *testing.T) {
+	listener := listenOnLoopback(t)
+	server := startServer(t, listener, newFakeBackend(), Options{})
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	requireSuccess(t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, formatRawPost("HTTP/1.0", len(streamingChatBody), streamingChatBody))
+	requireSuccess(t, err)
+	_, err = connection.Read(make([]byte, 1))
+	requireSuccess(t, err)
+	requireSuccess(t, server.Close())
+	if _, err := io.ReadAll(connection); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("expected a connection reset, actual %v", err)
+	}
 }
 
 func TestLongReplayIsComplete(t *testing.T) {
