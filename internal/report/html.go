@@ -49,12 +49,13 @@ func WriteHTML(writer io.Writer, reports ...*Report) error {
 // WriteFiles writes the report as JSON and as HTML. An empty path omits that format.
 func (report *Report) WriteFiles(jsonPath, htmlPath string) error {
 	return errors.Join(
-		writeFile(jsonPath, report.WriteJSON),
-		writeFile(htmlPath, func(writer io.Writer) error { return WriteHTML(writer, report) }),
+		WriteFile(jsonPath, report.WriteJSON),
+		WriteFile(htmlPath, func(writer io.Writer) error { return WriteHTML(writer, report) }),
 	)
 }
 
-func writeFile(path string, writeContent func(io.Writer) error) error {
+// WriteFile creates path and fills it with writeContent. It does nothing if path is empty.
+func WriteFile(path string, writeContent func(io.Writer) error) error {
 	if path == "" {
 		return nil
 	}
