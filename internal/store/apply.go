@@ -1,0 +1,152 @@
+package store
+
+import (
+	"fmt"
+	"math/bits"
+	"time"
+
+	"lengthwise/internal/request"
+)
+
+// firstProgressTokenCount is the smallest length at which Options.OnProgress reports a running request.
+const firstProgressTokenCount = 256
+
+// Apply applies the committed log entry at index. Empty data only advances the index.
+func (shard *Shard) Apply(index, term uint64, data []byte) error {
+	var entry request.Entry
+	err := entry.UnmarshalVT(data)
+	if err == nil {
+		err = shard.applyEntry(index, &entry)
+	}
+	if err != nil {
+		return fmt.Errorf("apply entry %d of shard %d: %w", index, shard.index, err)
+	}
+	if entry.Sequence != 0 {
+		shard.store.options.OnApply(shard.index, term, entry.Sequence)
+	}
+	return nil
+}
+
+func (shard *Shard) applyEntry(index uint64, entry *request.Entry) error {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if entry.Clock > shard.clock {
+		shard.clock, shard.clockTime = entry.Clock, time.Now()
+	}
+	for _, record := range entry.Records {
+		if err := shard.applyRecord(entry, record); err != nil {
+			// The entry is half applied, so the store must write no further checkpoint.
+			shard.store.fail(err)
+			return err
+		}
+	}
+	shard.appliedIndex = index
+	shard.signalApplied()
+	return nil
+}
+
+func (shard *Shard) applyRecord(entry *request.Entry, record *request.Record) error {
+	switch operation := record.Operation.(type) {
+	case *request.Record_Accept:
+		return shard.applyAccept(entry, operation.Accept)
+	case *request.Record_Start:
+		shard.updateLive(operation.Start.Serial, func(state *requestState) bool { return state.view.ApplyStart(entry, operation.Start) })
+	case *request.Record_Outputs:
+		for fragment := range operation.Outputs.All() {
+			shard.updateLive(fragment.Serial, func(state *requestState) bool { return shard.applyFragment(entry, fragment, state) })
+		}
+	case *request.Record_Stop:
+		shard.updateLive(operation.Stop.Serial, func(state *requestState) bool { return state.view.ApplyStop(entry, operation.Stop) })
+	case *request.Record_Finish:
+		shard.updateLive(operation.Finish.Serial, func(state *requestState) bool { return shard.applyFinish(entry, operation.Finish, state) })
+	case *request.Record_Delete:
+		shard.applyDelete(operation.Delete)
+	case *request.Record_Settings:
+		if operation.Settings.Version == shard.settings.GetVersion()+1 {
+			shard.settings = operation.Settings
+		}
+	default:
+		return fmt.Errorf("record of unknown type in proposal %d: this release is older than the leader's", entry.Sequence)
+	}
+	return nil
+}
+
+// updateLive runs transition on the live request with the given serial, if there is one, and publishes a change.
+func (shard *Shard) updateLive(serial uint64, transition func(*requestState) bool) {
+	state := shard.live[serial]
+	if state == nil {
+		return
+	}
+	state.mutex.Lock()
+	if transition(state) {
+		state.publish()
+	}
+	state.mutex.Unlock()
+}
+
+func (shard *Shard) applyAccept(entry *request.Entry, record *request.Accept) error {
+	if state := shard.requests[request.ID(record.Id)]; state != nil && state.expiryClock == 0 {
+		return nil
+	}
+	if len(record.KeyDigest) > 0 {
+		if existing, err := shard.findKeyLocked(request.KeyDigest(record.KeyDigest)); existing != nil || err != nil {
+			return err
+		}
+	}
+	shard.lastSerial++
+	view := request.NewView(entry, record, shard.lastSerial)
+	shard.addLive(&requestState{view: view, isDirty: true})
+	shard.store.options.OnProgress(Progress{Summary: view.Summary})
+	return nil
+}
+
+func (shard *Shard) applyFragment(entry *request.Entry, fragment request.Fragment, state *requestState) bool {
+	from := roundToProgressStep(state.view.TokenCount)
+	if !state.view.ApplyFragment(entry, fragment) {
+		return false
+	}
+	if to := roundToProgressStep(state.view.TokenCount); to != from {
+		shard.store.options.OnProgress(Progress{Summary: state.view.Summary, FromTokenCount: from, TokenCount: to})
+	}
+	return true
+}
+
+func (shard *Shard) applyFinish(entry *request.Entry, record *request.Finish, state *requestState) bool {
+	view := &state.view
+	if !view.ApplyFinish(entry, record) {
+		return false
+	}
+	state.expiryClock = shard.computeExpiry(record.ResultRetention)
+	delete(shard.live, view.Serial)
+	if len(view.KeyDigest) > 0 {
+		shard.keys[request.KeyDigest(view.KeyDigest)] = &KeyRecord{
+			Id: view.Id, Fingerprint: view.Spec.Fingerprint, ExpiryClock: shard.computeExpiry(record.KeyRetention),
+		}
+	}
+	shard.store.options.OnProgress(Progress{Summary: view.Summary, FromTokenCount: roundToProgressStep(view.TokenCount), TokenCount: view.TokenCount})
+	return true
+}
+
+func (shard *Shard) applyDelete(record *request.Delete) {
+	id := request.ID(record.Id)
+	if state := shard.requests[id]; state != nil && state.expiryClock == 0 {
+		return
+	}
+	shard.requests[id] = &requestState{
+		view:        request.View{Summary: &request.Summary{Id: record.Id, Spec: &request.Spec{Caller: record.Caller}}},
+		expiryClock: shard.computeExpiry(record.Retention),
+		isDeleted:   true,
+		isDirty:     true,
+	}
+}
+
+// computeExpiry returns the clock after retention microseconds. It is never 0, which denotes a live request.
+func (shard *Shard) computeExpiry(retention int64) int64 { return shard.clock + max(retention, 1) }
+
+// roundToProgressStep rounds tokenCount down to a power of two, or to 0 below firstProgressTokenCount.
+func roundToProgressStep(tokenCount int) int {
+	if tokenCount < firstProgressTokenCount {
+		return 0
+	}
+	return 1 << (bits.Len(uint(tokenCount)) - 1)
+}

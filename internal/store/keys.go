@@ -1,0 +1,85 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"lengthwise/internal/request"
+)
+
+// The database has these keys. Integers are big-endian.
+//
+//	v                                       format version
+//	g shard                                 the shard's current generation
+//	s shard generation c                    Checkpoint
+//	s shard generation e clock index table  ExpiryList
+//	s shard generation k digest             KeyRecord of a finished request
+//	s shard generation r id segment         Segment; segment bodySegment is the request body
+const (
+	checkpointTable = 'c'
+	expiryTable     = 'e'
+	keyTable        = 'k'
+	requestTable    = 'r'
+
+	bodySegment = math.MaxUint32 - 1
+)
+
+var versionKey = []byte{'v'}
+
+func buildGenerationKey(shard int) []byte {
+	return binary.BigEndian.AppendUint16([]byte{'g'}, uint16(shard))
+}
+
+// keyspace is one generation of a shard's keys. A snapshot is restored into
+// the next generation, so that a single write replaces the whole state.
+type keyspace struct {
+	shard      int
+	generation uint32
+}
+
+func (space keyspace) buildPrefix() []byte {
+	prefix := append(make([]byte, 0, 40), 's')
+	prefix = binary.BigEndian.AppendUint16(prefix, uint16(space.shard))
+	return binary.BigEndian.AppendUint32(prefix, space.generation)
+}
+
+func (space keyspace) withGeneration(generation uint32) keyspace {
+	return keyspace{shard: space.shard, generation: generation}
+}
+
+func (space keyspace) buildBounds() (lower, upper []byte) {
+	return space.buildPrefix(), space.withGeneration(space.generation + 1).buildPrefix()
+}
+
+func (space keyspace) buildCheckpointKey() []byte {
+	return append(space.buildPrefix(), checkpointTable)
+}
+
+func (space keyspace) buildExpiryPrefix(clock int64) []byte {
+	return binary.BigEndian.AppendUint64(append(space.buildPrefix(), expiryTable), uint64(clock))
+}
+
+func (space keyspace) buildExpiryKey(clock int64, appliedIndex uint64, table byte) []byte {
+	return append(binary.BigEndian.AppendUint64(space.buildExpiryPrefix(clock), appliedIndex), table)
+}
+
+func (space keyspace) buildKeyRecordKey(digest request.KeyDigest) []byte {
+	return append(append(space.buildPrefix(), keyTable), digest[:]...)
+}
+
+func (space keyspace) buildSegmentKey(id request.ID, segment uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(append(space.buildPrefix(), requestTable), id[:]...), segment)
+}
+
+func (space keyspace) buildRequestBounds(id request.ID) (lower, upper []byte) {
+	return space.buildSegmentKey(id, 0), space.buildSegmentKey(id, bodySegment+1)
+}
+
+func (space keyspace) buildKey(suffix []byte) []byte {
+	return slices.Concat(space.buildPrefix(), suffix)
+}
+
+func isBodyKey(key []byte) bool {
+	return binary.BigEndian.Uint32(key[len(key)-4:]) == bodySegment
+}
