@@ -183,3 +183,18 @@ func TestCatchUpUsesSnapshotOnlyAfterTruncation(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderWithStateAheadOfCommitIndexSendsSnapshot(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 2, shardCount: 1, retentionBytes: 16 << 10}, func(c *testCluster) {
+		time.Sleep(5 * time.Second)
+		c.pauseClients()
+		c.replicas[0].proposeIfLeader(0) // no later record stores this entry's commit
+		time.Sleep(10 * time.Millisecond)
+		c.replicas[0].disk.stateMachines[0].saveCheckpoint()
+		crashReplicas(c.replicas...)
+		c.replicas[1].disk = c.createDisk()
+		c.idle.Store(false)
+		startReplicas(c.replicas...)
+		c.requireProgress(c.replicas...)
+	})
+}

@@ -55,9 +55,13 @@ func (s *shard) openSnapshot(ctx context.Context) (Snapshot, *schema.SnapshotHea
 	)
 	result := make(chan error)
 	s.node.postFunction(func() {
-		header = &schema.SnapshotHeader{
-			ClusterId: s.node.identity.ClusterId, Shard: uint32(s.number), Base: s.log.buildBase(s.dispatchedIndex),
+		index := s.dispatchedIndex
+		if s.leadership != nil {
+			// After a restart the state can be ahead of the commit index, which may
+			// not advance without the recipient. A leader's log has those entries.
+			index = max(index, s.applier.appliedIndex.Load())
 		}
+		header = &schema.SnapshotHeader{ClusterId: s.node.identity.ClusterId, Shard: uint32(s.number), Base: s.log.buildBase(index)}
 		s.applier.queueFunction(func() {
 			var err error
 			snapshot, err = s.applier.stateMachine.OpenSnapshot()
