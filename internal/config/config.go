@@ -157,7 +157,8 @@ func (c *Config) CheckFiles() error {
 	for _, pool := range c.Pools {
 		_, tlsError := pool.TLS.LoadConfig()
 		_, serversError := pool.LoadServersFile()
-		err = errors.Join(err, tlsError, serversError)
+		_, modelError := pool.Scheduler.LoadPredictor()
+		err = errors.Join(err, tlsError, serversError, modelError)
 	}
 	return err
 }

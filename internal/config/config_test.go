@@ -76,6 +76,12 @@ func TestPoolSchedulerOverridesTopLevel(t *testing.T) {
 	checkEqual(t, "pool scheduler", expected, config.Pools[0].Scheduler)
 }
 
+func TestExplicitZeroTurnsAgingOff(t *testing.T) {
+	options := parseValidText(t, minimalFile+"scheduler: {aging_rate: 0}").Pools[0].Scheduler.BuildOptions()
+	checkEqual(t, "AgingRate", -1, options.AgingRate)
+	checkEqual(t, "HeadroomFraction", 0, options.HeadroomFraction)
+}
+
 func TestDefaultRetentionFollowsExplicitPeriod(t *testing.T) {
 	for text, period := range map[string]time.Duration{"results: 48h": 48 * time.Hour, "keys: 1m": time.Minute} {
 		checkEqual(t, text, Retention{period, period}, parseValidText(t, minimalFile+"retention: {"+text+"}").Retention)
@@ -107,6 +113,8 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		{minimalFile + "scheduler: {max_pause: 0s}", "8: scheduler.max_pause: expected a positive duration"},
 		{minimalFile + "scheduler: {max_slowdown: NaN}", "8: scheduler.max_slowdown: expected a positive number"},
 		{minimalFile + "scheduler: {max_slowdown: 0.5}", "8: scheduler.max_slowdown: expected"},
+		{minimalFile + "scheduler: {policy: fcsf}", `8: scheduler.policy: unknown policy "fcsf"`},
+		{minimalFile + "scheduler: {headroom_fraction: 5}", "8: scheduler.headroom_fraction: expected"},
 		{minimalFile + "    scheduler: {predictor: x}", "8: pools[0].scheduler.predictor: unknown value"},
 		{minimalFile + "limits: {max_body_bytes: 8 parsecs}", "8: limits.max_body_bytes: expected a positive size"},
 		{minimalFile + "limits: {max_body_bytes: 1e30}", "8: limits.max_body_bytes: expected a positive size"},
@@ -153,6 +161,7 @@ func TestCheckFilesNamesInvalidFile(t *testing.T) {
 	path := writeTestFile(t, "invalid", "invalid")
 	for _, section := range []string{
 		"    servers_file: PATH", "    tls: {ca_file: PATH}", "tls: {cert_file: PATH, key_file: PATH}",
+		"scheduler: {predictor_model: PATH}",
 	} {
 		config := parseValidText(t, minimalFile+strings.ReplaceAll(section, "PATH", path))
 		checkErrorContains(t, config.CheckFiles(), path)

@@ -26,7 +26,7 @@ var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): (.*)`)
 
 // decoder copies YAML nodes into structs. Unlike the YAML library's decoder, it tracks each key's
 // path and line. Numbers must be positive, because zero selects a default in the consuming
-// packages; a field whose default is zero has the tag `minimum:"0"`.
+// packages; a field that accepts zero has the tag `minimum:"0"`.
 type decoder struct {
 	*document
 	visitCount int
@@ -91,6 +91,9 @@ func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value, key string,
 		}
 	case target.Type() == reflect.TypeFor[Server]() && node.Kind == yaml.ScalarNode:
 		target.Set(reflect.ValueOf(Server{URL: node.Value}))
+	case target.Kind() == reflect.Pointer:
+		target.Set(reflect.New(target.Type().Elem()))
+		d.decodeValue(node, target.Elem(), key, tag)
 	case target.Kind() == reflect.Struct:
 		d.decodeMapping(node, target, key, 0)
 	case target.Kind() == reflect.Slice && node.Kind == yaml.SequenceNode:

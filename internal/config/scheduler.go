@@ -1,32 +1,103 @@
 package config
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"time"
+
+	"lengthwise/internal/predictor"
+	"lengthwise/internal/scheduler"
 )
 
 // Scheduler selects a pool's scheduling policy, length predictor and bounds.
+// scheduler.Options documents the fields that it shares.
 type Scheduler struct {
 	Policy string `yaml:"policy,omitempty"`
-	// Predictor is learned, constant or inverted.
+	Victim string `yaml:"victim,omitempty"`
+	// Predictor is one of predictor.ListVariants.
 	Predictor string `yaml:"predictor,omitempty"`
 	// PredictorModel names a file written by `lengthwise train`, which replaces the embedded model.
-	PredictorModel string        `yaml:"predictor_model,omitempty"`
-	MaxWait        time.Duration `yaml:"max_wait,omitempty"`
-	MaxPause       time.Duration `yaml:"max_pause,omitempty"`
-	MaxSlowdown    float64       `yaml:"max_slowdown,omitempty"`
-	LoadViewDelay  time.Duration `yaml:"load_view_delay,omitempty" minimum:"0"`
+	PredictorModel    string        `yaml:"predictor_model,omitempty"`
+	MaxWait           time.Duration `yaml:"max_wait,omitempty"`
+	MaxPause          time.Duration `yaml:"max_pause,omitempty"`
+	MaxSlowdown       float64       `yaml:"max_slowdown,omitempty"`
+	QuantumTokenCount int           `yaml:"quantum_tokens,omitempty"`
+	// HeadroomFraction and AgingRate are nil for the default. Zero turns the mechanism off.
+	HeadroomFraction   *float64      `yaml:"headroom_fraction,omitempty" minimum:"0"`
+	AgingRate          *float64      `yaml:"aging_rate,omitempty" minimum:"0"`
+	ReleaseDelay       time.Duration `yaml:"release_delay,omitempty" minimum:"0"`
+	DisableAffinity    bool          `yaml:"disable_affinity,omitempty"`
+	DisableCalibration bool          `yaml:"disable_calibration,omitempty"`
+	// LoadViewDelay makes the load figures that select a cell stale, to test for herding.
+	LoadViewDelay time.Duration `yaml:"load_view_delay,omitempty" minimum:"0"`
 }
 
 func newDefaultScheduler() Scheduler {
-	return Scheduler{Predictor: "learned", MaxWait: 10 * time.Second, MaxPause: time.Minute, MaxSlowdown: 3}
+	return Scheduler{
+		Predictor:   predictor.VariantLearned,
+		MaxWait:     scheduler.DefaultMaxWait,
+		MaxPause:    scheduler.DefaultMaxPause,
+		MaxSlowdown: scheduler.DefaultMaxSlowdown,
+	}
+}
+
+// BuildOptions converts validated settings to the scheduler's options.
+func (s Scheduler) BuildOptions() scheduler.Options {
+	return scheduler.Options{
+		Policy:             scheduler.Policy(s.Policy),
+		Victim:             scheduler.Victim(s.Victim),
+		MaxWait:            s.MaxWait,
+		MaxPause:           s.MaxPause,
+		MaxSlowdown:        s.MaxSlowdown,
+		QuantumTokenCount:  s.QuantumTokenCount,
+		HeadroomFraction:   convertOptionalRate(s.HeadroomFraction),
+		AgingRate:          convertOptionalRate(s.AgingRate),
+		ReleaseDelay:       s.ReleaseDelay,
+		DisableAffinity:    s.DisableAffinity,
+		DisableCalibration: s.DisableCalibration,
+	}
+}
+
+// convertOptionalRate converts to the scheduler's convention: zero for the default, negative for off.
+func convertOptionalRate(rate *float64) float64 {
+	switch {
+	case rate == nil:
+		return 0
+	case *rate == 0:
+		return -1
+	}
+	return *rate
+}
+
+// LoadPredictor reads predictor_model, if it is set, and returns a new predictor.
+func (s Scheduler) LoadPredictor() (*predictor.Predictor, error) {
+	options := predictor.Options{Variant: s.Predictor}
+	if s.PredictorModel != "" {
+		data, err := readBoundedFile(s.PredictorModel)
+		if err == nil {
+			options.Model, err = predictor.ParseModel(data)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("load scheduler.predictor_model %s: %w", s.PredictorModel, err)
+		}
+	}
+	return predictor.New(options)
 }
 
 func (d *document) validateScheduler(key string, settings *Scheduler) {
-	settings.Policy = strings.ToLower(settings.Policy)
+	settings.Policy, settings.Victim = strings.ToLower(settings.Policy), strings.ToLower(settings.Victim)
+	if _, err := scheduler.ParsePolicy(settings.Policy); err != nil {
+		d.reportError(key+".policy", "%v", err)
+	}
+	if _, err := scheduler.ParseVictim(settings.Victim); err != nil {
+		d.reportError(key+".victim", "%v", err)
+	}
+	if fraction := convertOptionalRate(settings.HeadroomFraction); fraction >= 1 {
+		d.reportError(key+".headroom_fraction", "expected a number less than 1, found %g", fraction)
+	}
 	if settings.Predictor != "" {
-		d.normalizeChoice(key+".predictor", &settings.Predictor, "learned", "constant", "inverted")
+		d.normalizeChoice(key+".predictor", &settings.Predictor, predictor.ListVariants()...)
 	}
 	if settings.MaxSlowdown != 0 && settings.MaxSlowdown <= 1 {
 		d.reportError(key+".max_slowdown", "expected a number greater than 1, found %g", settings.MaxSlowdown)
