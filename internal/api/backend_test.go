@@ -37,6 +37,7 @@ type fakeRequest struct {
 type fakeSubscription struct {
 	stored  *fakeRequest
 	updates chan struct{}
+	notify  func()
 }
 
 func newFakeBackend() *fakeBackend {
@@ -117,6 +118,10 @@ func (stored *fakeRequest) applyChange(change func()) {
 		stored.local = stored.committed
 	}
 	for subscription := range stored.subscriptions {
+		if subscription.notify != nil {
+			subscription.notify()
+			continue
+		}
 		select {
 		case subscription.updates <- struct{}{}:
 		default:
@@ -169,6 +174,12 @@ func (subscription *fakeSubscription) Read() (request.View, error) {
 }
 
 func (subscription *fakeSubscription) Updates() <-chan struct{} { return subscription.updates }
+
+func (s *fakeSubscription) SetNotifier(f func()) {
+	s.stored.mutex.Lock()
+	s.notify = f
+	s.stored.mutex.Unlock()
+}
 
 func (subscription *fakeSubscription) Close() {
 	subscription.stored.applyChange(func() { delete(subscription.stored.subscriptions, subscription) })
