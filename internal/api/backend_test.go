@@ -37,7 +37,6 @@ type fakeRequest struct {
 type fakeSubscription struct {
 	stored  *fakeRequest
 	updates chan struct{}
-	notify  func()
 }
 
 func newFakeBackend() *fakeBackend {
@@ -118,10 +117,6 @@ func (stored *fakeRequest) applyChange(change func()) {
 		stored.local = stored.committed
 	}
 	for subscription := range stored.subscriptions {
-		if subscription.notify != nil {
-			subscription.notify()
-			continue
-		}
 		select {
 		case subscription.updates <- struct{}{}:
 		default:
@@ -174,12 +169,6 @@ func (subscription *fakeSubscription) Read() (request.View, error) {
 }
 
 func (subscription *fakeSubscription) Updates() <-chan struct{} { return subscription.updates }
-
-func (s *fakeSubscription) SetNotifier(f func()) {
-	s.stored.mutex.Lock()
-	s.notify = f
-	s.stored.mutex.Unlock()
-}
 
 func (subscription *fakeSubscription) Close() {
 	subscription.stored.applyChange(func() { delete(subscription.stored.subscriptions, subscription) })

@@ -45,20 +45,6 @@ func (connection notifyingConnection) Write(data []byte) (int, error) {
 	return connection.Conn.Write(data)
 }
 
-type notifyingSocket struct {
-	syscall.RawConn
-	listener *notifyingListener
-}
-
-func (connection notifyingConnection) SyscallConn() (syscall.RawConn, error) {
-	s, err := connection.Conn.(syscall.Conn).SyscallConn()
-	return notifyingSocket{s, connection.listener}, err
-}
-func (s notifyingSocket) Write(f func(uintptr) bool) error {
-	defer s.listener.pendingWrites.Done()
-	return s.RawConn.Write(f)
-}
-
 func getCPUTimes(b *testing.B) (user, system time.Duration) {
 	var usage syscall.Rusage
 	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -99,7 +85,6 @@ func measureStreamWrites(b *testing.B, serverConfig, clientConfig *tls.Config, t
 		requireSuccess(b, err)
 		drainEvents(b, clients[index], buffer, 1)
 	}
-	time.Sleep(time.Second / 4)
 	listener.isCounting.Store(true)
 	defer listener.isCounting.Store(false)
 	tokens := slices.Repeat([]string{" token"}, tokensPerUpdate)

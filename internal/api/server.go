@@ -30,7 +30,6 @@ type Server struct {
 	cancelCalls      context.CancelFunc
 	connections      sync.WaitGroup
 	batchBuffers     sync.Pool
-	writers          *writerPool
 	largeBodyParsers *semaphore.Weighted
 
 	connectionCount   atomic.Int64
@@ -53,7 +52,6 @@ func NewServer(options Options) *Server {
 	server := &Server{options: options, authenticator: newAuthenticator(options.APIKeys), cancelCalls: cancel}
 	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
 	server.largeBodyParsers = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
-	server.writers = startWriterPool(ctx, options.Limits.MaxConnections)
 	server.mux = server.buildMux()
 	server.httpServer = &http.Server{
 		Handler:           http.HandlerFunc(server.routeRequest),

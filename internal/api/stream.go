@@ -2,8 +2,6 @@ package api
 
 import (
 	"net/http"
-	"syscall"
-	"unsafe"
 
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/openai"
@@ -85,19 +83,6 @@ func (stream *stream) followSubscription(subscription request.Subscription) erro
 	interrupts := stream.startInterrupts()
 	defer interrupts.stop()
 
-	writer := &pooledWriter{pool: stream.server.writers, stream: stream, subscription: subscription, handoffs: make(chan struct{}, 1)}
-	if c, ok := stream.connection.Conn.(syscall.Conn); ok {
-		writer.socket, _ = c.SyscallConn()
-		writer.writeUnsent = func(fd uintptr) bool {
-			m, _, _ := syscall.RawSyscall(syscall.SYS_WRITE, fd, uintptr(unsafe.Pointer(&writer.unsent[0])), uintptr(len(writer.unsent)))
-			n := int(m)
-			writer.unsent = writer.unsent[max(n, 0):]
-			return true
-		}
-		if notifying, ok := subscription.(interface{ SetNotifier(func()) }); ok {
-			notifying.SetNotifier(writer.enqueueUpdate)
-		}
-	}
 	err := stream.writeUpdate(subscription)
 	for err == nil && !stream.cursor.HasEnded() {
 		select {
