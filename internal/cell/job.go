@@ -1,0 +1,171 @@
+package cell
+
+import (
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/scheduler"
+)
+
+// job is a cell's copy of a ticket.
+type job struct {
+	id   scheduler.JobID
+	link *sessionLink
+	// ticket is the state last reported in full. Its TokenCount, Continuable and HasFailed are kept current.
+	ticket     *TicketState
+	acceptTime time.Time
+
+	// server is nil while the job waits. The other fields describe the current attempt.
+	server          *server
+	grantTokenCount uint32
+	// progressTime is the time of the last report of new tokens, or zero before the first.
+	progressTime time.Time
+}
+
+func (job *job) buildSchedulerJob() scheduler.Job {
+	built := scheduler.Job{
+		ID:               job.id,
+		PromptTokenCount: int(job.ticket.PromptTokenCount),
+		MaxTokenCount:    int(job.ticket.MaxTokenCount),
+		AffinityKey:      job.ticket.AffinityKey,
+		Continuable:      job.ticket.Continuable,
+	}
+	copy(built.Distribution[:], job.ticket.Survival)
+	return built
+}
+
+func (cell *cell) applyTicketState(link *sessionLink, ticket *TicketState) {
+	if known := link.jobs[ticket.Serial]; known != nil {
+		cell.recordProgress(known, ticket.TokenCount)
+		if !ticket.Continuable {
+			cell.pinJob(known)
+		}
+		return
+	}
+	cell.lastJobID++
+	added := &job{id: cell.lastJobID, link: link, ticket: ticket, acceptTime: cell.now.Add(-time.Duration(ticket.AgeNanoseconds))}
+	cell.jobs[added.id], link.jobs[ticket.Serial] = added, added
+	switch {
+	case !ticket.NeedsAdmission:
+		cell.adoptJob(added, ticket.Server)
+		if ticket.Server != "" {
+			cell.occupySlot(added, cell.ensureServer(ticket.Server))
+		}
+	case cell.isRecovering():
+		cell.deferredJobs = append(cell.deferredJobs, added)
+	default:
+		cell.admitJob(added)
+	}
+}
+
+func (cell *cell) admitJob(job *job) {
+	refusal := cell.scheduler.Admit(job.buildSchedulerJob(), cell.now)
+	if refusal == nil {
+		cell.addDecision(job, &Decision{Action: Decision_ADMIT})
+		return
+	}
+	cell.addDecision(job, &Decision{Action: Decision_REFUSE, RefusalReason: refusal.Reason, RetryAfterNanoseconds: int64(refusal.RetryAfter)})
+	cell.removeJob(job, request.StopReason_NOT_STOPPED)
+}
+
+// adoptJob gives the scheduler an accepted job that runs on serverURL, or waits if that is empty.
+func (cell *cell) adoptJob(job *job, serverURL string) {
+	cell.scheduler.Adopt(job.buildSchedulerJob(), scheduler.History{
+		Age:            cell.now.Sub(job.acceptTime),
+		Waited:         time.Duration(job.ticket.WaitedNanoseconds),
+		TokenCount:     int(job.ticket.TokenCount),
+		Started:        job.ticket.Started,
+		Interrupted:    job.ticket.Interrupted,
+		RunningOn:      serverURL,
+		PreviousServer: job.ticket.PreviousServer,
+	}, cell.now)
+}
+
+// sendGrant announces the job's slot, after redirecting the job to a server that awaits a trial, if any.
+func (cell *cell) sendGrant(job *job) {
+	if candidate := cell.takeTrialCandidate(job); candidate != nil {
+		cell.adoptJob(job, candidate.URL)
+		cell.vacateSlot(job, request.StopReason_NOT_STOPPED)
+		cell.occupySlot(job, candidate)
+	}
+	cell.addDecision(job, &Decision{Action: Decision_GRANT, Server: job.server.URL})
+}
+
+func (cell *cell) occupySlot(job *job, server *server) {
+	job.server, job.grantTokenCount, job.progressTime = server, job.ticket.TokenCount, time.Time{}
+	server.runningCount++
+	if server.state == ServerOnTrial && server.trialJob == nil {
+		server.trialJob = job
+		cell.publishCapacity(server)
+	}
+}
+
+func (cell *cell) applyTicketUpdate(job *job, update *TicketUpdate) {
+	cell.recordProgress(job, update.TokenCount)
+	switch reason := request.StopReason(update.StopReason); update.Operation {
+	case TicketUpdate_PIN:
+		cell.pinJob(job)
+	case TicketUpdate_REQUEUE:
+		cell.scheduler.Requeue(job.id, reason, cell.now)
+		cell.vacateSlot(job, reason)
+	case TicketUpdate_RELEASE:
+		cell.removeJob(job, reason)
+	}
+}
+
+func (cell *cell) pinJob(job *job) {
+	job.ticket.Continuable = false
+	cell.scheduler.Pin(job.id, cell.now)
+}
+
+func (cell *cell) recordProgress(job *job, tokenCount uint32) {
+	server := job.server
+	if server == nil || tokenCount <= job.ticket.TokenCount {
+		return
+	}
+	cell.scheduler.ReportProgress(job.id, int(tokenCount), cell.now)
+	if job.progressTime.IsZero() {
+		server.producingCount++
+		if server.isOwned {
+			server.foreign.limitSlotCount(server.Slots-server.producingCount, cell.now)
+			cell.publishCapacity(server)
+		}
+	} else {
+		server.speed.addSample(cell.now.Sub(job.progressTime), int(tokenCount-job.ticket.TokenCount))
+	}
+	job.ticket.TokenCount = tokenCount
+	cell.observeProgress(server, job)
+	job.progressTime = cell.now
+}
+
+func (cell *cell) removeJob(job *job, reason request.StopReason) {
+	cell.scheduler.Finish(job.id, reason, cell.now)
+	cell.vacateSlot(job, reason)
+	delete(cell.jobs, job.id)
+	delete(job.link.jobs, job.ticket.Serial)
+}
+
+func (cell *cell) vacateSlot(job *job, reason request.StopReason) {
+	server := job.server
+	if server == nil {
+		return
+	}
+	isOvercommitted := server.foreign.trialSlotCount > 0 && server.getFreeSlotCount() < 0
+	if isOvercommitted {
+		server.foreign.postponeTrial(cell.now)
+	}
+	// A job that got no token from an overcommitted server says nothing about the server's health.
+	if server.isOwned && (!isOvercommitted || !job.progressTime.IsZero() || server.trialJob == job) {
+		cell.observeStop(server, job, reason)
+	}
+	server.runningCount--
+	if !job.progressTime.IsZero() {
+		server.producingCount--
+	}
+	if server.trialJob == job {
+		server.trialJob = nil
+	}
+	job.server = nil
+	job.ticket.HasFailed = job.ticket.HasFailed || reason == request.StopReason_SERVER_FAILED
+	cell.publishCapacity(server)
+}
