@@ -1,0 +1,49 @@
+# Large request bodies
+
+## Problem
+
+A 2 MB prompt must pass without delaying other requests. The API validates, parses and fingerprints every body before it is submitted.
+
+## Each endpoint alone
+
+```sh
+GOMAXPROCS=4 go test ./internal/api -run '^$' -bench Endpoint -benchtime 0.4s -count 3
+```
+
+Milliseconds per non-streaming call over loopback, range of three runs. The backend answers at once, so prediction and replication are
+excluded. The machine was a shared 32-core AMD EPYC VM with a load average of 40 to 65.
+
+| endpoint | 100 B | 48 KB | 2 MB |
+| --- | --- | --- | --- |
+| Legacy completions | 0.20–0.23 | 1.5–1.6 | 18–22 |
+| Chat, one message | 0.25–0.27 | 1.6–1.8 | 21–23 |
+| Chat, messages of 90 bytes | 0.23–0.25 | 2.3–2.4 | 35–39 |
+| Responses, one message | 0.31–0.41 | 2.1–2.2 | 32–34 |
+| Responses, messages of 90 bytes | 0.31–0.37 | 3.2–3.7 | 59–61 |
+
+The cost is linear in size. Parsing and validation take about three times as long as the fingerprint. Responses costs about 1.5 times as
+much as chat, because the translated body goes through the chat parser too. We expected that to be the gap to close, but 60 ms is
+negligible beside the 25 s that the reference server needs to prefill 2 MB.
+
+## The real gap: other clients
+
+Large bodies occupied every processor, and a small call then waited for the Go scheduler at each of its steps.
+
+```sh
+GOMAXPROCS=4 go test ./internal/api -run '^$' -bench SmallCall -benchtime 4s
+```
+
+A 100-byte call while eight clients send 2 MB bodies; three alternating runs:
+
+| option | p50, ms | p99, ms | large bodies a second |
+| --- | --- | --- | --- |
+| No limit | 25, 31, 30 | 87, 86, 95 | 98, 98, 90 |
+| **Bodies over 64 KiB parse on a quarter of the processors** | 1.6, 1.4, 1.5 | 6.8, 4.1, 5.1 | 29, 31, 32 |
+
+## Choice
+
+We took the limit. It costs two thirds of the large-body throughput, but 60 MB/s of prompts on a four-core replica is far above the
+2.5 MB/s that the whole reference cluster receives. Large bodies wait in arrival order, so a 100 KB body can wait behind 8 MB ones.
+
+Memory follows the same rule. A body reserves memory as its bytes arrive, not by its declared length, and large bodies cannot use the last
+quarter of the budget.
