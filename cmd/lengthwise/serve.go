@@ -1,0 +1,49 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"lengthwise/internal/config"
+	"lengthwise/internal/gateway"
+)
+
+func init() { rootCommand.AddCommand(newServeCommand()) }
+
+func newServeCommand() *cobra.Command {
+	var (
+		options    gateway.Options
+		configPath string
+		logLevel   slog.Level
+	)
+	command := &cobra.Command{
+		Use:   "serve --config FILE --node NAME --data-dir DIR",
+		Short: "Run one gateway replica",
+		Long: "Run one gateway replica. Starting every replica on an empty data directory forms the cluster.\n" +
+			"The same command line restarts a replica, also after its directory was lost or restored from an old copy.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Config, err = config.Load(configPath); err != nil {
+				return err
+			}
+			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
+			options.Logger = slog.New(handler).With("replica", options.Name)
+			return gateway.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "configuration `file`, the same on every replica")
+	flags.StringVar(&options.Name, "node", "", "`name` of this replica in the configuration")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` for this replica's log and results")
+	flags.StringVar(&options.BindIP, "bind", "", "listen on this `IP` address with the configured ports")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "least severe `level` to log: debug, info, warn or error")
+	flags.BoolVar(&options.Replication.AssumeIntactLog, "assume-intact-log", false,
+		"recovery step: vote without waiting for the peers' log positions; unsafe on a restored directory")
+	flags.StringSliceVar(&options.Replication.ForceMembers, "force-members", nil,
+		"recovery step after the permanent loss of a majority: `names` of the surviving replicas, which become the only members")
+	for _, name := range []string{"config", "node", "data-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}

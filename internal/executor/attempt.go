@@ -1,0 +1,102 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/upstream"
+)
+
+var errPreempted = errors.New("preempted")
+
+// runAttempt runs the committed open attempt, and commits the result or the attempt's end.
+func (job *job) runAttempt() error {
+	outcome := job.generate()
+	if outcome.Reason == request.StopReason_FINISHED {
+		return job.finish(outcome.Result)
+	}
+	if job.ctx.Err() != nil {
+		return nil
+	}
+	job.attemptError = cmp.Or(outcome.Err, errPreempted)
+	// The cell learns of a failed server before the commit, so that it stops granting its slots.
+	job.ticket.Requeue(outcome.Reason)
+	job.mutex.Lock()
+	job.isPreemptRequested = false
+	job.mutex.Unlock()
+	return job.commitStop(outcome.Reason, outcome.Unreached || outcome.Reason == request.StopReason_SERVER_BUSY)
+}
+
+func (job *job) generate() upstream.Outcome {
+	ctx, stop := context.WithCancel(job.ctx)
+	defer stop()
+	job.mutex.Lock()
+	job.stopAttempt = stop
+	if job.isPreemptRequested {
+		stop()
+	}
+	job.mutex.Unlock()
+	view := job.view
+	return job.pool.Upstream.Generate(ctx, upstream.Attempt{
+		ID:           job.id,
+		Number:       int(view.AttemptCount),
+		Server:       view.GetLastAttempt().Server,
+		Spec:         view.Spec,
+		Output:       view.Output,
+		TokenCount:   view.TokenCount,
+		FailureCount: int(view.FailureCount),
+	}, &attemptSink{job: job, serial: view.Serial, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0})
+}
+
+// Preempt implements cell.Runner. It has no effect once the job is pinned.
+func (job *job) Preempt() {
+	job.mutex.Lock()
+	defer job.mutex.Unlock()
+	if job.isContinuable() {
+		job.isPreemptRequested = true
+		if job.stopAttempt != nil {
+			job.stopAttempt()
+		}
+	} else if !job.isPinned.Swap(true) {
+		// The probe concluded after admission. The cell may hold its lock during this call.
+		go job.ticket.Pin()
+	}
+}
+
+// GetTokenCount implements cell.Runner.
+func (job *job) GetTokenCount() int { return int(job.tokenCount.Load()) }
+
+// attemptSink proposes one attempt's output.
+type attemptSink struct {
+	job           *job
+	serial        uint64
+	attempt       uint32
+	isFirstOutput bool
+}
+
+// Append implements upstream.Sink.
+func (sink *attemptSink) Append(events request.Output, tokenCount int, pinned bool) bool {
+	job := sink.job
+	if pinned && !job.isPinned.Load() && !job.pin() {
+		return false
+	}
+	fragment := request.Fragment{Serial: sink.serial, Attempt: sink.attempt, TokenCount: tokenCount, Pinned: pinned, Events: events}
+	job.leader.proposer.addFragment(fragment, job.reader, sink.isFirstOutput)
+	job.tokenCount.Add(int64(tokenCount))
+	sink.isFirstOutput = false
+	return true
+}
+
+// pin rules out preemption. It returns false if one has begun, which must not commit half a tool call.
+func (job *job) pin() bool {
+	job.mutex.Lock()
+	canPin := !job.isPreemptRequested
+	job.isPinned.Store(canPin)
+	job.mutex.Unlock()
+	if canPin {
+		job.ticket.Pin()
+	}
+	return canPin
+}

@@ -1,0 +1,126 @@
+package executor
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"lengthwise/internal/request"
+)
+
+// Submit admits a request and returns its ID once a majority has stored it.
+// For a known idempotency key it returns the existing ID. A key in ID form is only looked up.
+func (service *Service) Submit(ctx context.Context, spec *request.Spec, idempotencyKey string) (request.ID, error) {
+	if id, isID := request.ParseID(idempotencyKey); isID {
+		view, err := service.readView(ctx, spec.Caller, id)
+		if err == nil && !bytes.Equal(view.Spec.Fingerprint, spec.Fingerprint) {
+			err = request.ErrKeyConflict
+		}
+		return id, err
+	}
+	accept := &request.Accept{Spec: spec}
+	var shard int
+	if idempotencyKey == "" {
+		shard = service.selectShard()
+	} else {
+		digest := request.DigestKey(spec.Caller, idempotencyKey)
+		shard, accept.KeyDigest = digest.Shard(len(service.shards)), digest[:]
+	}
+	id := request.NewID(shard, time.Now())
+	accept.Id = id[:]
+	reply, err := service.runCommand(ctx, &Command{
+		Shard: uint32(shard), SenderDiskFull: service.disks.isLocalFull.Load(), Operation: &Command_Submit{Submit: accept},
+	})
+	if err != nil {
+		return request.ID{}, err
+	}
+	if existingID := request.ID(reply.Id); existingID != id {
+		// A key outlives its result.
+		_, err = service.readView(ctx, spec.Caller, existingID)
+		return existingID, err
+	}
+	return id, nil
+}
+
+// Subscribe follows caller's request on this replica.
+func (service *Service) Subscribe(ctx context.Context, caller string, id request.ID) (request.Subscription, error) {
+	if id.Shard() >= len(service.shards) {
+		return nil, request.ErrNotFound
+	}
+	if !service.options.Node.IsCurrent(id.Shard()) {
+		return nil, errNotCurrent
+	}
+	shard := service.shards[id.Shard()]
+	subscription, err := shard.Subscribe(caller, id)
+	if errors.Is(err, request.ErrNotFound) || errors.Is(err, request.ErrExpired) {
+		// Absence from a lagging copy proves nothing.
+		if err = service.waitForBarrier(ctx, id.Shard()); err == nil {
+			subscription, err = shard.Subscribe(caller, id)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	view, err := subscription.Read()
+	if err != nil {
+		subscription.Close()
+		return nil, err
+	}
+	if view.IsAbandonable() {
+		service.readers.adjustCount(id, 1)
+	}
+	return &clientSubscription{Subscription: subscription, service: service, id: id, isAbandonable: view.IsAbandonable()}, nil
+}
+
+// Get returns the state of caller's request, including everything committed before the call.
+func (service *Service) Get(ctx context.Context, caller string, id request.ID) (request.View, error) {
+	view, err := service.readView(ctx, caller, id)
+	if err != nil {
+		return request.View{}, err
+	}
+	if err := service.waitForBarrier(ctx, id.Shard()); err != nil {
+		if view.IsFinished() {
+			return view, nil // A terminal result never changes.
+		}
+		return request.View{}, err
+	}
+	return service.readView(ctx, caller, id)
+}
+
+// Cancel ends caller's request as failed, unless it has already ended.
+func (service *Service) Cancel(ctx context.Context, caller string, id request.ID) error {
+	return service.sendCancel(ctx, &Cancel{Id: id[:], Caller: caller})
+}
+
+// Delete cancels caller's request if it is live and erases its result. Its key stays reserved.
+func (service *Service) Delete(ctx context.Context, caller string, id request.ID) error {
+	return service.sendCancel(ctx, &Cancel{Id: id[:], Caller: caller, Delete: true})
+}
+
+func (service *Service) sendCancel(ctx context.Context, cancel *Cancel) error {
+	id := request.ID(cancel.Id)
+	view, err := service.readView(ctx, cancel.Caller, id)
+	if err != nil || view.IsFinished() && !cancel.Delete {
+		return err
+	}
+	_, err = service.runCommand(ctx, &Command{Shard: uint32(id.Shard()), Operation: &Command_Cancel{Cancel: cancel}})
+	return err
+}
+
+// readView returns the locally applied state of caller's request.
+func (service *Service) readView(ctx context.Context, caller string, id request.ID) (request.View, error) {
+	subscription, err := service.Subscribe(ctx, caller, id)
+	if err != nil {
+		return request.View{}, err
+	}
+	defer subscription.Close()
+	return subscription.Read()
+}
+
+// waitForBarrier blocks until this replica has applied everything that the shard committed before the call.
+func (service *Service) waitForBarrier(ctx context.Context, shard int) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	return wrapUnavailable(service.options.Node.ReadBarrier(ctx, shard))
+}

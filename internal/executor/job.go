@@ -1,0 +1,225 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/cell"
+	"lengthwise/internal/request"
+	"lengthwise/internal/store"
+)
+
+// job is the leader's side of one live request. Its goroutine proposes all of
+// the request's records, and decides each step from the committed state.
+type job struct {
+	leader *leader
+	id     request.ID
+	caller string
+	// pool and ticket are nil for an inherited request whose model was removed.
+	pool   *Pool
+	ticket *cell.Ticket
+	// reader is the replica that received the request, or empty for an inherited one.
+	reader            string
+	isAbandonable     bool
+	missedReportCount atomic.Int32
+	tokenCount        atomic.Int64
+	// isPinned reports that the request's parameters or output rule out a continuation.
+	isPinned atomic.Bool
+	// ctx ends with the term, or with an abortError.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	done   chan struct{}
+
+	// view is the committed state as of the job's last record. Only the job's goroutine uses these fields.
+	view         request.View
+	subscription *store.Subscription
+	// attemptError explains why the last attempt ended.
+	attemptError error
+
+	// mutex orders a preemption against the attempt's output.
+	mutex              sync.Mutex
+	isPreemptRequested bool
+	stopAttempt        context.CancelFunc
+}
+
+func (leader *leader) newJob(view request.View, pool *Pool, reader string) *job {
+	created := &job{
+		leader:        leader,
+		id:            request.ID(view.Id),
+		caller:        view.Spec.Caller,
+		pool:          pool,
+		reader:        reader,
+		isAbandonable: view.IsAbandonable(),
+		done:          make(chan struct{}),
+		attemptError:  errLeadershipLost,
+	}
+	created.tokenCount.Store(int64(view.TokenCount))
+	created.isPinned.Store(view.Pinned || !view.Spec.Continuable)
+	created.ctx, created.cancel = context.WithCancelCause(leader.ctx)
+	return created
+}
+
+// describe returns the job as a cell schedules it.
+func (job *job) describe(view request.View) cell.Job {
+	description := cell.Job{
+		ID:                  job.id,
+		Spec:                view.Spec,
+		Continuable:         job.isContinuable(),
+		TokenCount:          view.TokenCount,
+		Started:             view.StartTime != 0,
+		Age:                 job.leader.proposer.measureSince(view.AcceptClock),
+		PreviousServer:      view.GetLastAttempt().GetServer(),
+		PreviousAttemptOpen: view.Status == request.Status_RUNNING,
+	}
+	if !description.PreviousAttemptOpen {
+		description.Waited = job.leader.proposer.measureSince(view.WaitClock)
+	}
+	return description
+}
+
+func (job *job) isContinuable() bool {
+	return !job.isPinned.Load() && job.pool != nil && job.pool.Upstream.CanContinue()
+}
+
+// abort makes failure the request's result, unless it ends otherwise first.
+func (job *job) abort(failure *request.Failure) { job.cancel(&abortError{failure}) }
+
+// acceptAndRun commits a new request, together with its first attempt if a slot is already granted.
+func (job *job) acceptAndRun(submitted *request.Accept, onAccepted func()) error {
+	accept := &request.Accept{Id: submitted.Id, Spec: submitted.Spec, KeyDigest: submitted.KeyDigest}
+	select {
+	case grant := <-job.ticket.Grants():
+		accept.Server = grant.Server
+	default:
+	}
+	defer job.unsubscribe()
+	if err := job.commit(&request.Record{Operation: &request.Record_Accept{Accept: accept}}); err != nil {
+		return err
+	}
+	onAccepted()
+	return job.run()
+}
+
+// resumeAndRun closes the attempt that an earlier leader left open.
+func (job *job) resumeAndRun() error {
+	defer job.unsubscribe()
+	err := job.refreshView()
+	if err == nil && job.view.Status == request.Status_RUNNING {
+		err = job.commitStop(request.StopReason_LEADER_CHANGED, false)
+	}
+	if err != nil {
+		return err
+	}
+	return job.run()
+}
+
+// run alternates between waiting for a slot and running an attempt until the result is committed.
+func (job *job) run() error {
+	for !job.view.IsFinished() {
+		err := context.Cause(job.leader.ctx)
+		if err != nil {
+			return err
+		}
+		switch failure := job.findFailure(); {
+		case failure != nil:
+			err = job.finish(&request.Result{Failure: failure})
+		case job.view.Status == request.Status_RUNNING:
+			err = job.runAttempt()
+		default:
+			err = job.waitForSlot()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findFailure returns the reason why the request must end now, or nil.
+func (job *job) findFailure() *request.Failure {
+	if abort, ok := errors.AsType[*abortError](context.Cause(job.ctx)); ok {
+		return abort.failure
+	}
+	switch {
+	case job.view.Status == request.Status_RUNNING:
+		return nil
+	case len(job.view.Output) > 0 && !job.isContinuable():
+		return newServerLostFailure(job.view.Summary, job.attemptError)
+	case int(job.view.FailureCount) >= job.pool.MaxAttempts:
+		return newAttemptLimitFailure(job.view.Summary, job.attemptError)
+	default:
+		return nil
+	}
+}
+
+// waitForSlot commits the start of the next attempt, unless the job is aborted or misses max_wait first.
+func (job *job) waitForSlot() error {
+	grants := job.ticket.Grants()
+	var startDeadline <-chan time.Time
+	if job.view.StartTime == 0 {
+		remaining := job.pool.MaxWait - job.leader.proposer.measureSince(job.view.AcceptClock)
+		if startDeadline = time.After(remaining); remaining <= 0 {
+			grants = nil
+		}
+	}
+	select {
+	case grant := <-grants:
+		start := &request.Start{Serial: job.view.Serial, Attempt: job.view.AttemptCount + 1, Server: grant.Server}
+		return job.commit(&request.Record{Operation: &request.Record_Start{Start: start}})
+	case <-startDeadline:
+		job.abort(newStartTimeoutFailure(job.view.Spec.Model, job.pool.MaxWait))
+	case <-job.ctx.Done():
+	}
+	return nil
+}
+
+func (job *job) commitStop(reason request.StopReason, isUnserved bool) error {
+	stop := &request.Stop{Serial: job.view.Serial, Attempt: job.view.AttemptCount, Reason: reason, Unserved: isUnserved}
+	return job.commit(&request.Record{Operation: &request.Record_Stop{Stop: stop}})
+}
+
+// finish frees the slot and commits the terminal result.
+func (job *job) finish(result *request.Result) error {
+	if job.ticket != nil {
+		job.ticket.Release(request.StopReason_FINISHED)
+	}
+	if result.Usage == nil {
+		result.Usage = &request.Usage{PromptTokenCount: job.view.Spec.PromptTokenCount, CompletionTokenCount: uint32(job.GetTokenCount())}
+	}
+	options := &job.leader.service.options
+	return job.commit(&request.Record{Operation: &request.Record_Finish{Finish: &request.Finish{
+		Serial:          job.view.Serial,
+		Attempt:         job.view.AttemptCount,
+		Result:          result,
+		ResultRetention: options.ResultRetention.Microseconds(),
+		KeyRetention:    options.KeyRetention.Microseconds(),
+	}}})
+}
+
+// commit proposes record and updates view once it is applied. An abort does not interrupt it.
+func (job *job) commit(record *request.Record) error {
+	if err := job.leader.commit(job.leader.ctx, record, job.reader); err != nil {
+		return err
+	}
+	return job.refreshView()
+}
+
+// refreshView subscribes on first use, which also keeps the request in memory on the leader.
+func (job *job) refreshView() (err error) {
+	if job.subscription == nil {
+		if job.subscription, err = job.leader.state.Subscribe(job.caller, job.id); err != nil {
+			return err
+		}
+	}
+	job.view, err = job.subscription.Read()
+	return err
+}
+
+func (job *job) unsubscribe() {
+	if job.subscription != nil {
+		job.subscription.Close()
+	}
+}

@@ -1,0 +1,138 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"lengthwise/internal/cell"
+	"lengthwise/internal/request"
+	"lengthwise/internal/store"
+)
+
+var errLeadershipLost = errors.New("shard leadership lost")
+
+// leader runs the requests of one shard during one Raft term.
+type leader struct {
+	service  *Service
+	shard    int
+	term     uint64
+	state    *store.Shard
+	proposer *proposer
+	session  *cell.Session
+	// ctx ends with the term.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// isRecovered is set once every live request of earlier terms has a job.
+	isRecovered atomic.Bool
+	// done is closed once every job has ended and the session is closed.
+	done chan struct{}
+
+	mutex sync.Mutex
+	jobs  map[request.ID]*job
+	// claims maps each key or ID that is being submitted to a channel that is closed afterwards.
+	claims  map[string]chan struct{}
+	workers sync.WaitGroup
+}
+
+func newLeader(service *Service, shard int, term uint64) *leader {
+	created := &leader{
+		service: service,
+		shard:   shard,
+		term:    term,
+		state:   service.shards[shard],
+		proposer: &proposer{
+			propose:     func(data []byte, notify []string) { service.options.Node.Propose(shard, term, data, notify) },
+			pacer:       service.pacer,
+			clockOrigin: service.shards[shard].GetClockOrigin(),
+		},
+		done:   make(chan struct{}),
+		jobs:   map[request.ID]*job{},
+		claims: map[string]chan struct{}{},
+	}
+	created.ctx, created.cancel = context.WithCancelCause(context.Background())
+	return created
+}
+
+// run resumes the shard's live requests and returns after the term has ended.
+func (leader *leader) run() {
+	defer close(leader.done)
+	leader.session = leader.service.options.Cells.OpenSession(leader.shard, leader.term)
+	defer leader.session.Close()
+	for _, view := range leader.state.ListLive() {
+		leader.inherit(view)
+	}
+	leader.session.MarkRecovered()
+	leader.isRecovered.Store(true)
+
+	<-leader.ctx.Done()
+	// Taking the mutex orders every successful startJob before the wait.
+	leader.visitJobs(func(job *job) { job.cancel(errLeadershipLost) })
+	leader.workers.Wait()
+}
+
+func (leader *leader) inherit(view request.View) {
+	pool := leader.service.options.GetPool(view.Spec.Model)
+	job := leader.newJob(view, pool, "")
+	if pool == nil {
+		job.abort(newUnknownModelFailure(view.Spec.Model))
+	} else {
+		job.ticket = leader.session.Enqueue(job.describe(view), job)
+	}
+	leader.startJob(job, job.resumeAndRun)
+}
+
+// startJob calls run on the job's own goroutine, unless the term has ended.
+func (leader *leader) startJob(job *job, run func() error) {
+	leader.mutex.Lock()
+	defer leader.mutex.Unlock()
+	if leader.ctx.Err() != nil {
+		return
+	}
+	leader.jobs[job.id] = job
+	leader.workers.Go(func() {
+		err := run()
+		if err != nil && leader.ctx.Err() == nil {
+			// Only a failed store gets here, and that stops the replica.
+			leader.service.options.Logger.Error("request cannot be run", "id", job.id, "error", err)
+			leader.cancel(err)
+		}
+		job.cancel(err)
+		leader.mutex.Lock()
+		delete(leader.jobs, job.id)
+		leader.mutex.Unlock()
+		close(job.done)
+	})
+}
+
+func (leader *leader) findJob(id request.ID) *job {
+	leader.mutex.Lock()
+	defer leader.mutex.Unlock()
+	return leader.jobs[id]
+}
+
+func (leader *leader) visitJobs(visit func(*job)) {
+	leader.mutex.Lock()
+	defer leader.mutex.Unlock()
+	for _, job := range leader.jobs {
+		visit(job)
+	}
+}
+
+// commit proposes record and blocks until it is applied locally.
+func (leader *leader) commit(ctx context.Context, record *request.Record, reader string) error {
+	return leader.waitFor(ctx, leader.proposer.addRecord(record, reader))
+}
+
+// waitFor blocks until signal is closed, and returns an error if ctx or the term ends first.
+func (leader *leader) waitFor(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-leader.ctx.Done():
+		return errLeadershipLost
+	}
+}

@@ -1,0 +1,119 @@
+package executor
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/transport"
+)
+
+const (
+	// operationTimeout bounds a client operation. It outlasts the election after a silent failure.
+	operationTimeout = 4 * time.Second
+	retryInterval    = 5 * time.Millisecond
+)
+
+var errNotCurrent = fmt.Errorf("this replica is catching up or cut off from the shard's leader: %w", request.ErrUnavailable)
+
+// runCommand repeats command at the shard's current leader until it has a
+// definite reply, then waits until its effect is visible locally.
+func (service *Service) runCommand(ctx context.Context, command *Command) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	shard := int(command.Shard)
+	for service.options.Node.IsCurrent(shard) {
+		reply := service.sendCommand(ctx, command)
+		switch reply.Status {
+		case ReplyStatus_OK:
+			return reply, wrapUnavailable(service.shards[shard].WaitUntilApplied(ctx, reply.AppliedIndex))
+		case ReplyStatus_KEY_CONFLICT:
+			return nil, request.ErrKeyConflict
+		case ReplyStatus_REFUSED:
+			return nil, &request.RefusedError{Reason: reply.RefusalReason, RetryAfter: time.Duration(reply.RetryAfter)}
+		case ReplyStatus_INDETERMINATE:
+			command.Repeated = true
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			return nil, wrapUnavailable(ctx.Err())
+		}
+	}
+	return nil, errNotCurrent
+}
+
+func (service *Service) sendCommand(ctx context.Context, command *Command) *Reply {
+	var name string
+	name, command.Term = service.options.Node.GetLeader(int(command.Shard))
+	if name == service.name {
+		return service.executeCommand(ctx, name, command)
+	}
+	if service.options.Transport.GetPeerState(name) != transport.Connected {
+		return &Reply{Status: ReplyStatus_NOT_LEADER}
+	}
+	var reply Reply
+	payload, err := service.options.Transport.Call(ctx, name, kindCommand, mustMarshal(command))
+	if err != nil || reply.UnmarshalVT(payload) != nil {
+		return &Reply{Status: ReplyStatus_INDETERMINATE}
+	}
+	return &reply
+}
+
+func (service *Service) handleCommand(ctx context.Context, from string, payload []byte) ([]byte, error) {
+	var command Command
+	if err := command.UnmarshalVTUnsafe(payload); err != nil {
+		return nil, fmt.Errorf("decode command from %s: %w", from, err)
+	}
+	return service.executeCommand(ctx, from, &command).MarshalVT()
+}
+
+func (service *Service) executeCommand(ctx context.Context, from string, command *Command) *Reply {
+	leader := service.getLeader(int(command.Shard))
+	if leader == nil || leader.term != command.Term {
+		return &Reply{Status: ReplyStatus_NOT_LEADER}
+	}
+	return leader.executeCommand(ctx, from, command)
+}
+
+// selectShard picks the shard of a request without a key. A shard led here saves
+// a round trip, so it wins unless it has clearly more work than a random other.
+func (service *Service) selectShard() int {
+	shardCount := len(service.shards)
+	offset := rand.IntN(shardCount)
+	local, reachable, localCount := -1, -1, 0
+	for step := range shardCount {
+		shard := (offset + step) % shardCount
+		if service.getLeader(shard) != nil {
+			if localCount++; rand.IntN(localCount) == 0 {
+				local = shard
+			}
+		}
+		if reachable < 0 && service.isShardAvailable(shard) {
+			reachable = shard
+		}
+	}
+	switch {
+	case reachable < 0:
+		return offset
+	case local < 0 || 4*service.shards[local].CountLive() > 5*service.shards[reachable].CountLive()+64:
+		return reachable
+	default:
+		return local
+	}
+}
+
+func (service *Service) isShardAvailable(shard int) bool {
+	name, _ := service.options.Node.GetLeader(shard)
+	return service.options.Node.IsCurrent(shard) && service.options.Transport.GetPeerState(name) == transport.Connected
+}
+
+// wrapUnavailable marks a non-nil err as request.ErrUnavailable.
+func wrapUnavailable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", request.ErrUnavailable, err)
+}

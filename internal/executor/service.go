@@ -1,0 +1,202 @@
+// Package executor runs requests. On every replica it routes client operations
+// to the shard leaders and reads from the local store. On a shard's leader it
+// admits each request, obtains slots from the cells, runs the attempts and
+// proposes their records.
+//
+// Nothing is dispatched or delivered before its record is committed.
+// Preemption, server failure and leader change share one path: close the
+// attempt, wait for a slot, and continue from the committed output.
+package executor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/cell"
+	"lengthwise/internal/replication"
+	"lengthwise/internal/request"
+	"lengthwise/internal/store"
+	"lengthwise/internal/transport"
+	"lengthwise/internal/upstream"
+)
+
+const (
+	kindCommand transport.Kind = 64 + iota
+	kindReaderReport
+	kindDiskFull
+)
+
+// monitorInterval bounds the time that a stream outlives its replica's contact with the shard.
+const monitorInterval = 100 * time.Millisecond
+
+// Pool is what the executor needs to run one model's requests.
+type Pool struct {
+	Upstream *upstream.Pool
+	// MaxWait bounds the time from acceptance to the start.
+	MaxWait time.Duration
+	// MaxAttempts bounds the attempts that end in a server failure.
+	MaxAttempts int
+}
+
+// Options configures a Service. All fields but Logger are required.
+type Options struct {
+	Node      *replication.Node
+	Store     *store.Store
+	Cells     *cell.Service
+	Transport *transport.Transport
+	// GetPool returns nil for an unknown model.
+	GetPool func(model string) *Pool
+	// ResultRetention and KeyRetention are counted from the end of a request.
+	ResultRetention time.Duration
+	KeyRetention    time.Duration
+	// AbandonAfter is the time without a reader after which a request with no key is cancelled.
+	AbandonAfter time.Duration
+	Logger       *slog.Logger
+}
+
+// Service is one replica's executor. It implements api.Backend and replication.LeadershipObserver.
+type Service struct {
+	options Options
+	name    string
+	shards  []*store.Shard
+	// leaders holds each shard's most recent local leader, which may have been deposed.
+	leaders []atomic.Pointer[leader]
+	pacer   *pacer
+	readers readerSet
+	disks   diskTracker
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// New registers the service's handlers on options.Transport and starts its monitor.
+func New(options Options) *Service {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	shards := options.Store.GetShards()
+	service := &Service{
+		options: options,
+		name:    options.Transport.GetName(),
+		shards:  shards,
+		leaders: make([]atomic.Pointer[leader], len(shards)),
+	}
+	service.readers.counts = map[request.ID]int{}
+	service.disks.reportTimes = map[string]time.Time{}
+	service.pacer = newPacer(func() {
+		for leader := range service.listLeaders {
+			leader.proposer.flush()
+		}
+	})
+	options.Transport.HandleCall(kindCommand, service.handleCommand)
+	options.Transport.HandleMessage(kindReaderReport, service.handleReaderReport)
+	options.Transport.HandleMessage(kindDiskFull, service.disks.handleReport)
+
+	ctx, stop := context.WithCancel(context.Background())
+	service.stop = stop
+	service.workers.Go(func() { service.runMonitor(ctx) })
+	return service
+}
+
+// OnLeadershipAcquired implements replication.LeadershipObserver.
+func (service *Service) OnLeadershipAcquired(shard int, term uint64) {
+	acquired := newLeader(service, shard, term)
+	previous := service.leaders[shard].Swap(acquired)
+	service.workers.Go(func() {
+		if previous != nil {
+			<-previous.done
+		}
+		acquired.run()
+	})
+}
+
+// OnLeadershipLost implements replication.LeadershipObserver.
+func (service *Service) OnLeadershipLost(shard int, _ uint64) {
+	service.leaders[shard].Load().cancel(errLeadershipLost)
+}
+
+// OnApply is the store's Options.OnApply.
+func (service *Service) OnApply(shard int, term, sequence uint64) {
+	if leader := service.leaders[shard].Load(); leader != nil && leader.term == term {
+		leader.proposer.markApplied(sequence)
+	}
+}
+
+// getLeader returns the shard's local leader if it has recovered and is not deposed, and otherwise nil.
+func (service *Service) getLeader(shard int) *leader {
+	if shard >= len(service.leaders) {
+		return nil
+	}
+	if leader := service.leaders[shard].Load(); leader != nil && leader.isRecovered.Load() && leader.ctx.Err() == nil {
+		return leader
+	}
+	return nil
+}
+
+// listLeaders iterates over the local leaders that are not deposed.
+func (service *Service) listLeaders(yield func(*leader) bool) {
+	for shard := range service.leaders {
+		if leader := service.leaders[shard].Load(); leader != nil && leader.ctx.Err() == nil && !yield(leader) {
+			return
+		}
+	}
+}
+
+// IsTransferSafe reports whether every generation that this replica runs for shard would survive a leader change.
+func (service *Service) IsTransferSafe(shard int) bool {
+	isSafe := true
+	if leader := service.getLeader(shard); leader != nil {
+		leader.visitJobs(func(job *job) { isSafe = isSafe && job.isContinuable() })
+	}
+	return isSafe
+}
+
+// CheckReady returns nil if this replica follows every shard, reaches their leaders and has disk space.
+func (service *Service) CheckReady() error {
+	if service.disks.isLocalFull.Load() || service.disks.isMajorityFull.Load() {
+		return errDiskFull
+	}
+	for shard := range service.shards {
+		if !service.isShardAvailable(shard) {
+			return fmt.Errorf("shard %d: %w", shard, errNotCurrent)
+		}
+	}
+	return nil
+}
+
+func (service *Service) runMonitor(ctx context.Context) {
+	monitorTicker := time.NewTicker(monitorInterval)
+	defer monitorTicker.Stop()
+	reportTicker := time.NewTicker(service.options.AbandonAfter / reportsPerGracePeriod)
+	defer reportTicker.Stop()
+	for {
+		select {
+		case <-monitorTicker.C:
+			service.abortStaleStreams()
+			service.exchangeDiskReports()
+			service.pacer.setLeaderCount(min(len(service.options.Node.GetMembers()), len(service.shards)))
+		case <-reportTicker.C:
+			service.exchangeReaderReports()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// abortStaleStreams wakes the subscriptions of shards that this replica no longer follows, whose Read then fails.
+func (service *Service) abortStaleStreams() {
+	for index, shard := range service.shards {
+		if !service.options.Node.IsCurrent(index) {
+			shard.WakeSubscribers()
+		}
+	}
+}
+
+// Close waits until every attempt has ended. The replication node must be closed first, which deposes the leaders.
+func (service *Service) Close() {
+	service.stop()
+	service.workers.Wait()
+	service.pacer.timer.Stop()
+}

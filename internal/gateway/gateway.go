@@ -1,0 +1,74 @@
+// Package gateway wires the components of one replica and runs them. The
+// network and the file system are options, so that a whole cluster also runs
+// inside one test process.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lengthwise/internal/config"
+	"lengthwise/internal/database"
+	"lengthwise/internal/replication"
+	"lengthwise/internal/store"
+	"lengthwise/internal/transport"
+)
+
+// Options configures a replica. Config, Name and DataDirectory are required.
+type Options struct {
+	Config *config.Config
+	// Name selects one of Config.Replicas.
+	Name          string
+	DataDirectory string
+	// BindIP, if set, replaces the host of the addresses that the replica listens on.
+	BindIP string
+	Logger *slog.Logger
+
+	// Replication and Store hold the operator steps and tuning of those packages. The wiring sets their other fields.
+	Replication replication.Options
+	Store       store.Options
+
+	// These default to the operating system's.
+	FS         vfs.FS
+	Listen     func(address string) (net.Listener, error)
+	Dial       transport.DialFunc
+	LookupHost config.LookupHost
+	Getenv     func(name string) string
+}
+
+func (options *Options) applyDefaults() {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	if options.Listen == nil {
+		options.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	}
+	if options.LookupHost == nil {
+		options.LookupHost = net.DefaultResolver.LookupHost
+	}
+	if options.Getenv == nil {
+		options.Getenv = os.Getenv
+	}
+}
+
+// Run serves until ctx ends, hands over its leadership and returns nil, or
+// returns an unrecoverable error. If its data turns out to be corrupt, it moves
+// the data aside and starts again, empty, to catch up from its peers.
+func Run(ctx context.Context, options Options) error {
+	options.applyDefaults()
+	directory := dataDirectory{fs: options.FS, path: options.DataDirectory}
+	err := runReplica(ctx, options, directory)
+	if !errors.Is(err, database.ErrCorrupt) {
+		return err
+	}
+	options.Logger.Error("discarding corrupt data and catching up from the other replicas", "error", err)
+	if err := directory.quarantine(); err != nil {
+		return err
+	}
+	return runReplica(ctx, options, directory)
+}

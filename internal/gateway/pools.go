@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"lengthwise/internal/config"
+	"lengthwise/internal/executor"
+	"lengthwise/internal/learner"
+	"lengthwise/internal/predictor"
+	"lengthwise/internal/store"
+	"lengthwise/internal/upstream"
+)
+
+// poolSet holds the per-model components. The set of models is fixed for the life of the process.
+type poolSet struct {
+	models  []string
+	byModel map[string]*pool
+	// coalescing is the value of streams.coalescing.
+	coalescing   string
+	isCoalescing bool
+}
+
+type pool struct {
+	config    *config.Pool
+	upstream  *upstream.Pool
+	predictor *predictor.Predictor
+	learner   *learner.Learner
+	// discoveredServers is the last successful result of discovery.
+	discoveredServers  []config.Server
+	isDiscoveryFailing bool
+	executorPool       atomic.Pointer[executor.Pool]
+}
+
+func (replica *replica) openPools() error {
+	replica.pools = &poolSet{byModel: map[string]*pool{}, coalescing: replica.config.Streams.Coalescing}
+	for index := range replica.config.Pools {
+		poolConfig := &replica.config.Pools[index]
+		opened, err := replica.openPool(poolConfig)
+		if err != nil {
+			return fmt.Errorf("pool %q: %w", poolConfig.Model, err)
+		}
+		replica.pools.models = append(replica.pools.models, poolConfig.Model)
+		replica.pools.byModel[poolConfig.Model] = opened
+	}
+	replica.discoverServers(context.Background())
+	return nil
+}
+
+func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
+	apiKey, err := poolConfig.LoadAPIKey(replica.options.Getenv)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := poolConfig.TLS.LoadConfig()
+	if err != nil {
+		return nil, err
+	}
+	opened := &pool{config: poolConfig, discoveredServers: poolConfig.Servers}
+	if opened.predictor, err = loadPredictor(poolConfig.Scheduler); err != nil {
+		return nil, err
+	}
+	opened.learner = learner.Start(learner.Options{
+		Predictor: opened.predictor,
+		FS:        replica.directory.fs,
+		StatePath: replica.directory.getPredictorPath(poolConfig.Model),
+		Logger:    replica.options.Logger,
+	})
+	replica.addCleanup(opened.learner.Close)
+	opened.upstream = upstream.NewPool(upstream.Options{
+		Model:             poolConfig.Model,
+		Continuation:      poolConfig.Continuation,
+		ReplicaIndex:      slices.IndexFunc(replica.config.Replicas, func(other config.Replica) bool { return other.Name == replica.addresses.Name }),
+		APIKey:            apiKey,
+		TLS:               tlsConfig,
+		Dial:              replica.options.Dial,
+		FirstTokenTimeout: poolConfig.FirstTokenTimeout,
+		StallTimeout:      poolConfig.StallTimeout,
+		MaxOutputBytes:    int(replica.config.Limits.MaxOutputBytes),
+		Logger:            replica.options.Logger,
+	})
+	replica.addCleanup(opened.upstream.Close)
+	return opened, nil
+}
+
+func loadPredictor(settings config.Scheduler) (*predictor.Predictor, error) {
+	options := predictor.Options{Variant: settings.Predictor}
+	if settings.PredictorModel != "" {
+		data, err := os.ReadFile(settings.PredictorModel)
+		if err == nil {
+			options.Model, err = predictor.ParseModel(data)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("load predictor_model %s: %w", settings.PredictorModel, err)
+		}
+	}
+	return predictor.New(options)
+}
+
+func (pools *poolSet) getModels() []string { return pools.models }
+
+func (pools *poolSet) predict(model string, input predictor.Input) predictor.Distribution {
+	return pools.byModel[model].predictor.Predict(input)
+}
+
+func (pools *poolSet) checkHealth(ctx context.Context, model, serverURL string) error {
+	return pools.byModel[model].upstream.CheckHealth(ctx, serverURL)
+}
+
+// getExecutorPool returns nil for a model that only another replica or an earlier configuration has.
+func (pools *poolSet) getExecutorPool(model string) *executor.Pool {
+	if found := pools.byModel[model]; found != nil {
+		return found.executorPool.Load()
+	}
+	return nil
+}
+
+func (pools *poolSet) recordProgress(progress store.Progress) {
+	if found := pools.byModel[progress.Summary.Spec.Model]; found != nil {
+		found.learner.Record(progress)
+	}
+}
+
+func (pools *poolSet) isProbing() bool {
+	return slices.ContainsFunc(pools.models, func(model string) bool { return pools.byModel[model].upstream.IsProbing() })
+}

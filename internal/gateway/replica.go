@@ -1,0 +1,239 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"lengthwise/internal/api"
+	"lengthwise/internal/cell"
+	"lengthwise/internal/config"
+	"lengthwise/internal/executor"
+	"lengthwise/internal/replication"
+	"lengthwise/internal/store"
+	"lengthwise/internal/transport"
+)
+
+// replica holds the components of a running replica.
+type replica struct {
+	options   Options
+	config    *config.Config
+	directory dataDirectory
+	// addresses holds the replica's name and the addresses that it listens on.
+	addresses config.Replica
+	secrets   config.Secrets
+
+	pools     *poolSet
+	transport *transport.Transport
+	store     *store.Store
+	node      *replication.Node
+	cells     *cell.Service
+	executor  *executor.Service
+	clientAPI *api.Server
+
+	isDraining atomic.Bool
+	// serveErrors receives the result of each HTTP server.
+	serveErrors chan error
+	// cleanups run in reverse order when the replica stops.
+	cleanups []func()
+}
+
+func runReplica(ctx context.Context, options Options, directory dataDirectory) error {
+	replica := &replica{options: options, config: options.Config, directory: directory, serveErrors: make(chan error, 2)}
+	defer replica.close()
+	steps := []func() error{
+		replica.loadIdentity, replica.openStore, replica.openPools, replica.openTransport,
+		replica.startReplication, replica.startMonitors, replica.startClientAPI, replica.startAdminAPI,
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	options.Logger.Info("replica started", "listen", replica.addresses.Listen, "peer", replica.addresses.Peer, "admin", replica.addresses.Admin)
+	select {
+	case <-ctx.Done():
+		replica.drain()
+		return nil
+	case err := <-replica.serveErrors:
+		return fmt.Errorf("serve HTTP: %w", err)
+	case err := <-replica.node.Failed():
+		return errors.Join(err, replica.store.Err())
+	case <-replica.store.Failed():
+		return replica.store.Err()
+	}
+}
+
+func (replica *replica) addCleanup(cleanup func()) {
+	replica.cleanups = append(replica.cleanups, cleanup)
+}
+
+// addCloser adds a cleanup whose error is only logged: whatever was acknowledged is already durable.
+func (replica *replica) addCloser(component string, closeComponent func() error) {
+	replica.addCleanup(func() {
+		if err := closeComponent(); err != nil {
+			replica.options.Logger.Warn("close failed", "component", component, "error", err)
+		}
+	})
+}
+
+func (replica *replica) close() {
+	for _, cleanup := range slices.Backward(replica.cleanups) {
+		cleanup()
+	}
+}
+
+// startWorker runs work on a goroutine until the replica stops.
+func (replica *replica) startWorker(work func(context.Context)) {
+	ctx, stop := context.WithCancel(context.Background())
+	var worker sync.WaitGroup
+	worker.Go(func() { work(ctx) })
+	replica.addCleanup(func() {
+		stop()
+		worker.Wait()
+	})
+}
+
+func (replica *replica) listen(key, address string) (net.Listener, error) {
+	listener, err := replica.options.Listen(address)
+	if err != nil {
+		return nil, fmt.Errorf("bind the %s address of replica %s: %w", key, replica.addresses.Name, err)
+	}
+	return listener, nil
+}
+
+func (replica *replica) loadIdentity() error {
+	configured, err := replica.config.FindReplica(replica.options.Name)
+	if err != nil {
+		return err
+	}
+	if replica.addresses, err = configured.BindAddresses(replica.options.BindIP); err != nil {
+		return err
+	}
+	if replica.secrets, err = config.LoadSecrets(replica.options.Getenv); err != nil {
+		return err
+	}
+	return replica.secrets.CheckListeners(replica.addresses)
+}
+
+func (replica *replica) openStore() (err error) {
+	options := replica.options.Store
+	options.Directory, options.FS = replica.directory.getReplicaPath(stateDirectoryName), replica.directory.fs
+	options.ShardCount, options.Logger = replica.config.ShardCount, replica.options.Logger
+	options.OnApply = func(shard int, term, sequence uint64) { replica.executor.OnApply(shard, term, sequence) }
+	options.OnProgress = func(progress store.Progress) { replica.pools.recordProgress(progress) }
+	if replica.store, err = store.Open(options); err == nil {
+		replica.addCloser("store", replica.store.Close)
+	}
+	return err
+}
+
+func (replica *replica) openTransport() error {
+	listener, err := replica.listen("peer", replica.addresses.Peer)
+	if err != nil {
+		return err
+	}
+	replica.transport, err = transport.New(transport.Options{
+		Name:     replica.addresses.Name,
+		Secret:   replica.secrets.ClusterSecret,
+		Listener: listener,
+		Dial:     replica.options.Dial,
+		Logger:   replica.options.Logger,
+	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	replica.addCleanup(replica.transport.Close)
+	return nil
+}
+
+func (replica *replica) buildReplicationOptions() replication.Options {
+	options := replica.options.Replication
+	options.Directory, options.FS = replica.directory.getReplicaPath(logDirectoryName), replica.directory.fs
+	options.Name, options.Transport, options.Logger = replica.addresses.Name, replica.transport, replica.options.Logger
+	options.IsTransferSafe = func(shard int) bool { return replica.executor.IsTransferSafe(shard) }
+	for _, member := range replica.config.Replicas {
+		options.Members = append(options.Members, replication.Member{
+			Name: member.Name, ListenAddress: member.Listen, PeerAddress: member.Peer, AdminAddress: member.Admin,
+		})
+	}
+	for _, shard := range replica.store.GetShards() {
+		options.StateMachines = append(options.StateMachines, shard)
+	}
+	return options
+}
+
+// startReplication creates the components that register peer handlers, then starts the peer traffic.
+func (replica *replica) startReplication() (err error) {
+	if replica.node, err = replication.Open(replica.buildReplicationOptions()); err != nil {
+		return err
+	}
+	replica.cells = cell.New(cell.Options{
+		Name:          replica.addresses.Name,
+		Transport:     replica.transport,
+		ShardCount:    replica.config.ShardCount,
+		GetLeader:     replica.node.GetLeader,
+		CheckHealth:   replica.pools.checkHealth,
+		LoadViewDelay: replica.config.Scheduler.LoadViewDelay,
+		Logger:        replica.options.Logger,
+	})
+	replica.addCleanup(replica.cells.Close)
+	replica.cells.Configure(replica.pools.applyTopology())
+	replica.executor = executor.New(executor.Options{
+		Node:            replica.node,
+		Store:           replica.store,
+		Cells:           replica.cells,
+		Transport:       replica.transport,
+		GetPool:         replica.pools.getExecutorPool,
+		ResultRetention: replica.config.Retention.Results,
+		KeyRetention:    replica.config.Retention.Keys,
+		AbandonAfter:    replica.config.Streams.AbandonAfter,
+		Logger:          replica.options.Logger,
+	})
+	replica.addCleanup(replica.executor.Close)
+	replica.node.Start(replica.executor)
+	replica.addCloser("replication", replica.node.Close)
+	replica.transport.Start()
+	return nil
+}
+
+// clientBackend is the executor with the readiness of the whole replica.
+type clientBackend struct {
+	*executor.Service
+	replica *replica
+}
+
+func (backend clientBackend) CheckReady() error { return backend.replica.checkReady() }
+
+func (replica *replica) startClientAPI() error {
+	tlsConfig, err := replica.config.TLS.LoadConfig()
+	if err != nil {
+		return err
+	}
+	listener, err := replica.listen("listen", replica.addresses.Listen)
+	if err != nil {
+		return err
+	}
+	limits := replica.config.Limits
+	replica.clientAPI = api.NewServer(api.Options{
+		Backend:           clientBackend{Service: replica.executor, replica: replica},
+		Predict:           replica.pools.predict,
+		GetModels:         replica.pools.getModels,
+		APIKeys:           replica.secrets.APIKeys,
+		TLS:               tlsConfig,
+		KeepAliveInterval: replica.config.Streams.KeepAlive,
+		Limits: api.Limits{
+			MaxBodyBytes:         int64(limits.MaxBodyBytes),
+			MaxBufferedBodyBytes: int64(limits.MaxBufferedBytes),
+			MaxConnections:       limits.MaxConnections,
+		},
+		Logger: replica.options.Logger,
+	})
+	replica.addCloser("client API", replica.clientAPI.Close)
+	go func() { replica.serveErrors <- replica.clientAPI.Serve(listener) }()
+	return nil
+}
