@@ -15,7 +15,7 @@ var errPreempted = errors.New("preempted")
 func (job *job) runAttempt() error {
 	outcome := job.generate()
 	if outcome.Reason == request.StopReason_FINISHED {
-		return job.finish(outcome.Result)
+		return job.finish(outcome.Result, outcome.Reason)
 	}
 	if job.ctx.Err() != nil {
 		return nil

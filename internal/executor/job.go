@@ -125,7 +125,8 @@ func (job *job) run() error {
 		}
 		switch failure := job.findFailure(); {
 		case failure != nil:
-			err = job.finish(&request.Result{Failure: failure})
+			// If an attempt was running, this side closed it, so the server frees its slot late.
+			err = job.finish(&request.Result{Failure: failure}, request.StopReason_PREEMPTED)
 		case job.view.Status == request.Status_RUNNING:
 			err = job.runAttempt()
 		default:
@@ -182,9 +183,9 @@ func (job *job) commitStop(reason request.StopReason, isUnserved bool) error {
 }
 
 // finish frees the slot and commits the terminal result.
-func (job *job) finish(result *request.Result) error {
+func (job *job) finish(result *request.Result, releaseReason request.StopReason) error {
 	if job.ticket != nil {
-		job.ticket.Release(request.StopReason_FINISHED)
+		job.ticket.Release(releaseReason)
 	}
 	if result.Usage == nil {
 		result.Usage = &request.Usage{PromptTokenCount: job.view.Spec.PromptTokenCount, CompletionTokenCount: uint32(job.GetTokenCount())}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 
@@ -60,7 +59,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		return nil, err
 	}
 	opened := &pool{config: poolConfig, discoveredServers: poolConfig.Servers}
-	if opened.predictor, err = loadPredictor(poolConfig.Scheduler); err != nil {
+	if opened.predictor, err = poolConfig.Scheduler.LoadPredictor(); err != nil {
 		return nil, err
 	}
 	opened.learner = learner.Start(learner.Options{
@@ -84,20 +83,6 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 	})
 	replica.addCleanup(opened.upstream.Close)
 	return opened, nil
-}
-
-func loadPredictor(settings config.Scheduler) (*predictor.Predictor, error) {
-	options := predictor.Options{Variant: settings.Predictor}
-	if settings.PredictorModel != "" {
-		data, err := os.ReadFile(settings.PredictorModel)
-		if err == nil {
-			options.Model, err = predictor.ParseModel(data)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("load predictor_model %s: %w", settings.PredictorModel, err)
-		}
-	}
-	return predictor.New(options)
 }
 
 func (pools *poolSet) getModels() []string { return pools.models }
