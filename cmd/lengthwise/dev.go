@@ -18,17 +18,18 @@ func init() { rootCommand.AddCommand(newDevCommand()) }
 
 func newDevCommand() *cobra.Command {
 	var policy string
-	options := devcluster.Options{
-		PreferDefaultPorts: true,
-		EditConfig:         func(generated *config.Config) { generated.Scheduler.Policy = policy },
-	}
+	var useRandomPorts bool
+	options := devcluster.Options{EditConfig: func(generated *config.Config) { generated.Scheduler.Policy = policy }}
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster with simulated servers",
 		Long: "Run gateway replicas and simulated servers as separate processes on loopback, until Ctrl-C or SIGTERM.\n" +
 			"Ports start at 8081 (clients), 7081 (peers), 9081 (admin) and 10001 (servers). A busy port is replaced by a free one.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runDevCluster(command, options) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.PreferDefaultPorts = !useRandomPorts
+			return runDevCluster(command, options)
+		},
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.GatewayCount, "gateways", devcluster.DefaultGatewayCount, "number of gateway replicas")
@@ -36,6 +37,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.SlotCount, "slots", simserver.DefaultSlotCount, "concurrent generations per server")
 	flags.Float64Var(&options.TimeScale, "time-scale", 1, "speed up the simulated servers by this factor")
 	flags.StringVar(&policy, "policy", "", "scheduling policy, as scheduler.policy in the configuration")
+	flags.BoolVar(&useRandomPorts, "random-ports", false, "use random free ports even if the default ports are free")
 	flags.StringVar(&options.Directory, "dir", "", "keep the configuration, data and logs in this directory (default: temporary)")
 	return command
 }

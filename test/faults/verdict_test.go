@@ -1,0 +1,177 @@
+//go:build faults && linux
+
+package faults
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sort"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"lengthwise/internal/checker"
+	"lengthwise/internal/history"
+	"lengthwise/internal/report"
+)
+
+const maxReportedErrorCount = 10
+
+// kindFigures accumulates what clients observed from each injection of one fault kind until the next fault.
+type kindFigures struct {
+	stallTarget time.Duration
+	// stall is the longest gap between two tokens, and addedWait the longest added
+	// wait for the first. Both cover only short replies, which are never preempted.
+	stall, addedWait, recovery time.Duration
+	stalledRequest             string
+
+	injectionCount, acceptedCount, refusedCount, errorCount int
+}
+
+// verdict is a history.Recorder that checks one run at a time and attributes its requests to faults.
+type verdict struct {
+	*checker.Checker
+	h            *harness
+	outages      []checker.Interval
+	figures      map[string]*kindFigures
+	runStartTime time.Time
+
+	unexpectedErrorCount int
+}
+
+func (h *harness) checkHistories() {
+	var attempts checker.AttemptIndex
+	for _, server := range h.Servers {
+		h.requireNoError(attempts.ReadFile(server.AttemptLogPath))
+	}
+	paths, err := filepath.Glob(filepath.Join(h.Directory, "*"+historySuffix))
+	h.requireNoError(err)
+	v := newVerdict(h)
+	var acceptedCount, continuationCount, retryCount, violationCount int
+	for _, path := range paths {
+		v.Checker = checker.New(&attempts, checker.Options{FaultsInjected: true, Outages: v.outages})
+		h.requireNoError(history.ReadFiles([]string{path}, v))
+		result := v.BuildResult()
+		if result.CountViolations()+result.UnloggedCount > 0 {
+			h.t.Errorf("%s, started at %s:\n%s", filepath.Base(path), v.runStartTime.Format(time.StampMilli), result)
+		}
+		acceptedCount += result.AcceptedCount
+		continuationCount += result.ContinuationCount
+		retryCount += result.RetryCount + result.DuplicateCount
+		violationCount += result.CountViolations()
+	}
+	h.t.Logf("%d faults, %d accepted requests, %d continuations, %d retries, %d broken promises, %d errors outside an outage\n%s",
+		len(h.injections), acceptedCount, continuationCount, retryCount, violationCount, v.unexpectedErrorCount, v.formatTable())
+	v.checkFigures()
+}
+
+func newVerdict(h *harness) *verdict {
+	v := &verdict{h: h, figures: map[string]*kindFigures{}}
+	for _, injection := range h.injections {
+		kind := injection.kind
+		if v.figures[kind.name] == nil {
+			v.figures[kind.name] = &kindFigures{stallTarget: kind.stallTarget}
+		}
+		figures := v.figures[kind.name]
+		figures.injectionCount++
+		figures.recovery = max(figures.recovery, injection.recoveryTime.Sub(injection.repairTime))
+		if kind.isOutage() {
+			v.outages = append(v.outages, checker.Interval{Start: injection.startTime, End: injection.recoveryTime})
+		}
+	}
+	return v
+}
+
+// RecordHeader implements history.Recorder.
+func (v *verdict) RecordHeader(header *history.Header) error {
+	v.runStartTime = time.Unix(0, header.StartUnixNanos)
+	return v.Checker.RecordHeader(header)
+}
+
+// RecordRequest implements history.Recorder.
+func (v *verdict) RecordRequest(request *history.Request) error {
+	client, acceptance := request.Clients[0], request.FindAcceptance()
+	if acceptance != nil {
+		v.findFigures(acceptance.ResponseTime).acceptedCount++
+	}
+	switch {
+	case client.Ending == history.Ending_REFUSED:
+		v.findFigures(client.EndTime).refusedCount++
+	case client.Ending != history.Ending_COMPLETED:
+		v.recordError(request)
+	case !client.StoppedReading && report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort:
+		if figures, gap := v.findFigures(client.LongestGapEndTime), time.Duration(client.LongestGapDuration); gap > figures.stall {
+			figures.stall, figures.stalledRequest = gap, acceptance.GetRequestId()
+		}
+		figures := v.findFigures(client.FirstTokenTime)
+		figures.addedWait = max(figures.addedWait, time.Duration(client.FirstTokenTime-request.ScheduledTime-request.IdleFirstTokenDuration))
+	}
+	return v.Checker.RecordRequest(request)
+}
+
+// recordError permits an accepted request to fail only if it was open during an outage.
+func (v *verdict) recordError(request *history.Request) {
+	client, acceptance := request.Clients[0], request.FindAcceptance()
+	if acceptance == nil && !request.Keyed {
+		return // A client that has neither a key nor an ID cannot retry safely.
+	}
+	v.findFigures(client.EndTime).errorCount++
+	startTime, endTime := v.convertOffset(request.ScheduledTime), v.convertOffset(client.EndTime)
+	if client.IsTerminal() && slices.ContainsFunc(v.outages, func(outage checker.Interval) bool {
+		return startTime.Before(outage.End) && endTime.After(outage.Start)
+	}) {
+		return
+	}
+	if v.unexpectedErrorCount++; v.unexpectedErrorCount <= maxReportedErrorCount {
+		v.h.t.Errorf("request %q (nonce %d) ended at %s outside an outage: %s",
+			acceptance.GetRequestId(), request.Nonce, endTime.Format(time.StampMilli), client.DescribeEnding())
+	}
+}
+
+func (v *verdict) convertOffset(offset int64) time.Time {
+	return v.runStartTime.Add(time.Duration(offset))
+}
+
+// findFigures returns the figures of the last fault that began before offset. Those of the warm-up are discarded.
+func (v *verdict) findFigures(offset int64) *kindFigures {
+	injections, eventTime := v.h.injections, v.convertOffset(offset)
+	index := sort.Search(len(injections), func(index int) bool { return injections[index].startTime.After(eventTime) })
+	if index == 0 {
+		return &kindFigures{}
+	}
+	return v.figures[injections[index-1].kind.name]
+}
+
+func (figures *kindFigures) missesTarget() bool {
+	return figures.stallTarget > 0 && figures.stall > figures.stallTarget
+}
+
+func (v *verdict) formatTable() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "fault\tcount\taccepted\trefused\terrors\tadded wait ms\trecovery ms\tstall ms\ttarget ms\t")
+	for _, name := range slices.Sorted(maps.Keys(v.figures)) {
+		figures, remark := v.figures[name], ""
+		if figures.missesTarget() {
+			remark = "missed by " + figures.stalledRequest
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n", name, figures.injectionCount, figures.acceptedCount,
+			figures.refusedCount, figures.errorCount, figures.addedWait.Milliseconds(), figures.recovery.Milliseconds(),
+			figures.stall.Milliseconds(), figures.stallTarget.Milliseconds(), remark)
+	}
+	v.h.requireNoError(table.Flush())
+	return text.String()
+}
+
+func (v *verdict) checkFigures() {
+	for name, figures := range v.figures {
+		if figures.acceptedCount == 0 {
+			v.h.t.Errorf("%s: no request was accepted", name)
+		}
+		if *enforceStalls && figures.missesTarget() {
+			v.h.t.Errorf("%s: stall=%s, expected at most %s", name, figures.stall, figures.stallTarget)
+		}
+	}
+}
