@@ -136,7 +136,7 @@ func (j *job) parseInput(fields requestFields, quirks Quirks) error {
 			j.prefix = findReplyPrefix(j.reply, openText)
 		}
 	case j.chat:
-		j.reply = deriveReply(closedText, extractContent(fields["messages"].Get(`@reverse.#(role=="user").content`)))
+		j.reply = deriveReply(extractContent(fields["messages"].Get(`@reverse.#(role=="user").content`)))
 		j.prefix = findReplyPrefix(j.reply, openText)
 		j.needsSeparator = j.prefix == "" && openText != "" && !strings.HasSuffix(openText, " ")
 	default:

@@ -19,9 +19,10 @@ const (
 var statedLengthPattern = regexp.MustCompile(`\b([1-9][0-9,]{0,5})[ -](?:word|token)`)
 
 // deriveReply returns the reply to a request that has no simtext field. It
-// depends only on the prompt, so that every continuation derives the same one.
-func deriveReply(prompt, instruction string) simtext.Reply {
-	nonce := xxhash.Sum64String(prompt)
+// depends only on the user's instruction, so a continuation derives the same
+// reply, and a server that starts a new turn repeats it, as a real model would.
+func deriveReply(instruction string) simtext.Reply {
+	nonce := xxhash.Sum64String(instruction)
 	minimum, maximum := estimateLengthRange(strings.ToLower(instruction[:min(len(instruction), maxInstructionBytes)]))
 	return simtext.Reply{Nonce: nonce, TokenCount: minimum + int(nonce%uint64(maximum-minimum+1))}
 }
@@ -45,11 +46,11 @@ func estimateLengthRange(instruction string) (minimum, maximum int) {
 func deriveCompletionReply(input string) (reply simtext.Reply, prefix string) {
 	key := input[:min(len(input), completionKeyBytes)]
 	for length := range len(key) {
-		if reply := deriveReply(key[:length], key[:length]); isReplyPrefix(reply, input[length:]) {
+		if reply := deriveReply(key[:length]); isReplyPrefix(reply, input[length:]) {
 			return reply, input[length:]
 		}
 	}
-	reply = deriveReply(key, key)
+	reply = deriveReply(key)
 	return reply, findReplyPrefix(reply, input)
 }
 

@@ -116,5 +116,5 @@ func TestOverloadIsRefusedBeforeAcceptance(t *testing.T) {
 		t.Errorf("expected status 429 with Retry-After and no ID, actual %d and %v", response.status, response.header)
 	}
 	f.setServerFaults(simserver.Faults{})
-	pinned.requireIntactReply()
+	pinned.requireFinish("stop")
 }
