@@ -18,6 +18,7 @@ import (
 func init() { rootCommand.AddCommand(newBenchCommand()) }
 
 type benchFlags struct {
+	workload                        workloadFlags
 	options                         bench.Options
 	caPath, partition, startTime    string
 	historyPath, jsonPath, htmlPath string
@@ -35,11 +36,14 @@ func newBenchCommand() *cobra.Command {
 	}
 	command.Flags().SortFlags = false
 	values.addTargetFlags(command)
-	loadWorkload := addWorkloadFlags(command, 0.01)
+	values.workload.registerFlags(command, 0.01)
+	command.Flags().Uint64Var(&values.workload.options.Seed, "seed", 1, "seed of the arrival sequence")
+	command.Flags().Float64Var(&values.workload.options.TimeScale, "time-scale", 1, "divide all times by this factor; the servers must use the same")
+	registerCostFlags(command, &values.options.Cost)
 	values.addClientFlags(command)
 	values.addOutputFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if values.options.Workload, err = loadWorkload(); err != nil {
+		if values.options.Workload, err = values.workload.loadOptions(); err != nil {
 			return err
 		}
 		if err := values.parseValues(); err != nil {
@@ -51,16 +55,13 @@ func newBenchCommand() *cobra.Command {
 }
 
 func (values *benchFlags) addTargetFlags(command *cobra.Command) {
-	flags, options, cost := command.Flags(), &values.options, simserver.GetDefaultCostModel()
+	flags, options := command.Flags(), &values.options
 	flags.StringSliceVar(&options.URLs, "url", nil, "base URL of each replica, repeated or comma-separated (required)")
 	flags.StringVar(&options.Model, "model", simserver.DefaultModel, "model name")
 	flags.StringVar(&values.caPath, "ca-file", "", "PEM file that replaces the system's certificate authorities")
 	flags.BoolVar(&options.Plain, "plain", false, "the target is not a Lengthwise gateway: use no keys, retries or status reads")
 	flags.BoolVar(&options.RealEngine, "real-engine", false, "the servers are not simulated: force lengths with max_tokens and ignore_eos, and do not verify text")
 	flags.BoolVar(&options.SendPrediction, "send-prediction", false, "send X-Predicted-Length: short or long, as the prompt looks")
-	flags.DurationVar(&options.Cost.Fixed, "fixed-cost", cost.Fixed, "an idle server's time per request")
-	flags.DurationVar(&options.Cost.PerInputToken, "input-token-cost", cost.PerInputToken, "an idle server's time per input token")
-	flags.DurationVar(&options.Cost.PerOutputToken, "output-token-cost", cost.PerOutputToken, "an idle server's time per output token")
 	cobra.CheckErr(command.MarkFlagRequired("url"))
 }
 
@@ -77,6 +78,7 @@ func (values *benchFlags) addClientFlags(command *cobra.Command) {
 	flags.DurationVar(&options.SilenceTimeout, "silence-timeout", 0, "resume elsewhere after this long without a byte (default 30s; none with --plain)")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 0, "give up after failing for this long (default 1m)")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 0, "give up this long after the last arrival (default 20m)")
+	flags.BoolVar(&options.AbandonUndrained, "abandon-undrained", false, "leave the requests that remain at --drain-timeout out of the figures, instead of failing them")
 	flags.StringVar(&values.partition, "partition", "0/1", "INDEX/COUNT, from 0: send only that part of the workload")
 	flags.StringVar(&values.startTime, "start-time", "", "common start of all partitions, in Unix seconds or RFC 3339")
 }

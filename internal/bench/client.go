@@ -53,7 +53,8 @@ func (client *client) run(ctx context.Context) {
 		return
 	}
 	client.record.EndTime = client.runner.getTime()
-	if client.record.Ending == history.Ending_UNFINISHED && ctx.Err() != nil && !errors.Is(context.Cause(ctx), errDrainTimeout) {
+	isOverdue := errors.Is(context.Cause(ctx), errDrainTimeout) && !client.runner.options.AbandonUndrained
+	if client.record.Ending == history.Ending_UNFINISHED && ctx.Err() != nil && !isOverdue {
 		client.record.Ending = history.Ending_INTERRUPTED
 	}
 }

@@ -74,6 +74,8 @@ type Options struct {
 	RetryTimeout time.Duration
 	// DrainTimeout ends the clients that remain that long after the last arrival. The default is 20 minutes.
 	DrainTimeout time.Duration
+	// AbandonUndrained records those clients as interrupted, which breaks no promise, instead of as unfinished.
+	AbandonUndrained bool
 
 	// PartitionIndex and PartitionCount select the arrivals whose index modulo PartitionCount is PartitionIndex.
 	PartitionIndex, PartitionCount int

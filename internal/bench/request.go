@@ -94,12 +94,13 @@ func (request *plannedRequest) encodeBody(arrival workload.Arrival) []byte {
 	}
 	options := &request.runner.options
 	body := struct {
-		Model     string    `json:"model"`
-		Stream    bool      `json:"stream"`
-		User      string    `json:"user"`
-		Messages  []message `json:"messages"`
-		MaxTokens int       `json:"max_tokens,omitempty"`
-		IgnoreEOS bool      `json:"ignore_eos,omitempty"`
+		Model     string            `json:"model"`
+		Stream    bool              `json:"stream"`
+		User      string            `json:"user"`
+		Messages  []message         `json:"messages"`
+		MaxTokens int               `json:"max_tokens,omitempty"`
+		IgnoreEOS bool              `json:"ignore_eos,omitempty"`
+		Metadata  map[string]string `json:"metadata,omitempty"`
 	}{Model: options.Model, Stream: true, User: arrival.GetUserName()}
 	for _, turn := range request.runner.generator.GetHistory(arrival) {
 		body.Messages = append(body.Messages, message{"user", turn.User}, message{"assistant", turn.Assistant})
@@ -107,13 +108,21 @@ func (request *plannedRequest) encodeBody(arrival workload.Arrival) []byte {
 	body.Messages = append(body.Messages, message{"user", arrival.Prompt})
 	if options.RealEngine {
 		body.MaxTokens, body.IgnoreEOS = arrival.OutputTokenCount, true
+		return encodeJSON(body)
 	}
-	encoded, _ := json.Marshal(body) // Strings, integers and booleans always encode.
-	if options.RealEngine {
-		return encoded
+	if options.Plain {
+		// Some routers drop unknown fields but forward metadata.
+		body.Metadata = map[string]string{simtext.FieldName: string(encodeJSON(request.reply))}
 	}
+	encoded := encodeJSON(body)
 	encoded[len(encoded)-1] = ','
 	return append(request.reply.AppendField(encoded), '}')
+}
+
+// encodeJSON encodes a value that consists of strings, integers and booleans, which cannot fail.
+func encodeJSON(value any) []byte {
+	encoded, _ := json.Marshal(value)
+	return encoded
 }
 
 // execute runs every client to its end and returns their observations.

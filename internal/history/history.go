@@ -113,7 +113,7 @@ func (request *Request) IterateExchanges(yield func(*Exchange) bool) {
 }
 
 // BuildSample returns the first client's measurements. A stream with a defect counts as
-// failed. It returns false if the client stopped reading or the run was cancelled before it ended.
+// failed. It returns false if the latencies are meaningless because the client stopped reading.
 func (request *Request) BuildSample() (report.Sample, bool) {
 	client := request.Clients[0]
 	sample := report.Sample{
@@ -132,10 +132,12 @@ func (request *Request) BuildSample() (report.Sample, bool) {
 	}
 	if client.Ending == Ending_REFUSED {
 		sample.Outcome = report.Refused
+	} else if client.Ending == Ending_INTERRUPTED && client.StreamDefect == "" {
+		sample.Outcome = report.Abandoned
 	} else if client.Ending == Ending_COMPLETED && client.StreamDefect == "" {
 		sample.Outcome = report.Completed
 	}
-	return sample, !client.StoppedReading && client.Ending != Ending_INTERRUPTED
+	return sample, !client.StoppedReading || sample.Outcome != report.Completed
 }
 
 // shiftTimes adds offset to every time of the request.

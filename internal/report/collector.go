@@ -50,7 +50,7 @@ type classValues struct {
 }
 
 type intervalValues struct {
-	outcomeCounts                    [Failed + 1]int
+	outcomeCounts                    [Abandoned + 1]int
 	reportCount                      int
 	shortAddedWaits, reportSlowdowns []float32
 }
@@ -77,7 +77,7 @@ func (collector *Collector) Add(sample Sample) {
 		addedWait = float32((sample.FirstToken - sample.IdleFirstToken).Seconds())
 		slowdown = float32(float64(sample.Completion) / float64(max(1, sample.IdleCompletion)))
 	}
-	hasLatency := sample.Outcome != Refused || !collector.options.isOverload()
+	hasLatency := sample.Outcome != Abandoned && (sample.Outcome != Refused || !collector.options.isOverload())
 
 	interval := collector.getInterval(sample.Offset)
 	interval.outcomeCounts[sample.Outcome]++
@@ -124,6 +124,8 @@ func (figures *ClassFigures) countSample(sample Sample) {
 		figures.RefusedCount++
 	case Failed:
 		figures.FailedCount++
+	case Abandoned:
+		figures.AbandonedCount++
 	}
 	if !sample.LooksLong {
 		figures.ShortLookingCount++
@@ -155,7 +157,7 @@ func (collector *Collector) BuildReport(evidence Evidence) *Report {
 		counts := interval.outcomeCounts
 		report.Series = append(report.Series, Point{
 			OffsetSeconds:     float64(index) * seconds,
-			ArrivalRate:       float64(counts[Completed]+counts[Refused]+counts[Failed]) / seconds,
+			ArrivalRate:       float64(counts[Completed]+counts[Refused]+counts[Failed]+counts[Abandoned]) / seconds,
 			ReportArrivalRate: float64(interval.reportCount) / seconds,
 			RefusalRate:       float64(counts[Refused]) / seconds,
 			FailureRate:       float64(counts[Failed]) / seconds,

@@ -53,15 +53,20 @@ func evaluateGuards(report *Report, options *Options, evidence Evidence) []Guard
 	if evidence.BrokenPromiseCount != nil {
 		guards.add("broken promises", Figure(*evidence.BrokenPromiseCount), AtMost, 0, UnitCount)
 	}
-	var refusedCount, failedCount int
+	var refusedCount, failedCount, abandonedCount int
 	var longestPause Figure
 	for class := range classCount {
 		figures := report.GetClass(class)
 		refusedCount += figures.RefusedCount
 		failedCount += figures.FailedCount
+		abandonedCount += figures.AbandonedCount
 		longestPause = max(longestPause, figures.LongestPause.Max)
 	}
 	guards.add("failed requests", Figure(failedCount), AtMost, 0, UnitCount)
+	if abandonedCount > 0 {
+		guards.add("abandoned requests, missing from the figures", Figure(abandonedCount), AtMost, 0, UnitCount)
+		guards.add("abandoned short replies", Figure(report.Short.AbandonedCount), AtMost, 0, UnitCount)
+	}
 	switch short := &report.Short; options.Workload {
 	case workload.Faults:
 		return guards

@@ -36,6 +36,7 @@ type ClassFigures struct {
 	CompletedCount int `json:"completed_count"`
 	RefusedCount   int `json:"refused_count"`
 	FailedCount    int `json:"failed_count"`
+	AbandonedCount int `json:"abandoned_count"`
 	// ShortLookingCount and ShortLookingRefusedCount count the requests whose prompt does not ask for a report.
 	ShortLookingCount        int `json:"short_looking_count"`
 	ShortLookingRefusedCount int `json:"short_looking_refused_count"`

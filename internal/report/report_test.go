@@ -73,6 +73,7 @@ func TestEachGuardFails(t *testing.T) {
 		{workload.Burst, Sample{OutputTokenCount: 2000, Outcome: Refused}, Evidence{}, []string{"refused requests"}},
 		{workload.Overload, Sample{Outcome: Refused}, Evidence{}, []string{"short replies refused", "short-looking short replies refused"}},
 		{workload.Faults, Sample{Outcome: Failed}, Evidence{BrokenPromiseCount: &brokenPromiseCount}, []string{"broken promises", "failed requests"}},
+		{workload.Burst, Sample{OutputTokenCount: 5000, Outcome: Abandoned}, Evidence{}, []string{"abandoned requests, missing from the figures"}},
 		{workload.Burst, paused, Evidence{}, []string{"longest pause"}},
 		{
 			workload.Burst, preempted,

@@ -38,11 +38,12 @@ func (class Class) String() string {
 // Outcome says how a request ended.
 type Outcome uint8
 
-// The outcomes. Failed covers every request that neither completed nor was refused.
+// The outcomes. Abandoned means that the run was ended first; such a request has no latencies and fails a guard.
 const (
 	Completed Outcome = iota
 	Refused
 	Failed
+	Abandoned
 )
 
 // Sample is the measurement of one request. The latencies are read only if Outcome is Completed.

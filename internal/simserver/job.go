@@ -126,6 +126,9 @@ func (j *job) parseInput(fields requestFields, quirks Quirks) error {
 	j.input = closedText + openText
 
 	explicitReply := fields[simtext.FieldName]
+	if !explicitReply.Exists() { // A router that drops unknown fields still forwards a JSON string in metadata.
+		explicitReply = gjson.Parse(fields["metadata"].Get(simtext.FieldName).Str)
+	}
 	switch {
 	case explicitReply.Exists():
 		j.reply = simtext.Reply{Nonce: explicitReply.Get("nonce").Uint(), TokenCount: int(explicitReply.Get("tokens").Int())}
