@@ -30,13 +30,17 @@ func createResponse(call *call) error {
 	switch {
 	case err != nil:
 		return err
-	case call.observation.Stream && call.request.Header.Get(idempotencyKeyHeader) != "":
+	case call.observation.Stream && accepted.hasKey:
 		// Events repeat the parameters as first sent, and a retry may order their keys differently.
 		return call.streamStored(accepted.resumeAfter, newRenderer)
 	case call.observation.Stream:
 		return call.streamAccepted(accepted)
-	case accepted.background:
+	case accepted.spec.Background && accepted.hasKey:
 		return call.writeResponseObject(call.readLocalView)
+	case accepted.spec.Background: // This must not fail: an SDK would retry and start a second generation.
+		return call.writeResponseObject(func() (request.View, error) {
+			return request.View{Summary: &request.Summary{Spec: accepted.spec}}, nil
+		})
 	default:
 		return call.writeResponseObject(call.waitForSuccess)
 	}

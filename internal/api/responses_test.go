@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"lengthwise/internal/request"
 )
 
 func TestBackgroundResponseLifecycle(t *testing.T) {
@@ -59,5 +61,16 @@ func TestResponseRetryWithReorderedKeysHasIdenticalBytes(t *testing.T) {
 			return f.sendPost("/v1/responses", `{"model":"sim","input":"Hi","stream":true,"metadata":`+metadata+`}`, "Idempotency-Key: k").readBody(http.StatusOK)
 		}
 		assertEqual(f, "retry", createStream(`{"a":"1","b":"2"}`), createStream(`{"b":"2","a":"1"}`))
+	})
+}
+
+func TestAcceptedRequestKeepsIDWhenReplicaFails(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.backend.onSubmit = func(stored *fakeRequest) { stored.readError = request.ErrUnavailable }
+		created := f.sendPost("/v1/responses", `{"model":"sim","input":"Hi","background":true}`).readBody(http.StatusOK)
+		assertFields(f, created, map[string]string{"id": `"` + f.backend.getLatest().id.String() + `"`})
+		interrupted := f.sendPost("/v1/responses", `{"model":"sim","input":"Hi"}`)
+		interrupted.assertError(http.StatusServiceUnavailable, "unavailable")
+		assertEqual(f, "X-Request-Id", f.backend.getLatest().id.String(), interrupted.header.Get("X-Request-Id"))
 	})
 }

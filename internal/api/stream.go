@@ -22,7 +22,11 @@ func (call *call) streamAccepted(accepted acceptance) error {
 	if accepted.resumeAfter != eventstream.FromStart {
 		return call.streamStored(accepted.resumeAfter, newRenderer)
 	}
-	stream := &stream{call: call, cursor: eventstream.NewCursor(accepted.renderer, eventstream.FromStart)}
+	renderer, err := newRenderer(call.observation.ID, accepted.spec)
+	if err != nil {
+		return err
+	}
+	stream := &stream{call: call, cursor: eventstream.NewCursor(renderer, eventstream.FromStart)}
 	if err := stream.writeView(request.View{}); err != nil {
 		return err
 	}

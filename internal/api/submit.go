@@ -2,7 +2,6 @@ package api
 
 import (
 	"lengthwise/internal/api/completion"
-	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/api/fingerprint"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -16,11 +15,12 @@ type submission struct {
 	background   bool
 }
 
-// acceptance is what a call needs after Submit. It does not reference the body.
+// acceptance is what a call needs after Submit.
 type acceptance struct {
-	renderer    eventstream.Renderer
+	// spec holds only the fields that rendering uses, so that the call does not retain the body.
+	spec        *request.Spec
 	resumeAfter int
-	background  bool
+	hasKey      bool
 }
 
 func newCompletionHandler(endpoint request.Endpoint) handler {
@@ -70,8 +70,8 @@ func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acc
 		return acceptance{}, err
 	}
 	call.setRequestID(id)
-	renderer, err := newRenderer(id, spec)
-	return acceptance{renderer: renderer, resumeAfter: resumeAfter, background: submitted.background}, err
+	renderingSpec := &request.Spec{Model: spec.Model, Endpoint: spec.Endpoint, Presentation: spec.Presentation, Background: spec.Background}
+	return acceptance{spec: renderingSpec, resumeAfter: resumeAfter, hasKey: key != ""}, nil
 }
 
 // readSubmission parses large bodies on at most a quarter of the processors, so

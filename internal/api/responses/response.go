@@ -51,7 +51,8 @@ type usageObject struct {
 	OutputTokens int64 `json:"output_tokens"`
 	TotalTokens  int64 `json:"total_tokens"`
 	InputDetails struct {
-		CachedTokens int64 `json:"cached_tokens"`
+		CachedTokens     int64 `json:"cached_tokens"`
+		CacheWriteTokens int64 `json:"cache_write_tokens"`
 	} `json:"input_tokens_details"`
 	OutputDetails struct {
 		ReasoningTokens int64 `json:"reasoning_tokens"`
@@ -93,6 +94,7 @@ func convertUsage(stored *request.Usage) *usageObject {
 	usage := &usageObject{InputTokens: int64(stored.PromptTokenCount), OutputTokens: int64(stored.CompletionTokenCount)}
 	usage.TotalTokens = usage.InputTokens + usage.OutputTokens
 	usage.InputDetails.CachedTokens = gjson.GetBytes(stored.Details, "prompt_tokens_details.cached_tokens").Int()
+	usage.InputDetails.CacheWriteTokens = gjson.GetBytes(stored.Details, "prompt_tokens_details.cache_write_tokens").Int()
 	usage.OutputDetails.ReasoningTokens = gjson.GetBytes(stored.Details, "completion_tokens_details.reasoning_tokens").Int()
 	return usage
 }

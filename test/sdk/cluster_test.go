@@ -1,0 +1,85 @@
+// Package sdk tests the official OpenAI SDKs and the examples against a cluster of real processes.
+package sdk
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"lengthwise/internal/devcluster"
+	"lengthwise/internal/request"
+	"lengthwise/internal/simtext"
+)
+
+const (
+	apiKey      = "conformance-test-key"
+	testTimeout = 3 * time.Minute
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func assertEqual[T comparable](t *testing.T, subject string, expected, actual T) {
+	t.Helper()
+	if expected != actual {
+		t.Errorf("%s: expected %v, actual %v", subject, expected, actual)
+	}
+}
+
+func startCluster(t *testing.T) (context.Context, *devcluster.Cluster) {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	cluster, err := devcluster.Start(ctx, devcluster.Options{ServerCount: 2, TimeScale: 4, APIKeys: "tester:" + apiKey})
+	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, cluster.Close()) })
+	return ctx, cluster
+}
+
+func buildClientCommand(ctx context.Context, t *testing.T, cluster *devcluster.Cluster, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(),
+		"LENGTHWISE_URLS="+strings.Join(cluster.GetURLs(), "/v1,")+"/v1",
+		"LENGTHWISE_API_KEY="+apiKey,
+		"FIRST_GATEWAY_PID="+strconv.Itoa(cluster.Gateways[0].GetPID()))
+	command.Stderr = t.Output()
+	return command
+}
+
+// verifyExample kills an example's replica after its first words, and checks its output against the servers' logs.
+func verifyExample(t *testing.T, arguments ...string) {
+	ctx, cluster := startCluster(t)
+	command := buildClientCommand(ctx, t, cluster, append(arguments, "Write 250 words about tides.")...)
+	pipe, err := command.StdoutPipe()
+	requireSuccess(t, err)
+	requireSuccess(t, command.Start())
+	reader := bufio.NewReader(pipe)
+	_, err = reader.Peek(40)
+	requireSuccess(t, err)
+	cluster.Gateways[0].Kill()
+	output, err := io.ReadAll(reader)
+	requireSuccess(t, err)
+	requireSuccess(t, command.Wait())
+
+	attempts, err := cluster.ReadAttempts()
+	requireSuccess(t, err)
+	repliesByID := map[request.ID]simtext.Reply{}
+	for _, attempt := range attempts {
+		if id, _ := request.ParseID(attempt.RequestID); id != (request.ID{}) { // Continuation probes have no ID.
+			repliesByID[id] = simtext.Reply{Nonce: attempt.Nonce, TokenCount: attempt.ReplyTokenCount}
+		}
+	}
+	assertEqual(t, "generated request count", 1, len(repliesByID))
+	for _, reply := range repliesByID {
+		requireSuccess(t, simtext.VerifyText(reply, strings.TrimSuffix(string(output), "\n")))
+	}
+}

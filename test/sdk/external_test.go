@@ -1,0 +1,59 @@
+//go:build external
+
+package sdk
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lengthwise/internal/simtext"
+)
+
+func getSDKDirectory(t *testing.T) string {
+	directory := os.Getenv("SDK_DIRECTORY")
+	if directory == "" {
+		t.Fatal("SDK_DIRECTORY is not set; run .ci/steps/50-sdk")
+	}
+	return directory
+}
+
+func getPythonPath(t *testing.T) string { return filepath.Join(getSDKDirectory(t), "venv/bin/python") }
+
+// installNodeScript copies a script next to node_modules, because ES modules ignore NODE_PATH.
+func installNodeScript(t *testing.T, sourcePath string) string {
+	source, err := os.ReadFile(sourcePath)
+	requireSuccess(t, err)
+	installedPath := filepath.Join(getSDKDirectory(t), filepath.Base(sourcePath))
+	requireSuccess(t, os.WriteFile(installedPath, source, 0o600))
+	return installedPath
+}
+
+// verifyConformance runs a test script, and checks the chat and Responses texts that it received across a crash.
+func verifyConformance(t *testing.T, arguments ...string) {
+	ctx, cluster := startCluster(t)
+	outputPath := filepath.Join(t.TempDir(), "texts.json")
+	command := buildClientCommand(ctx, t, cluster, arguments...)
+	command.Env, command.Stdout = append(command.Env, "RESUMED_TEXTS_PATH="+outputPath), command.Stderr
+	requireSuccess(t, command.Run())
+	output, err := os.ReadFile(outputPath)
+	requireSuccess(t, err)
+	var texts [2]string
+	requireSuccess(t, json.Unmarshal(output, &texts))
+	for _, text := range texts {
+		requireSuccess(t, simtext.VerifyText(longReply, text))
+	}
+}
+
+func TestPythonSDK(t *testing.T) { verifyConformance(t, getPythonPath(t), "conformance.py") }
+
+func TestPythonExample(t *testing.T) {
+	verifyExample(t, getPythonPath(t), "../../examples/python/resume.py")
+}
+
+func TestNodeSDK(t *testing.T) { verifyConformance(t, "node", installNodeScript(t, "conformance.mjs")) }
+
+func TestNodeExample(t *testing.T) {
+	verifyExample(t, "node", installNodeScript(t, "../../examples/node/resume.mjs"))
+}
