@@ -125,6 +125,7 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		{minimalFile + "limits: &a {<<: *a}", "8: limits: merge keys are nested"},
 		{minimalFile + "limits: &a {<<: [*a, *a, *a, *a, *a, *a, *a]}", "8: limits: "},
 		{minimalFile + "limits:\n\tmax_connections: 1", "9: invalid YAML"},
+		{editMinimalFile("slots: 16", "slots: 16:\t1"), `6: invalid YAML: mapping values are not allowed in this context, near "    slots: 16:\t1"`},
 		{minimalFile + "---\nshards: 1", "8: expected one YAML document"},
 		{minimalFile + "  - {model: sim, slots: 1, servers: ['http://c']}", `8: pools[1].model: "sim" duplicates pools[0].model on line 5`},
 		{minimalFile + "  - {model: other, slots: 1}", "8: pools[1].servers: at least one of"},

@@ -38,7 +38,7 @@ func decodeDocument[T any](document *document, data []byte, target *T) error {
 	parser := yaml.NewDecoder(bytes.NewReader(data))
 	for _, node := range []*yaml.Node{&root, &second} {
 		if err := parser.Decode(node); err != nil && !errors.Is(err, io.EOF) {
-			return convertSyntaxError(document.fileName, err)
+			return convertSyntaxError(document.fileName, data, err)
 		}
 	}
 	if len(second.Content) > 0 && !isNull(second.Content[0]) {
@@ -50,14 +50,18 @@ func decodeDocument[T any](document *document, data []byte, target *T) error {
 	return document.joinErrors()
 }
 
-func convertSyntaxError(fileName string, err error) error {
+// convertSyntaxError quotes the line with escapes, which exposes tabs and non-breaking spaces.
+func convertSyntaxError(fileName string, data []byte, err error) error {
 	line, message := 1, strings.TrimPrefix(err.Error(), "yaml: ")
 	if match := syntaxErrorPattern.FindStringSubmatch(err.Error()); match != nil {
 		line, _ = strconv.Atoi(match[1])
 		message = match[2]
 	}
-	if strings.Contains(message, "cannot start any token") {
-		message += " (indent with spaces, not tabs)"
+	if lines := bytes.SplitN(data, []byte("\n"), line+1); line <= len(lines) {
+		message += fmt.Sprintf(", near %+.40q", lines[line-1])
+		if bytes.HasPrefix(bytes.TrimLeft(lines[line-1], " "), []byte("\t")) {
+			message += "; indent with spaces, not tabs"
+		}
 	}
 	return &Error{File: fileName, Line: line, Message: "invalid YAML: " + message}
 }

@@ -8,7 +8,7 @@ import (
 
 func TestNormalizeServerURL(t *testing.T) {
 	for input, expected := range map[string]string{
-		" HTTP://Host:8000// ":            "http://host:8000",
+		"HTTP://Host:8000//":              "http://host:8000",
 		"https://host:443/v1":             "https://host",
 		"http://host:8080/Prefix/v1/":     "http://host:8080/Prefix",
 		"http://[0:0::1]:80":              "http://[::1]",

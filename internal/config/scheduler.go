@@ -74,15 +74,25 @@ func convertOptionalRate(rate *float64) float64 {
 func (s Scheduler) LoadPredictor() (*predictor.Predictor, error) {
 	options := predictor.Options{Variant: s.Predictor}
 	if s.PredictorModel != "" {
-		data, err := readBoundedFile(s.PredictorModel)
-		if err == nil {
-			options.Model, err = predictor.ParseModel(data)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("load scheduler.predictor_model %s: %w", s.PredictorModel, err)
+		var err error
+		if options.Model, err = LoadPredictorModel(s.PredictorModel); err != nil {
+			return nil, fmt.Errorf("scheduler.predictor_model: %w", err)
 		}
 	}
 	return predictor.New(options)
+}
+
+// LoadPredictorModel reads a file written by `lengthwise train`.
+func LoadPredictorModel(path string) (*predictor.Model, error) {
+	data, err := readBoundedFile(path)
+	if err != nil {
+		return nil, err
+	}
+	model, err := predictor.ParseModel(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return model, nil
 }
 
 func (d *document) validateScheduler(key string, settings *Scheduler) {

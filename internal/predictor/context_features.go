@@ -46,7 +46,7 @@ type features struct {
 }
 
 func (f *contextFeatures) extractFromInput(input *Input, score, statedTokenCount float32, user userHistory) {
-	f.addRow(biasRow, 0.5)
+	f.addRow(biasRow, 1)
 	f.addNumeric(contextScore, score)
 	f.addTokenCount(contextStatedSize, int(statedTokenCount))
 	f.addTokenCount(contextTokenLimit, input.MaxTokenCount)

@@ -17,8 +17,8 @@ var bandByInterval = [ThresholdCount]uint8{0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2
 
 // The learning rates are constant, so that the model follows drift.
 const (
-	contextLearningRate = 0.02
-	nGramLearningRate   = 0.2
+	contextLearningRate = 0.03
+	nGramLearningRate   = 0.15
 )
 
 // nGramDecayFactor is applied to one row per observation, in rotation: a half-life of 430,000
@@ -152,13 +152,29 @@ func (e exposure) computeResiduals(hazards intervalVector) intervalVector {
 func (m *hazardModel) learnOnline(features *features, observed exposure) {
 	nGrams := features.text.getNGrams()
 	residuals := observed.computeResiduals(m.computeHazards(&features.context, nGrams))
-	m.updateContext(&features.context, &residuals, contextLearningRate)
+	smoothed := smoothResiduals(&residuals)
+	m.updateContext(&features.context, &smoothed, contextLearningRate)
 	m.updateNGrams(nGrams, &residuals)
 	row := &m.weights.NGrams[m.nextDecayRow%nGramRowCount]
 	for band := range row {
 		row[band].store(row[band].load() * nGramDecayFactor)
 	}
 	m.nextDecayRow++
+}
+
+// smoothingRadius is the number of intervals on each side that share an interval's online update.
+const smoothingRadius = 3
+
+// smoothResiduals applies a triangular kernel, so that neighboring intervals learn from each other.
+// The kernel is positive definite, so it changes the speed of learning but not its fixed point.
+func smoothResiduals(residuals *intervalVector) intervalVector {
+	var smoothed intervalVector
+	for source, residual := range residuals {
+		for target := max(source-smoothingRadius, 0); target <= min(source+smoothingRadius, ThresholdCount-1); target++ {
+			smoothed[target] += residual * (1 - float32(max(source-target, target-source))/(smoothingRadius+1))
+		}
+	}
+	return smoothed
 }
 
 func (m *hazardModel) updateContext(context *contextFeatures, residuals *intervalVector, learningRate float32) {

@@ -1,6 +1,7 @@
 package predictor
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,14 +9,31 @@ import (
 
 // Hyperparameters of the network, chosen on the validation split. See journal/length-predictor.md.
 const (
-	networkEpochCount      = 10
 	embeddingLearningRate  = 0.25
 	outputLearningRate     = 0.005
-	featureDropoutRate     = 0.4
 	huberThreshold         = 0.35
 	initialWeightDeviation = 0.01
 	initialHiddenBias      = 0.1
 )
+
+// trainingPhase is a run of epochs over one set of samples.
+type trainingPhase struct {
+	samples    []networkSample
+	epochCount int
+	// rateFactor scales the learning rates. dropoutRate is the share of n-grams hidden in each step.
+	rateFactor, dropoutRate float32
+}
+
+// planPhases pretrains on the synthetic samples, if there are any, and then adjusts less to the real ones.
+func planPhases(samples, synthetic []networkSample) []trainingPhase {
+	if len(synthetic) == 0 {
+		return []trainingPhase{{samples: samples, epochCount: 10, rateFactor: 1, dropoutRate: 0.4}}
+	}
+	return []trainingPhase{
+		{samples: synthetic, epochCount: 4, rateFactor: 1, dropoutRate: 0.2},
+		{samples: samples, epochCount: 3, rateFactor: 0.35, dropoutRate: 0.3},
+	}
+}
 
 // networkSample is an example in the form that the network trains on.
 type networkSample struct {
@@ -27,16 +45,20 @@ type networkSample struct {
 	isLowerBound bool
 }
 
-func newNetworkSample(example *Example) networkSample {
-	var text textFeatures
-	text.extractFromInput(&example.Input)
-	return networkSample{
-		features:         slices.Clone(text.buffer[:text.count]),
-		groupValues:      text.computeGroupValues(),
-		statedTokenCount: text.statedTokenCount,
-		targetScore:      convertToScore(float32(example.TokenCount)),
-		isLowerBound:     !example.Finished,
+func buildNetworkSamples(examples []Example) []networkSample {
+	samples := make([]networkSample, len(examples))
+	for index, example := range examples {
+		var text textFeatures
+		text.extractFromInput(&example.Input)
+		samples[index] = networkSample{
+			features:         slices.Clone(text.buffer[:text.count]),
+			groupValues:      text.computeGroupValues(),
+			statedTokenCount: text.statedTokenCount,
+			targetScore:      convertToScore(float32(example.TokenCount)),
+			isLowerBound:     !example.Finished,
+		}
 	}
+	return samples
 }
 
 // networkTrainer fits a network in floating point, by stochastic gradient descent on the Huber loss.
@@ -48,12 +70,15 @@ type networkTrainer struct {
 	random           *rand.Rand
 }
 
-func trainNetwork(samples []networkSample, seed uint64) *network {
+// trainNetwork returns a partly trained network if ctx is cancelled.
+func trainNetwork(ctx context.Context, samples, synthetic []networkSample, seed uint64) *network {
 	trainer := &networkTrainer{random: rand.New(rand.NewPCG(seed, 0))}
 	trainer.initializeWeights(samples)
-	iterateEpochs(trainer.random, networkEpochCount, len(samples), func(index int, rateFactor float32) {
-		trainer.learnSample(&samples[index], rateFactor)
-	})
+	for _, phase := range planPhases(samples, synthetic) {
+		iterateEpochs(ctx, trainer.random, phase.epochCount, len(phase.samples), func(index int, rateFactor float32) {
+			trainer.learnSample(&phase.samples[index], rateFactor*phase.rateFactor, phase.dropoutRate)
+		})
+	}
 	return trainer.quantizeNetwork()
 }
 
@@ -75,9 +100,9 @@ func (t *networkTrainer) initializeWeights(samples []networkSample) {
 	}
 }
 
-func (t *networkTrainer) learnSample(sample *networkSample, rateFactor float32) {
+func (t *networkTrainer) learnSample(sample *networkSample, rateFactor, dropoutRate float32) {
 	var buffer [maxFeatureCount]weightedRow
-	inputs := t.dropFeatures(sample, buffer[:0])
+	inputs := t.dropFeatures(sample, dropoutRate, buffer[:0])
 	hidden := t.output.HiddenBiases
 	for _, input := range inputs {
 		hidden.addScaled(&t.embeddings[input.row], input.value)
@@ -104,14 +129,14 @@ func (t *networkTrainer) learnSample(sample *networkSample, rateFactor float32) 
 }
 
 // dropFeatures appends a random subset of the sample's n-grams, and all its shape features, to inputs.
-func (t *networkTrainer) dropFeatures(sample *networkSample, inputs []weightedRow) []weightedRow {
+func (t *networkTrainer) dropFeatures(sample *networkSample, dropoutRate float32, inputs []weightedRow) []weightedRow {
 	for _, feature := range sample.features {
 		value := sample.groupValues[feature.group]
 		if feature.group != groupShape {
-			if t.random.Float32() < featureDropoutRate {
+			if t.random.Float32() < dropoutRate {
 				continue
 			}
-			value /= 1 - featureDropoutRate
+			value /= 1 - dropoutRate
 		}
 		inputs = append(inputs, weightedRow{feature.hash % embeddingRowCount, value})
 	}

@@ -58,8 +58,8 @@ func buildSizeTerms() map[uint32]sizeTerm {
 	addTerms(roleLooseUnit, 0.25, "characters chars caracteres caractères caratteri zeichen символов знаков")
 	addTerms(roleLooseUnit, 12, "line lines")
 	addTerms(roleLooseUnit, 30, "sentence sentences frases oraciones sätze sätzen предложений 句")
-	addTerms(roleLooseUnit, 120, "paragraph paragraphs párrafos parágrafos paragraphes absätze absätzen абзаца абзацев")
-	addTerms(roleLooseUnit, 600, "page pages páginas pagine seiten страниц страницы 页 頁")
+	addTerms(roleLooseUnit, 120, "paragraph paragraphs párrafos parágrafos paragraphes absätze absätzen абзаца абзацев") //nolint:misspell // French.
+	addTerms(roleExactUnit, 600, "page pages páginas pagine seiten страниц страницы 页 頁")
 	addTerms(roleConnector, 0, "- ‑ – + english 个 個 多 余 文 汉 单")
 	addTerms(roleReference, 0, "this these following attached given provided my our este esta ce cet cette diesen dieser")
 	return terms
@@ -80,7 +80,7 @@ func (p *sizeParser) consumeToken(current token) {
 		return
 	}
 	term := sizeTerms[current.hash]
-	tokenCount := min((p.total+p.pending)*term.value, maxTokenCount)
+	tokenCount := (p.total + p.pending) * term.value
 	switch {
 	case term.role == roleConnector:
 		return
@@ -90,7 +90,7 @@ func (p *sizeParser) consumeToken(current token) {
 	case term.role == roleMultiplier:
 		p.total, p.pending = p.total+max(p.pending, 1)*term.value, 0
 		return
-	case p.describesInput:
+	case p.describesInput || tokenCount > maxTokenCount: // "A 300-page book" is a subject, not a request.
 	case term.role == roleExactUnit:
 		p.exactTokenCount = max(p.exactTokenCount, tokenCount)
 	case term.role == roleLooseUnit:

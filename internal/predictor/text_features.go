@@ -51,10 +51,10 @@ type textFeatures struct {
 
 // textScanner carries the state of feature extraction across the parts of a prompt.
 type textScanner struct {
-	sizes sizeParser
-	group featureGroup
-	// previousHashes holds the stems of the last two tokens, latest first.
-	previousHashes       [2]uint32
+	sizes                sizeParser
+	group                featureGroup
+	previousStemHash     uint32
+	tokenCount           int
 	instructionByteCount int
 	counts               [groupShape]punctuationCounts
 }
@@ -121,16 +121,41 @@ func (s *textScanner) scanText(features *textFeatures, text string, countLimit i
 	for current := tokens.readToken(); current.kind != tokenEnd; current = tokens.readToken() {
 		s.sizes.consumeToken(current)
 		s.counts[s.group].countToken(current)
-		unigram := mixHash(current.stemHash, uint32(s.group))
-		features.addFeature(s.group, unigram, countLimit)
-		if s.group == groupInstruction {
-			features.addFeature(s.group, mixHash(unigram, s.previousHashes[0]), countLimit)
-			features.addFeature(s.group, mixHash(current.hash, uint32(groupCount)), countLimit)
-		}
-		s.previousHashes = [2]uint32{current.stemHash, s.previousHashes[0]}
+		s.addNGrams(features, current, countLimit)
+		s.previousStemHash = current.stemHash
+		s.tokenCount++
 		if current.kind == tokenBlankLine && s.group == groupInstruction {
 			s.group, s.instructionByteCount = groupPayload, tokens.offset
 		}
+	}
+}
+
+// Salts that give the same token a different hash in each kind of feature.
+const (
+	saltStem = iota
+	saltPayloadStem
+	saltWord
+	saltOpeningStem
+	saltLaterSentenceStem
+)
+
+// openingTokenCount covers the words that usually name the task, such as "Write a short story about".
+const openingTokenCount = 6
+
+func (s *textScanner) addNGrams(features *textFeatures, current token, countLimit int) {
+	addNGram := func(hash, salt uint32) { features.addFeature(s.group, mixHash(hash, salt), countLimit) }
+	if s.group == groupPayload {
+		addNGram(current.stemHash, saltPayloadStem)
+		return
+	}
+	addNGram(current.stemHash, saltStem)
+	addNGram(current.hash, saltWord)
+	addNGram(mixHash(current.stemHash, saltStem), s.previousStemHash)
+	if s.tokenCount < openingTokenCount {
+		addNGram(current.stemHash, saltOpeningStem)
+	}
+	if s.counts[groupInstruction].sentences > 0 {
+		addNGram(current.stemHash, saltLaterSentenceStem)
 	}
 }
 

@@ -1,6 +1,7 @@
 package predictor
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -17,6 +18,15 @@ type Example struct {
 	Group uint32
 }
 
+// TrainingSet is the input of Train.
+type TrainingSet struct {
+	// Examples are in arrival order, which defines each user's history.
+	Examples []Example
+	// SyntheticExamples are optional prompts whose lengths a larger model has predicted.
+	// Only the network trains on them: their lengths have no noise to calibrate against.
+	SyntheticExamples []Example
+}
+
 // MinExampleCount is the smallest training set that Train accepts.
 const MinExampleCount = 20
 
@@ -26,18 +36,15 @@ const (
 	calibrationLearningRate = 0.05
 )
 
-// Train fits a model to examples, which are in arrival order. The result depends only on the
-// examples, the seed and the processor architecture.
-func Train(examples []Example, seed uint64) (*Model, error) {
+// Train fits a model. The result depends only on set, seed and the processor architecture.
+func Train(ctx context.Context, set TrainingSet, seed uint64) (*Model, error) {
+	examples := set.Examples
 	if len(examples) < MinExampleCount {
 		return nil, fmt.Errorf("train predictor: found %d training examples, expected at least %d", len(examples), MinExampleCount)
 	}
-	samples := make([]networkSample, len(examples))
-	for index := range examples {
-		samples[index] = newNetworkSample(&examples[index])
-	}
-	// The hazards are fitted to the scores of networks that did not train on the example.
-	// The final network's own scores would make the distributions too narrow.
+	samples := buildNetworkSamples(examples)
+	// The hazards are fitted to the scores of networks that trained neither on the example nor on
+	// synthetic variants of it. The final network's own scores would make the distributions too narrow.
 	var foldNetworks [calibrationFoldCount]*network
 	var group sync.WaitGroup
 	for fold := range foldNetworks {
@@ -47,11 +54,15 @@ func Train(examples []Example, seed uint64) (*Model, error) {
 				others = append(others, samples[index])
 			}
 		}
-		group.Go(func() { foldNetworks[fold] = trainNetwork(others, seed) })
+		group.Go(func() { foldNetworks[fold] = trainNetwork(ctx, others, nil, seed) })
 	}
-	parameters := &modelParameters{Network: *trainNetwork(samples, seed), Marginal: estimateMarginal(examples)}
+	parameters := &modelParameters{Marginal: estimateMarginal(examples)}
+	parameters.Network = *trainNetwork(ctx, samples, buildNetworkSamples(set.SyntheticExamples), seed)
 	group.Wait()
-	parameters.Context = *fitContextWeights(examples, &foldNetworks, seed)
+	parameters.Context = *fitContextWeights(ctx, examples, &foldNetworks, seed)
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("train predictor: %w", err)
+	}
 	return newModel(parameters)
 }
 
@@ -68,7 +79,7 @@ func (e *Example) buildExposure() exposure {
 	return newExposure(e.BuildObservation(), e.Input.MaxTokenCount)
 }
 
-func fitContextWeights(examples []Example, foldNetworks *[calibrationFoldCount]*network, seed uint64) *contextWeights {
+func fitContextWeights(ctx context.Context, examples []Example, foldNetworks *[calibrationFoldCount]*network, seed uint64) *contextWeights {
 	contexts := make([]contextFeatures, len(examples))
 	users := new(userTable)
 	for index, example := range examples {
@@ -79,7 +90,7 @@ func fitContextWeights(examples []Example, foldNetworks *[calibrationFoldCount]*
 		users.recordObservation(&example.Input, example.BuildObservation())
 	}
 	model := newPriorHazardModel()
-	iterateEpochs(rand.New(rand.NewPCG(seed, 1)), calibrationEpochCount, len(examples), func(index int, rateFactor float32) {
+	iterateEpochs(ctx, rand.New(rand.NewPCG(seed, 1)), calibrationEpochCount, len(examples), func(index int, rateFactor float32) {
 		residuals := examples[index].buildExposure().computeResiduals(model.computeHazards(&contexts[index], nil))
 		model.updateContext(&contexts[index], &residuals, rateFactor*calibrationLearningRate)
 	})
@@ -87,9 +98,12 @@ func fitContextWeights(examples []Example, foldNetworks *[calibrationFoldCount]*
 }
 
 // iterateEpochs visits every sample index once per epoch, in random order. rateFactor falls linearly from 1 to 0.
-func iterateEpochs(random *rand.Rand, epochCount, sampleCount int, visit func(index int, rateFactor float32)) {
+func iterateEpochs(ctx context.Context, random *rand.Rand, epochCount, sampleCount int, visit func(index int, rateFactor float32)) {
 	for epoch := range epochCount {
 		for step, index := range random.Perm(sampleCount) {
+			if ctx.Err() != nil {
+				return
+			}
 			visit(index, 1-float32(epoch*sampleCount+step)/float32(epochCount*sampleCount))
 		}
 	}
