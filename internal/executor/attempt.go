@@ -14,6 +14,9 @@ var errPreempted = errors.New("preempted")
 // runAttempt runs the committed open attempt, and commits the result or the attempt's end.
 func (job *job) runAttempt() error {
 	outcome := job.generate()
+	if outcome.Interrupted { // The server frees the slot as late as after a preemption.
+		return job.finish(outcome.Result, request.StopReason_PREEMPTED)
+	}
 	if outcome.Reason == request.StopReason_FINISHED {
 		return job.finish(outcome.Result, outcome.Reason)
 	}

@@ -15,14 +15,18 @@ const (
 	coalescingGranularity = 10 * time.Millisecond
 )
 
-// waitForCoalescing lets tokens accumulate in the socket, so that one read
-// returns several. It never delays an attempt's first token, a backlog or the end of a reply.
-func (stream *stream) waitForCoalescing(ctx context.Context, connection *connection) {
-	if stream.tokenCount == 0 || stream.attempt.TokenCount+stream.tokenCount <= CoalescingThreshold {
-		return
+// getCoalescingInterval returns 0 for a short reply, an attempt's first token and the end of a reply.
+func (stream *stream) getCoalescingInterval() time.Duration {
+	if stream.tokenCount == 0 || stream.attempt.TokenCount+stream.tokenCount <= CoalescingThreshold || stream.parser.finishReason != "" {
+		return 0
 	}
-	interval := time.Duration(stream.pool.coalescingInterval.Load())
-	if interval <= 0 || stream.parser.finishReason != "" || connection.hasBacklog() {
+	return time.Duration(stream.pool.coalescingInterval.Load())
+}
+
+// waitForCoalescing lets tokens accumulate in the socket, so that one read returns several.
+func (stream *stream) waitForCoalescing(ctx context.Context, connection *connection) {
+	interval := stream.getCoalescingInterval()
+	if interval <= 0 || connection.hasBacklog() {
 		return
 	}
 	connection.socket.suppressWakeups()

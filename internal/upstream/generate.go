@@ -28,7 +28,8 @@ type Attempt struct {
 	FailureCount int
 }
 
-// Sink receives an attempt's output on the goroutine that called Generate.
+// Sink receives an attempt's output. Its calls are sequential and end before
+// Generate returns. They must not block, because one goroutine may serve many streams.
 type Sink interface {
 	// Append receives the new events of one read and their token count, and must
 	// copy events. pinned means that the reply cannot be continued after these
@@ -46,6 +47,8 @@ type Outcome struct {
 	Err error
 	// Unreached marks a SERVER_FAILED attempt whose request was never sent, because no connection was established.
 	Unreached bool
+	// Interrupted marks a FINISHED attempt that the gateway ended before the server did, so its slot may be freed late.
+	Interrupted bool
 }
 
 // Generate runs one attempt and blocks until it ends. Cancelling ctx closes the

@@ -121,6 +121,7 @@ func TestSizeLimitsEndInExplicitErrors(t *testing.T) {
 	} {
 		outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, options), server.URL)
 		assertEqual(t, "error code", expectedCode, outcome.Result.GetFailure().GetCode())
+		assertEqual(t, "interrupted", true, outcome.Interrupted)
 	}
 }
 

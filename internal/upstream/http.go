@@ -134,6 +134,9 @@ func (response *response) readFragments(consume func(fragment []byte) error) err
 		}
 	}
 	_, _ = reader.Discard(reader.Buffered() - len(input)) // Cannot fail for buffered bytes.
+	if err == nil && response.body.isComplete() {
+		return io.EOF
+	}
 	return err
 }
 

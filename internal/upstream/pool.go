@@ -2,8 +2,8 @@
 // server's stream into request events, continues a reply from its committed
 // text, and tells a finished reply from a failed or busy server.
 //
-// An attempt runs on its caller's goroutine, over a connection that the package
-// owns. Relaying plain text allocates nothing and resets no timer per token.
+// An attempt starts no goroutine and uses a connection that the package owns.
+// Relaying plain text allocates nothing and resets no timer per token.
 package upstream
 
 import (
@@ -77,6 +77,7 @@ type Pool struct {
 	connections *connectionPool
 	watchdog    *watchdog
 	prober      *prober
+	sweepers    sweeperGroup
 	startTime   time.Time
 
 	servers            atomic.Pointer[[]string]
@@ -165,5 +166,6 @@ func (pool *Pool) GetStatus() Status {
 func (pool *Pool) Close() {
 	pool.stop()
 	pool.goroutines.Wait()
+	pool.sweepers.close()
 	pool.connections.closeAll()
 }

@@ -114,7 +114,7 @@ func startBenchmarkPeer(b *testing.B) (serverAddress, clientAddress string) {
 	serverFile, serverAddress := listenForChild(b)
 	clientFile, clientAddress := listenForChild(b)
 	command := exec.CommandContext(b.Context(), os.Args[0])
-	command.Env, command.ExtraFiles = append(os.Environ(), peerVariable+"=1", "GOMAXPROCS=2"), []*os.File{serverFile, clientFile}
+	command.Env, command.ExtraFiles = append(os.Environ(), peerVariable+"=1", "GOMAXPROCS=4"), []*os.File{serverFile, clientFile}
 	startChild(b, command)
 	return serverAddress, clientAddress
 }
@@ -170,30 +170,41 @@ func measureStreams(b *testing.B, getCPUTime func() time.Duration, runStream fun
 	b.ReportMetric(0, "ns/op")
 }
 
-// BenchmarkRelay measures reading vLLM-format streams at 30 ms a token, alone and with a write to a client per read.
+// BenchmarkRelay measures reading vLLM-format streams at 30 ms a token, alone and with a
+// write to a client per read. In the reference workload 71% of tokens are past CoalescingThreshold.
+// The other streams reach it after 7 s, so -benchtime must be at most 5s.
 func BenchmarkRelay(b *testing.B) {
 	for _, writes := range []bool{false, true} {
-		for _, interval := range []time.Duration{0, 100 * time.Millisecond, 200 * time.Millisecond} {
-			b.Run(fmt.Sprintf("write=%t/coalescing=%s", writes, interval), func(b *testing.B) {
-				serverAddress, clientAddress := startBenchmarkPeer(b)
-				pool, attempt := newTestPool(b, Options{}), newChatRequest(b, "").Attempt
-				pool.SetCoalescing(interval)
-				attempt.Server, attempt.TokenCount = "http://"+serverAddress, CoalescingThreshold
-				measureStreams(b, getOwnCPUTime, func(ctx context.Context, sink *countingSink) {
-					if writes {
-						client, err := net.Dial("tcp", clientAddress)
-						if err != nil {
-							b.Error(err)
-							return
-						}
-						defer client.Close()
-						sink.client = client
-					}
-					assertEqual(b, "error", nil, pool.Generate(ctx, attempt, sink).Err)
-				})
+		for _, coalescedPercent := range []int64{0, 71, 100} {
+			b.Run(fmt.Sprintf("write=%t/coalesced=%d", writes, coalescedPercent), func(b *testing.B) {
+				measureRelay(b, writes, coalescedPercent)
 			})
 		}
 	}
+}
+
+func measureRelay(b *testing.B, writes bool, coalescedPercent int64) {
+	serverAddress, clientAddress := startBenchmarkPeer(b)
+	pool := newTestPool(b, Options{})
+	pool.SetCoalescing(200 * time.Millisecond)
+	var startedCount atomic.Int64
+	measureStreams(b, getOwnCPUTime, func(ctx context.Context, sink *countingSink) {
+		attempt := newChatRequest(b, "").Attempt
+		attempt.Server = "http://" + serverAddress
+		if startedCount.Add(1)%100 < coalescedPercent {
+			attempt.TokenCount = CoalescingThreshold
+		}
+		if writes {
+			client, err := net.Dial("tcp", clientAddress)
+			if err != nil {
+				b.Error(err)
+				return
+			}
+			defer client.Close()
+			sink.client = client
+		}
+		assertEqual(b, "error", nil, pool.Generate(ctx, attempt, sink).Err)
+	})
 }
 
 // BenchmarkParseChunk measures the template against the full parser.

@@ -7,6 +7,8 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // suppressedLowWatermark exceeds what a stream receives in one coalescing
@@ -24,6 +26,9 @@ type socket struct {
 	wakeupsSuppressed bool
 	// filledBuffer is set if the last Read filled its buffer, so that more data may be waiting.
 	filledBuffer bool
+	// While detached is set, Conn is closed and detachedDescriptor is the socket.
+	detached           bool
+	detachedDescriptor int
 
 	// readCallback is readDescriptor, bound once. The remaining fields are its argument and results.
 	readCallback func(descriptor uintptr) bool
@@ -33,13 +38,18 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	socket := &socket{Conn: conn}
+	socket := &socket{}
+	socket.setConn(conn)
+	return socket
+}
+
+func (socket *socket) setConn(conn net.Conn) {
+	socket.Conn, socket.raw = conn, nil
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			socket.raw, socket.readCallback = raw, socket.readDescriptor
 		}
 	}
-	return socket
 }
 
 func (socket *socket) Read(buffer []byte) (byteCount int, err error) {
@@ -57,9 +67,12 @@ func (socket *socket) Read(buffer []byte) (byteCount int, err error) {
 
 func (socket *socket) readRaw(buffer []byte) (int, error) {
 	socket.buffer = buffer
-	switch err := socket.raw.Read(socket.readCallback); {
-	case err != nil:
+	if socket.detached {
+		socket.readDescriptor(uintptr(socket.detachedDescriptor))
+	} else if err := socket.raw.Read(socket.readCallback); err != nil {
 		return 0, err
+	}
+	switch {
 	case socket.byteCount > 0:
 		return socket.byteCount, nil
 	case socket.readError == nil:
@@ -82,12 +95,16 @@ func (socket *socket) readDescriptor(descriptor uintptr) bool {
 	if socket.nonBlocking || !errors.Is(socket.readError, syscall.EAGAIN) {
 		return true
 	}
-	if socket.wakeupsSuppressed {
-		socket.wakeupsSuppressed = false
-		socket.readError = setLowWatermark(descriptor, 1)
-		return socket.readError != nil
+	socket.readError = socket.restoreWakeups(descriptor)
+	return socket.readError != nil
+}
+
+func (socket *socket) restoreWakeups(descriptor uintptr) error {
+	if !socket.wakeupsSuppressed {
+		return nil
 	}
-	return false
+	socket.wakeupsSuppressed = false
+	return setLowWatermark(descriptor, 1)
 }
 
 // suppressWakeups stops arriving tokens from waking the network poller, until a
@@ -104,6 +121,34 @@ func (socket *socket) suppressWakeups() {
 
 func setLowWatermark(descriptor uintptr, byteCount int) error {
 	return syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, byteCount)
+}
+
+// detachFromRuntime replaces Conn with a duplicate descriptor. Closing is the only way
+// to remove a socket from the runtime's poller, which would otherwise wake for each token.
+func (socket *socket) detachFromRuntime() bool {
+	// Control fails only on a closed socket, which the next Read reports.
+	_ = socket.raw.Control(func(descriptor uintptr) {
+		if socket.restoreWakeups(descriptor) == nil {
+			duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+			socket.detachedDescriptor, socket.detached = duplicate, err == nil
+		}
+	})
+	if socket.detached {
+		_ = socket.Close()
+	}
+	return socket.detached
+}
+
+// attachToRuntime reverses detachFromRuntime. After an error the socket is closed.
+func (socket *socket) attachToRuntime() error {
+	file := os.NewFile(uintptr(socket.detachedDescriptor), "socket")
+	defer file.Close()
+	socket.detached = false
+	conn, err := net.FileConn(file)
+	if err == nil {
+		socket.setConn(conn)
+	}
+	return err
 }
 
 // isStale reports whether the server has closed or written to an idle socket. It may consume a byte.

@@ -62,16 +62,33 @@ func (stream *stream) run(ctx context.Context, httpRequest httpRequest) Outcome 
 		defer response.close()
 		return classifyServerError(openai.ParseError(response.status, response.readBody()), false)
 	}
-	for err == nil {
-		stream.waitForCoalescing(ctx, response.connection)
-		err = stream.relayRead(response)
-	}
+	err = stream.relayBody(ctx, response)
 	if errors.Is(err, errDone) {
 		defer response.drainAndClose()
 	} else {
 		defer response.close()
 	}
-	return stream.buildOutcome(err)
+	outcome := stream.buildOutcome(err)
+	outcome.Interrupted = outcome.Result != nil && (errors.Is(err, errStopMatched) || errors.Is(err, errOutputTooLarge) || errors.Is(err, sse.ErrEventTooLarge))
+	return outcome
+}
+
+// relayBody returns the error that ended the stream. The first token never waits for a sweeper.
+func (stream *stream) relayBody(ctx context.Context, response *response) (err error) {
+	for err == nil && stream.tokenCount == 0 {
+		err = stream.relayRead(response)
+	}
+	for mayUseSweeper := true; err == nil; {
+		isCoalesced := stream.getCoalescingInterval() > 0
+		if mayUseSweeper && !isCoalesced {
+			err = stream.relayOnSweeper(ctx, response)
+		} else {
+			stream.waitForCoalescing(ctx, response.connection)
+			err = stream.relayRead(response)
+		}
+		mayUseSweeper = isCoalesced
+	}
+	return err
 }
 
 // relayRead reads from the connection once and passes the resulting events to the sink.
