@@ -52,8 +52,11 @@ func (shard *Shard) applyRecord(entry *request.Entry, record *request.Record) er
 	case *request.Record_Start:
 		shard.updateLive(operation.Start.Serial, func(state *requestState) bool { return state.view.ApplyStart(entry, operation.Start) })
 	case *request.Record_Outputs:
+		shard.buffers.prefetch(operation.Outputs)
 		for fragment := range operation.Outputs.All() {
-			shard.updateLive(fragment.Serial, func(state *requestState) bool { return shard.applyFragment(entry, fragment, state) })
+			if !shard.buffers.tryAppend(fragment) {
+				shard.applyUnbuffered(entry, fragment)
+			}
 		}
 	case *request.Record_Stop:
 		shard.updateLive(operation.Stop.Serial, func(state *requestState) bool { return state.view.ApplyStop(entry, operation.Stop) })
@@ -78,6 +81,7 @@ func (shard *Shard) updateLive(serial uint64, transition func(*requestState) boo
 		return
 	}
 	state.mutex.Lock()
+	shard.flushBuffer(state)
 	if transition(state) {
 		state.publish()
 	}
@@ -98,6 +102,34 @@ func (shard *Shard) applyAccept(entry *request.Entry, record *request.Accept) er
 	shard.addLive(&requestState{view: view, isDirty: true})
 	shard.store.options.OnProgress(Progress{Summary: view.Summary})
 	return nil
+}
+
+// applyUnbuffered applies fragment, and buffers the attempt's following ones unless the request has a subscriber.
+func (shard *Shard) applyUnbuffered(entry *request.Entry, fragment request.Fragment) {
+	if shard.buffers.isFull() {
+		shard.flushAllBuffers()
+	}
+	shard.updateLive(fragment.Serial, func(state *requestState) bool {
+		isApplied := shard.applyFragment(entry, fragment, state)
+		if isApplied && len(state.subscribers) == 0 {
+			shard.buffers.open(fragment.Serial, fragment.Attempt)
+		}
+		return isApplied
+	})
+}
+
+// flushBuffer brings state up to date. The caller holds the mutexes of the shard and of state.
+func (shard *Shard) flushBuffer(state *requestState) {
+	// A buffer never holds a request's first output, the only one that needs the entry.
+	if fragment, isOpen := shard.buffers.close(state.view.Serial); isOpen && shard.applyFragment(nil, fragment, state) {
+		state.publish()
+	}
+}
+
+// flushAllBuffers brings every request up to date. The caller holds mutex.
+func (shard *Shard) flushAllBuffers() {
+	shard.visitLive(shard.flushBuffer)
+	shard.buffers.reset(len(shard.live))
 }
 
 func (shard *Shard) applyFragment(entry *request.Entry, fragment request.Fragment, state *requestState) bool {

@@ -62,6 +62,7 @@ func (shard *Shard) captureChanges() (*capture, uint64, error) {
 	if err := shard.store.Err(); err != nil || shard.appliedIndex == shard.writtenIndex {
 		return nil, shard.writtenIndex, err
 	}
+	shard.flushAllBuffers()
 	captured := &capture{
 		space: shard.space,
 		checkpoint: &Checkpoint{

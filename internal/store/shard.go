@@ -44,6 +44,8 @@ type shardState struct {
 	settings      *request.Settings
 	// live holds the unfinished requests by serial.
 	live map[uint64]*requestState
+	// buffers holds the newest output of the live requests that have no subscriber.
+	buffers bufferTable
 	// requests and keys hold the live requests and those finished since the last checkpoint.
 	requests map[request.ID]*requestState
 	keys     map[request.KeyDigest]*KeyRecord
@@ -79,6 +81,7 @@ func loadShardState(reader pebble.Reader, space keyspace) (shardState, error) {
 		state.evict()
 		loaded.addLive(state)
 	}
+	loaded.buffers.reset(len(loaded.live))
 	return loaded, nil
 }
 
@@ -105,6 +108,7 @@ func (shard *Shard) ListLive() []request.View {
 	shard.mutex.Lock()
 	views := make([]request.View, 0, len(shard.live))
 	shard.visitLive(func(state *requestState) {
+		shard.flushBuffer(state)
 		views = append(views, request.View{Summary: state.view.Summary, TokenCount: state.view.TokenCount})
 	})
 	shard.mutex.Unlock()

@@ -159,7 +159,7 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 			case choice < 4 || len(ids) == 0:
 				ids = append(ids, log.addAccept(fmt.Sprint("key", random.IntN(20))))
 			case choice < 14:
-				log.addText(fmt.Sprint(" ", random.IntN(1000)), serial)
+				log.addText(strings.Repeat(fmt.Sprint(" ", random.IntN(1000)), 1+random.IntN(20)), serial)
 			case choice < 17:
 				log.addFinish(serial)
 			case choice < 18:
@@ -168,6 +168,7 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 				log.advanceClock(random.Int64N(testResultRetention))
 			}
 			reference.catchUp(&log)
+			reference.ListLive() // Flushes its buffers.
 			side := random.IntN(2)
 			replica := replicas[side]
 			replica.catchUp(&log)
@@ -181,7 +182,10 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 				index, encoded := encodeSnapshot(t, replica)
 				requireNoError(t, replicas[1-side].Restore(index, bytes.NewReader(encoded)))
 			}
-			for _, id := range ids[max(0, len(ids)-12):] {
+			if random.IntN(8) != 0 {
+				continue // Reading flushes the output buffers, which must also fill up.
+			}
+			for _, id := range ids {
 				expected, _ := reference.readView(id)
 				actual, _ := replica.readView(id)
 				if !proto.Equal(expected.Summary, actual.Summary) || !bytes.Equal(expected.Output, actual.Output) || expected.TokenCount != actual.TokenCount {

@@ -20,12 +20,12 @@ type Subscription struct {
 // Subscribe follows caller's request as of the locally applied log. It returns
 // request.ErrNotFound or request.ErrExpired if there is none.
 func (shard *Shard) Subscribe(caller string, id request.ID) (*Subscription, error) {
-	state, space, clock, err := shard.findRequest(id)
+	state, space, err := shard.findRequest(id)
 	if err != nil {
 		return nil, err
 	}
 	subscription := &Subscription{state: state, updates: make(chan struct{}, 1)}
-	isEvicted, err := subscription.attach(caller, clock)
+	isEvicted, err := shard.attach(subscription, caller)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (shard *Shard) HasRequest(id request.ID) (bool, error) {
 
 // FindCaller returns the owner of a request, or the errors of Subscribe.
 func (shard *Shard) FindCaller(id request.ID) (string, error) {
-	state, _, _, err := shard.findRequest(id)
+	state, _, err := shard.findRequest(id)
 	if err != nil {
 		return "", err
 	}
@@ -65,19 +65,19 @@ func (shard *Shard) FindCaller(id request.ID) (string, error) {
 	return state.view.Spec.Caller, nil
 }
 
-// findRequest looks in memory, then in the database. It also returns the keyspace and clock of the lookup.
-func (shard *Shard) findRequest(id request.ID) (state *requestState, space keyspace, clock int64, err error) {
+// findRequest looks in memory, then in the database. It also returns the keyspace of the lookup.
+func (shard *Shard) findRequest(id request.ID) (state *requestState, space keyspace, err error) {
 	shard.mutex.Lock()
-	state, space, clock = shard.requests[id], shard.space, shard.clock
+	state, space = shard.requests[id], shard.space
 	shard.mutex.Unlock()
 	if state != nil {
-		return state, space, clock, nil
+		return state, space, nil
 	}
 	if state, err = shard.loadRequest(space, id); err == nil && state.expiryClock == 0 {
 		// The request was accepted and checkpointed after the lookup in memory.
 		return shard.findRequest(id)
 	}
-	return state, space, clock, err
+	return state, space, err
 }
 
 // loadRequest reads a request from the database, or explains its absence.
@@ -103,16 +103,21 @@ func (shard *Shard) loadRequest(space keyspace, id request.ID) (*requestState, e
 	return state, nil
 }
 
-// attach registers the subscription, which prevents further eviction.
-func (subscription *Subscription) attach(caller string, clock int64) (isEvicted bool, err error) {
+// attach registers the subscription, which prevents further eviction and buffering.
+func (shard *Shard) attach(subscription *Subscription, caller string) (isEvicted bool, err error) {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
 	state := subscription.state
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if state.view.Spec.Caller != caller {
 		return false, request.ErrNotFound
 	}
-	if state.isDeleted || hasExpired(state.expiryClock, clock) {
+	if state.isDeleted || hasExpired(state.expiryClock, shard.clock) {
 		return false, request.ErrExpired
+	}
+	if shard.live[state.view.Serial] == state {
+		shard.flushBuffer(state)
 	}
 	state.subscribers = append(state.subscribers, subscription)
 	return state.isEvicted, nil
