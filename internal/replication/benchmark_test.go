@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"lengthwise/internal/transport"
 )
 
@@ -125,7 +127,7 @@ func BenchmarkSync(b *testing.B) {
 		b.Run(fmt.Sprintf("logs=%d", logCount), func(b *testing.B) {
 			var disks []*diskLog
 			for range logCount {
-				disk, err := openDiskLog(Options{Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+				disk, err := openDiskLog(Options{Directory: b.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler)})
 				requireSuccess(b, err)
 				b.Cleanup(func() { requireSuccess(b, disk.close()) })
 				disks = append(disks, disk)

@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lengthwise/internal/database"
@@ -39,9 +41,12 @@ type entryRead struct {
 }
 
 // diskLog stores the records of all shards in Pebble under consecutive sequence
-// numbers. Tables therefore never overlap and are never compacted. It is safe
-// for concurrent use. See journal/log-layout.md.
-type diskLog struct{ database *pebble.DB }
+// numbers. Tables therefore never overlap and are never compacted. Only one
+// goroutine may write; any may read or delete. See journal/log-layout.md.
+type diskLog struct {
+	database *pebble.DB
+	batch    *pebble.Batch // reused by writeRecords
+}
 
 func openDiskLog(options Options) (*diskLog, error) {
 	pebbleOptions := &pebble.Options{
@@ -49,6 +54,7 @@ func openDiskLog(options Options) (*diskLog, error) {
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		DisableAutomaticCompactions: true,
+		L0StopWritesThreshold:       math.MaxInt32,
 		DisableTableStats:           true,
 	}
 	pebbleOptions.Levels[0].BlockSize = 32 << 10
@@ -56,7 +62,39 @@ func openDiskLog(options Options) (*diskLog, error) {
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// Without compactions only reads find corruption, and they return it as an error.
 	opened, err := database.Open(options.Directory, pebbleOptions, options.Logger, func(error) {})
-	return &diskLog{opened}, err
+	if err != nil {
+		return nil, err
+	}
+	l := &diskLog{opened, opened.NewBatch(pebble.WithMaxRetainedSizeBytes(memTableBytes))}
+	if options.FS == vfs.Default {
+		if err := l.prefillWALFiles(); err != nil {
+			return nil, fmt.Errorf("allocate log files in directory %q: %w", options.Directory, errors.Join(err, l.close()))
+		}
+	}
+	return l, nil
+}
+
+// prefillWALFiles writes the three files that Pebble then reuses in turn.
+// Overwriting allocated blocks needs no file system journal commit per sync.
+func (l *diskLog) prefillWALFiles() error {
+	padding := make([]byte, memTableBytes/3)
+	// Memtables otherwise grow from 256 KiB, each with a new file.
+	growMemTable := func() error {
+		l.batch.Reset()
+		return errors.Join(l.batch.Set(encodeKey(0), padding, nil), l.batch.Delete(encodeKey(0), nil), database.CommitSynced(l.batch))
+	}
+	for _, rotateFile := range []func() error{growMemTable, l.database.Flush, l.database.Flush} {
+		for range 3 {
+			l.batch.Reset()
+			if err := errors.Join(l.batch.LogData(padding, nil), database.CommitSynced(l.batch)); err != nil {
+				return err
+			}
+		}
+		if err := rotateFile(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // classifyReadError wraps ErrCorrupt unless the cause is one that an empty
@@ -73,17 +111,16 @@ func encodeKey(sequence uint64) []byte { return binary.BigEndian.AppendUint64(ni
 
 // writeRecords stores records atomically with one sync.
 func (l *diskLog) writeRecords(records []record) error {
-	batch := l.database.NewBatch()
-	defer batch.Close()
+	l.batch.Reset()
 	for _, record := range records {
-		operation := batch.SetDeferred(keySize, len(record.header)+len(record.body))
+		operation := l.batch.SetDeferred(keySize, len(record.header)+len(record.body))
 		binary.BigEndian.PutUint64(operation.Key, record.sequence)
 		copy(operation.Value[copy(operation.Value, record.header):], record.body)
 		if err := operation.Finish(); err != nil {
 			return err
 		}
 	}
-	return database.CommitSynced(batch)
+	return database.CommitSynced(l.batch)
 }
 
 // scanRecords visits all records in order. value is valid only during the call.
