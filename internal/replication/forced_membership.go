@@ -41,12 +41,6 @@ func (n *Node) restoreIdentity(stored *schema.ReplicaRecord) {
 	}
 }
 
-func (n *Node) haveAllSurvivorsReported() bool {
-	return !slices.ContainsFunc(n.options.ForceMembers, func(name string) bool {
-		return name != n.options.Name && n.getPeer(name).report == nil
-	})
-}
-
 // selectSurvivor returns the survivor with the most advanced copy of the shard.
 func (s *shard) selectSurvivor() string {
 	names := s.node.options.ForceMembers
@@ -81,7 +75,7 @@ func (s *shard) forceMembership() {
 	if s.log.getLatestMembership().Revision >= revision || s.selectSurvivor() != n.options.Name {
 		return
 	}
-	membership := buildMembership(n.options.Members)
+	membership := n.configured.CloneVT()
 	membership.Revision = revision
 	membership.Members = slices.DeleteFunc(membership.Members, func(member *schema.Member) bool {
 		return !slices.Contains(n.options.ForceMembers, member.Name)

@@ -27,17 +27,13 @@ func (n *Node) adoptIdentity(identity *schema.Identity) {
 // others have reported that they belong to none. They adopt the identity from
 // its report, so a founding that a crash interrupts continues or starts again.
 func (n *Node) foundClusterIfAgreed() {
-	founders := buildMembership(n.options.Members)
-	if founders.Members[0].Name != n.options.Name {
-		return
-	}
-	others := founders.Members[1:]
-	if slices.ContainsFunc(others, func(member *schema.Member) bool { return n.getPeer(member.Name).report == nil }) {
+	founders := n.configured
+	if founders.Members[0].Name != n.options.Name || !n.haveAllReported(listNames(founders)) {
 		return
 	}
 	n.adoptIdentity(&schema.Identity{ClusterId: generateID(), Founders: founders})
 	n.options.Logger.Info("founded cluster", "members", listNames(founders))
-	for _, member := range others {
+	for _, member := range founders.Members[1:] {
 		n.sendControlMessage(n.getPeer(member.Name), kindReport, mustMarshal(n.buildReport()))
 	}
 }
@@ -52,7 +48,7 @@ func (n *Node) checkCompatible(report *schema.Report) error {
 		return err
 	}
 	if n.identity == nil && report.Identity == nil {
-		if expected, actual := listNames(n.members.Load()), listNames(report.Membership); !slices.Equal(expected, actual) {
+		if expected, actual := listNames(n.configured), listNames(report.Membership); !slices.Equal(expected, actual) {
 			return fmt.Errorf("peer is configured with replicas %q, expected %q: founding requires equal lists", actual, expected)
 		}
 	}

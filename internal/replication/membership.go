@@ -137,11 +137,10 @@ func (s *shard) setMembership(membership *schema.Membership) {
 // shards. A recovering replica's membership may be outdated, so it also connects
 // to the configured and the reported members. Configured addresses take precedence.
 func (n *Node) updatePeers() {
-	configured := buildMembership(n.options.Members)
-	n.members.Store(cmp.Or(n.shards[0].log.getCommittedMembership(), configured))
+	n.members.Store(cmp.Or(n.shards[0].log.getCommittedMembership(), n.configured))
 	var sources []*schema.Membership
 	if n.isRecovering() {
-		sources = append(sources, configured)
+		sources = append(sources, n.configured)
 		for _, p := range n.peers {
 			sources = append(sources, p.report.GetMembership())
 		}
@@ -157,7 +156,7 @@ func (n *Node) updatePeers() {
 	}
 	delete(addresses, n.options.Name)
 	for name, address := range addresses {
-		addresses[name] = cmp.Or(findMember(configured, name).GetPeerAddress(), address)
+		addresses[name] = cmp.Or(findMember(n.configured, name).GetPeerAddress(), address)
 		n.getPeer(name)
 	}
 	if !maps.Equal(addresses, n.peerAddresses) {
@@ -171,11 +170,8 @@ func (n *Node) updatePeers() {
 func (n *Node) GetMembers() []Member {
 	var members []Member
 	for _, stored := range n.members.Load().Members {
-		member := Member{stored.Name, stored.ListenAddress, stored.PeerAddress, stored.AdminAddress}
-		if index := slices.IndexFunc(n.options.Members, func(configured Member) bool { return configured.Name == stored.Name }); index >= 0 {
-			member = n.options.Members[index]
-		}
-		members = append(members, member)
+		member := cmp.Or(findMember(n.configured, stored.Name), stored)
+		members = append(members, Member{member.Name, member.ListenAddress, member.PeerAddress, member.AdminAddress})
 	}
 	return members
 }

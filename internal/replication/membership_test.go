@@ -81,11 +81,7 @@ func TestAdditionCompletesAfterCallerCrashes(t *testing.T) {
 func TestOldDiskLearnsMembersMissingFromItsConfiguration(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 5}, func(c *testCluster) {
 		oldDisk, oldMembers := c.replicas[0].disk.cloneSynced(), c.options.Members
-		for range 2 {
-			added := c.configureReplica()
-			startReplicas(added)
-			requireSuccess(c.t, c.replicas[1].node.AddMember(c.createContext(waitTimeout), added.getMember()))
-		}
+		c.addReplicas(2)
 		crashReplicas(c.replicas[0])
 		c.replicas[0].disk, c.options.Members = oldDisk, oldMembers
 		startReplicas(c.replicas[0])
@@ -145,5 +141,28 @@ func TestForceMembersRecoversFromLostMajority(t *testing.T) {
 				c.requireMembers(c.replicas[:survivorCount+1]...)
 			})
 		}
+	}
+}
+
+func TestOldDiskOfSoleFounderWaitsForConfiguredReplicas(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 1, shardCount: 2}, func(c *testCluster) {
+		founder := c.replicas[0]
+		oldDisk := founder.disk.cloneSynced()
+		c.addReplicas(2)
+		crashReplicas(founder)
+		founder.disk = oldDisk
+		c.network.SetSilent(founder.name, true)
+		startReplicas(founder)
+		time.Sleep(partialPollDelay / 2)
+		c.network.SetSilent(founder.name, false)
+		c.requireMembers(c.replicas...)
+	})
+}
+
+func (c *testCluster) addReplicas(count int) {
+	for range count {
+		added := c.configureReplica()
+		startReplicas(added)
+		requireSuccess(c.t, c.replicas[0].node.AddMember(c.createContext(waitTimeout), added.getMember()))
 	}
 }

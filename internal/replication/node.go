@@ -22,6 +22,7 @@ import (
 // Node is one replica's part of all shards. Its methods are safe for concurrent use.
 type Node struct {
 	options     Options
+	configured  *schema.Membership
 	id          uint64
 	incarnation uint64
 	openTime    time.Time
@@ -123,7 +124,7 @@ func newNode(options Options, disk *diskLog, replay *logReplay) *Node {
 		options: options, id: computeRaftID(options.Name), incarnation: generateID(), openTime: time.Now(), disk: disk, writer: disk,
 		failures: make(chan error, 1), snapshotSlots: semaphore.NewWeighted(maxConcurrentSnapshots),
 		events: newQueue[event](), writes: newQueue[logWrite](), loads: newQueue[messageLoad](), deletions: newQueue[uint64](),
-		peers:        make(map[uint64]*peer),
+		configured: buildMembership(options.Members), peers: make(map[uint64]*peer),
 		lastSequence: replay.lastSequence, syncedSequence: replay.lastSequence, retention: replay.retention,
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())

@@ -81,12 +81,19 @@ func (n *Node) advanceRecovery() {
 	if n.identity == nil {
 		n.foundClusterIfAgreed()
 	}
+	// An old disk can hold a smaller membership, even this replica alone, so
+	// every configured replica gets time to report a later one.
+	isDue := n.now >= partialPollDelay || n.haveAllReported(listNames(n.configured))
 	for _, s := range n.shards {
-		if n.identity != nil && s.published.recovering.Load() {
+		if isDue && n.identity != nil && s.published.recovering.Load() {
 			s.advanceRecovery()
 		}
 	}
 	n.updatePeers()
+}
+
+func (n *Node) haveAllReported(names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return name != n.options.Name && n.getPeer(name).report == nil })
 }
 
 func (n *Node) warnIfRecoveryIsBlocked() {
@@ -117,7 +124,7 @@ func (s *shard) advanceRecovery() {
 		}
 	}
 	isForced := len(s.node.options.ForceMembers) > 0
-	if isForced && !s.node.haveAllSurvivorsReported() ||
+	if isForced && !s.node.haveAllReported(s.node.options.ForceMembers) ||
 		!isForced && (!s.hasEnoughReports(best.CommittedVoters) || !s.hasEnoughReports(best.LatestVoters)) {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,8 +15,11 @@ import (
 	"lengthwise/internal/replication/schema"
 )
 
-// maxConcurrentSnapshots limits the transfers that one replica sends.
-const maxConcurrentSnapshots = 2
+const (
+	// maxConcurrentSnapshots limits the transfers that one replica sends.
+	maxConcurrentSnapshots = 2
+	snapshotRetryDelay     = 500 * time.Millisecond
+)
 
 // startSnapshotTransfer sends the state machine's state on its own goroutine
 // and connection.
@@ -32,6 +36,10 @@ func (s *shard) startSnapshotTransfer(id, term uint64) {
 		if err := s.sendSnapshot(ctx, p.name, term); err != nil {
 			status = raft.SnapshotFailure
 			s.logger.Info("snapshot transfer failed", "peer", p.name, "error", err)
+			select {
+			case <-time.After(snapshotRetryDelay):
+			case <-ctx.Done():
+			}
 		}
 		n.postFunction(func() {
 			delete(s.snapshotRecipients, id)
