@@ -1,0 +1,87 @@
+//go:build faults
+
+package mutation
+
+import "slices"
+
+func insertBefore(path, anchor, code string) patch { return patch{path, anchor, code + "\n" + anchor} }
+
+// idBeforeCommit makes a shard leader apply and confirm an acceptance when it proposes it.
+var idBeforeCommit = []patch{
+	insertBefore("internal/executor/job.go", `if err := job.commit(&request.Record{Operation: &request.Record_Accept{`, `
+		record := &request.Record{Operation: &request.Record_Accept{Accept: accept}}
+		job.leader.state.ApplyUncommitted(record, func() { job.leader.proposer.addRecord(record, job.reader) })
+		onAccepted()
+		onAccepted = func() {}`),
+	{path: "internal/store/mutant.go", replacement: `package store
+		import ("sync"; "time"; "lengthwise/internal/request")
+		var proposalOrder sync.Mutex
+		func (shard *Shard) ApplyUncommitted(record *request.Record, propose func()) {
+			proposalOrder.Lock()
+			defer proposalOrder.Unlock()
+			shard.mutex.Lock()
+			shard.applyRecord(&request.Entry{WallTime: time.Now().UnixMicro(), Clock: shard.clock}, record)
+			shard.mutex.Unlock()
+			propose()
+		}`},
+}
+
+// tokenBeforeCommit makes a shard leader show its own clients each token when it proposes it.
+var tokenBeforeCommit = []patch{
+	insertBefore("internal/executor/attempt.go", `job.leader.proposer.addFragment(`, `sink.publishUncommitted(events)`),
+	{"internal/executor/readers.go", `*clientSubscription) Read(`, `*clientSubscription) readCommitted(`},
+	{path: "internal/executor/mutant.go", replacement: `package executor
+		import ("slices"; "sync"; "lengthwise/internal/request")
+		var outputsBySink, outputsByID sync.Map
+		func (sink *attemptSink) publishUncommitted(events request.Output) {
+			previous, _ := outputsBySink.LoadOrStore(sink, sink.job.view.Output)
+			output := slices.Concat(previous.(request.Output), events)
+			outputsBySink.Store(sink, output)
+			outputsByID.Store(sink.job.id, output)
+			sink.job.leader.state.WakeSubscribers()
+		}
+		func (subscription *clientSubscription) Read() (request.View, error) {
+			view, err := subscription.readCommitted()
+			if output, ok := outputsByID.Load(subscription.id); ok && len(output.(request.Output)) > len(view.Output) {
+				view.Output = output.(request.Output)
+			}
+			return view, err
+		}`},
+}
+
+// noDeduplication ignores idempotency keys.
+var noDeduplication = []patch{
+	insertBefore("internal/executor/client.go", `if idempotencyKey == "" {`, `idempotencyKey = ""`),
+}
+
+// staleAttempts lets a preempted attempt go on proposing tokens. Fencing alone then keeps them out of the reply.
+var staleAttempts = []patch{
+	{"internal/executor/attempt.go", `job.pool.Upstream.Generate(`, `job.generateWithoutStopping(`},
+	{path: "internal/executor/mutant.go", replacement: `package executor
+		import ("context"; "lengthwise/internal/request"; "lengthwise/internal/upstream")
+		func (job *job) generateWithoutStopping(ctx context.Context, attempt upstream.Attempt, sink upstream.Sink) upstream.Outcome {
+			outcomes := make(chan upstream.Outcome, 1)
+			go func() { outcomes <- job.pool.Upstream.Generate(job.ctx, attempt, sink) }()
+			select {
+			case outcome := <-outcomes:
+				return outcome
+			case <-ctx.Done():
+				return upstream.Outcome{Reason: request.StopReason_PREEMPTED}
+			}
+		}`},
+}
+
+// noFencing applies the tokens of stale attempts.
+var noFencing = slices.Concat(staleAttempts, []patch{
+	{"internal/request/transition.go", `Status_RUNNING && attempt == view.AttemptCount`, `Status_RUNNING`},
+})
+
+// noAdmissionControl accepts every request, so those that miss max_wait end in an error.
+var noAdmissionControl = []patch{
+	{"internal/executor/commands.go", `leader.session.Reserve(ctx, job.describe(view), job)`, `leader.session.Enqueue(job.describe(view), job), nil`},
+}
+
+// noDeadline accepts every request and lets it wait without bound.
+var noDeadline = slices.Concat(noAdmissionControl, []patch{
+	{"internal/executor/job.go", `if job.view.StartTime == 0 {`, `if false {`},
+})
