@@ -25,6 +25,15 @@ The cost is linear in size. Parsing and validation take about three times as lon
 much as chat, because the translated body goes through the chat parser too. We expected that to be the gap to close, but 60 ms is
 negligible beside the 25 s that the reference server needs to prefill 2 MB.
 
+On three real replicas on the same machine, a one-off Python client measured the time until a stream's headers, which includes the commit.
+Median milliseconds of 21 calls on warm connections, plain / TLS:
+
+| endpoint | 100 B | 48 KB | 2 MB |
+| --- | --- | --- | --- |
+| Legacy completions | 4.9 / 4.5 | 7.5 / 7.2 | 43 / 52 |
+| Chat | 5.3 / 4.6 | 7.3 / 8.2 | 46 / 49 |
+| Responses | 4.1 / 5.9 | 6.6 / 8.4 | 65 / 74 |
+
 ## The real gap: other clients
 
 Large bodies occupied every processor, and a small call then waited for the Go scheduler at each of its steps.
