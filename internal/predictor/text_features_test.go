@@ -39,9 +39,11 @@ func TestStatedSizes(t *testing.T) {
 	}
 }
 
-func TestNGramsIgnoreCaseLineEndingsAndByteOrderMark(t *testing.T) {
-	expected := extractTextFeatures(usualPrompt).getNGrams()
-	variant := "\ufeff\r\n\r\n" + strings.ToUpper(strings.ReplaceAll(usualPrompt, "\n", "\r\n")) + "\r\n"
+func TestNGramsIgnoreCaseAndTypography(t *testing.T) {
+	const prompt = usualPrompt + ` It's "urgent".`
+	replacer := strings.NewReplacer("\n", "\r\n", " ", "\u00a0", "'", "’", `"`, "”")
+	expected := extractTextFeatures(prompt).getNGrams()
+	variant := "\ufeff\r\n\r\n" + strings.ToUpper(replacer.Replace(prompt)) + "\r\n"
 	if actual := extractTextFeatures(variant).getNGrams(); !slices.Equal(expected, actual) {
 		t.Errorf("expected %v, actual %v", expected, actual)
 	}

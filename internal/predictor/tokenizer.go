@@ -60,6 +60,10 @@ func (t *tokenizer) peekRune() (character rune, kind tokenKind, width int) {
 	switch {
 	case character >= '０' && character <= '９':
 		return character - '０' + '0', tokenNumber, width
+	case character == '‘' || character == '’':
+		return '\'', tokenSymbol, width
+	case character == '“' || character == '”':
+		return '"', tokenSymbol, width
 	case character >= 0x3040 && character <= 0xd7af: // Kana, Han and Hangul.
 		return character, tokenIdeograph, width
 	case unicode.IsLetter(character) || unicode.IsMark(character):
@@ -70,12 +74,14 @@ func (t *tokenizer) peekRune() (character rune, kind tokenKind, width int) {
 
 func (t *tokenizer) readToken() token {
 	lineBreakCount := 0
-	for ; t.offset < len(t.text) && t.text[t.offset] <= ' '; t.offset++ {
-		if t.text[t.offset] == '\n' {
+	character, kind, width := t.peekRune()
+	for kind == tokenSymbol && unicode.IsSpace(character) {
+		if character == '\n' {
 			lineBreakCount++
 		}
+		t.offset += width
+		character, kind, width = t.peekRune()
 	}
-	character, kind, width := t.peekRune()
 	switch {
 	case kind == tokenEnd:
 		return token{}
