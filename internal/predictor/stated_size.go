@@ -17,6 +17,9 @@ const (
 	roleConnector
 	// roleReference marks a size that describes the input, as in "this 3,000-word essay".
 	roleReference
+	// roleHow and roleAmount form a question such as "How many", whose sizes are data for a calculation.
+	roleHow
+	roleAmount
 )
 
 type sizeTerm struct {
@@ -61,7 +64,9 @@ func buildSizeTerms() map[uint32]sizeTerm {
 	addTerms(roleLooseUnit, 120, "paragraph paragraphs párrafos parágrafos paragraphes absätze absätzen абзаца абзацев") //nolint:misspell // French.
 	addTerms(roleExactUnit, 600, "page pages páginas pagine seiten страниц страницы 页 頁")
 	addTerms(roleConnector, 0, "- ‑ – + english 个 個 多 余 文 汉 单")
-	addTerms(roleReference, 0, "this these following attached given provided my our este esta ce cet cette diesen dieser")
+	addTerms(roleReference, 0, "this these following attached given provided my our read reads typed wrote written este esta ce cet cette diesen dieser")
+	addTerms(roleHow, 0, "how")
+	addTerms(roleAmount, 0, "many much long")
 	return terms
 }
 
@@ -70,16 +75,22 @@ type sizeParser struct {
 	// The number being read is total + pending: after "two thousand five", 2000 + 5.
 	total, pending float32
 	describesInput bool
+	// isClauseStart is true after punctuation, and isQuestionStart after a "how" that opens a clause.
+	isClauseStart, isQuestionStart bool
 	// exactTokenCount and looseTokenCount are the largest sizes stated in each kind of unit, or 0.
 	exactTokenCount, looseTokenCount float32
 }
 
 func (p *sizeParser) consumeToken(current token) {
+	term := sizeTerms[current.hash]
+	if p.isQuestionStart && term.role == roleAmount {
+		p.exactTokenCount, p.looseTokenCount = 0, max(p.looseTokenCount, p.exactTokenCount)
+	}
+	p.isClauseStart, p.isQuestionStart = current.kind == tokenSymbol, p.isClauseStart && term.role == roleHow
 	if current.kind == tokenNumber {
 		p.total, p.pending = 0, current.number
 		return
 	}
-	term := sizeTerms[current.hash]
 	tokenCount := (p.total + p.pending) * term.value
 	switch {
 	case term.role == roleConnector:
