@@ -1,0 +1,125 @@
+package executor
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lengthwise/internal/request"
+)
+
+// recordingProposer is a proposer whose proposals are decoded and kept.
+type recordingProposer struct {
+	*proposer
+	entries []*request.Entry
+}
+
+func newRecordingProposer(t *testing.T) *recordingProposer {
+	recorder := &recordingProposer{proposer: &proposer{clockOrigin: time.Now()}}
+	recorder.pacer = newPacer(recorder.flush)
+	recorder.pacer.setLeaderCount(20)
+	recorder.propose = func(data []byte, _ []string) {
+		entry := &request.Entry{}
+		if err := entry.UnmarshalVT(data); err != nil {
+			t.Error(err)
+		}
+		recorder.entries = append(recorder.entries, entry)
+	}
+	return recorder
+}
+
+func (recorder *recordingProposer) listEntries() []*request.Entry {
+	synctest.Wait()
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	return recorder.entries
+}
+
+// listSerials returns the serial of every proposed fragment and Stop record, in log order.
+func (recorder *recordingProposer) listSerials() (serials []uint64) {
+	for _, entry := range recorder.listEntries() {
+		for _, record := range entry.Records {
+			if stop := record.GetStop(); stop != nil {
+				serials = append(serials, stop.Serial)
+				continue
+			}
+			for fragment := range record.GetOutputs().All() {
+				serials = append(serials, fragment.Serial)
+			}
+		}
+	}
+	return serials
+}
+
+func newStopRecord(serial uint64) *request.Record {
+	return &request.Record{Operation: &request.Record_Stop{Stop: &request.Stop{Serial: serial}}}
+}
+
+func TestIdleProposerAddsNoDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := newRecordingProposer(t)
+		for count := 1; count <= 3; count++ {
+			recorder.addFragment(request.Fragment{Serial: 1}, "", false)
+			if actual := len(recorder.listEntries()); actual != count {
+				t.Fatalf("expected %d proposals without delay, actual %d", count, actual)
+			}
+			time.Sleep(batchInterval)
+		}
+	})
+}
+
+func TestProposalRateIsBoundedAndOrderIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := newRecordingProposer(t)
+		var expected []uint64
+		for serial := range uint64(10_000) {
+			if expected = append(expected, serial); serial%7 == 0 {
+				recorder.addRecord(newStopRecord(serial), "")
+			} else {
+				recorder.addFragment(request.Fragment{Serial: serial}, "", serial%3 == 0)
+			}
+			time.Sleep(100 * time.Microsecond)
+		}
+		time.Sleep(batchInterval)
+		if !slices.Equal(recorder.listSerials(), expected) {
+			t.Error("expected the records in call order")
+		}
+		if actual, limit := len(recorder.listEntries()), 2*(clusterUrgentRate/20+urgentBurst); actual > limit {
+			t.Errorf("expected at most %d proposals in one second, actual %d", limit, actual)
+		}
+	})
+}
+
+func TestWaiterIsReleasedOnlyByItsOwnProposal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := newRecordingProposer(t)
+		first, second := recorder.addRecord(newStopRecord(1), ""), recorder.addRecord(newStopRecord(2), "")
+		recorder.markApplied(1)
+		<-first
+		select {
+		case <-second:
+			t.Error("proposal 2 was released before it was applied")
+		default:
+		}
+		recorder.markApplied(2)
+		<-second
+		if actual := recorder.getUnappliedByteCount(); actual != 0 {
+			t.Errorf("expected no backlog, actual %d bytes", actual)
+		}
+	})
+}
+
+func TestClosedReaderIsReportedOnce(t *testing.T) {
+	readers := readerSet{counts: map[request.ID]int{}}
+	polled, streaming := request.NewID(1, time.Now()), request.NewID(2, time.Now())
+	readers.adjustCount(streaming, 1)
+	readers.adjustCount(polled, 1)
+	readers.adjustCount(polled, -1)
+	if reports := readers.collectReports(); len(reports) != 2 {
+		t.Errorf("expected reports for shards 1 and 2, actual %v", reports)
+	}
+	if reports := readers.collectReports(); len(reports) != 1 || reports[2] == nil {
+		t.Errorf("expected a report for shard 2 only, actual %v", reports)
+	}
+}
