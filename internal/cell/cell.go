@@ -14,7 +14,7 @@ import (
 const (
 	// recoveryTimeout bounds a new cell's wait for the snapshots of all shards.
 	recoveryTimeout = 500 * time.Millisecond
-	// idleTickCount is the time without any message after which a cell stops.
+	// idleTickCount is the time without a heartbeat after which a cell stops.
 	idleTickCount = 200
 	// degradedFraction is the usable fraction of the configured slots below which a cell is degraded.
 	degradedFraction = 0.9
@@ -44,12 +44,14 @@ type cell struct {
 	unflushedLinks  []*sessionLink
 	deposedSessions map[sessionKey]deposedSession
 	jobs            map[scheduler.JobID]*job
+	delayedRetries  []delayedRetry
 	lastJobID       scheduler.JobID
 
 	layout *poolLayout
-	// cellCounts is the sorted set of cell counts in use by live sessions.
-	cellCounts []int
-	servers    map[string]*server
+	// The cell owns the servers that all cellCounts assign to it. From moveDeadline on they equal liveCellCounts.
+	cellCounts, liveCellCounts []int
+	moveDeadline               time.Time
+	servers                    map[string]*server
 	// trialCandidates lists servers that await a trial job.
 	trialCandidates                      []*server
 	usableSlotCount, configuredSlotCount int
@@ -169,6 +171,7 @@ func (cell *cell) runTick() {
 	cell.checkDeposedSessions()
 	cell.refreshOwnership()
 	cell.checkServers()
+	cell.requeueDueRetries()
 	if cell.idleTickCount++; cell.idleTickCount >= idleTickCount {
 		cell.cancel()
 	}
@@ -195,51 +198,4 @@ func (cell *cell) buildLoadReport() *CellMessage {
 	}
 	message.Degraded = float64(message.UsableSlotCount) <= degradedFraction*float64(cell.configuredSlotCount)
 	return message
-}
-
-// refreshLayout applies the latest topology.
-func (cell *cell) refreshLayout() {
-	cell.layout = cell.service.getPools()[cell.model]
-	cell.scheduler.SetOptions(cell.layout.Scheduler, cell.now)
-	cell.assignServers(ServerDown)
-	cell.markAllLinks()
-}
-
-// refreshOwnership limits the cell to the servers that every live session assigns to it.
-// While sessions use different cell counts, a moving server has no owner instead of two.
-func (cell *cell) refreshOwnership() {
-	var cellCounts []int
-	for _, link := range cell.links {
-		if link.state != linkClosed && link.silentTickCount < silentTickCount && !slices.Contains(cellCounts, link.cellCount) {
-			cellCounts = append(cellCounts, link.cellCount)
-		}
-	}
-	if slices.Sort(cellCounts); len(cellCounts) > 0 && !slices.Equal(cellCounts, cell.cellCounts) {
-		cell.cellCounts = cellCounts
-		cell.assignServers(ServerHealthy)
-	}
-}
-
-// assignServers recomputes the cell's servers. Those that it did not own before start in initialState.
-func (cell *cell) assignServers(initialState ServerState) {
-	owned := map[string]bool{}
-	cell.configuredSlotCount = 0
-	for index, configured := range cell.layout.Servers {
-		isAssignedElsewhere := func(cellCount int) bool {
-			return findOwningCell(cell.layout.serverHashes[index], cellCount) != cell.index
-		}
-		if len(cell.cellCounts) == 0 || slices.ContainsFunc(cell.cellCounts, isAssignedElsewhere) {
-			continue
-		}
-		server := cell.ensureServer(configured.URL)
-		if !server.isOwned {
-			server.initializeHealth(initialState, cell.now)
-		}
-		server.Server, owned[configured.URL] = configured, true
-		cell.configuredSlotCount += configured.Slots
-	}
-	for url, server := range cell.servers {
-		server.isOwned = owned[url]
-		cell.publishCapacity(server)
-	}
 }

@@ -44,6 +44,16 @@ func (foreign *foreignSlots) addSlot(holder sessionKey, lifetime time.Duration, 
 	foreign.postponeTrial(now)
 }
 
+// addBusySlot counts a refused attempt as one lost slot. Such slots expire one by one after the last refusal.
+func (foreign *foreignSlots) addBusySlot(now time.Time) {
+	foreign.addSlot(sessionKey{}, busySlotLifetime, now)
+	for index, slot := range foreign.slots {
+		if slot.holder == (sessionKey{}) {
+			foreign.slots[index].expireTime = now.Add(busySlotLifetime - busySlotLifetime/2*time.Duration(index)/time.Duration(len(foreign.slots)))
+		}
+	}
+}
+
 // postponeTrial ends the current trial and backs off.
 func (foreign *foreignSlots) postponeTrial(now time.Time) {
 	foreign.trialDelay = min(max(3*foreign.trialDelay, minSlotTrialDelay), maxSlotTrialDelay)
@@ -68,7 +78,7 @@ func (foreign *foreignSlots) advanceTimers(now time.Time) {
 	}
 }
 
-// deposedSession is a session that has a successor but may still hold connections to servers.
+// deposedSession is a session that has a successor or is unreachable, and may still hold connections to servers.
 type deposedSession struct {
 	replica               string
 	probeTime, expireTime time.Time
@@ -77,6 +87,13 @@ type deposedSession struct {
 // deposeSession turns the slots of a shard's earlier leaders into foreign slots: those that
 // link holds, and those that successor found in the log if the cell never heard from their holder.
 func (cell *cell) deposeSession(link *sessionLink, successor *Snapshot) {
+	cell.convertJobsToForeignSlots(link)
+	if successor.PredecessorTerm > link.key.term {
+		cell.holdDeposedSlots(sessionKey{link.key.shard, successor.PredecessorTerm}, successor.PredecessorReplica, successor.PredecessorServers)
+	}
+}
+
+func (cell *cell) convertJobsToForeignSlots(link *sessionLink) {
 	var serverURLs []string
 	for _, job := range link.jobs {
 		if job.server != nil {
@@ -85,9 +102,6 @@ func (cell *cell) deposeSession(link *sessionLink, successor *Snapshot) {
 		cell.removeJob(job, request.StopReason_LEADER_CHANGED)
 	}
 	cell.holdDeposedSlots(link.key, link.replica, serverURLs)
-	if successor.PredecessorTerm > link.key.term {
-		cell.holdDeposedSlots(sessionKey{link.key.shard, successor.PredecessorTerm}, successor.PredecessorReplica, successor.PredecessorServers)
-	}
 }
 
 func (cell *cell) holdDeposedSlots(key sessionKey, replica string, serverURLs []string) {
@@ -107,7 +121,7 @@ func (cell *cell) checkDeposedSessions() {
 	for key, deposed := range cell.deposedSessions {
 		switch {
 		case cell.isReplicaDown(deposed.replica), cell.now.After(deposed.expireTime):
-			cell.releaseDeposedSlots(key)
+			cell.releaseDeposedSlots(key, cell.getReleaseDelay())
 		case cell.now.Sub(deposed.probeTime) >= heartbeatTickCount*tickInterval:
 			deposed.probeTime = cell.now
 			cell.deposedSessions[key] = deposed
@@ -116,12 +130,16 @@ func (cell *cell) checkDeposedSessions() {
 	}
 }
 
-func (cell *cell) releaseDeposedSlots(key sessionKey) {
+func (cell *cell) getReleaseDelay() time.Duration {
+	return max(disconnectDelay, cell.layout.Scheduler.ReleaseDelay)
+}
+
+func (cell *cell) releaseDeposedSlots(key sessionKey, delay time.Duration) {
 	if _, isDeposed := cell.deposedSessions[key]; !isDeposed {
 		return
 	}
 	delete(cell.deposedSessions, key)
-	expireTime := cell.now.Add(max(disconnectDelay, cell.layout.Scheduler.ReleaseDelay))
+	expireTime := cell.now.Add(delay)
 	for _, server := range cell.servers {
 		for index, slot := range server.foreign.slots {
 			if slot.holder == key {

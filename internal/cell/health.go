@@ -18,6 +18,8 @@ const (
 	checkTimeout    = 2 * time.Second
 	// downCheckCount is the number of consecutive failed checks that mark a server down without other evidence.
 	downCheckCount = 2
+	// progressTimeout is the time after its last token for which a server counts as generating.
+	progressTimeout = time.Second
 
 	// An ejection lasts minEjectionDuration at level 1, and four times longer at each further level.
 	minEjectionDuration = 250 * time.Millisecond
@@ -125,7 +127,7 @@ func (cell *cell) observeStop(server *server, job *job, reason request.StopReaso
 	case reason == request.StopReason_SERVER_BUSY && server.trialJob == job:
 		cell.ejectServer(server, server.ejectionLevel, "trial refused")
 	case reason == request.StopReason_SERVER_BUSY && len(server.foreign.slots) < server.Slots-1:
-		server.foreign.addSlot(sessionKey{}, busySlotLifetime, cell.now)
+		server.foreign.addBusySlot(cell.now)
 	case reason == request.StopReason_FINISHED && server.trialJob == job && !job.progressTime.IsZero():
 		cell.passTrial(server)
 	}
@@ -139,12 +141,10 @@ func (cell *cell) observeFailure(server *server, job *job) {
 	case server.trialJob == job:
 		cell.ejectServer(server, server.ejectionLevel+1, "trial failed")
 	case !server.isServing():
-		// The remaining attempts of an ejected server fail in the same incident, and show that the fault is the server's.
-		if server.state == ServerEjected && server.failedJobCount >= ejectionFailureCount {
-			server.ejectionLevel = max(server.ejectionLevel, 2)
-		}
-		return
-	case server.failedJobCount >= ejectionFailureCount || cell.canEjectServer():
+		return // The remaining attempts of an ejected server fail in the same incident.
+	case server.isGenerating(cell.now) && !job.progressTime.IsZero() && server.progressTime.Sub(job.progressTime) >= progressTimeout:
+		// The attempt stalled while others made progress, so its request or its replica is at fault.
+	case cell.canEjectServer(), !server.isGenerating(cell.now) && server.failedJobCount >= ejectionFailureCount:
 		cell.ejectServer(server, server.ejectionLevel+1, "attempt failed")
 	}
 	server.checkTime = cell.now
@@ -205,7 +205,7 @@ func (cell *cell) applyCheckResult(server *server, err error, isTimeout bool) {
 		if server.state == ServerDown {
 			cell.readmitServer(server, "health check passed")
 		}
-	case isTimeout && cell.now.Sub(server.progressTime) < checkTimeout/2:
+	case isTimeout && server.isGenerating(cell.now):
 		// A loaded engine may answer its check late while it generates.
 	default:
 		interval = recheckInterval

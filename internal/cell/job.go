@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"time"
 
 	"lengthwise/internal/request"
@@ -81,9 +82,9 @@ func (cell *cell) adoptJob(job *job, serverURL string) {
 	}, cell.now)
 }
 
-// sendGrant announces the job's slot, after redirecting the job to a server that awaits a trial, if any.
+// sendGrant announces the job's slot, after overriding the placement of a trial or a retry.
 func (cell *cell) sendGrant(job *job) {
-	if candidate := cell.takeTrialCandidate(job); candidate != nil {
+	if candidate := cmp.Or(cell.takeTrialCandidate(job), cell.findRetryServer(job)); candidate != nil {
 		cell.adoptJob(job, candidate.URL)
 		cell.vacateSlot(job, request.StopReason_NOT_STOPPED)
 		cell.occupySlot(job, candidate)
@@ -106,7 +107,11 @@ func (cell *cell) applyTicketUpdate(job *job, update *TicketUpdate) {
 	case TicketUpdate_PIN:
 		cell.pinJob(job)
 	case TicketUpdate_REQUEUE:
-		cell.scheduler.Requeue(job.id, reason, cell.now)
+		if reason == request.StopReason_SERVER_FAILED && job.ticket.HasFailed && job.progressTime.IsZero() {
+			cell.delayedRetries = append(cell.delayedRetries, delayedRetry{job.id, cell.now.Add(retryDelay)})
+		} else {
+			cell.scheduler.Requeue(job.id, reason, cell.now)
+		}
 		cell.vacateSlot(job, reason)
 	case TicketUpdate_RELEASE:
 		cell.removeJob(job, reason)

@@ -93,6 +93,7 @@ func (service *Service) handleAnnouncement(from string, announcement *Announceme
 	}
 	service.observeLeader(shard, leadership{from, announcement.Term})
 	for _, session := range service.listSessions() {
-		session.reconnectLinks(shard)
+		session.probeLinks(shard)
+		session.refreshLinks()
 	}
 }

@@ -70,7 +70,8 @@ func (cell *cell) hasVerifiedCapacity() bool {
 	cell.mutex.Lock()
 	defer cell.mutex.Unlock()
 	for _, server := range cell.servers {
-		if server.isServing() && server.hasPassedCheck {
+		// An ejected server counts: without requests it would never pass its trial.
+		if server.isActive() && server.state != ServerDown && server.hasPassedCheck {
 			return !cell.isRecovering() && !cell.layout.isRemoved
 		}
 	}

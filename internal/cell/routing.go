@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,11 +20,12 @@ const (
 	// maxRefusalCount is the number of cells with capacity whose refusal is final.
 	maxRefusalCount = 2
 
-	// A ticket stays with its affine cell unless the other candidate's load is lower by a margin,
-	// which is wide while the affine cell's load is below spareLoad, because a slot is then free.
-	spareLoad           = 0.9
-	spareAffinityMargin = 0.1
-	busyAffinityMargin  = 0.005
+	// A ticket stays with its affine cell if that cell's load is below spareLoad, so
+	// that a slot is free, and exceeds the other candidate's by less than affinityMargin.
+	spareLoad      = 0.9
+	affinityMargin = 0.1
+	// loadScale is the difference in jobs per slot that divides a cell's odds of selection by e.
+	loadScale = 0.05
 
 	// pausedMoveTickCount is the silence after which paused tickets leave a cell. It outlasts an ordinary failover.
 	pausedMoveTickCount = 60
@@ -111,7 +113,7 @@ func (pool *sessionPool) getAffineLink(ticket *Ticket) *cellLink {
 	return pool.links[rand.IntN(len(pool.links))]
 }
 
-// selectLink returns the better of the ticket's affine cell and a random one, or nil if no cell is usable and has capacity.
+// selectLink draws between the ticket's affine cell and a random one. It returns nil if no cell is usable and has capacity.
 func (pool *sessionPool) selectLink(ticket *Ticket, excluded []*cellLink) *cellLink {
 	findCandidate := func(startIndex int, other *cellLink) *cellLink {
 		for offset := range pool.links {
@@ -126,15 +128,22 @@ func (pool *sessionPool) selectLink(ticket *Ticket, excluded []*cellLink) *cellL
 	if first == nil || len(pool.links) == 1 {
 		return first
 	}
-	margin := busyAffinityMargin
-	if first.load.jobsPerSlot < spareLoad && ticket.spec.AffinityKey != 0 {
-		margin = spareAffinityMargin
-	}
 	second := findCandidate(first.key.index+1+rand.IntN(len(pool.links)-1), first)
-	if second != nil && second.load.jobsPerSlot+margin < first.load.jobsPerSlot {
+	if second != nil && rand.Float64() < computeDiversionProbability(first.load, second.load, ticket.spec.AffinityKey != 0) {
 		return second
 	}
 	return first
+}
+
+// computeDiversionProbability returns the probability of selecting the second of two cells. Always
+// selecting the lower load would send all sessions to the same cell while their reports are stale.
+func computeDiversionProbability(first, second loadReport, hasAffinity bool) float64 {
+	excessLoad := first.jobsPerSlot - second.jobsPerSlot
+	if hasAffinity && first.jobsPerSlot < spareLoad && excessLoad < affinityMargin {
+		return 0
+	}
+	sizeRatio := float64(first.usableSlotCount) / float64(second.usableSlotCount)
+	return 1 / (1 + sizeRatio*math.Exp(-excessLoad/loadScale))
 }
 
 // moveStrandedTickets moves waiting tickets out of a cell that is silent or has lost capacity.

@@ -60,6 +60,10 @@ func (server *server) isServing() bool {
 	return server.isActive() && (server.state == ServerHealthy || server.state == ServerWarming)
 }
 
+func (server *server) isGenerating(now time.Time) bool {
+	return now.Sub(server.progressTime) < progressTimeout
+}
+
 // getFreeSlotCount is negative if jobs were granted slots that count as foreign.
 func (server *server) getFreeSlotCount() int {
 	return server.Slots - server.runningCount - len(server.foreign.slots)

@@ -117,14 +117,13 @@ func (session *Session) refreshLinks() {
 	}
 }
 
-// reconnectLinks repeats the snapshots that may have reached the leader of shard before it hosted cells.
-func (session *Session) reconnectLinks(shard int) {
+// probeLinks makes the cells of shard ask for any snapshot that reached their host before it could start them.
+func (session *Session) probeLinks(shard int) {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	for link := range session.iterateLinks() {
-		isCurrent := link.nextInboundSequence > 0 && link.host == session.service.getHost(link.key)
-		if !isCurrent && link.key.getShard(session.service.options.ShardCount) == shard {
-			link.sendSnapshot()
+		if link.nextInboundSequence == 0 && link.key.getShard(session.service.options.ShardCount) == shard {
+			link.sendProgress()
 		}
 	}
 }
@@ -147,8 +146,12 @@ func (session *Session) handleMessage(message *CellMessage) {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	key := message.Header.getCellKey()
-	if pool := session.pools[key.model]; pool != nil && key.index < len(pool.links) && session.ctx.Err() == nil {
+	switch pool := session.pools[key.model]; {
+	case pool == nil || session.ctx.Err() != nil:
+	case key.index < len(pool.links):
 		pool.links[key.index].handleMessage(message)
+	case message.NeedsSnapshot: // A cell beyond the cell count may have missed its last snapshot.
+		(&cellLink{pool: pool, key: key}).sendSnapshot()
 	}
 }
 

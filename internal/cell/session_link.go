@@ -5,6 +5,9 @@ import (
 	"lengthwise/internal/transport"
 )
 
+// unreachableTickCount is the silence after which trials may reclaim the slots of a session that has no successor.
+const unreachableTickCount = 100
+
 type linkState uint8
 
 const (
@@ -35,7 +38,6 @@ func (cell *cell) handleMessage(from string, message *SessionMessage) {
 	header := message.Header
 	key := header.getSessionKey()
 	link := cell.links[key.shard]
-	cell.idleTickCount = 0
 	isNewGeneration := key.term > link.key.term || header.Generation > link.generation
 	switch {
 	case message.Closed:
@@ -53,6 +55,7 @@ func (cell *cell) handleMessage(from string, message *SessionMessage) {
 		cell.requestSnapshot(from, key, header.Generation)
 	default:
 		link.nextInboundSequence++
+		cell.idleTickCount = 0
 		cell.applyChanges(link, message)
 	}
 }
@@ -77,6 +80,7 @@ func (cell *cell) applySnapshot(from string, message *SessionMessage) {
 			cell.removeJob(job, request.StopReason_NOT_STOPPED)
 		}
 	}
+	cell.releaseDeposedSlots(key, 0)
 	cell.applyChanges(link, message)
 	cell.refreshOwnership()
 }
@@ -119,7 +123,7 @@ func (cell *cell) closeSession(key sessionKey) {
 			cell.removeJob(job, request.StopReason_LEADER_CHANGED)
 		}
 	}
-	cell.releaseDeposedSlots(key)
+	cell.releaseDeposedSlots(key, cell.getReleaseDelay())
 }
 
 func (cell *cell) checkLink(link *sessionLink) {
@@ -128,10 +132,16 @@ func (cell *cell) checkLink(link *sessionLink) {
 	case link.state == linkClosed:
 	case cell.isReplicaDown(link.replica):
 		cell.closeSession(link.key)
+	case link.silentTickCount == unreachableTickCount:
+		cell.convertJobsToForeignSlots(link)
 	case link.silentTickCount%silentTickCount == 0:
 		cell.suspendLink(link)
 		cell.requestSnapshot(link.replica, link.key, link.generation)
 	}
+}
+
+func (cell *cell) isLinkLive(link *sessionLink) bool {
+	return link.state != linkClosed && cell.service.options.Transport.GetPeerState(link.replica) == transport.Connected
 }
 
 func (cell *cell) isReplicaDown(replica string) bool {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -220,4 +221,53 @@ func TestSecretMismatchIsLogged(t *testing.T) {
 			}
 		})
 	}
+}
+
+// After a pause, one tick runs at once and finds the starved pings that the peer sent meanwhile.
+func TestLocalPauseDoesNotSilencePeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPeer(&Transport{ctx: t.Context()}, "b")
+		socket, _ := net.Pipe()
+		c := newConnection(p, socket, true)
+		p.connection.Store(c)
+		p.state.Store(uint32(Connected))
+		p.checkLiveness()
+		time.Sleep(time.Minute)
+		c.peerStarved.Store(true)
+		p.checkLiveness()
+		if actual := p.getState(); actual != Connected {
+			t.Errorf("expected state connected, actual %s", actual)
+		}
+	})
+}
+
+func TestClosedConnectionIsReplaced(t *testing.T) {
+	runPair(t, "", func(t *testing.T, _ *memnet.Network, a, b *testReplica) {
+		for range 20 { // Both ends redial at once, with different latencies each time.
+			a.getPeer("b").connection.Load().cancel()
+			time.Sleep(200 * time.Millisecond)
+			a.expectStates(t, Connected)
+			b.expectStates(t, Connected)
+			if _, err := b.Call(t.Context(), "a", kindEcho, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add([]byte{1, 2, 0, 0, 0, 3, 0, 0, 0, 1, 9})
+	f.Add(bytes.Repeat([]byte{255}, headerSize))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		decoded, err := readFrame(bufio.NewReader(bytes.NewReader(input)))
+		if err != nil {
+			return
+		}
+		var encoded bytes.Buffer
+		writer := bufio.NewWriter(&encoded)
+		writeFrame(writer, decoded)
+		if writer.Flush() != nil || !bytes.HasPrefix(input, encoded.Bytes()) {
+			t.Errorf("expected a prefix of %x, actual %x", input, encoded.Bytes())
+		}
+	})
 }

@@ -1,0 +1,192 @@
+package cell
+
+import (
+	"testing"
+	"time"
+)
+
+func TestQuarterOfServersFailsAtOnce(t *testing.T) {
+	testCases := []struct {
+		name            string
+		fault           engineFault
+		maxAttemptCount int
+	}{
+		{"dead", faultDead, 10},
+		// A hung server is filled until its first attempt times out, and then gets a few trials.
+		{"hung", faultHung, 10 * (8 + 4)},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			runCluster(t, clusterOptions{serverCount: 40, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
+				cluster.submitRequests(500, 10*time.Millisecond, 60)
+				cluster.setFault(10, testCase.fault)
+				cluster.submitRequests(3000, 10*time.Millisecond, 60)
+				_, failureCount := cluster.findMaxima()
+				expectRange(t, "most failures of one request", 1, 2, failureCount)
+				expectRange(t, "attempts on failed servers", 0, testCase.maxAttemptCount, cluster.countAttempts(10))
+				cluster.setFault(10, faultNone)
+				cluster.submitRequests(400, 100*time.Millisecond, 60)
+				cluster.expectQuiescence()
+				cluster.expectAllStarted(roundTrip)
+				cluster.expectNoOverflow()
+			})
+		})
+	}
+}
+
+func TestRetryAvoidsIdleServersOfUnknownHealth(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 40, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
+		cluster.submitRequests(4, 100*time.Millisecond, 1000)
+		cluster.runLocked(func() {
+			for _, engine := range cluster.engines {
+				if engine.activeCount == 0 {
+					engine.fault = faultHung
+				}
+			}
+		})
+		cluster.submitRequests(1, 20*time.Second, 20)
+		_, failureCount := cluster.findMaxima()
+		expectEqual(t, "failures of the request", 1, failureCount)
+	})
+}
+
+func TestInvalidRequestsDoNotEjectPool(t *testing.T) {
+	for _, serverCount := range []int{1, 2, 4} {
+		runCluster(t, clusterOptions{serverCount: serverCount, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
+			cluster.submitRequests(50, 10*time.Millisecond, 0) // A 400 finishes without tokens.
+			expectEqual(t, "healthy servers", serverCount, cluster.countServers(ServerHealthy))
+			cluster.submitRequest(0, &testRequest{isPoisonous: true})
+			for range 20 {
+				cluster.submitRequests(1, 200*time.Millisecond, 8)
+				expectEqual(t, "half of the servers healthy", true, 2*cluster.countServers(ServerHealthy) >= serverCount)
+			}
+			cluster.expectQuiescence()
+			cluster.expectAllStarted(300 * time.Millisecond)
+		})
+	}
+}
+
+func TestCrawlingServerIsEjected(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 4, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
+		cluster.setFault(1, faultCrawling)
+		cluster.submitRequests(50, 100*time.Millisecond, 40)
+		cluster.setFault(1, faultCrawling)
+		cluster.submitRequests(600, 100*time.Millisecond, 40)
+		expectRange(t, "trials in 60 s", 1, 4, cluster.countAttempts(1))
+		expectEqual(t, "healthy servers", 3, cluster.countServers(ServerHealthy))
+	})
+}
+
+func TestBusyServerLosesAndRegainsCapacity(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 2, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
+		cluster.runLocked(func() { cluster.getEngineLocked(formatServerURL(0)).activeCount += 6 })
+		cluster.submitRequests(300, 150*time.Millisecond, 40)
+		cluster.runLocked(func() {
+			expectRange(t, "refused attempts", 1, 20, cluster.overflowCount)
+			cluster.getEngineLocked(formatServerURL(0)).activeCount -= 6
+		})
+		expectEqual(t, "healthy servers", 2, cluster.countServers(ServerHealthy))
+		time.Sleep(busySlotLifetime)
+		cluster.expectQuiescence()
+	})
+}
+
+func TestSlowStartAppliesOnlyBesideEstablishedServers(t *testing.T) {
+	for deadCount, expectedWarmingCount := range map[int]int{1: 1, 8: 0} {
+		runCluster(t, clusterOptions{serverCount: 8, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
+			service := cluster.replicas[cluster.getCellShard(1)].service
+			cluster.transferLeadership(cluster.getCellShard(1), cluster.getCellShard(0))
+			cluster.setFault(deadCount, faultDead)
+			time.Sleep(10 * time.Second)
+			expectEqual(t, "down servers", deadCount, cluster.countServers(ServerDown))
+			expectEqual(t, "readiness of a replica without sessions", deadCount < 8, service.CheckReady() == nil)
+			cluster.setFault(deadCount, faultNone)
+			time.Sleep(time.Second)
+			expectEqual(t, "CheckReady", nil, service.CheckReady())
+			expectEqual(t, "warming servers", expectedWarmingCount, cluster.countServers(ServerWarming))
+			time.Sleep(slowStartDuration)
+			cluster.expectQuiescence()
+		})
+	}
+}
+
+func TestDrainingServerFinishesItsAttempts(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 2, slotCount: 4}, func(t *testing.T, cluster *testCluster) {
+		cluster.submitRequests(4, 10*time.Millisecond, 100)
+		topology := buildTopology(2, 4)
+		topology.Pools[0].Servers[0].Draining = true
+		cluster.configureAll(topology)
+		expectEqual(t, "draining server", ServerStatus{formatServerURL(0), ServerDraining, SlotCounts{Short: 2, Down: 2}}, cluster.listServers()[0])
+		cluster.submitRequests(20, 500*time.Millisecond, 20)
+		expectEqual(t, "attempts on the draining server", 2, cluster.countAttempts(1))
+		cluster.configureAll(buildTopology(2, 4))
+		cluster.expectQuiescence()
+	})
+}
+
+func TestRemovedPoolServesItsTickets(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 1, slotCount: 1}, func(t *testing.T, cluster *testCluster) {
+		cluster.submitRequests(3, 10*time.Millisecond, 20)
+		cluster.configureAll(Topology{})
+		cluster.submitRequests(1, 10*time.Millisecond, 20)
+		cluster.expectQuiescence()
+		expectEqual(t, "rejected requests", 1, cluster.countRequests((*testRequest).isRejected))
+	})
+}
+
+func TestTicketsLeaveCellThatLostCapacity(t *testing.T) {
+	for _, survivorCount := range []int{0, 1} {
+		runCluster(t, clusterOptions{serverCount: 40, slotCount: 4, serversPerCell: 20}, func(t *testing.T, cluster *testCluster) {
+			cluster.submitRequests(50, 10*time.Millisecond, 240)
+			servers := cluster.replicas[cluster.getCellShard(0)].service.GetStatus().Cells[0].Servers
+			for _, server := range servers[survivorCount:] {
+				cluster.runLocked(func() { cluster.getEngineLocked(server.URL).fault = faultDead })
+			}
+			time.Sleep(time.Second)
+			expectEqual(t, "running requests", 50, cluster.countRequests(func(live *testRequest) bool { return live.openServer != "" }))
+			cluster.expectNoOverflow()
+		})
+	}
+}
+
+func TestIsolation(t *testing.T) {
+	testCases := map[string]struct {
+		injectFault func(cluster *testCluster, replica string)
+		isIsolated  bool
+	}{
+		"cut off from the servers": {func(cluster *testCluster, replica string) {
+			cluster.runLocked(func() { cluster.cutOffReplica = replica })
+		}, true},
+		"cut off from the cell": {func(cluster *testCluster, replica string) {
+			cluster.network.PartitionOneWay([]string{replica}, []string{formatReplicaName(cluster.getCellShard(0))})
+		}, true},
+		"most servers are dead": {func(cluster *testCluster, _ string) { cluster.setFault(30, faultDead) }, false},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{serverCount: 40, slotCount: 4}, func(t *testing.T, cluster *testCluster) {
+				affected := cluster.getCellShard(1)
+				testCase.injectFault(cluster, formatReplicaName(affected))
+				time.Sleep(3 * time.Second)
+				for index, replica := range cluster.replicas {
+					expectEqual(t, "IsIsolated of "+replica.GetName(), testCase.isIsolated && index == affected, replica.service.IsIsolated())
+				}
+				cluster.network.Heal()
+				cluster.runLocked(func() { cluster.cutOffReplica = "" })
+				time.Sleep(2 * time.Second)
+				expectEqual(t, "IsIsolated after healing", false, cluster.replicas[affected].service.IsIsolated())
+			})
+		})
+	}
+}
+
+func TestCutOffLeaderDoesNotEjectServersForOthers(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 20, slotCount: 16}, func(t *testing.T, cluster *testCluster) {
+		cluster.submitRequests(250, 10*time.Millisecond, 1000)
+		cluster.runLocked(func() { cluster.cutOffReplica = formatReplicaName(cluster.getCellShard(1)) })
+		time.Sleep(3 * time.Second)
+		cluster.transferLeadership(cluster.getCellShard(1), cluster.getCellShard(2))
+		time.Sleep(time.Second)
+		expectEqual(t, "healthy servers", 20, cluster.countServers(ServerHealthy))
+	})
+}
