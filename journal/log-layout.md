@@ -1,0 +1,54 @@
+# Log layout
+
+## Problem
+
+Each replica logs up to 53 MB/s for 20 shards, reads almost none of it, and deletes it within minutes. Every commit waits for a sync.
+Pebble provides checksums and crash recovery, but its compactions rewrite data.
+
+All figures are from four cores of a shared AMD EPYC virtual machine with an ext4 virtual disk, at a load average of 35–75 on 32 cores.
+
+## Key layout
+
+A one-off program wrote 40,000 entries of 26.5 KB, one per shard in each synced batch, and truncated to the last 10,000 every 1,280. One run:
+
+| Layout | Flushed | Rewritten by compactions |
+| --- | --- | --- |
+| Key (shard, index), range deletions, default compactions | 1,051 MB | 4,262 MB |
+| Key is one sequence number across shards, `Excise`, compactions off | 1,054 MB | 0 |
+
+With the write-ahead log that is six bytes written per byte against two. We chose the sequence number. Terms, votes and the cluster identity
+are records in the same sequence and are repeated at each truncation, since a fixed key would make all tables overlap.
+
+One key per group commit would be append-only too, but catching up one shard would then read all twenty. The cost of either is an index in memory,
+24 bytes per retained entry, and a scan of the retained log at each start.
+
+The commit index is stored in entry records, so a commit causes no write of its own.
+
+## Prefilled write-ahead files
+
+A 3 KB write with `fdatasync` took 474–528 µs when it extended a file and 174–283 µs when it overwrote one. Pebble recycles its files, but only
+after tens of megabytes, so a lightly loaded replica would always pay the higher price.
+
+The first attempt wrote padding and flushed twice. It gained nothing: the memtable still grew from 256 KiB, and each step took another file. The
+version that works also grows the memtable. Medians of three alternating runs (`-bench 'Sync|Commit' -benchtime 1000x`), in µs:
+
+| | Without | With |
+| --- | --- | --- |
+| Sync of one log | 730, 824, 532 | 350, 363, 406 |
+| Sync of three of five logs | 1,019, 1,165, 1,306 | 723, 773, 857 |
+| Commit at five replicas | 1,827, 1,863, 2,143 | 1,573, 1,797, 1,729 |
+
+It costs 53 MiB of writes per start.
+
+## No measurable gain
+
+CPU ms/s per replica (`-bench Load/replicas=5/bytes=26500 -benchtime 12000x`):
+
+| Variant | Runs |
+| --- | --- |
+| Reused Pebble batch, 32 KiB blocks (kept) | 559, 530, 517 |
+| A new batch per commit | 556, 517, 535 |
+| 256 KiB blocks | 547, 510, 533 |
+
+New batches were 25% of all allocated bytes, so the reuse stayed. Writing tables is 22% of the CPU time at this load, but fewer, larger writes did not
+reduce it. Only a log that is not written twice would, which means a storage engine of our own.

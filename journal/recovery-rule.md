@@ -1,0 +1,50 @@
+# Recovery rule
+
+## Problem
+
+Raft assumes that a disk never forgets. Ours may come back empty, torn or restored from a copy, with no operator. A replica that has
+forgotten can break Raft in four ways:
+
+| Hazard | Countermeasure |
+| --- | --- |
+| It elects a candidate that lacks a committed entry | No vote for a candidate behind the highest position that N − quorum + 1 peers report |
+| It votes twice in one term | It abstains in the highest reported term |
+| It acknowledges a leader that it helped to depose | It ignores all Raft messages until it has adopted that term |
+| A leader or candidate still counts what it sent before | Incarnation numbers, and expiry after 1.5 s |
+
+`TestOldDiskLosesCommittedEntriesWithoutRecoveryRule` shows the first hazard: with the rule off, replicas apply different entries at an
+index that was committed. With the rule on, the same schedule waits for the third replica and loses nothing.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+- Remove the member and add it under a new ID. That needs a working majority, and it cannot detect an old disk.
+- Apply the rule only after an unclean shutdown. A copy of a cleanly stopped directory carries the clean marker.
+- Poll after every start. It costs one round trip when all peers answer, and availability when too few do.
+
+## What polling alone misses
+
+The first design stopped at N − quorum + 1 reports. With five replicas: R acknowledges an entry to leader L, loses its disk, and polls C, D
+and E, which do not have the entry yet. C then receives it, and L commits on L, R and C. R, D and E can now elect a leader without it. A vote
+held by an unreachable candidate has the same flaw.
+
+Gossiping every replica's incarnation with every acknowledgement would close this without clocks, but incarnations that survive a disk
+loss are random and cannot be ordered. We chose expiry. Every message echoes the recipient's incarnation and last timestamp, so a leader
+knows on its own clock when a follower was last running. After 1.5 s it discards that follower's uncommitted acknowledgements, and a candidacy
+stops counting votes. A replica that cannot hear all peers uses only reports made 2 s after its start. Recovery from a power loss with four
+of five replicas takes 2.19 s of virtual time; a single restart with all peers takes 80 ms.
+
+etcd's Raft never lowers a follower's match index, and the next heartbeat then panics the follower. Transferring leadership would reset it,
+but would interrupt every generation at every restart. The leader instead removes and re-adds the follower in memory. Removal alone is unsafe:
+from four voters to three, the quorum drops to two and Raft commits immediately. A temporary voter that acknowledges nothing prevents that.
+
+## Other decisions
+
+- The floor is not stored or forwarded. A reported entry may be unsynced and vanish with its holder, and a stored floor would then block all
+  elections for ever. A replica keeps polling and takes the lowest valid floor.
+- N comes from the most advanced report, because an old disk also holds an old membership. A disk from a one-replica cluster needed no
+  reports at all, so a start now waits up to 2 s for every configured replica.
+- `AssumeIntactLog` counts the replica's own log as a report. It is off because that is exactly the assumption that the test above breaks.
+- `ForceMembers` commits a membership entry on the most advanced survivor without a quorum. It is off because it gives up entries that only
+  the lost majority held. It changes the cluster ID, so that a returning majority cannot overwrite the survivors.
