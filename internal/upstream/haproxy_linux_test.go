@@ -59,7 +59,7 @@ func BenchmarkHAProxy(b *testing.B) {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		byteCount, err := conn.Write([]byte("GET / HTTP/1.1\r\nHost: relay\r\n\r\n"))
 		for buffer := make([]byte, readBufferBytes); err == nil; byteCount, err = conn.Read(buffer) {
-			sink.tokenCount.Add(int64(bytes.Count(buffer[:byteCount], []byte("data:"))))
+			sink.Append(nil, bytes.Count(buffer[:byteCount], []byte("data:")), false)
 		}
 	})
 }

@@ -122,6 +122,7 @@ func startBenchmarkPeer(b *testing.B) (serverAddress, clientAddress string) {
 // countingSink counts tokens. With a client, it also writes 200 bytes per token to it, once per read.
 type countingSink struct {
 	tokenCount atomic.Int64
+	readCount  atomic.Int64
 	client     net.Conn
 }
 
@@ -129,6 +130,7 @@ var clientPayload [64 << 10]byte
 
 func (sink *countingSink) Append(_ request.Output, tokenCount int, _ bool) bool {
 	sink.tokenCount.Add(int64(tokenCount))
+	sink.readCount.Add(1)
 	if sink.client == nil {
 		return true
 	}
@@ -153,18 +155,23 @@ func measureStreams(b *testing.B, getCPUTime func() time.Duration, runStream fun
 			runStream(b.Context(), &sinks[index])
 		})
 	}
-	countTokens := func() (tokenCount float64) {
+	countTokens := func() (tokenCount, readCount float64) {
 		for index := range sinks {
 			tokenCount += float64(sinks[index].tokenCount.Load())
+			readCount += float64(sinks[index].readCount.Load())
 		}
-		return tokenCount
+		return tokenCount, readCount
 	}
 	time.Sleep(1500 * time.Millisecond)
-	initialTokenCount, initialCPUTime := countTokens(), getCPUTime()
+	initialTokenCount, initialReadCount := countTokens()
+	initialCPUTime := getCPUTime()
 	for b.Loop() {
 		time.Sleep(100 * time.Millisecond)
 	}
-	tokenCount := countTokens() - initialTokenCount
+	tokenCount, readCount := countTokens()
+	tokenCount -= initialTokenCount
+	// A relay that lacks CPU reads several tokens at once and looks cheaper per token.
+	b.ReportMetric(tokenCount/(readCount-initialReadCount), "tokens/read")
 	b.ReportMetric(float64((getCPUTime()-initialCPUTime).Microseconds())/tokenCount, "cpu-µs/token")
 	b.ReportMetric(tokenCount/b.Elapsed().Seconds(), "tokens/s")
 	b.ReportMetric(0, "ns/op")

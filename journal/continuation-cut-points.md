@@ -1,0 +1,40 @@
+# Where a reply may be cut
+
+## Problem
+
+A continuation starts from committed text. A chat template may trim that text's trailing whitespace, a server matches
+stop strings only in its own output, and one chunk can hold several tokens. Each can double, lose or miscount text.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Commit everything; drop repeated whitespace at the start of the continuation | By reasoning: after a committed `"two "` a trimming template may produce `","`, giving `"two ,"`. Half of a stop string reaches the client. |
+| Withhold the trailing bytes | By reasoning: cuts inside tokens, so counts are inexact, and a logprobs chunk cannot be split. |
+| Withhold whole chunks | Keeps token boundaries and counts. But a server that ends every word with a space would have every chunk withheld. |
+
+## Choice
+
+Withhold whole chunks, at most 16. A chunk with text and trailing whitespace is withheld only after the stream has shown a
+leading space, as BPE tokenizers produce. Where whitespace or a partial stop string is committed anyway, the
+continuation drops the repeated whitespace and matches stop strings across the cut.
+
+## Measured
+
+`.ci/steps/60-engine -v`: llama.cpp b9222, SmolLM2-135M-Instruct, preempted after every event. The text equalled the uncut
+reply in every case.
+
+| Request | Attempts | Completion tokens, cut / uncut |
+| --- | --: | --: |
+| Chat | 10 | 9 / 9 |
+| Client prefill | 53 | 70 / 70 |
+| Logprobs | 17 | 20 / 20 |
+| Legacy | 17 | 20 / 20 |
+| Stop string | 31 | 40 / 38 |
+
+Wrong guess: that the server's running count is always the count of delivered tokens. With a stop string it was 2 too high;
+the likely cause is that it includes tokens that the server withholds. The error can only shorten a reply under
+`max_tokens`, so it stays.
+
+A reply that finishes locally has only an estimated prompt size: 135 against about 233 for this token-dense passage.
+An exact figure would need the first attempt's count in the log, and the case is rare outside this test.
