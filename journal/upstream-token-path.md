@@ -59,6 +59,6 @@ column is distorted. A relay that lacks CPU reads several tokens at once and loo
 row without coalescing, where two sweepers also did every write. The benchmark reports tokens per read since a run in which
 HAProxy appeared to cost 16 µs.
 
-In a profile of coalesced reads, the read system call took about 40% of the steady-state time, the Go scheduler and timers about
-25%, and parsing about 17%. Untried: reading coalesced sockets on the sweeper too, which could save the scheduler's share, and
+In a profile of coalesced reads, the read system call took about 35% of the steady-state time, the Go scheduler and timers about
+25%, and parsing about 16%. Untried: reading coalesced sockets on the sweeper too, which could save the scheduler's share, and
 a sweep for TLS connections, which now read on their own goroutines.
