@@ -37,7 +37,7 @@ func newSimServerCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runSimServers(command, values) },
 	}
-	flags, options, cost := command.Flags(), &values.options, simserver.GetDefaultCostModel()
+	flags, options := command.Flags(), &values.options
 	flags.SortFlags = false
 	flags.StringVar(&values.bindAddress, "bind", "127.0.0.1", "IP address to listen on")
 	flags.IntVar(&values.firstPort, "port", 10001, "port of the first server; 0 selects any free ports")
@@ -47,9 +47,7 @@ func newSimServerCommand() *cobra.Command {
 	flags.BoolVar(&options.RefuseWhenFull, "refuse-when-full", false, "answer 429 when no slot is free, instead of queueing")
 	flags.StringVar(&values.logPath, "log", "", "append the JSON Lines attempt log to this file")
 	flags.Float64Var(&options.TimeScale, "time-scale", 1, "divide all simulated durations by this factor")
-	flags.DurationVar(&options.Cost.Fixed, "fixed-cost", cost.Fixed, "time per attempt")
-	flags.DurationVar(&options.Cost.PerInputToken, "input-token-cost", cost.PerInputToken, "time per input token")
-	flags.DurationVar(&options.Cost.PerOutputToken, "output-token-cost", cost.PerOutputToken, "time per output token")
+	registerCostFlags(command, &options.Cost)
 	flags.Float64Var(&options.BatchSlowdown, "batch-slowdown", 0, "relative increase of the time per token when every slot is busy")
 	flags.IntVar(&options.PrefixCacheTokenCount, "prefix-cache-tokens", 0, "capacity of each server's prefix cache")
 	flags.IntVar(&options.MaxInputTokenCount, "max-input-tokens", 0, "answer 400 to longer inputs; 0 is unlimited")

@@ -28,7 +28,7 @@ type (
 type faultKind struct {
 	name   string
 	inject injectFunc
-	// stallTarget is 0 for a fault that leaves no majority.
+	// stallTarget is 0 for a fault that can leave no majority.
 	stallTarget time.Duration
 }
 
@@ -47,6 +47,7 @@ func listFaultKinds() []faultKind {
 		{"terminate-cell", targetGateways(h.selectCellHost, h.terminateGateways), crashStallTarget},
 		{"pause-leader", targetGateways(h.selectLeader, h.pauseGateways), silentStallTarget},
 		{"pause-cell", targetGateways(h.selectCellHost, h.pauseGateways), silentStallTarget},
+		{"pause-all", targetGateways(h.selectAll, h.pauseGateways), 0},
 
 		{"partition-minority", targetGateways(h.selectMinority, h.isolateGateways), silentStallTarget},
 		{"partition-inbound", targetGateways(h.selectCellHost, h.dropInboundPackets), silentStallTarget},
@@ -64,6 +65,12 @@ func listFaultKinds() []faultKind {
 		{"data-torn", targetGateways(h.selectLeader, damageData(h.tearLogs)), crashStallTarget},
 		{"data-corrupt", targetGateways(h.selectLeader, damageData(h.corruptFiles)), crashStallTarget},
 		{"data-old", targetGateways(h.selectOldDataOwner, damageData(h.restoreOldData)), crashStallTarget},
+
+		{"combined-repeated-kills", repeatFault(h.killGateways, 500*time.Millisecond), 0},
+		{"combined-repeated-partitions", repeatFault(h.isolateGateways, 1500*time.Millisecond), 0},
+		{"combined-kill-in-catch-up", targetGateways(h.selectLeader, h.interruptCatchUp), crashStallTarget},
+		{"combined-outage-empty-data", targetGateways(h.selectLeader, damageDataInOutage(h.wipeData)), 0},
+		{"combined-outage-old-data", targetGateways(h.selectOldDataOwner, damageDataInOutage(h.restoreOldData)), 0},
 
 		{"server-kill", h.killServers, crashStallTarget},
 		{"server-pause", h.pauseServers, silentStallTarget},
@@ -163,8 +170,8 @@ func (h *harness) injectPermanentFaults() repairFunc {
 	actions := selectRandom(h.random, []func(gatewaySet) repairFunc{h.killGateways, h.pauseGateways, h.isolateGateways}, 3)
 	targets := h.selectMinority()
 	h.logEvent("targets: %v", targets.listNames())
-	for index, gateway := range targets {
-		actions[index%len(actions)](gatewaySet{gateway})
+	for index, action := range actions {
+		action(targets[index*len(targets)/len(actions) : (index+1)*len(targets)/len(actions)])
 	}
 	h.setServerFaults(h.selectServers(), simserver.Faults{Hang: true})
 	return nil

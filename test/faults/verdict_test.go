@@ -39,6 +39,8 @@ type verdict struct {
 	runStartTime time.Time
 
 	unexpectedErrorCount int
+	// refusalCounts is keyed by the message of the 429.
+	refusalCounts map[string]int
 }
 
 func (h *harness) checkHistories() {
@@ -64,11 +66,14 @@ func (h *harness) checkHistories() {
 	}
 	h.t.Logf("%d faults, %d accepted requests, %d continuations, %d retries, %d broken promises, %d errors outside an outage\n%s",
 		len(h.injections), acceptedCount, continuationCount, retryCount, violationCount, v.unexpectedErrorCount, v.formatTable())
+	for message, count := range v.refusalCounts {
+		h.t.Logf("%d refusals: %s", count, message)
+	}
 	v.checkFigures()
 }
 
 func newVerdict(h *harness) *verdict {
-	v := &verdict{h: h, figures: map[string]*kindFigures{}}
+	v := &verdict{h: h, figures: map[string]*kindFigures{}, refusalCounts: map[string]int{}}
 	for _, injection := range h.injections {
 		kind := injection.kind
 		if v.figures[kind.name] == nil {
@@ -99,6 +104,7 @@ func (v *verdict) RecordRequest(request *history.Request) error {
 	switch {
 	case client.Ending == history.Ending_REFUSED:
 		v.findFigures(client.EndTime).refusedCount++
+		v.refusalCounts[client.Exchanges[len(client.Exchanges)-1].Error]++
 	case client.Ending != history.Ending_COMPLETED:
 		v.recordError(request)
 	case !client.StoppedReading && report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort:
