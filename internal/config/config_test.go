@@ -69,9 +69,9 @@ func TestParseAppliesDefaults(t *testing.T) {
 
 func TestPoolSchedulerOverridesTopLevel(t *testing.T) {
 	config := parseValidText(t, minimalFile+
-		"    scheduler: {max_wait: 2s, load_view_delay: 0}\nscheduler: {policy: FCFS, max_wait: 5s, load_view_delay: 1s}\n")
+		"    scheduler: {max_wait: 2s, release_delay: 0}\nscheduler: {policy: FCFS, max_wait: 5s, release_delay: 1s}\n")
 	expected := config.Scheduler
-	expected.MaxWait, expected.LoadViewDelay = 2*time.Second, 0
+	expected.MaxWait, expected.ReleaseDelay = 2*time.Second, 0
 	checkEqual(t, "policy", "fcfs", config.Scheduler.Policy)
 	checkEqual(t, "pool scheduler", expected, config.Pools[0].Scheduler)
 }
@@ -119,6 +119,7 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		{minimalFile + "limits: {max_body_bytes: 8 parsecs}", "8: limits.max_body_bytes: expected a positive size"},
 		{minimalFile + "limits: {max_body_bytes: 1e30}", "8: limits.max_body_bytes: expected a positive size"},
 		{minimalFile + "shards: 1\nshards: 2", "9: shards: key is already set on line 8"},
+		{minimalFile + "    scheduler: {load_view_delay: 1s}", "8: pools[0].scheduler.load_view_delay: applies to all pools"},
 		{minimalFile + "shards: 1000", "8: shards: expected 1 to 256"},
 		{minimalFile + "tls: {cert_file: a.pem}", "8: tls: cert_file and key_file must be set together"},
 		{minimalFile + "retention: {results: 2h, keys: 1h}", "8: retention.keys: expected at least"},

@@ -122,4 +122,7 @@ func (d *document) inheritScheduler(key string, settings *Scheduler, inherited S
 			target.Field(index).Set(source.Field(index))
 		}
 	}
+	if settings.LoadViewDelay != inherited.LoadViewDelay {
+		d.reportError(key+".load_view_delay", "applies to all pools; set it in the top-level scheduler section")
+	}
 }

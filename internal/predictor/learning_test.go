@@ -108,10 +108,10 @@ func TestUnobservedNGramsDecay(t *testing.T) {
 	model := new(hazardModel)
 	weight := &model.weights.NGrams[123][0]
 	weight.store(1)
-	for range nGramRowCount {
+	for range 200 {
 		model.learnOnline(&features{}, exposure{})
 	}
-	checkInRange(t, "weight after one rotation", float64(weight.load()), 0.89, 0.91)
+	checkInRange(t, "weight after the rotation has passed its row", float64(weight.load()), 0.89, 0.91)
 }
 
 func TestCollidingUserDoesNotInheritHistory(t *testing.T) {
