@@ -1,56 +1,111 @@
-// Package admin serves a replica's admin address: status and profiles.
+// Package admin serves a replica's admin address: the JSON API under /admin/v1/,
+// Prometheus metrics, profiles and the dashboard. Any replica answers for the
+// whole cluster. No response holds a prompt, a reply or a secret.
 package admin
 
 import (
-	"crypto/subtle"
+	"cmp"
 	"crypto/tls"
-	"encoding/json"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"lengthwise/internal/api"
 	"lengthwise/internal/cell"
 	"lengthwise/internal/replication"
+	"lengthwise/internal/store"
+	"lengthwise/internal/telemetry"
+	"lengthwise/internal/transport"
+	"lengthwise/internal/upstream"
 )
 
-// Options configures a Server.
+const (
+	maxHeaderBytes = 32 << 10
+	readTimeout    = 10 * time.Second
+	// writeTimeout covers the longest operation. The profile handlers extend it by their duration.
+	writeTimeout = 2 * time.Minute
+	idleTimeout  = 2 * time.Minute
+)
+
+// Options configures a Server. Only Secret, TLS, Dashboard and Logger may be zero.
 type Options struct {
-	Name string
+	Version string
 	// Secret, unless empty, must be sent as a bearer token.
 	Secret string
 	TLS    *tls.Config
-	Node   *replication.Node
-	Cells  *cell.Service
+	// Dashboard serves the static files of the web page, which need no authentication.
+	Dashboard http.Handler
+	Logger    *slog.Logger
+
+	Replica   Replica
+	Transport *transport.Transport
+	Node      *replication.Node
+	Store     *store.Store
+	Cells     *cell.Service
+	ClientAPI *api.Server
+	Recorder  *telemetry.Recorder
+	Registry  *prometheus.Registry
+}
+
+// Replica is the state that only the wiring of a replica has.
+type Replica interface {
+	// CheckReady returns nil if the replica can accept and run a request.
+	CheckReady() error
+	GetDiskStatus() DiskStatus
+	// ListPools returns the pools as they are in effect. The caller must not modify them.
+	ListPools() []Pool
+}
+
+// DiskStatus describes the file system of the data directory.
+type DiskStatus struct {
+	FreeBytes, TotalBytes uint64
+	IsFull                bool
+}
+
+// Pool is one model's effective topology and the state of its upstream client.
+type Pool struct {
+	cell.Pool
+	Upstream upstream.Status
 }
 
 // Server is one replica's admin API.
 type Server struct {
-	options Options
-	http    *http.Server
+	options     Options
+	name        string
+	startTime   time.Time
+	statusCache statusCache
+	http        *http.Server
 }
 
-type replicaStatus struct {
-	Name   string        `json:"name"`
-	Shards []shardStatus `json:"shards"`
-	cell.Status
-}
-
-type shardStatus struct {
-	Leader string `json:"leader"`
-	Term   uint64 `json:"term"`
-}
-
-// NewServer returns a server that is not yet listening.
+// NewServer registers its handler on options.Transport, which must not have been started.
 func NewServer(options Options) *Server {
-	server := &Server{options: options}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /admin/v1/replica", server.serveReplicaStatus)
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server.http = &http.Server{Handler: server.requireSecret(mux), ReadHeaderTimeout: 10 * time.Second}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	server := &Server{options: options, name: options.Transport.GetName(), startTime: time.Now()}
+	server.statusCache.permit = make(chan struct{}, 1)
+	options.Transport.HandleCall(kindReport, server.handleReportCall)
+	server.http = &http.Server{
+		Handler: server.buildHandler(), MaxHeaderBytes: maxHeaderBytes,
+		ReadHeaderTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+	}
 	return server
+}
+
+func (server *Server) buildHandler() http.Handler {
+	protected := http.NewServeMux()
+	protected.HandleFunc("GET /admin/v1/status", server.serveClusterStatus)
+	protected.Handle("GET /admin/v1/replica", serveJSON(func(*http.Request) (ReplicaStatus, error) { return server.getReplicaStatus(), nil }))
+	protected.Handle("GET /admin/v1/requests/{id}", serveJSON(server.getTimeline))
+	protected.Handle("GET /metrics", promhttp.HandlerFor(server.options.Registry, promhttp.HandlerOpts{}))
+	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
+	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	protected.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return &accessControl{secret: server.options.Secret, protected: protected, public: cmp.Or(server.options.Dashboard, http.NotFoundHandler())}
 }
 
 // Serve accepts connections until Close.
@@ -63,23 +118,3 @@ func (server *Server) Serve(listener net.Listener) error {
 
 // Close closes the listener and all connections.
 func (server *Server) Close() error { return server.http.Close() }
-
-func (server *Server) requireSecret(next http.Handler) http.Handler {
-	expected := []byte("Bearer " + server.options.Secret)
-	return http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
-		if server.options.Secret != "" && subtle.ConstantTimeCompare([]byte(call.Header.Get("Authorization")), expected) != 1 {
-			http.Error(writer, "expected the cluster secret as a bearer token", http.StatusUnauthorized)
-			return
-		}
-		next.ServeHTTP(writer, call)
-	})
-}
-
-func (server *Server) serveReplicaStatus(writer http.ResponseWriter, _ *http.Request) {
-	status := replicaStatus{Name: server.options.Name, Status: server.options.Cells.GetStatus()}
-	for _, shard := range server.options.Node.GetStatus().Shards {
-		status.Shards = append(status.Shards, shardStatus{Leader: shard.Leader, Term: shard.Term})
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(status) // A failed write means that the client is gone.
-}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"lengthwise/internal/admin"
 	"lengthwise/internal/transport"
 )
 
@@ -20,8 +21,8 @@ var (
 	errProbing  = errors.New("continuation probe is running")
 )
 
-// checkReady returns nil if the replica can accept and run a request.
-func (replica *replica) checkReady() error {
+// CheckReady returns nil if the replica can accept and run a request.
+func (replica *replica) CheckReady() error {
 	switch {
 	case replica.isDraining.Load():
 		return errDraining
@@ -42,7 +43,7 @@ func (replica *replica) startMonitors() error {
 func (replica *replica) monitorHealth(ctx context.Context) {
 	wasDiskFull := false
 	repeatUntilDone(ctx, healthInterval, func() {
-		isDiskFull := replica.isDiskFull()
+		isDiskFull := replica.GetDiskStatus().IsFull
 		if isDiskFull != wasDiskFull {
 			replica.options.Logger.Warn("free disk space crossed limits.min_free_disk", "refusing_requests", isDiskFull)
 		}
@@ -55,12 +56,14 @@ func (replica *replica) monitorHealth(ctx context.Context) {
 	})
 }
 
-func (replica *replica) isDiskFull() bool {
+// GetDiskStatus implements admin.Replica.
+func (replica *replica) GetDiskStatus() admin.DiskStatus {
 	usage, err := replica.directory.fs.GetDiskUsage(replica.directory.path)
 	if err != nil {
-		return false // The file system does not report its usage.
+		return admin.DiskStatus{} // The file system does not report its usage.
 	}
-	return usage.AvailBytes < cmp.Or(uint64(replica.config.Limits.MinFreeDisk), min(defaultMinFreeDisk, usage.TotalBytes/4))
+	minFreeBytes := cmp.Or(uint64(replica.config.Limits.MinFreeDisk), min(defaultMinFreeDisk, usage.TotalBytes/4))
+	return admin.DiskStatus{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, IsFull: usage.AvailBytes < minFreeBytes}
 }
 
 // drain fails readiness and hands over leadership within shutdown_grace. It
@@ -73,10 +76,7 @@ func (replica *replica) drain() {
 	waitUntil(replyDeadline, func() bool { return replica.holdsForAllShards(replica.executor.IsTransferSafe) })
 	waitUntil(start.Add(grace*19/20), func() bool {
 		replica.node.SetLeadershipEligible(false)
-		return !replica.hasSuccessor() || replica.holdsForAllShards(func(shard int) bool {
-			name, _ := replica.node.GetLeader(shard)
-			return name != replica.addresses.Name
-		})
+		return !replica.hasSuccessor() || replica.holdsForAllShards(func(shard int) bool { return !replica.isLeader(shard) })
 	})
 	waitUntil(replyDeadline, func() bool { return replica.clientAPI.GetStatus().StreamCount == 0 })
 }

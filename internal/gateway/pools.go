@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"lengthwise/internal/cell"
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
 	"lengthwise/internal/learner"
@@ -18,6 +19,8 @@ import (
 type poolSet struct {
 	models  []string
 	byModel map[string]*pool
+	// topology is the last one applied.
+	topology atomic.Pointer[cell.Topology]
 	// coalescing is the value of streams.coalescing.
 	coalescing   string
 	isCoalescing bool

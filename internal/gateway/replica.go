@@ -9,12 +9,15 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"lengthwise/internal/api"
 	"lengthwise/internal/cell"
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
 	"lengthwise/internal/replication"
 	"lengthwise/internal/store"
+	"lengthwise/internal/telemetry"
 	"lengthwise/internal/transport"
 )
 
@@ -28,6 +31,8 @@ type replica struct {
 	secrets   config.Secrets
 
 	pools     *poolSet
+	registry  *prometheus.Registry
+	recorder  *telemetry.Recorder
 	transport *transport.Transport
 	store     *store.Store
 	node      *replication.Node
@@ -46,7 +51,7 @@ func runReplica(ctx context.Context, options Options, directory dataDirectory) e
 	replica := &replica{options: options, config: options.Config, directory: directory, serveErrors: make(chan error, 2)}
 	defer replica.close()
 	steps := []func() error{
-		replica.loadIdentity, replica.openStore, replica.openPools, replica.openTransport,
+		replica.loadIdentity, replica.openStore, replica.openPools, replica.startTelemetry, replica.openTransport,
 		replica.startReplication, replica.startMonitors, replica.startClientAPI, replica.startAdminAPI,
 	}
 	for _, step := range steps {
@@ -54,6 +59,7 @@ func runReplica(ctx context.Context, options Options, directory dataDirectory) e
 			return err
 		}
 	}
+	replica.transport.Start()
 	options.Logger.Info("replica started", "listen", replica.addresses.Listen, "peer", replica.addresses.Peer, "admin", replica.addresses.Admin)
 	select {
 	case <-ctx.Done():
@@ -125,7 +131,7 @@ func (replica *replica) openStore() (err error) {
 	options.Directory, options.FS = replica.directory.getReplicaPath(stateDirectoryName), replica.directory.fs
 	options.ShardCount, options.Logger = replica.config.ShardCount, replica.options.Logger
 	options.OnApply = func(shard int, term, sequence uint64) { replica.executor.OnApply(shard, term, sequence) }
-	options.OnProgress = func(progress store.Progress) { replica.pools.recordProgress(progress) }
+	options.OnProgress = replica.recordProgress
 	if replica.store, err = store.Open(options); err == nil {
 		replica.addCloser("store", replica.store.Close)
 	}
@@ -167,7 +173,6 @@ func (replica *replica) buildReplicationOptions() replication.Options {
 	return options
 }
 
-// startReplication creates the components that register peer handlers, then starts the peer traffic.
 func (replica *replica) startReplication() (err error) {
 	if replica.node, err = replication.Open(replica.buildReplicationOptions()); err != nil {
 		return err
@@ -197,7 +202,6 @@ func (replica *replica) startReplication() (err error) {
 	replica.addCleanup(replica.executor.Close)
 	replica.node.Start(replica.executor)
 	replica.addCloser("replication", replica.node.Close)
-	replica.transport.Start()
 	return nil
 }
 
@@ -207,7 +211,7 @@ type clientBackend struct {
 	replica *replica
 }
 
-func (backend clientBackend) CheckReady() error { return backend.replica.checkReady() }
+func (backend clientBackend) CheckReady() error { return backend.replica.CheckReady() }
 
 func (replica *replica) startClientAPI() error {
 	tlsConfig, err := replica.config.TLS.LoadConfig()

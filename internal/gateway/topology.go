@@ -64,5 +64,6 @@ func (pools *poolSet) applyTopology() cell.Topology {
 		})
 		topology.Pools = append(topology.Pools, cellPool)
 	}
+	pools.topology.Store(&topology)
 	return topology
 }

@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"lengthwise/internal/replication"
+	"lengthwise/internal/request"
+)
+
+// Error is a failed call. It is sent as {"error": {"message": ...}}.
+type Error struct {
+	Status  int    `json:"-"`
+	Message string `json:"message"`
+}
+
+func (err *Error) Error() string { return err.Message }
+
+type errorBody struct {
+	Error *Error `json:"error"`
+}
+
+func newError(status int, format string, arguments ...any) *Error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func findErrorStatus(err error) int {
+	if known, ok := errors.AsType[*Error](err); ok {
+		return known.Status
+	}
+	switch {
+	case errors.Is(err, request.ErrNotFound):
+		return http.StatusNotFound
+	case errors.Is(err, request.ErrExpired):
+		return http.StatusGone
+	case errors.Is(err, replication.ErrInvalidMembership):
+		return http.StatusConflict
+	case errors.Is(err, request.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, replication.ErrClosed):
+		return http.StatusServiceUnavailable
+	default:
+		return http.StatusInternalServerError
+	}
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	status := findErrorStatus(err)
+	if status == http.StatusUnauthorized {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeJSON(writer, status, errorBody{&Error{Message: err.Error()}})
+}
+
+func writeJSON[Body any](writer http.ResponseWriter, status int, body Body) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(body) // A failed write means that the client is gone.
+}
+
+// serveJSON adapts a function that returns the response body.
+func serveJSON[Body any](handle func(*http.Request) (Body, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, call *http.Request) {
+		body, err := handle(call)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		writeJSON(writer, http.StatusOK, body)
+	}
+}

@@ -1,0 +1,153 @@
+package admin
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lengthwise/internal/cell"
+	"lengthwise/internal/scheduler"
+	"lengthwise/internal/telemetry"
+)
+
+func (server *Server) gatherClusterStatus() *ClusterStatus {
+	node := server.options.Node.GetStatus()
+	status := mergeReports(server.gatherReports(), server.options.Replica.ListPools(), len(node.Shards))
+	status.Replica, status.Time, status.ClusterID = server.name, time.Now().UnixMilli(), node.ClusterID
+	return status
+}
+
+func mergeReports(reports []memberReport, pools []Pool, shardCount int) *ClusterStatus {
+	status := &ClusterStatus{ShardCount: shardCount, LeaderlessShardCount: shardCount, Replicas: []ReplicaHealth{}, Pools: []PoolStatus{}}
+	ledShardCounts := countLedShards(reports)
+	for _, reported := range reports {
+		health := describeReplica(reported)
+		health.LedShardCount = ledShardCounts[health.Name]
+		status.LeaderlessShardCount -= health.LedShardCount
+		status.Replicas = append(status.Replicas, health)
+	}
+	// Sorting by length first puts gw2 before gw10.
+	slices.SortFunc(status.Replicas, func(left, right ReplicaHealth) int {
+		return cmp.Or(cmp.Compare(len(left.Name), len(right.Name)), cmp.Compare(left.Name, right.Name))
+	})
+	for _, pool := range pools {
+		status.Pools = append(status.Pools, mergePool(pool, reports))
+	}
+	return status
+}
+
+// countLedShards gives each shard to the replica that claims it with the highest term.
+func countLedShards(reports []memberReport) map[string]int {
+	claims := map[int]ShardStatus{}
+	for _, reported := range reports {
+		for index, shard := range reported.Status.Shards {
+			if shard.Leader == reported.member.Name && shard.Term > claims[index].Term {
+				claims[index] = shard
+			}
+		}
+	}
+	counts := map[string]int{}
+	for _, claim := range claims {
+		counts[claim.Leader]++
+	}
+	return counts
+}
+
+func describeReplica(reported memberReport) ReplicaHealth {
+	health := ReplicaHealth{Member: reported.member, State: ReplicaReady, CellCount: len(reported.Status.Cells), ProcessStatus: reported.Status.ProcessStatus}
+	switch {
+	case reported.isDown:
+		health.State, health.Reason = ReplicaDown, "the peer address refuses connections"
+	case reported.err != nil:
+		health.State, health.Reason = ReplicaUnreachable, reported.err.Error()
+	case reported.Status.NotReadyReason != "":
+		health.State, health.Reason = ReplicaNotReady, reported.Status.NotReadyReason
+	}
+	return health
+}
+
+func mergePool(pool Pool, reports []memberReport) PoolStatus {
+	var activity telemetry.Activity
+	for _, reported := range reports {
+		if other := reported.Activity[pool.Model]; other != nil {
+			activity.MergeActivity(other)
+		}
+	}
+	cells := selectCurrentCells(pool.Model, reports)
+	status := PoolStatus{
+		Model: pool.Model, Policy: string(cmp.Or(pool.Scheduler.Policy, scheduler.ListPolicies()[0])), Continuation: pool.Upstream.Continuation,
+		MaxWait: telemetry.ConvertToMilliseconds(pool.Scheduler.MaxWait), MaxPause: telemetry.ConvertToMilliseconds(pool.Scheduler.MaxPause),
+		MaxSlowdown: pool.Scheduler.MaxSlowdown, CellCount: len(cells),
+		Last10Seconds: summarizeWindow(&activity.Last10Seconds), LastMinute: summarizeWindow(&activity.LastMinute),
+	}
+	for _, current := range cells {
+		status.RunningCount += current.RunningCount
+		status.QueuedCount += current.QueuedCount
+		status.PausedCount += current.PausedCount
+		status.PreemptionCount += current.PreemptionCount
+	}
+	status.Servers, status.Slots = buildServerTable(mergeServers(pool.Servers, cells))
+	return status
+}
+
+// selectCurrentCells returns a model's cells by index, without those that a deposed leader still hosts.
+func selectCurrentCells(model string, reports []memberReport) map[int]cell.CellStatus {
+	cells := map[int]cell.CellStatus{}
+	for _, reported := range reports {
+		for _, hosted := range reported.Status.Cells {
+			if hosted.Model == model && hosted.Epoch >= cells[hosted.Index].Epoch {
+				cells[hosted.Index] = hosted
+			}
+		}
+	}
+	return cells
+}
+
+// mergeServers returns each server's status by URL. A server that moves between cells
+// is reported by both: as draining by the old one, and in full by the new one.
+func mergeServers(configured []cell.Server, cells map[int]cell.CellStatus) map[string]cell.ServerStatus {
+	servers := make(map[string]cell.ServerStatus, len(configured))
+	for _, current := range cells {
+		for _, server := range current.Servers {
+			if _, isDuplicate := servers[server.URL]; !isDuplicate || server.State != cell.ServerDraining {
+				servers[server.URL] = server
+			}
+		}
+	}
+	for _, server := range configured {
+		if _, isReported := servers[server.URL]; !isReported {
+			servers[server.URL] = cell.ServerStatus{URL: server.URL, State: ServerUnknown, SlotCounts: cell.SlotCounts{Down: server.Slots}}
+		}
+	}
+	return servers
+}
+
+func buildServerTable(servers map[string]cell.ServerStatus) (table ServerTable, total cell.SlotCounts) {
+	count := len(servers)
+	table = ServerTable{
+		URLs: slices.AppendSeq(make([]string, 0, count), maps.Keys(servers)), States: make([]cell.ServerState, count),
+		Short: make([]int, count), Long: make([]int, count), Free: make([]int, count), Blocked: make([]int, count), Down: make([]int, count),
+	}
+	slices.Sort(table.URLs)
+	for index, url := range table.URLs {
+		server := servers[url]
+		table.States[index], table.Short[index], table.Long[index] = server.State, server.Short, server.Long
+		table.Free[index], table.Blocked[index], table.Down[index] = server.Free, server.Blocked, server.Down
+		total.AddCounts(server.SlotCounts)
+	}
+	return table, total
+}
+
+func summarizeWindow(window *telemetry.Window) Statistics {
+	statistics := Statistics{
+		Counts: window.Counts, PredictionBounds: telemetry.PredictionBounds[:], Predictions: window.Predictions,
+		Slowest: append([]telemetry.SlowRequest{}, window.Slowest...),
+	}
+	for class, name := range telemetry.LengthClasses {
+		statistics.Classes = append(statistics.Classes, ClassStatistics{
+			Name: name, FirstToken: window.FirstToken[class].ComputeQuantiles(), SlotWait: window.SlotWait[class].ComputeQuantiles(),
+		})
+	}
+	return statistics
+}

@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/telemetry"
+)
+
+// timelineBarrierTimeout bounds the wait for a majority, after which the local copy is used.
+const timelineBarrierTimeout = time.Second
+
+// Timeline is the body of GET /admin/v1/requests/{id}. It holds no prompt, reply or error message.
+// Offsets are milliseconds since AcceptTime.
+type Timeline struct {
+	ID     string `json:"id"`
+	Model  string `json:"model"`
+	Caller string `json:"caller"`
+	Shard  int    `json:"shard"`
+	// Status is queued, running, paused, completed or failed.
+	Status       string `json:"status"`
+	FinishReason string `json:"finish_reason,omitempty"`
+	ErrorCode    string `json:"error_code,omitempty"`
+	Traceparent  string `json:"traceparent,omitempty"`
+	// AcceptTime is in Unix milliseconds.
+	AcceptTime int64 `json:"accept_time_ms"`
+	// FirstToken is null before the first token. Duration runs to the result or to the present.
+	FirstToken       *float64        `json:"first_token_ms"`
+	Duration         float64         `json:"duration_ms"`
+	PromptTokenCount uint32          `json:"prompt_token_count"`
+	TokenCount       int             `json:"token_count"`
+	Prediction       PredictedLength `json:"predicted_token_count"`
+	IsContinuable    bool            `json:"is_continuable"`
+	AttemptCount     uint32          `json:"attempt_count"`
+	PreemptionCount  uint32          `json:"preemption_count"`
+	FailureCount     uint32          `json:"failure_count"`
+	// Phases covers the time from 0 to Duration without gaps.
+	Phases []TimelinePhase `json:"phases"`
+}
+
+// PredictedLength holds quantiles of the reply length that was predicted at acceptance.
+type PredictedLength struct {
+	P10 int `json:"p10"`
+	P50 int `json:"p50"`
+	P90 int `json:"p90"`
+}
+
+// TimelinePhase is a phase with its offsets.
+type TimelinePhase struct {
+	telemetry.Phase
+	StartOffset float64 `json:"start_ms"`
+	EndOffset   float64 `json:"end_ms"`
+}
+
+func (server *Server) getTimeline(call *http.Request) (*Timeline, error) {
+	id, isValid := request.ParseID(strings.TrimSpace(call.PathValue("id")))
+	if !isValid {
+		return nil, newError(http.StatusBadRequest, "invalid request ID %.80q, expected req_ and 48 hexadecimal digits", call.PathValue("id"))
+	}
+	view, err := server.readRequest(call.Context(), id)
+	if err != nil {
+		return nil, err
+	}
+	return buildTimeline(id, view, time.Now()), nil
+}
+
+// readRequest answers from the local copy when no majority is reachable, except that absence then proves nothing.
+func (server *Server) readRequest(ctx context.Context, id request.ID) (request.View, error) {
+	shards := server.options.Store.GetShards()
+	if id.Shard() >= len(shards) {
+		return request.View{}, request.ErrNotFound
+	}
+	ctx, cancel := context.WithTimeout(ctx, timelineBarrierTimeout)
+	defer cancel()
+	barrierError := server.options.Node.ReadBarrier(ctx, id.Shard())
+	caller, err := shards[id.Shard()].FindCaller(id)
+	if barrierError != nil && errors.Is(err, request.ErrNotFound) {
+		err = request.ErrUnavailable
+	}
+	if err != nil {
+		return request.View{}, err
+	}
+	subscription, err := shards[id.Shard()].Subscribe(caller, id)
+	if err != nil {
+		return request.View{}, err
+	}
+	defer subscription.Close()
+	return subscription.Read()
+}
+
+func buildTimeline(id request.ID, view request.View, now time.Time) *Timeline {
+	spec, acceptTime := view.Spec, time.UnixMicro(view.AcceptTime)
+	computeOffset := func(instant time.Time) float64 {
+		return telemetry.ConvertToMilliseconds(max(0, instant.Sub(acceptTime)))
+	}
+	timeline := &Timeline{
+		ID: id.String(), Model: spec.Model, Caller: spec.Caller, Shard: id.Shard(), Status: strings.ToLower(view.Status.String()),
+		FinishReason: view.Result.GetFinishReason(), ErrorCode: view.Result.GetFailure().GetCode(), Traceparent: spec.Traceparent,
+		AcceptTime: acceptTime.UnixMilli(), PromptTokenCount: spec.PromptTokenCount, TokenCount: view.TokenCount,
+		Prediction: PredictedLength{
+			P10: telemetry.ComputePredictedLength(spec, 0.1),
+			P50: telemetry.ComputePredictedLength(spec, 0.5),
+			P90: telemetry.ComputePredictedLength(spec, 0.9),
+		},
+		IsContinuable: spec.Continuable && !view.Pinned,
+		AttemptCount:  view.AttemptCount, PreemptionCount: view.PreemptionCount, FailureCount: view.FailureCount,
+		Phases: []TimelinePhase{},
+	}
+	if view.FirstTokenTime != 0 {
+		timeline.FirstToken = new(computeOffset(time.UnixMicro(view.FirstTokenTime)))
+	}
+	for _, phase := range telemetry.ListPhases(view.Summary, now) {
+		timeline.Duration = computeOffset(phase.End)
+		timeline.Phases = append(timeline.Phases, TimelinePhase{Phase: phase, StartOffset: computeOffset(phase.Start), EndOffset: timeline.Duration})
+	}
+	return timeline
+}

@@ -1,0 +1,92 @@
+package telemetry
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"lengthwise/internal/api"
+	"lengthwise/internal/request"
+)
+
+// requestMetrics holds the metrics that events update. No label takes a value that a client or a server chooses freely.
+type requestMetrics struct {
+	firstToken, duration, tokenTime, slotWait                          *prometheus.HistogramVec
+	calls, abortedCalls, refusals, results, tokens, stops, predictions *prometheus.CounterVec
+}
+
+func newRequestMetrics(registerer prometheus.Registerer, models []string) *requestMetrics {
+	const operation, requestModel = "gen_ai_operation_name", "gen_ai_request_model"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
+	newHistogram := func(name, help string, buckets []float64, labels ...string) *prometheus.HistogramVec {
+		return factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets}, labels)
+	}
+	latencyBuckets := []float64{0.001, 0.005, 0.01, 0.02, 0.04, 0.06, 0.08, 0.1, 0.125, 0.15, 0.2, 0.25, 0.35, 0.5, 0.75, 1, 2.5, 5, 7.5, 10, 30, 60, 300}
+	metrics := &requestMetrics{
+		firstToken: newHistogram("gen_ai_server_time_to_first_token_seconds", "Time from receiving a request to its first committed token, by true reply length.",
+			latencyBuckets, operation, requestModel, "length_class"),
+		duration: newHistogram("gen_ai_server_request_duration_seconds", "Time from acceptance to the terminal result.",
+			prometheus.ExponentialBuckets(0.01, 2, 18), operation, requestModel, "error_type"),
+		tokenTime: newHistogram("gen_ai_server_time_per_output_token_seconds", "Mean time per token after the first of a completed request, pauses included.",
+			[]float64{0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 2.5}, operation, requestModel, "length_class"),
+		slotWait:     newHistogram("lengthwise_slot_wait_seconds", "Time from acceptance to the first slot.", latencyBuckets, "model", "length_class"),
+		calls:        newCounter("lengthwise_http_requests_total", "Finished calls of the client API.", "route", "status"),
+		abortedCalls: newCounter("lengthwise_http_aborted_total", "Calls whose response did not reach its end.", "route"),
+		refusals:     newCounter("lengthwise_refusals_total", "Submissions refused with 429.", "model"),
+		results:      newCounter("lengthwise_requests_total", "Accepted requests that ended.", "model", "outcome"),
+		tokens:       newCounter("lengthwise_tokens_total", "Tokens of the requests that ended.", "model", "type"),
+		stops:        newCounter("lengthwise_interrupted_attempts_total", "Interrupted attempts of the requests that ended.", "model", "reason"),
+		predictions:  newCounter("lengthwise_predictions_total", "Completed requests by predicted median and actual length class.", "model", "predicted", "actual"),
+	}
+	// A series that first appears with a positive value is invisible to rate and increase.
+	for _, model := range models {
+		metrics.refusals.WithLabelValues(model)
+		for _, outcome := range []string{outcomeCompleted, outcomeClientError, outcomeFailed} {
+			metrics.results.WithLabelValues(model, outcome)
+		}
+	}
+	return metrics
+}
+
+func (metrics *requestMetrics) recordCall(call *api.Observation) {
+	metrics.calls.WithLabelValues(call.Route, strconv.Itoa(call.Status)).Inc()
+	if call.Aborted {
+		metrics.abortedCalls.WithLabelValues(call.Route).Inc()
+	}
+}
+
+func (metrics *requestMetrics) recordFirstToken(call *api.Observation, lengthClass string) {
+	metrics.firstToken.WithLabelValues(getOperationName(call.Summary.Spec), call.Model, lengthClass).Observe(call.TimeToFirstToken.Seconds())
+}
+
+func (metrics *requestMetrics) recordResult(summary *request.Summary, outcome string, tokenCount int) {
+	model, operation := summary.Spec.Model, getOperationName(summary.Spec)
+	metrics.results.WithLabelValues(model, outcome).Inc()
+	metrics.tokens.WithLabelValues(model, "input").Add(float64(summary.Result.GetUsage().GetPromptTokenCount()))
+	metrics.tokens.WithLabelValues(model, "output").Add(float64(tokenCount))
+	metrics.stops.WithLabelValues(model, "preempted").Add(float64(summary.PreemptionCount))
+	metrics.stops.WithLabelValues(model, "server_failed").Add(float64(summary.FailureCount))
+	metrics.duration.WithLabelValues(operation, model, getErrorType(summary)).Observe(measureInterval(summary.AcceptTime, summary.FinishTime).Seconds())
+	if outcome != outcomeCompleted {
+		return
+	}
+	lengthClass := LengthClasses[findLengthClass(tokenCount)]
+	metrics.slotWait.WithLabelValues(model, lengthClass).Observe(measureInterval(summary.AcceptTime, summary.StartTime).Seconds())
+	metrics.predictions.WithLabelValues(model, LengthClasses[findLengthClass(ComputePredictedLength(summary.Spec, 0.5))], lengthClass).Inc()
+	if tokenCount > 1 {
+		generationTime := measureInterval(summary.FirstTokenTime, summary.FinishTime)
+		metrics.tokenTime.WithLabelValues(operation, model, lengthClass).Observe(generationTime.Seconds() / float64(tokenCount-1))
+	}
+}
+
+// getErrorType returns the HTTP status of a failed request, because a server may choose any error code.
+func getErrorType(summary *request.Summary) string {
+	if failure := summary.Result.GetFailure(); failure != nil {
+		return strconv.Itoa(int(failure.HttpStatus))
+	}
+	return ""
+}

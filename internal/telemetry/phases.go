@@ -1,0 +1,68 @@
+package telemetry
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"lengthwise/internal/request"
+)
+
+// Values of Phase.Kind.
+const (
+	// PhaseQueued is a wait for the first slot, and PhasePaused for a later one.
+	PhaseQueued  = "queued"
+	PhasePaused  = "paused"
+	PhaseAttempt = "attempt"
+	// PhaseOmitted covers old attempts that the request's bounded history no longer holds.
+	PhaseOmitted = "omitted"
+)
+
+// Phase is an interval of a request's life.
+type Phase struct {
+	Kind  string    `json:"kind"`
+	Start time.Time `json:"-"`
+	End   time.Time `json:"-"`
+
+	// The other fields describe a PhaseAttempt.
+	AttemptNumber int    `json:"attempt_number,omitempty"`
+	Server        string `json:"server,omitempty"`
+	// StopReason is finished, preempted, server_failed, server_busy or leader_changed, or empty while the attempt runs.
+	StopReason       string `json:"stop_reason,omitempty"`
+	PrefixTokenCount int    `json:"prefix_token_count,omitempty"`
+}
+
+// ListPhases divides the time from a request's acceptance to its result, or to now, into contiguous phases.
+// A time that precedes its predecessor, because two leaders' clocks differ, is moved up to it.
+func ListPhases(summary *request.Summary, now time.Time) []Phase {
+	var phases []Phase
+	position, endTime := summary.AcceptTime, cmp.Or(summary.FinishTime, now.UnixMicro())
+	appendPhase := func(phase Phase, end int64) {
+		if end = max(end, position); end > position || phase.Kind == PhaseAttempt {
+			phase.Start, phase.End = time.UnixMicro(position), time.UnixMicro(end)
+			phases, position = append(phases, phase), end
+		}
+	}
+	appendWait := func(end int64) {
+		kind := PhasePaused
+		if summary.StartTime == 0 || end <= summary.StartTime {
+			kind = PhaseQueued
+		}
+		appendPhase(Phase{Kind: kind}, end)
+	}
+	omittedCount := int(summary.AttemptCount) - len(summary.Attempts)
+	for index, attempt := range summary.Attempts {
+		if index == 0 && omittedCount > 0 {
+			appendWait(min(summary.StartTime, attempt.StartTime))
+			appendPhase(Phase{Kind: PhaseOmitted}, attempt.StartTime)
+		}
+		appendWait(attempt.StartTime)
+		phase := Phase{Kind: PhaseAttempt, AttemptNumber: omittedCount + index + 1, Server: attempt.Server, PrefixTokenCount: int(attempt.PrefixTokenCount)}
+		if attempt.StopReason != request.StopReason_NOT_STOPPED {
+			phase.StopReason = strings.ToLower(attempt.StopReason.String())
+		}
+		appendPhase(phase, cmp.Or(attempt.StopTime, endTime))
+	}
+	appendWait(endTime)
+	return phases
+}

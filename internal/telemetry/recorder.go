@@ -1,0 +1,157 @@
+// Package telemetry turns finished calls and requests into sliding-window
+// statistics, Prometheus metrics, log lines and trace spans. It does constant
+// work per request and none per token, and it never reads a prompt or a reply.
+//
+// A call is recorded by the replica that served it, and a request by its shard's
+// leader, so sums over all replicas count each once.
+package telemetry
+
+import (
+	"cmp"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"lengthwise/internal/api"
+	"lengthwise/internal/request"
+)
+
+// Values of the outcome label.
+const (
+	outcomeCompleted = "completed"
+	// outcomeClientError covers cancellation, abandonment and a server's own 4xx response.
+	outcomeClientError = "client_error"
+	outcomeFailed      = "failed"
+)
+
+// Options configures a Recorder. Models and Registerer are required.
+type Options struct {
+	Models     []string
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+// Recorder collects one replica's telemetry. It is safe for concurrent use, and recording never blocks.
+type Recorder struct {
+	ringByModel map[string]*windowRing
+	metrics     *requestMetrics
+	log         *eventLog
+}
+
+// NewRecorder registers the metrics and starts the log writer.
+func NewRecorder(options Options) *Recorder {
+	recorder := &Recorder{
+		ringByModel: map[string]*windowRing{},
+		metrics:     newRequestMetrics(options.Registerer, options.Models),
+		log:         startEventLog(cmp.Or(options.Logger, slog.Default())),
+	}
+	for _, model := range options.Models {
+		recorder.ringByModel[model] = &windowRing{origin: time.Now()}
+	}
+	return recorder
+}
+
+// Close writes the pending log lines.
+func (recorder *Recorder) Close() { recorder.log.close() }
+
+// GetActivity returns this replica's recent statistics by model.
+func (recorder *Recorder) GetActivity() map[string]*Activity {
+	activityByModel := map[string]*Activity{}
+	for model, ring := range recorder.ringByModel {
+		activityByModel[model] = ring.getActivity()
+	}
+	return activityByModel
+}
+
+// RecordCall is the client API's Options.Observer.
+func (recorder *Recorder) RecordCall(call api.Observation) {
+	recorder.metrics.recordCall(&call)
+	recorder.log.recordCall(&call)
+	ring := recorder.ringByModel[call.Model]
+	switch {
+	case ring == nil:
+	case call.Status == http.StatusTooManyRequests:
+		recorder.metrics.refusals.WithLabelValues(call.Model).Inc()
+		ring.updateWindow(func(window *Window) { window.RefusedCount++ })
+	case call.Status == http.StatusServiceUnavailable:
+		ring.updateWindow(func(window *Window) { window.UnavailableCount++ })
+	case call.TimeToFirstToken > 0 && isFirstSubmission(&call):
+		recorder.recordFirstToken(ring, &call)
+	}
+}
+
+// isFirstSubmission excludes retries and resumptions, whose first token is already stored.
+// The receiving replica creates the ID, so a first submission's ID is not older than the call.
+func isFirstSubmission(call *api.Observation) bool {
+	return !call.Resumed && strings.HasPrefix(call.Route, http.MethodPost) && call.ID.Time().UnixMilli() >= call.StartTime.UnixMilli()
+}
+
+func (recorder *Recorder) recordFirstToken(ring *windowRing, call *api.Observation) {
+	class := findLengthClass(call.TokenCount)
+	if call.Summary.Status != request.Status_COMPLETED && class != lengthClassCount-1 {
+		return // The true length class is unknown.
+	}
+	recorder.metrics.recordFirstToken(call, LengthClasses[class])
+	slotWait := measureInterval(call.Summary.AcceptTime, call.Summary.StartTime)
+	ring.updateWindow(func(window *Window) {
+		window.FirstToken[class].recordDuration(call.TimeToFirstToken)
+		window.SlotWait[class].recordDuration(slotWait)
+		if firstToken := ConvertToMilliseconds(call.TimeToFirstToken); window.isAmongSlowest(firstToken) {
+			window.insertSlowRequest(SlowRequest{
+				ID: call.ID.String(), LengthClass: LengthClasses[class], FirstToken: firstToken,
+				SlotWait: ConvertToMilliseconds(slotWait), TokenCount: call.TokenCount,
+			})
+		}
+	})
+}
+
+// RecordResult records a request that has just ended with tokenCount output tokens.
+func (recorder *Recorder) RecordResult(summary *request.Summary, tokenCount int) {
+	outcome := classifyOutcome(summary)
+	if outcome == outcomeFailed {
+		recorder.log.recordFailure(summary, tokenCount)
+	}
+	ring := recorder.ringByModel[summary.Spec.Model]
+	if ring == nil {
+		return
+	}
+	recorder.metrics.recordResult(summary, outcome, tokenCount)
+	ring.updateWindow(func(window *Window) {
+		window.TokenCount += uint64(tokenCount)
+		switch outcome {
+		case outcomeCompleted:
+			window.CompletedCount++
+			row := findBucket(PredictionBounds[:], ComputePredictedLength(summary.Spec, 0.5))
+			window.Predictions[row][findBucket(PredictionBounds[:], tokenCount)]++
+		case outcomeFailed:
+			window.FailedCount++
+		}
+	})
+}
+
+func classifyOutcome(summary *request.Summary) string {
+	switch failure := summary.Result.GetFailure(); {
+	case failure == nil:
+		return outcomeCompleted
+	case failure.HttpStatus < http.StatusInternalServerError:
+		return outcomeClientError
+	default:
+		return outcomeFailed
+	}
+}
+
+// getOperationName returns the value of OpenTelemetry's gen_ai.operation.name.
+func getOperationName(spec *request.Spec) string {
+	if spec.GetEndpoint() == request.Endpoint_COMPLETIONS {
+		return "text_completion"
+	}
+	return "chat"
+}
+
+// ConvertToMilliseconds converts with a resolution of one microsecond.
+func ConvertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
