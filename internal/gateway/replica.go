@@ -235,7 +235,8 @@ func (replica *replica) startClientAPI() error {
 			MaxBufferedBodyBytes: int64(limits.MaxBufferedBytes),
 			MaxConnections:       limits.MaxConnections,
 		},
-		Logger: replica.options.Logger,
+		Observer: replica.recorder.RecordCall,
+		Logger:   replica.options.Logger,
 	})
 	replica.addCloser("client API", replica.clientAPI.Close)
 	go func() { replica.serveErrors <- replica.clientAPI.Serve(listener) }()
