@@ -1,0 +1,146 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lengthwise/internal/checker"
+	"lengthwise/internal/config"
+	"lengthwise/internal/history"
+	"lengthwise/internal/memnet"
+	"lengthwise/internal/simserver"
+	"lengthwise/internal/workload"
+)
+
+const (
+	apiKey        = "simulation-api-key"
+	clusterSecret = "simulation-cluster-secret"
+	// recoveryTimeout bounds each wait for a repaired cluster, in virtual time.
+	recoveryTimeout = 90 * time.Second
+	pollInterval    = 100 * time.Millisecond
+)
+
+// cluster is the replicas, servers and clients of one scenario.
+type cluster struct {
+	settings
+	t       *testing.T
+	ctx     context.Context
+	cancel  context.CancelFunc
+	logger  *slog.Logger
+	network *memnet.Network
+	client  *http.Client
+	config  *config.Config
+	corpus  *workload.Corpus
+
+	replicas   []*replica
+	servers    []*server
+	partitions partitionSet
+	// processes includes crashed replicas that have not returned yet.
+	processes, clients sync.WaitGroup
+
+	attemptLog    *simserver.AttemptLog
+	attemptBuffer bytes.Buffer
+	operations    *operationLog
+	outages       []checker.Interval
+	histories     []*history.History
+	faultCount    atomic.Int64
+}
+
+func newCluster(t *testing.T, scenario *scenario, operations *operationLog) *cluster {
+	c := &cluster{settings: scenario.settings, t: t, operations: operations, corpus: workload.GenerateCorpus(scenario.Seed)}
+	c.ctx, c.cancel = context.WithCancel(t.Context())
+	c.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: formatLogTime}))
+	c.network = memnet.New(memnet.Options{Seed: c.Seed, Latency: c.NetworkLatency, Jitter: c.NetworkLatency})
+	c.partitions.network = c.network
+	c.client = &http.Client{Transport: &http.Transport{DialContext: c.network.NewDialer(clientHost), DisableKeepAlives: true}}
+	c.attemptLog = simserver.NewAttemptLog(&c.attemptBuffer)
+	for index := range c.ReplicaCount {
+		c.replicas = append(c.replicas, newReplica(c, fmt.Sprint("gw", index)))
+	}
+	for index := range c.ServerCount {
+		c.servers = append(c.servers, &server{cluster: c, name: fmt.Sprint("server", index)})
+	}
+	c.config = c.buildConfig()
+	return c
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format("04:05.000") }
+
+func formatLogTime(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey {
+		attribute.Value = slog.StringValue(formatTime(attribute.Value.Time()))
+	}
+	return attribute
+}
+
+func (c *cluster) buildConfig() *config.Config {
+	pool := config.Pool{Model: simserver.DefaultModel, Slots: c.SlotCount, Continuation: "prefill"}
+	pool.Scheduler.QuantumTokenCount = c.QuantumTokenCount
+	for _, s := range c.servers {
+		pool.Servers = append(pool.Servers, config.Server{URL: "http://" + s.getAddress()})
+	}
+	file := config.Config{Pools: []config.Pool{pool}, ShardCount: c.ShardCount, Streams: config.Streams{KeepAlive: time.Second}}
+	for _, r := range c.replicas {
+		file.Replicas = append(file.Replicas, r.Replica)
+	}
+	encoded, err := file.Marshal()
+	c.requireNoError(err)
+	parsed, err := config.Parse("simulation.yaml", encoded)
+	c.requireNoError(err)
+	return parsed
+}
+
+// requireNoError belongs to the test goroutine.
+func (c *cluster) requireNoError(err error) {
+	c.t.Helper()
+	if !c.checkNoError(err) {
+		c.t.FailNow()
+	}
+}
+
+func (c *cluster) checkNoError(err error) bool {
+	c.t.Helper()
+	if err != nil {
+		c.t.Errorf("violation at %s: %v", formatTime(time.Now()), err)
+	}
+	return err == nil
+}
+
+func (c *cluster) startAll() {
+	for _, s := range c.servers {
+		s.startProcess()
+	}
+	for _, r := range c.replicas {
+		r.startProcess()
+	}
+	c.requireNoError(waitUntilSuccess(c.checkReady))
+}
+
+func (c *cluster) stopAll() {
+	c.cancel()
+	c.clients.Wait()
+	for _, s := range c.servers {
+		s.killProcess()
+	}
+	c.processes.Wait()
+	// Lets net/http's lingering closes end. Virtual time stops when the test function returns.
+	time.Sleep(time.Second)
+}
+
+// waitUntilSuccess returns the last error of check if none of its calls within recoveryTimeout succeeds.
+func waitUntilSuccess(check func() error) error {
+	for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(pollInterval) {
+		if err := check(); err == nil {
+			return nil
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("after %s: %w", recoveryTimeout, err)
+		}
+	}
+}

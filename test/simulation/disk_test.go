@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const (
+	dataDirectory  = "/data"
+	logDirectory   = dataDirectory + "/replica/log"
+	stateDirectory = dataDirectory + "/replica/state"
+	diskBytes      = 1 << 40
+)
+
+// faultyDisk is the file system of one process.
+type faultyDisk struct {
+	vfs.FS
+	syncLatency       atomic.Int64
+	isFailing, isFull atomic.Bool
+	// beforeSync, if set, runs between a file's writes and their sync.
+	beforeSync atomic.Pointer[func(filePath string)]
+}
+
+func newFaultyDisk(files *vfs.MemFS, syncLatency time.Duration) *faultyDisk {
+	disk := &faultyDisk{}
+	disk.FS = errorfs.Wrap(files, errorfs.InjectorFunc(disk.interceptOperation))
+	disk.syncLatency.Store(int64(syncLatency))
+	return disk
+}
+
+func (disk *faultyDisk) waitForSync() { time.Sleep(time.Duration(disk.syncLatency.Load())) }
+
+// interceptOperation delays only state tables: Pebble syncs other files under a mutex, and
+// a goroutine that waits for a mutex stops virtual time. It fails only those tables and the
+// write-ahead log: Pebble answers a failed manifest write by ending the whole process.
+func (disk *faultyDisk) interceptOperation(operation errorfs.Op) error {
+	if operation.Kind != errorfs.OpFileSync && operation.Kind != errorfs.OpFileSyncData {
+		return nil
+	}
+	if hook := disk.beforeSync.Load(); hook != nil {
+		(*hook)(operation.Path)
+	}
+	isStateTable := strings.HasPrefix(operation.Path, stateDirectory) && path.Ext(operation.Path) == ".sst"
+	if isStateTable {
+		disk.waitForSync()
+	}
+	if disk.isFailing.Load() && (isStateTable || path.Ext(operation.Path) == ".log") {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (disk *faultyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if disk.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}, nil
+}
+
+// corruptFiles overwrites 8 bytes in about half of the files of the log or of the state.
+func corruptFiles(files *vfs.MemFS, random *rand.Rand) error {
+	directory := drawElement(random, logDirectory, stateDirectory)
+	names, err := files.List(directory)
+	slices.Sort(names)
+	for _, name := range names {
+		if random.IntN(2) == 0 {
+			err = errors.Join(err, corruptFile(files, path.Join(directory, name), random))
+		}
+	}
+	return err
+}
+
+func corruptFile(files *vfs.MemFS, filePath string, random *rand.Rand) error {
+	info, err := files.Stat(filePath)
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	file, err := files.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte("corrupt!"), random.Int64N(info.Size()))
+	return errors.Join(err, file.Sync(), file.Close())
+}

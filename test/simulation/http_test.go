@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"lengthwise/internal/cell"
+)
+
+const (
+	clientHost  = "client"
+	chatPath    = "/v1/chat/completions"
+	callTimeout = 10 * time.Second
+	// statusTimeout is short, so that a silent replica does not delay the selection of a target.
+	statusTimeout = 100 * time.Millisecond
+)
+
+// httpCall is one HTTP request on the simulated network.
+type httpCall struct {
+	method, address, path string
+	body, idempotencyKey  string
+}
+
+type httpReply struct {
+	statusCode int
+	requestID  string
+	// body is empty for an event stream, which is closed after its headers.
+	body []byte
+}
+
+// replicaStatus is the part of GET /admin/v1/replica that the simulation reads.
+type replicaStatus struct {
+	Shards []struct {
+		Leader string `json:"leader"`
+	} `json:"shards"`
+	Cells []cell.CellStatus `json:"cells"`
+}
+
+func (c *cluster) sendCall(call httpCall, timeout time.Duration) (httpReply, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, call.method, "http://"+call.address+call.path, strings.NewReader(call.body))
+	if err != nil {
+		return httpReply{}, err
+	}
+	token := apiKey
+	if strings.HasPrefix(call.path, "/admin/") {
+		token = clusterSecret
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Content-Type", "application/json")
+	if call.idempotencyKey != "" {
+		request.Header.Set("Idempotency-Key", call.idempotencyKey)
+	}
+	response, err := c.client.Do(request)
+	if err != nil {
+		return httpReply{}, err
+	}
+	defer response.Body.Close()
+	reply := httpReply{statusCode: response.StatusCode, requestID: response.Header.Get("X-Request-Id")}
+	if !strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream") {
+		reply.body, err = io.ReadAll(response.Body)
+	}
+	return reply, err
+}
+
+// fetchBody returns an error for any status but 200.
+func (c *cluster) fetchBody(call httpCall, timeout time.Duration) ([]byte, error) {
+	reply, err := c.sendCall(call, timeout)
+	if err == nil && reply.statusCode != http.StatusOK {
+		err = fmt.Errorf("%s%s: status=%d, expected 200: %s", call.address, call.path, reply.statusCode, reply.body)
+	}
+	return reply.body, err
+}
+
+func (r *replica) fetchStatus() (status replicaStatus, err error) {
+	body, err := r.cluster.fetchBody(httpCall{address: r.Admin, path: "/admin/v1/replica"}, statusTimeout)
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	return status, err
+}
+
+func (c *cluster) checkReady() error {
+	for _, r := range c.replicas {
+		if _, err := c.fetchBody(httpCall{address: r.Listen, path: "/readyz"}, callTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}

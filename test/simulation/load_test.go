@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"time"
+
+	"lengthwise/internal/bench"
+	"lengthwise/internal/history"
+	"lengthwise/internal/simserver"
+	"lengthwise/internal/workload"
+)
+
+// generateTrace returns Poisson arrivals that offer from half to twice the capacity of the servers.
+func (c *cluster) generateTrace(seed uint64, duration time.Duration) (rows []workload.TraceRow) {
+	const inputTokenCount, meanOutputTokenCount = 40, 80
+	random := newRandom(seed)
+	offeredSlotCount := drawElement(random, 0.5, 1, 2) * float64(c.ServerCount*c.SlotCount)
+	meanGap := float64(simserver.GetDefaultCostModel().ComputeTotalTime(inputTokenCount, meanOutputTokenCount)) / offeredSlotCount
+	duration = time.Duration(float64(duration) * c.TimeScale) // The load generator divides each offset.
+	for offset := time.Duration(0); offset < duration || len(rows) < 2; offset += time.Duration(random.ExpFloat64() * meanGap) {
+		outputTokenCount := 1 + random.IntN(50)
+		if random.IntN(6) == 0 {
+			outputTokenCount = 200 + random.IntN(300)
+		}
+		rows = append(rows, workload.TraceRow{Offset: offset, InputTokenCount: inputTokenCount, OutputTokenCount: outputTokenCount})
+	}
+	return rows
+}
+
+// startLoad sends arrivals for duration, in the background.
+func (c *cluster) startLoad(seed uint64, duration time.Duration) {
+	c.startTrace(seed, c.generateTrace(seed, duration))
+}
+
+// startTrace returns a history that is complete once the clients have ended.
+func (c *cluster) startTrace(seed uint64, rows []workload.TraceRow) *history.History {
+	recorded := &history.History{}
+	c.histories = append(c.histories, recorded)
+	options := bench.Options{
+		Workload: workload.Options{Name: workload.Replay, Seed: seed, Corpus: c.corpus, Trace: rows, TimeScale: c.TimeScale, UserCount: 10},
+		APIKey:   apiKey, Dial: c.network.NewDialer(clientHost), Recorders: []history.Recorder{recorded},
+		KeylessShare: 0.25, DuplicateShare: 0.2, MaxDuplicateCount: 3, DisconnectShare: 0.2, StopReadingShare: 0.03, StatusReadShare: 0.5,
+		SilenceTimeout: 5 * time.Second, RetryTimeout: recoveryTimeout, DrainTimeout: 5 * time.Minute,
+	}
+	for _, r := range c.replicas {
+		options.URLs = append(options.URLs, "http://"+r.Listen)
+	}
+	c.clients.Go(func() {
+		if _, err := bench.Run(c.ctx, options); c.ctx.Err() == nil {
+			c.checkNoError(err)
+		}
+	})
+	return recorded
+}

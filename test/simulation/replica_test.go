@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lengthwise/internal/config"
+	"lengthwise/internal/gateway"
+	"lengthwise/internal/replication"
+	"lengthwise/internal/store"
+)
+
+// replica is one gateway host. At most one fault at a time operates on it.
+type replica struct {
+	config.Replica
+	cluster *cluster
+	// files is the disk that the next process starts on.
+	files      *vfs.MemFS
+	process    *process
+	isTargeted atomic.Bool
+}
+
+// process is one run of a replica. Goroutines cannot be killed, so a killed
+// process loses its network and shuts down on a disk that nobody reads again.
+type process struct {
+	replica *replica
+	disk    *faultyDisk
+	// terminate is SIGTERM.
+	terminate context.CancelFunc
+	exited    chan struct{}
+	logLevel  slog.LevelVar
+
+	mutex    sync.Mutex
+	isKilled bool
+}
+
+func newReplica(c *cluster, name string) *replica {
+	return &replica{
+		Replica: config.Replica{Name: name, Listen: name + ":8080", Peer: name + ":7080", Admin: name + ":9080"},
+		cluster: c, files: vfs.NewCrashableMem(),
+	}
+}
+
+func (r *replica) startProcess() {
+	c := r.cluster
+	ctx, terminate := context.WithCancel(c.ctx)
+	started := &process{replica: r, disk: newFaultyDisk(r.files, c.SyncLatency), terminate: terminate, exited: make(chan struct{})}
+	r.process = started
+	c.network.SetSilent(r.Name, false)
+	c.processes.Go(func() {
+		defer close(started.exited)
+		if err := gateway.Run(ctx, started.buildOptions()); err != nil && !started.wasKilled() && !started.disk.isFailing.Load() {
+			c.checkNoError(fmt.Errorf("%s exited without a fault: %w", r.Name, err))
+		}
+	})
+}
+
+func (p *process) buildOptions() gateway.Options {
+	c := p.replica.cluster
+	environment := map[string]string{config.ClusterSecretVariable: clusterSecret, config.APIKeysVariable: "simulation:" + apiKey}
+	handler := slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: &p.logLevel, ReplaceAttr: formatLogTime})
+	return gateway.Options{
+		Config: c.config, Name: p.replica.Name, DataDirectory: dataDirectory,
+		Logger:      slog.New(handler).With("replica", p.replica.Name),
+		Replication: replication.Options{LogRetention: c.LogRetention},
+		Store:       store.Options{CheckpointInterval: c.CheckpointInterval, MemoryBytes: 2 << 20},
+		FS:          p.disk, Listen: p.openListener, Dial: p.openConnection,
+		Getenv: func(name string) string { return environment[name] },
+	}
+}
+
+func (p *process) wasKilled() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isKilled
+}
+
+func (p *process) openListener(address string) (net.Listener, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isKilled {
+		return nil, net.ErrClosed
+	}
+	return p.replica.cluster.network.Listen(address)
+}
+
+func (p *process) openConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := p.replica.cluster.network.NewDialer(p.replica.Name)(ctx, network, address)
+	if err == nil && p.wasKilled() {
+		return nil, errors.Join(net.ErrClosed, connection.Close())
+	}
+	return connection, err
+}
+
+// kill ends the process at once, if it has not been killed yet. survival selects the unsynced writes that the disk keeps.
+func (p *process) kill(survival vfs.CrashCloneCfg) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isKilled {
+		return
+	}
+	p.isKilled = true
+	p.logLevel.Set(slog.LevelError + 1)
+	p.replica.cluster.network.Crash(p.replica.Name)
+	p.replica.files = p.replica.files.CrashClone(survival)
+	p.terminate()
+}
+
+// cutPower kills the process without closing its connections.
+func (p *process) cutPower(survival vfs.CrashCloneCfg) {
+	if !p.wasKilled() {
+		p.replica.cluster.network.SetSilent(p.replica.Name, true)
+		p.kill(survival)
+	}
+}

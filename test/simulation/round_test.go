@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"lengthwise/internal/checker"
+)
+
+// targetRule selects the replica of a fault at the time of its injection.
+type targetRule string
+
+const (
+	anyTarget             targetRule = "any"
+	shardLeader           targetRule = "shard leader"
+	cellHost              targetRule = "cell host"
+	preemptingShardLeader targetRule = "shard leader during a preemption"
+	preemptingCellHost    targetRule = "cell host during a preemption"
+
+	preemptionTimeout = 2 * time.Second
+)
+
+// runRound returns once its faults are repaired and every replica is ready. Its clients may still run.
+func (c *cluster) runRound(current round) {
+	startTime := time.Now()
+	c.logger.Info("ROUND", "outage", current.isOutage, "permanent", current.isPermanent)
+	c.startLoad(current.seed, roundDuration)
+	c.startContendingClients(current.seed)
+	var injectors sync.WaitGroup
+	for _, planned := range current.faults {
+		injectors.Go(func() { c.runFault(planned, current.isPermanent) })
+	}
+	injectors.Wait()
+	time.Sleep(time.Until(startTime.Add(roundDuration)))
+	c.requireNoError(waitUntilSuccess(c.checkRecovered))
+	if current.isOutage {
+		c.outages = append(c.outages, checker.Interval{Start: startTime, End: time.Now()})
+	}
+	for _, r := range c.replicas {
+		r.isTargeted.Store(false)
+	}
+	for _, s := range c.servers {
+		s.isTargeted.Store(false)
+	}
+}
+
+func (c *cluster) runFault(planned fault, isPermanent bool) {
+	time.Sleep(planned.start)
+	var repair repairFunc
+	random, logger := newRandom(planned.seed), c.logger.With("kind", planned.kind.name)
+	if planned.kind.injectIntoServer != nil {
+		target := c.claimServer(random)
+		logger, repair = logger.With("target", target.name), planned.kind.injectIntoServer(target, random)
+	} else {
+		target := c.claimReplica(c.findTarget(planned.target, random), random)
+		logger, repair = logger.With("target", target.Name), planned.kind.injectIntoReplica(target, random)
+	}
+	c.faultCount.Add(1)
+	logger.Info("INJECTED")
+	if isPermanent {
+		c.clients.Wait()
+	} else {
+		time.Sleep(planned.duration)
+	}
+	logger.Info("REPAIRING")
+	repair()
+}
+
+func (c *cluster) claimServer(random *rand.Rand) *server {
+	for {
+		if candidate := drawElement(random, c.servers...); !candidate.isTargeted.Swap(true) {
+			return candidate
+		}
+	}
+}
+
+// claimReplica returns candidate or, if that is nil or has another fault in this round, a random replica.
+func (c *cluster) claimReplica(candidate *replica, random *rand.Rand) *replica {
+	for candidate == nil || candidate.isTargeted.Swap(true) {
+		candidate = drawElement(random, c.replicas...)
+	}
+	return candidate
+}
+
+// findTarget returns nil if no reachable replica matches rule.
+func (c *cluster) findTarget(rule targetRule, random *rand.Rand) *replica {
+	if rule == anyTarget {
+		return nil
+	}
+	var leader, host *replica
+	shard := random.IntN(c.ShardCount)
+	for _, r := range c.replicas {
+		status, err := r.fetchStatus()
+		if err == nil && status.Shards[shard].Leader == r.Name {
+			leader = r
+		}
+		if len(status.Cells) > 0 {
+			host = r
+		}
+	}
+	if host != nil && (rule == preemptingShardLeader || rule == preemptingCellHost) {
+		host.waitForPreemption()
+	}
+	if rule == cellHost || rule == preemptingCellHost {
+		return host
+	}
+	return leader
+}
+
+// waitForPreemption returns when a cell of the replica orders a preemption, or after preemptionTimeout.
+func (r *replica) waitForPreemption() {
+	countPreemptions := func() (preemptionCount uint64) {
+		status, _ := r.fetchStatus() // An unreachable replica has no cells.
+		for _, hosted := range status.Cells {
+			preemptionCount += hosted.PreemptionCount
+		}
+		return preemptionCount
+	}
+	initialCount, deadline := countPreemptions(), time.Now().Add(preemptionTimeout)
+	for countPreemptions() == initialCount && time.Now().Before(deadline) {
+		time.Sleep(2 * time.Millisecond)
+	}
+}

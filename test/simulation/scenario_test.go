@@ -1,0 +1,142 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+)
+
+const (
+	roundCount = 3
+	// roundDuration is the length of a round's arrivals. Faults start in its first half.
+	roundDuration = 8 * time.Second
+)
+
+// scenario is everything that a seed determines.
+type scenario struct {
+	settings
+	rounds []round
+}
+
+type settings struct {
+	Seed                                             uint64
+	ReplicaCount, ShardCount, ServerCount, SlotCount int
+	TimeScale                                        float64
+	CellCount, QuantumTokenCount                     int
+	Engine                                           string
+	RefuseWhenFull                                   bool
+	NetworkLatency, SyncLatency                      time.Duration
+	CheckpointInterval, LogRetention                 time.Duration
+}
+
+// round is a set of overlapping faults under load. The cluster recovers between rounds.
+type round struct {
+	seed   uint64
+	faults []fault
+	// isOutage marks faults on more than a minority of the replicas or a quarter of the servers.
+	isOutage bool
+	// isPermanent postpones the repairs until every client has ended.
+	isPermanent bool
+}
+
+type fault struct {
+	kind            *faultKind
+	target          targetRule
+	start, duration time.Duration
+	// seed determines the fault's remaining parameters.
+	seed uint64
+}
+
+func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit))).Truncate(time.Microsecond)
+}
+
+func generateScenario(seed uint64) *scenario {
+	random := newRandom(seed)
+	generated := &scenario{settings: settings{
+		Seed:               seed,
+		ReplicaCount:       drawElement(random, 3, 3, 3, 3, 3, 4, 5, 5, 5, 7),
+		ShardCount:         drawElement(random, 1, 2, 3, 5),
+		ServerCount:        drawElement(random, 4, 4, 8),
+		SlotCount:          drawElement(random, 3, 4),
+		TimeScale:          drawElement(random, 1.0, 2),
+		QuantumTokenCount:  drawElement(random, 32, 64, 256),
+		CellCount:          drawElement(random, 1, 1, 2),
+		Engine:             drawElement(random, "plain", "plain", "vllm", "sglang"),
+		RefuseWhenFull:     random.IntN(2) == 0,
+		NetworkLatency:     drawElement(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+		SyncLatency:        drawElement(random, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
+		CheckpointInterval: drawElement(random, 300*time.Millisecond, time.Second, 5*time.Second),
+		LogRetention:       drawElement(random, time.Second, 3*time.Second, time.Minute),
+	}}
+	for index := range roundCount {
+		next := generated.generateRound(random)
+		next.isPermanent = index == roundCount-1 && !next.isOutage && random.IntN(2) == 0
+		generated.rounds = append(generated.rounds, next)
+	}
+	return generated
+}
+
+func (s *settings) generateRound(random *rand.Rand) round {
+	generated := round{seed: random.Uint64(), isOutage: true}
+	minority := (s.ReplicaCount - 1) / 2
+	replicaFaultCount, serverFaultCount := minority, random.IntN(s.ServerCount/4+1)
+	switch random.IntN(12) {
+	case 0:
+		generated.faults = s.generateClusterPowerLoss(random)
+		return generated
+	case 1, 2:
+		replicaFaultCount += 1 + random.IntN(s.ReplicaCount-minority)
+	case 3:
+		serverFaultCount = s.ServerCount
+	default:
+		generated.isOutage = false
+	}
+	for len(generated.faults) < replicaFaultCount {
+		// No design survives the loss of the data of a majority.
+		if next := generateFault(random, replicaFaultKinds); !next.kind.losesData || len(generated.faults) < minority {
+			next.target = drawElement(random, anyTarget, shardLeader, cellHost, preemptingShardLeader, preemptingCellHost)
+			generated.faults = append(generated.faults, next)
+		}
+	}
+	for range serverFaultCount {
+		generated.faults = append(generated.faults, generateFault(random, serverFaultKinds))
+	}
+	return generated
+}
+
+func generateFault(random *rand.Rand, kinds []*faultKind) fault {
+	return fault{
+		kind: drawElement(random, kinds...), target: anyTarget, seed: random.Uint64(),
+		start:    time.Second + drawDuration(random, roundDuration/2-time.Second),
+		duration: drawDuration(random, drawElement(random, 300*time.Millisecond, 2*time.Second, roundDuration, roundDuration)),
+	}
+}
+
+func (s *settings) generateClusterPowerLoss(random *rand.Rand) []fault {
+	faults := make([]fault, s.ReplicaCount)
+	for index := range faults {
+		faults[index] = generateFault(random, []*faultKind{powerLoss, tornWrite})
+		faults[index].start = faults[0].start
+	}
+	return faults
+}
+
+func (s *scenario) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%+v", s.settings)
+	for index, round := range s.rounds {
+		fmt.Fprintf(&text, "\nround %d: outage=%t permanent=%t", index, round.isOutage, round.isPermanent)
+		for _, fault := range round.faults {
+			fmt.Fprintf(&text, "\n  at %s for %s: %s (%s)", fault.start, fault.duration, fault.kind.name, fault.target)
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/simserver"
+)
+
+// server is one generation server host. At most one fault at a time operates on it.
+type server struct {
+	cluster    *cluster
+	name       string
+	process    *simserver.Server
+	isTargeted atomic.Bool
+}
+
+var serverFaultKinds = []*faultKind{
+	{name: "server-crash", injectIntoServer: func(s *server, _ *rand.Rand) repairFunc {
+		s.killProcess()
+		return s.startProcess
+	}},
+	{name: "server-power-loss", injectIntoServer: func(s *server, _ *rand.Rand) repairFunc {
+		s.cluster.network.SetSilent(s.name, true)
+		s.killProcess()
+		return s.startProcess
+	}},
+	defineServerFault("server-hang", func(*rand.Rand) simserver.Faults { return simserver.Faults{Hang: true} }),
+	defineServerFault("server-slow", func(random *rand.Rand) simserver.Faults {
+		return simserver.Faults{SlowdownFactor: drawElement(random, 3.0, 10, 100)}
+	}),
+	defineServerFault("server-error", func(random *rand.Rand) simserver.Faults {
+		return simserver.Faults{ErrorStatus: drawElement(random, http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusServiceUnavailable)}
+	}),
+	defineServerFault("server-cut", func(random *rand.Rand) simserver.Faults {
+		return simserver.Faults{CutAfterTokenCount: 1 + random.IntN(30), CutMode: drawElement(random, simserver.ListCutModes()...)}
+	}),
+	defineServerFault("server-late-release", func(*rand.Rand) simserver.Faults { return simserver.Faults{ReleaseDelay: 3 * time.Second} }),
+}
+
+func defineServerFault(name string, drawFaults func(*rand.Rand) simserver.Faults) *faultKind {
+	return &faultKind{name: name, injectIntoServer: func(s *server, random *rand.Rand) repairFunc {
+		s.cluster.checkNoError(s.process.SetFaults(drawFaults(random)))
+		return func() { s.cluster.checkNoError(s.process.SetFaults(simserver.Faults{})) }
+	}}
+}
+
+func (s *server) getAddress() string { return s.name + ":8000" }
+
+func (s *server) startProcess() {
+	s.cluster.network.SetSilent(s.name, false)
+	s.cluster.checkNoError(s.listenAndServe())
+}
+
+func (s *server) listenAndServe() error {
+	c := s.cluster
+	quirks, err := simserver.GetEngineQuirks(c.Engine)
+	if err != nil {
+		return err
+	}
+	started, err := simserver.New(simserver.Options{
+		Name: s.name, SlotCount: c.SlotCount, RefuseWhenFull: c.RefuseWhenFull, TimeScale: c.TimeScale, Quirks: quirks, Log: c.attemptLog,
+	})
+	if err != nil {
+		return err
+	}
+	s.process = started
+	listener, err := c.network.Listen(s.getAddress())
+	if err == nil {
+		c.processes.Go(func() { _ = started.Serve(listener) }) // Serve fails when killProcess closes the listener.
+	}
+	return err
+}
+
+func (s *server) killProcess() {
+	s.cluster.network.Crash(s.name)
+	s.cluster.checkNoError(s.process.Close())
+}

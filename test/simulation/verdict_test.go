@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"lengthwise/internal/cell"
+	"lengthwise/internal/checker"
+	"lengthwise/internal/history"
+	"lengthwise/internal/simserver"
+	"lengthwise/internal/workload"
+)
+
+// checkAfterRepair runs every check that follows the last round, and stops the cluster.
+func (c *cluster) checkAfterRepair() {
+	c.clients.Wait()
+	c.checkNoError(waitUntilSuccess(c.checkSlotsFree))
+	c.checkServesAgain()
+	for _, recorded := range c.histories {
+		for _, request := range recorded.Requests {
+			c.clients.Go(func() { c.checkNoError(c.checkResult(recorded.Header, request)) })
+		}
+	}
+	c.clients.Wait()
+	c.stopAll()
+	c.checkPromises()
+}
+
+func (c *cluster) fetchCells() (cells []cell.CellStatus, err error) {
+	for _, r := range c.replicas {
+		status, err := r.fetchStatus()
+		if err != nil {
+			return nil, err
+		}
+		cells = append(cells, status.Cells...)
+	}
+	return cells, nil
+}
+
+// checkRecovered requires ready replicas and no ejected server, so that the faults of two rounds do not add up.
+func (c *cluster) checkRecovered() error {
+	cells, err := c.fetchCells()
+	for _, hosted := range cells {
+		for _, status := range hosted.Servers {
+			if status.State != cell.ServerHealthy && status.State != cell.ServerWarming {
+				return errors.Join(fmt.Errorf("%s has state=%s, expected it in service", status.URL, status.State), c.sendTrialRequest())
+			}
+		}
+	}
+	return cmp.Or(err, c.checkReady())
+}
+
+// sendTrialRequest supplies the traffic without which no ejected server is readmitted.
+func (c *cluster) sendTrialRequest() error {
+	const body = `{"model":"sim","max_tokens":8,"messages":[{"role":"user","content":"trial"}]}`
+	_, err := c.fetchBody(httpCall{method: http.MethodPost, address: c.replicas[0].Listen, path: chatPath, body: body}, callTimeout)
+	return err
+}
+
+func (c *cluster) checkSlotsFree() error {
+	if err := c.checkRecovered(); err != nil {
+		return err
+	}
+	for _, s := range c.servers {
+		if status := s.process.GetStatus(); status.RunningCount+status.ReleasingCount+status.QueuedCount > 0 {
+			return fmt.Errorf("%s has status=%+v, expected no attempt", s.name, status)
+		}
+	}
+	var slots cell.SlotCounts
+	cells, err := c.fetchCells()
+	for _, hosted := range cells {
+		if hosted.RunningCount+hosted.QueuedCount+hosted.PausedCount > 0 {
+			return fmt.Errorf("cell has status=%+v, expected no job", hosted)
+		}
+		slots.AddCounts(hosted.Slots)
+	}
+	if expected := (cell.SlotCounts{Free: c.ServerCount * c.SlotCount}); err == nil && slots != expected {
+		return fmt.Errorf("cells have slots=%+v, expected %+v", slots, expected)
+	}
+	return err
+}
+
+func (c *cluster) checkServesAgain() {
+	rows := make([]workload.TraceRow, 10)
+	for index := range rows {
+		rows[index] = workload.TraceRow{Offset: time.Duration(index) * pollInterval, InputTokenCount: 10, OutputTokenCount: 5}
+	}
+	recorded := c.startTrace(c.Seed, rows)
+	c.clients.Wait()
+	for _, request := range recorded.Requests {
+		if client := request.Clients[0]; client.Ending != history.Ending_COMPLETED {
+			c.checkNoError(fmt.Errorf("request to the repaired cluster ended as %q, expected completed", client.DescribeEnding()))
+		}
+	}
+}
+
+// checkResult requires the same stored result on every replica, and permits an error only during an outage.
+func (c *cluster) checkResult(header *history.Header, request *history.Request) error {
+	acceptance, client := request.FindAcceptance(), request.Clients[0]
+	if acceptance == nil {
+		// A client that has neither a key nor an ID cannot retry safely.
+		if request.Keyed && client.Ending != history.Ending_REFUSED {
+			return fmt.Errorf("keyed request with nonce=%d ended as %q, expected an ID or a refusal", request.Nonce, client.DescribeEnding())
+		}
+		return nil
+	}
+	result, err := c.fetchCommonResult(acceptance.RequestId)
+	for _, client := range request.Clients {
+		startTime, endTime := time.Unix(0, header.StartUnixNanos+request.ScheduledTime), time.Unix(0, header.StartUnixNanos+client.EndTime)
+		if client.Ending == history.Ending_EXPLICIT_ERROR && !c.overlapsOutage(startTime, endTime) {
+			return fmt.Errorf("request failed with code=%s outside an outage: %s", client.ErrorCode, result)
+		}
+	}
+	return err
+}
+
+func (c *cluster) overlapsOutage(startTime, endTime time.Time) bool {
+	return slices.ContainsFunc(c.outages, func(outage checker.Interval) bool { return startTime.Before(outage.End) && endTime.After(outage.Start) })
+}
+
+func (c *cluster) fetchCommonResult(requestID string) (expected []byte, err error) {
+	for _, r := range c.replicas {
+		var actual []byte
+		// This read may be the first to find a corrupt block. The replica then restarts and catches up.
+		if err := waitUntilSuccess(func() (err error) {
+			actual, err = c.fetchBody(httpCall{address: r.Listen, path: "/v1/requests/" + requestID}, callTimeout)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		if expected != nil && !bytes.Equal(actual, expected) {
+			return nil, fmt.Errorf("%s has result %s, expected %s", r.Name, actual, expected)
+		}
+		expected = actual
+	}
+	return expected, nil
+}
+
+func (c *cluster) checkPromises() {
+	var records []simserver.AttemptRecord
+	c.requireNoError(simserver.ReadAttemptLog(&c.attemptBuffer, func(record simserver.AttemptRecord) { records = append(records, record) }))
+	var total checker.Result
+	for _, recorded := range c.histories {
+		result := checker.Check(recorded, records, checker.Options{FaultsInjected: true, Outages: c.outages, SlotCount: c.SlotCount})
+		if result.CountViolations()+result.UnloggedCount > 0 {
+			c.checkNoError(fmt.Errorf("load that started at %s broke a promise:\n%s", formatTime(time.Unix(0, recorded.Header.StartUnixNanos)), result))
+		}
+		total.AcceptedCount += result.AcceptedCount
+		total.CompletedCount += result.CompletedCount
+		total.RefusedCount += result.RefusedCount
+		total.ContinuationCount += result.ContinuationCount
+	}
+	c.t.Logf("summary: faults=%d accepted=%d completed=%d refused=%d continuations=%d contended_operations=%d virtual_time=%s",
+		c.faultCount.Load(), total.AcceptedCount, total.CompletedCount, total.RefusedCount, total.ContinuationCount,
+		c.operations.countOperations(), formatTime(time.Now()))
+}
