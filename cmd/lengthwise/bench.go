@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -79,6 +80,7 @@ func (values *benchFlags) addClientFlags(command *cobra.Command) {
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 0, "give up after failing for this long (default 1m)")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 0, "give up this long after the last arrival (default 20m)")
 	flags.BoolVar(&options.AbandonUndrained, "abandon-undrained", false, "leave the requests that remain at --drain-timeout out of the figures, instead of failing them")
+	flags.BoolVar(&options.ExactGaps, "exact-gaps", false, "read the middle of long replies token by token instead of polling, at a higher CPU cost")
 	flags.StringVar(&values.partition, "partition", "0/1", "INDEX/COUNT, from 0: send only that part of the workload")
 	flags.StringVar(&values.startTime, "start-time", "", "common start of all partitions, in Unix seconds or RFC 3339")
 }
@@ -113,6 +115,9 @@ func runBench(command *cobra.Command, values benchFlags) (err error) {
 	options, figures := values.options, &history.ReportRecorder{}
 	if err := bench.CheckReachable(command.Context(), options); err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400) // Each collection delays the sends that it overlaps.
 	}
 	options.OnProgress = func(progress bench.Progress) { fmt.Fprintln(command.ErrOrStderr(), progress) }
 	options.Recorders = []history.Recorder{figures}

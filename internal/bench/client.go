@@ -129,7 +129,7 @@ func (client *client) handleStream(ctx context.Context, exchange *history.Exchan
 	}
 	if client.stopReadingDuration > 0 {
 		sleepUntil(ctx, time.Now().Add(client.stopReadingDuration))
-		client.stopReadingDuration, response.connection.lastReadTime = 0, time.Now()
+		client.stopReadingDuration, response.connection.socket.lastReadTime = 0, time.Now()
 	}
 	previousEventID := client.stream.lastEventID
 	err := client.stream.readEvents(response)

@@ -48,6 +48,9 @@ type Options struct {
 	// SendPrediction adds the header X-Predicted-Length, "short" or "long" as the
 	// prompt looks, for a target that can prioritize requests but cannot predict their length.
 	SendPrediction bool
+	// ExactGaps reads every token as it arrives. It is off because that multiplies the generator's CPU use; turn it
+	// on to time a long reply's gaps more precisely than four tokens. See journal/load-generator.md.
+	ExactGaps bool
 
 	// KeylessShare is the share of requests without an idempotency key. They are resumed by ID, and never sent twice.
 	KeylessShare float64

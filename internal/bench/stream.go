@@ -48,10 +48,11 @@ func (stream *streamVerifier) readEvents(response *response) error {
 		stream.reportTokens()
 	}()
 	var decoder sse.Decoder
-	buffer := make([]byte, readBufferSize)
+	buffer, socket := make([]byte, readBufferSize), response.connection.socket
 	for {
+		socket.setPollInterval(stream.selectPollInterval())
 		byteCount, readErr := response.Read(buffer)
-		now := int64(response.connection.lastReadTime.Sub(stream.request.runner.startTime))
+		now := int64(socket.lastReadTime.Sub(stream.request.runner.startTime))
 		for decoder.Feed(buffer[:byteCount]); decoder.Next(); {
 			stream.handleEvent(decoder.Event(), now)
 			if stream.disconnectTokenCount > 0 && stream.record.TokenCount >= stream.disconnectTokenCount {
@@ -63,6 +64,16 @@ func (stream *streamVerifier) readEvents(response *response) error {
 			return err
 		}
 	}
+}
+
+// selectPollInterval polls the middle of a long reply. Its first and last tokens, and all of a short reply, are timed exactly.
+func (stream *streamVerifier) selectPollInterval() time.Duration {
+	const exactHeadTokenCount, exactTailTokenCount, tokensPerPoll = 256, 32, 4
+	runner, tokenCount := stream.request.runner, stream.record.TokenCount
+	if runner.options.ExactGaps || tokenCount < exactHeadTokenCount || tokenCount >= stream.request.record.OutputTokenCount-exactTailTokenCount {
+		return 0
+	}
+	return tokensPerPoll * runner.cost.PerOutputToken
 }
 
 func (stream *streamVerifier) handleEvent(event *sse.Event, now int64) {

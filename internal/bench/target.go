@@ -87,10 +87,11 @@ func (target *target) acquireConnection(ctx context.Context) (*connection, error
 func (target *target) openConnection(ctx context.Context) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	socket, err := target.dial(ctx, "tcp", target.address)
+	dialed, err := target.dial(ctx, "tcp", target.address)
 	if err != nil {
 		return nil, err
 	}
+	socket := &socket{Conn: dialed}
 	if target.tlsConfig == nil {
 		return newConnection(socket, socket), nil
 	}
@@ -128,7 +129,7 @@ func (target *target) releaseConnection(released *connection) {
 func (target *target) closeIdleConnections(minIdleTime time.Duration) {
 	target.mutex.Lock()
 	idle, expiredCount := target.idleConnections, 0
-	for expiredCount < len(idle) && time.Since(idle[expiredCount].lastReadTime) >= minIdleTime {
+	for expiredCount < len(idle) && time.Since(idle[expiredCount].socket.lastReadTime) >= minIdleTime {
 		expiredCount++
 	}
 	target.idleConnections = idle[expiredCount:]

@@ -130,11 +130,13 @@ func (request *Request) BuildSample() (report.Sample, bool) {
 	if len(client.Exchanges) > 0 {
 		sample.SendLag = time.Duration(client.Exchanges[0].SendTime - request.ScheduledTime)
 	}
-	if client.Ending == Ending_REFUSED {
+	switch {
+	case client.StreamDefect != "":
+	case client.Ending == Ending_REFUSED:
 		sample.Outcome = report.Refused
-	} else if client.Ending == Ending_INTERRUPTED && client.StreamDefect == "" {
+	case client.Ending == Ending_INTERRUPTED:
 		sample.Outcome = report.Abandoned
-	} else if client.Ending == Ending_COMPLETED && client.StreamDefect == "" {
+	case client.Ending == Ending_COMPLETED:
 		sample.Outcome = report.Completed
 	}
 	return sample, !client.StoppedReading || sample.Outcome != report.Completed
