@@ -12,17 +12,22 @@ func (cell *cell) refreshLayout() {
 
 // refreshOwnership limits the cell to the servers that every live session assigns to it.
 // While sessions use different cell counts, a moving server has no owner instead of two.
-// A shard without a live session delays a move by recoveryTimeout, as it delays a new cell.
+// A shard without a current report delays the gain of servers by recoveryTimeout, as it delays a new cell.
 func (cell *cell) refreshOwnership() {
-	cellCounts := cell.collectCellCounts(cell.isLinkLive)
-	if !slices.Equal(cellCounts, cell.liveCellCounts) {
+	var cellCounts []int
+	isIncomplete := false
+	for _, link := range cell.links {
+		isLive := cell.isLinkLive(link)
+		if isLive {
+			cellCounts = append(cellCounts, link.cellCount)
+		}
+		isIncomplete = isIncomplete || !isLive || link.state != linkSynchronized || link.silentTickCount > heartbeatTickCount+1
+	}
+	if cellCounts = buildSortedSet(cellCounts); !slices.Equal(cellCounts, cell.liveCellCounts) {
 		cell.liveCellCounts, cell.moveDeadline = cellCounts, cell.now.Add(recoveryTimeout)
 	}
-	if cell.isRecovering() {
-		cell.moveDeadline = cell.now
-	}
-	if len(cellCounts) > 0 && cell.now.Before(cell.moveDeadline) {
-		cellCounts = cell.collectCellCounts(func(*sessionLink) bool { return true })
+	if isIncomplete && !cell.isRecovering() && cell.now.Before(cell.moveDeadline) {
+		cellCounts = buildSortedSet(slices.Concat(cellCounts, cell.cellCounts))
 	}
 	if len(cellCounts) > 0 && !slices.Equal(cellCounts, cell.cellCounts) {
 		cell.cellCounts = cellCounts
@@ -30,16 +35,9 @@ func (cell *cell) refreshOwnership() {
 	}
 }
 
-// collectCellCounts returns the sorted set of the matching links' cell counts. A shard that never reported counts as 1.
-func (cell *cell) collectCellCounts(matches func(*sessionLink) bool) []int {
-	var cellCounts []int
-	for _, link := range cell.links {
-		if cellCount := max(1, link.cellCount); matches(link) && !slices.Contains(cellCounts, cellCount) {
-			cellCounts = append(cellCounts, cellCount)
-		}
-	}
-	slices.Sort(cellCounts)
-	return cellCounts
+func buildSortedSet(values []int) []int {
+	slices.Sort(values)
+	return slices.Compact(values)
 }
 
 // assignServers recomputes the cell's servers. Those that it did not own before start in initialState.

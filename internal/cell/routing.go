@@ -152,20 +152,23 @@ func (link *cellLink) moveStrandedTickets() {
 	if len(link.pool.links) == 1 || isUsable && !link.isOverloaded() {
 		return
 	}
-	excluded := []*cellLink{link}
+	excluded, ticketCount := []*cellLink{link}, len(link.tickets)
 	for _, ticket := range link.tickets {
 		if ticket.state != ticketWaiting || time.Since(ticket.attachTime) < 2*answerTimeout {
 			continue
 		}
 		destination := link.pool.selectLink(ticket, excluded)
 		if destination == nil {
-			return
+			break
 		}
 		if link.shouldMove(ticket, destination) {
 			ticket.moveTo(destination)
 			link.adjustLoad(-1)
 			destination.adjustLoad(1)
 		}
+	}
+	if len(link.tickets) < ticketCount {
+		link.sendProgress() // The answer replaces the estimated load before the next tick.
 	}
 }
 
