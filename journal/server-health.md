@@ -31,6 +31,8 @@ that; it was not built, because it needs a valid prompt for every model and endp
   tokens. The most was then two in 15 runs.
 - *Slots blocked by a 429 can each expire after 10 s.* They expired together and were learned again together: 23 refused attempts.
   Expiring them one by one after the last 429 gave 11.
+- *The stream watchdog moves requests off a slow server.* A leader whose only stream is slow learns that speed as normal. The cell now
+  preempts such requests, and its median includes the last speed of idle servers.
 
 ## Slow start
 It applies only when most servers have been healthy for 4 s. Otherwise a cluster whose servers start after its gateways would

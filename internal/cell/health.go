@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"syscall"
 	"time"
 
@@ -31,11 +30,6 @@ const (
 	trialTokenCount = 32
 	// trialSelectionTimeout is the wait for a job that can afford a failure, after which any job may run the trial.
 	trialSelectionTimeout = time.Second
-
-	speedWindowDuration = 2 * time.Second
-	minSpeedSampleCount = 4
-	// slowServerFactor is the multiple of the cell's median token interval at which a server is ejected.
-	slowServerFactor = 6
 )
 
 // health is the state of one server's active checks and passive ejection.
@@ -216,48 +210,4 @@ func (cell *cell) applyCheckResult(server *server, err error, isTimeout bool) {
 		}
 	}
 	server.isCheckRunning, server.checkTime = false, cell.now.Add(interval*3/4+rand.N(interval/2))
-}
-
-// speedWindow sums the intervals between a server's progress reports.
-type speedWindow struct {
-	duration                time.Duration
-	tokenCount, sampleCount int
-}
-
-func (window *speedWindow) addSample(duration time.Duration, tokenCount int) {
-	window.duration += duration
-	window.tokenCount += tokenCount
-	window.sampleCount++
-}
-
-// getTokenInterval returns 0 if there are too few samples.
-func (window *speedWindow) getTokenInterval() time.Duration {
-	if window.sampleCount < minSpeedSampleCount {
-		return 0
-	}
-	return window.duration / time.Duration(window.tokenCount)
-}
-
-// ejectSlowServers compares each server with the median. A window with too few samples is extended.
-func (cell *cell) ejectSlowServers() {
-	cell.speedWindowStart = cell.now
-	var intervals []time.Duration
-	for _, server := range cell.servers {
-		if interval := server.speed.getTokenInterval(); interval > 0 {
-			intervals = append(intervals, interval)
-		}
-	}
-	slices.Sort(intervals)
-	for _, server := range cell.servers {
-		interval := server.speed.getTokenInterval()
-		if interval == 0 {
-			continue
-		}
-		server.speed = speedWindow{}
-		isSlow := interval > slowServerFactor*intervals[(len(intervals)-1)/2]
-		if isSlow && (server.trialJob != nil || server.isServing() && cell.canEjectServer()) {
-			// Level 1 would end with the server's next token.
-			cell.ejectServer(server, max(2, server.ejectionLevel+1), "token interval is "+interval.String())
-		}
-	}
 }

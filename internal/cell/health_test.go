@@ -77,6 +77,17 @@ func TestCrawlingServerIsEjected(t *testing.T) {
 	})
 }
 
+func TestLastRequestLeavesCrawlingServer(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 4, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
+		live := cluster.submitRequest(0, &testRequest{length: 600})
+		cluster.submitRequests(6, time.Second, 60)
+		time.Sleep(2 * speedWindowDuration)
+		cluster.runLocked(func() { cluster.getEngineLocked(live.openServer).fault = faultCrawling })
+		time.Sleep(15 * time.Second)
+		expectEqual(t, "finished requests", 7, cluster.countRequests(func(live *testRequest) bool { return live.isFinished }))
+	})
+}
+
 func TestBusyServerLosesAndRegainsCapacity(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 2, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
 		cluster.runLocked(func() { cluster.getEngineLocked(formatServerURL(0)).activeCount += 6 })

@@ -13,8 +13,9 @@ type job struct {
 	id   scheduler.JobID
 	link *sessionLink
 	// ticket is the state last reported in full. Its TokenCount, Continuable and HasFailed are kept current.
-	ticket     *TicketState
-	acceptTime time.Time
+	ticket        *TicketState
+	acceptTime    time.Time
+	evictionCount int
 
 	// server is nil while the job waits. The other fields describe the current attempt.
 	server          *server

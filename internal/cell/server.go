@@ -35,7 +35,9 @@ type server struct {
 	runningCount, producingCount int
 	foreign                      foreignSlots
 	speed                        speedWindow
-	published                    capacity
+	// tokenInterval is the result of the last complete speed window.
+	tokenInterval time.Duration
+	published     capacity
 }
 
 // capacity is a server's state as the scheduler knows it.
