@@ -75,14 +75,11 @@ func (service *Service) Subscribe(ctx context.Context, caller string, id request
 
 // Get returns the state of caller's request, including everything committed before the call.
 func (service *Service) Get(ctx context.Context, caller string, id request.ID) (request.View, error) {
-	view, err := service.readView(ctx, caller, id)
-	if err != nil {
+	if _, err := service.readView(ctx, caller, id); err != nil {
 		return request.View{}, err
 	}
+	// Even a terminal result needs the barrier, because it may have been deleted.
 	if err := service.waitForBarrier(ctx, id.Shard()); err != nil {
-		if view.IsFinished() {
-			return view, nil // A terminal result never changes.
-		}
 		return request.View{}, err
 	}
 	return service.readView(ctx, caller, id)

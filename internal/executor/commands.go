@@ -54,7 +54,7 @@ func (leader *leader) submit(ctx context.Context, sender string, command *Comman
 	if err != nil {
 		return nil, err
 	}
-	if id, err := leader.findDuplicate(command); id != nil || err != nil {
+	if id, err := leader.findDuplicate(sender, command); id != nil || err != nil {
 		releaseClaim()
 		return id, err
 	}
@@ -105,7 +105,7 @@ func (leader *leader) claim(ctx context.Context, accept *request.Accept) (releas
 }
 
 // findDuplicate returns the ID under which the command's request is already stored, or nil.
-func (leader *leader) findDuplicate(command *Command) ([]byte, error) {
+func (leader *leader) findDuplicate(sender string, command *Command) ([]byte, error) {
 	accept := command.GetSubmit()
 	if len(accept.KeyDigest) > 0 {
 		record, err := leader.state.FindKey(request.KeyDigest(accept.KeyDigest))
@@ -114,7 +114,8 @@ func (leader *leader) findDuplicate(command *Command) ([]byte, error) {
 		}
 		return record.GetId(), err
 	}
-	if !command.Repeated {
+	// A peer's command can be overtaken by its own repetition.
+	if !command.Repeated && sender == leader.service.name {
 		return nil, nil
 	}
 	if exists, err := leader.state.HasRequest(request.ID(accept.Id)); !exists {

@@ -16,7 +16,10 @@ const (
 	retryInterval    = 5 * time.Millisecond
 )
 
-var errNotCurrent = fmt.Errorf("this replica is catching up or cut off from the shard's leader: %w", request.ErrUnavailable)
+var (
+	errNotCurrent     = fmt.Errorf("this replica is catching up or cut off from the shard's leader: %w", request.ErrUnavailable)
+	errCommandPending = fmt.Errorf("the shard's leader refused the request, but may still accept an earlier copy of it: %w", request.ErrUnavailable)
+)
 
 // runCommand repeats command at the shard's current leader until it has a
 // definite reply, then waits until its effect is visible locally.
@@ -24,6 +27,7 @@ func (service *Service) runCommand(ctx context.Context, command *Command) (*Repl
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	shard := int(command.Shard)
+	var indeterminateTerm uint64
 	for service.options.Node.IsCurrent(shard) {
 		reply := service.sendCommand(ctx, command)
 		switch reply.Status {
@@ -32,9 +36,12 @@ func (service *Service) runCommand(ctx context.Context, command *Command) (*Repl
 		case ReplyStatus_KEY_CONFLICT:
 			return nil, request.ErrKeyConflict
 		case ReplyStatus_REFUSED:
+			if command.Term == indeterminateTerm {
+				return nil, errCommandPending
+			}
 			return nil, &request.RefusedError{Reason: reply.RefusalReason, RetryAfter: time.Duration(reply.RetryAfter)}
 		case ReplyStatus_INDETERMINATE:
-			command.Repeated = true
+			command.Repeated, indeterminateTerm = true, command.Term
 		}
 		select {
 		case <-time.After(retryInterval):

@@ -53,8 +53,8 @@ type cluster struct {
 	faultCount    atomic.Int64
 }
 
-func newCluster(t *testing.T, scenario *scenario, operations *operationLog) *cluster {
-	c := &cluster{settings: scenario.settings, t: t, operations: operations, corpus: workload.GenerateCorpus(scenario.Seed)}
+func newCluster(t *testing.T, settings settings, operations *operationLog) *cluster {
+	c := &cluster{settings: settings, t: t, operations: operations, corpus: workload.GenerateCorpus(settings.Seed)}
 	c.ctx, c.cancel = context.WithCancel(t.Context())
 	c.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: formatLogTime}))
 	c.network = memnet.New(memnet.Options{Seed: c.Seed, Latency: c.NetworkLatency, Jitter: c.NetworkLatency})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -37,11 +38,8 @@ func newFaultyDisk(files *vfs.MemFS, syncLatency time.Duration) *faultyDisk {
 	return disk
 }
 
-func (disk *faultyDisk) waitForSync() { time.Sleep(time.Duration(disk.syncLatency.Load())) }
-
-// interceptOperation delays only state tables: Pebble syncs other files under a mutex, and
-// a goroutine that waits for a mutex stops virtual time. It fails only those tables and the
-// write-ahead log: Pebble answers a failed manifest write by ending the whole process.
+// interceptOperation delays and fails only the write-ahead log. Pebble retries a failed
+// table without delay, and ends the whole process after a failed manifest write.
 func (disk *faultyDisk) interceptOperation(operation errorfs.Op) error {
 	if operation.Kind != errorfs.OpFileSync && operation.Kind != errorfs.OpFileSyncData {
 		return nil
@@ -49,14 +47,23 @@ func (disk *faultyDisk) interceptOperation(operation errorfs.Op) error {
 	if hook := disk.beforeSync.Load(); hook != nil {
 		(*hook)(operation.Path)
 	}
-	isStateTable := strings.HasPrefix(operation.Path, stateDirectory) && path.Ext(operation.Path) == ".sst"
-	if isStateTable {
-		disk.waitForSync()
+	if path.Ext(operation.Path) != ".log" || isClosingLogFile() {
+		return nil
 	}
-	if disk.isFailing.Load() && (isStateTable || path.Ext(operation.Path) == ".log") {
+	time.Sleep(time.Duration(disk.syncLatency.Load()))
+	if disk.isFailing.Load() {
 		return syscall.EIO
 	}
 	return nil
+}
+
+// isClosingLogFile reports whether the caller is Pebble's rotation of its write-ahead log. That
+// holds a mutex, so it must not sleep: a goroutine that waits for a mutex stops virtual time.
+func isClosingLogFile() bool {
+	var addresses [16]uintptr
+	return slices.ContainsFunc(addresses[:runtime.Callers(0, addresses[:])], func(address uintptr) bool {
+		return strings.HasSuffix(runtime.FuncForPC(address).Name(), "(*LogWriter).closeInternal")
+	})
 }
 
 func (disk *faultyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	clientHost  = "client"
-	chatPath    = "/v1/chat/completions"
-	callTimeout = 10 * time.Second
+	clientHost   = "client"
+	chatPath     = "/v1/chat/completions"
+	requestsPath = "/v1/requests/"
+	callTimeout  = 10 * time.Second
 	// statusTimeout is short, so that a silent replica does not delay the selection of a target.
 	statusTimeout = 100 * time.Millisecond
 )
@@ -76,6 +77,11 @@ func (c *cluster) fetchBody(call httpCall, timeout time.Duration) ([]byte, error
 		err = fmt.Errorf("%s%s: status=%d, expected 200: %s", call.address, call.path, reply.statusCode, reply.body)
 	}
 	return reply.body, err
+}
+
+func (r *replica) buildShortRequest() httpCall {
+	const body = `{"model":"sim","max_tokens":8,"messages":[{"role":"user","content":"Hello"}]}`
+	return httpCall{method: http.MethodPost, address: r.Listen, path: chatPath, body: body}
 }
 
 func (r *replica) fetchStatus() (status replicaStatus, err error) {

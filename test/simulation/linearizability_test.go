@@ -59,7 +59,7 @@ func (c *cluster) startContendingClients(seed uint64) {
 func (key *contendedKey) drawCall(random *rand.Rand) (httpCall, []step) {
 	key.mutex.Lock()
 	defer key.mutex.Unlock()
-	path := "/v1/requests/" + key.requestID
+	path := requestsPath + key.requestID
 	switch choice := random.IntN(10); {
 	case choice < 3 || key.requestID == "":
 		bodyIndex := drawElement(random, 0, 0, 0, 1)

@@ -61,7 +61,7 @@ func runSeed(t *testing.T, seed uint64) {
 	t.Log(scenario)
 	var operations operationLog
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, scenario, &operations)
+		c := newCluster(t, scenario.settings, &operations)
 		defer c.stopAll()
 		c.startAll()
 		for _, round := range scenario.rounds {

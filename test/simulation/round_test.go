@@ -29,7 +29,7 @@ func (c *cluster) runRound(current round) {
 	c.startContendingClients(current.seed)
 	var injectors sync.WaitGroup
 	for _, planned := range current.faults {
-		injectors.Go(func() { c.runFault(planned, current.isPermanent) })
+		injectors.Go(func() { c.runFault(planned, current) })
 	}
 	injectors.Wait()
 	time.Sleep(time.Until(startTime.Add(roundDuration)))
@@ -45,7 +45,7 @@ func (c *cluster) runRound(current round) {
 	}
 }
 
-func (c *cluster) runFault(planned fault, isPermanent bool) {
+func (c *cluster) runFault(planned fault, current round) {
 	time.Sleep(planned.start)
 	var repair repairFunc
 	random, logger := newRandom(planned.seed), c.logger.With("kind", planned.kind.name)
@@ -54,11 +54,14 @@ func (c *cluster) runFault(planned fault, isPermanent bool) {
 		logger, repair = logger.With("target", target.name), planned.kind.injectIntoServer(target, random)
 	} else {
 		target := c.claimReplica(c.findTarget(planned.target, random), random)
+		if current.isRolling {
+			defer target.isTargeted.Store(false)
+		}
 		logger, repair = logger.With("target", target.Name), planned.kind.injectIntoReplica(target, random)
 	}
 	c.faultCount.Add(1)
 	logger.Info("INJECTED")
-	if isPermanent {
+	if current.isPermanent {
 		c.clients.Wait()
 	} else {
 		time.Sleep(planned.duration)
@@ -75,12 +78,19 @@ func (c *cluster) claimServer(random *rand.Rand) *server {
 	}
 }
 
-// claimReplica returns candidate or, if that is nil or has another fault in this round, a random replica.
-func (c *cluster) claimReplica(candidate *replica, random *rand.Rand) *replica {
-	for candidate == nil || candidate.isTargeted.Swap(true) {
-		candidate = drawElement(random, c.replicas...)
+// claimReplica returns preferred or, if that is nil or has another fault, waits for a random replica without one.
+func (c *cluster) claimReplica(preferred *replica, random *rand.Rand) *replica {
+	order := random.Perm(len(c.replicas))
+	if preferred != nil && !preferred.isTargeted.Swap(true) {
+		return preferred
 	}
-	return candidate
+	for ; ; time.Sleep(pollInterval) {
+		for _, index := range order {
+			if !c.replicas[index].isTargeted.Swap(true) {
+				return c.replicas[index]
+			}
+		}
+	}
 }
 
 // findTarget returns nil if no reachable replica matches rule.

@@ -38,6 +38,8 @@ type round struct {
 	isOutage bool
 	// isPermanent postpones the repairs until every client has ended.
 	isPermanent bool
+	// isRolling lets a replica receive another fault right after a repair, before it has recovered.
+	isRolling bool
 }
 
 type fault struct {
@@ -88,7 +90,7 @@ func (s *settings) generateRound(random *rand.Rand) round {
 	generated := round{seed: random.Uint64(), isOutage: true}
 	minority := (s.ReplicaCount - 1) / 2
 	replicaFaultCount, serverFaultCount := minority, random.IntN(s.ServerCount/4+1)
-	switch random.IntN(12) {
+	switch random.IntN(14) {
 	case 0:
 		generated.faults = s.generateClusterPowerLoss(random)
 		return generated
@@ -96,6 +98,9 @@ func (s *settings) generateRound(random *rand.Rand) round {
 		replicaFaultCount += 1 + random.IntN(s.ReplicaCount-minority)
 	case 3:
 		serverFaultCount = s.ServerCount
+	case 4, 5:
+		generated.faults, generated.isRolling = s.generateRollingFaults(random), true
+		return generated
 	default:
 		generated.isOutage = false
 	}
@@ -129,11 +134,22 @@ func (s *settings) generateClusterPowerLoss(random *rand.Rand) []fault {
 	return faults
 }
 
+// generateRollingFaults returns many short faults that follow the leadership from replica to replica.
+func (s *settings) generateRollingFaults(random *rand.Rand) (faults []fault) {
+	for len(faults) < 3*s.ReplicaCount {
+		if next := generateFault(random, replicaFaultKinds); !next.kind.losesData || len(faults) == 0 {
+			next.target, next.start, next.duration = shardLeader, drawDuration(random, roundDuration), drawDuration(random, 2*time.Second)
+			faults = append(faults, next)
+		}
+	}
+	return faults
+}
+
 func (s *scenario) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%+v", s.settings)
 	for index, round := range s.rounds {
-		fmt.Fprintf(&text, "\nround %d: outage=%t permanent=%t", index, round.isOutage, round.isPermanent)
+		fmt.Fprintf(&text, "\nround %d: outage=%t permanent=%t rolling=%t", index, round.isOutage, round.isPermanent, round.isRolling)
 		for _, fault := range round.faults {
 			fmt.Fprintf(&text, "\n  at %s for %s: %s (%s)", fault.start, fault.duration, fault.kind.name, fault.target)
 		}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -48,18 +47,13 @@ func (c *cluster) checkRecovered() error {
 	for _, hosted := range cells {
 		for _, status := range hosted.Servers {
 			if status.State != cell.ServerHealthy && status.State != cell.ServerWarming {
-				return errors.Join(fmt.Errorf("%s has state=%s, expected it in service", status.URL, status.State), c.sendTrialRequest())
+				// An ejected server is readmitted only by a request that it completes.
+				_, trialError := c.fetchBody(c.replicas[0].buildShortRequest(), callTimeout)
+				return errors.Join(fmt.Errorf("%s has state=%s, expected it in service", status.URL, status.State), trialError)
 			}
 		}
 	}
 	return cmp.Or(err, c.checkReady())
-}
-
-// sendTrialRequest supplies the traffic without which no ejected server is readmitted.
-func (c *cluster) sendTrialRequest() error {
-	const body = `{"model":"sim","max_tokens":8,"messages":[{"role":"user","content":"trial"}]}`
-	_, err := c.fetchBody(httpCall{method: http.MethodPost, address: c.replicas[0].Listen, path: chatPath, body: body}, callTimeout)
-	return err
 }
 
 func (c *cluster) checkSlotsFree() error {
@@ -128,7 +122,7 @@ func (c *cluster) fetchCommonResult(requestID string) (expected []byte, err erro
 		var actual []byte
 		// This read may be the first to find a corrupt block. The replica then restarts and catches up.
 		if err := waitUntilSuccess(func() (err error) {
-			actual, err = c.fetchBody(httpCall{address: r.Listen, path: "/v1/requests/" + requestID}, callTimeout)
+			actual, err = c.fetchBody(httpCall{address: r.Listen, path: requestsPath + requestID}, callTimeout)
 			return err
 		}); err != nil {
 			return nil, err

@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// runScript calls script on an idle cluster of three replicas and one shard.
+func runScript(t *testing.T, script func(c *cluster, leader, follower *replica)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, settings{
+			Seed: 1, ReplicaCount: 3, ShardCount: 1, ServerCount: 4, SlotCount: 4, CellCount: 1,
+			TimeScale: 1, Engine: "plain", NetworkLatency: time.Millisecond,
+		}, &operationLog{})
+		defer c.stopAll()
+		c.startAll()
+		random := newRandom(c.Seed)
+		leader := c.claimReplica(c.findTarget(shardLeader, random), random)
+		script(c, leader, c.claimReplica(nil, random))
+	})
+}
+
+func (c *cluster) requireStatus(call httpCall, expected int) httpReply {
+	c.t.Helper()
+	reply, err := c.sendCall(call, callTimeout)
+	c.requireNoError(err)
+	if reply.statusCode != expected {
+		c.t.Fatalf("%s %s: status=%d, expected %d: %s", call.method, call.path, reply.statusCode, expected, reply.body)
+	}
+	return reply
+}
+
+func TestCutOffReplicaDoesNotReturnDeletedResult(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		path := requestsPath + c.requireStatus(follower.buildShortRequest(), http.StatusOK).requestID
+		follower.disconnectFromPeers(nil)
+		c.requireStatus(httpCall{method: http.MethodDelete, address: leader.Listen, path: path}, http.StatusOK)
+		c.requireStatus(httpCall{method: http.MethodGet, address: follower.Listen, path: path}, http.StatusServiceUnavailable)
+	})
+}
+
+// A 429 claims that nothing will run, but the leader may still accept a copy of the command that it has not answered.
+func TestRefusalAfterUnansweredCommandIsIndeterminate(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		follower.fillDisk(nil)
+		time.Sleep(time.Second)
+		c.requireStatus(follower.buildShortRequest(), http.StatusTooManyRequests)
+		time.AfterFunc(time.Second, follower.disconnectFrom(leader.Name))
+		c.requireStatus(follower.buildShortRequest(), http.StatusServiceUnavailable)
+	})
+}
