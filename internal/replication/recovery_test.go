@@ -71,7 +71,9 @@ func TestLeaderDiscardsAcknowledgementsOfLostEntries(t *testing.T) {
 			runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 1}, func(c *testCluster) {
 				c.pauseClients()
 				leader, forgetful, slow := c.replicas[0], c.replicas[1], c.replicas[2]
-				crashReplicas(c.replicas[3:]...)
+				// Replicas with stalled disks answer heartbeats, so the leader keeps its term.
+				c.replicas[3].syncDelay.Store(int64(time.Minute))
+				c.replicas[4].syncDelay.Store(int64(time.Minute))
 				slow.syncDelay.Store(int64(partialPollDelay))
 				if leaderSeesRestart {
 					slow.syncDelay.Store(int64(acknowledgementLifetime / 2))
@@ -81,6 +83,7 @@ func TestLeaderDiscardsAcknowledgementsOfLostEntries(t *testing.T) {
 				time.Sleep(50 * time.Millisecond)
 				crashReplicas(forgetful)
 				forgetful.disk = c.createDisk()
+				forgetful.syncDelay.Store(int64(time.Minute))
 				if leaderSeesRestart {
 					startReplicas(forgetful)
 				}
