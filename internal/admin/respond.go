@@ -1,14 +1,16 @@
 package admin
 
 import (
-	"context"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 
 	"lengthwise/internal/replication"
 	"lengthwise/internal/request"
+	"lengthwise/internal/settings"
 )
 
 // Error is a failed call. It is sent as {"error": {"message": ...}}.
@@ -32,13 +34,15 @@ func findErrorStatus(err error) int {
 		return known.Status
 	}
 	switch {
+	case errors.Is(err, settings.ErrInvalidChange):
+		return http.StatusBadRequest
 	case errors.Is(err, request.ErrNotFound):
 		return http.StatusNotFound
 	case errors.Is(err, request.ErrExpired):
 		return http.StatusGone
 	case errors.Is(err, replication.ErrInvalidMembership):
 		return http.StatusConflict
-	case errors.Is(err, request.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, replication.ErrClosed):
+	case errors.Is(err, request.ErrUnavailable), errors.Is(err, replication.ErrClosed):
 		return http.StatusServiceUnavailable
 	default:
 		return http.StatusInternalServerError
@@ -57,6 +61,26 @@ func writeJSON[Body any](writer http.ResponseWriter, status int, body Body) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
 	_ = json.NewEncoder(writer).Encode(body) // A failed write means that the client is gone.
+}
+
+// decodeBody refuses unknown fields, so that a misspelled change is not silently ignored.
+func decodeBody[Body any](call *http.Request) (body Body, err error) {
+	data, err := io.ReadAll(call.Body)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return body, newError(http.StatusRequestEntityTooLarge, "the request body exceeds %d bytes", maxBodyBytes)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	if err == nil {
+		err = decoder.Decode(&body)
+	}
+	if err == nil && decoder.More() {
+		err = errors.New("expected one value, found more data")
+	}
+	if err != nil {
+		return body, newError(http.StatusBadRequest, "invalid JSON body: %v", err)
+	}
+	return body, nil
 }
 
 // serveJSON adapts a function that returns the response body.

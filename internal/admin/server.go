@@ -17,7 +17,9 @@ import (
 
 	"lengthwise/internal/api"
 	"lengthwise/internal/cell"
+	"lengthwise/internal/executor"
 	"lengthwise/internal/replication"
+	"lengthwise/internal/settings"
 	"lengthwise/internal/store"
 	"lengthwise/internal/telemetry"
 	"lengthwise/internal/transport"
@@ -47,6 +49,7 @@ type Options struct {
 	Node      *replication.Node
 	Store     *store.Store
 	Cells     *cell.Service
+	Executor  *executor.Service
 	ClientAPI *api.Server
 	Recorder  *telemetry.Recorder
 	Registry  *prometheus.Registry
@@ -70,7 +73,10 @@ type DiskStatus struct {
 // Pool is one model's effective topology and the state of its upstream client.
 type Pool struct {
 	cell.Pool
-	Upstream upstream.Status
+	// Source is the pool without the live settings.
+	Source             settings.Pool
+	Upstream           upstream.Status
+	IsDiscoveryFailing bool
 }
 
 // Server is one replica's admin API.
@@ -88,6 +94,7 @@ func NewServer(options Options) *Server {
 	server := &Server{options: options, name: options.Transport.GetName(), startTime: time.Now()}
 	server.statusCache.permit = make(chan struct{}, 1)
 	options.Transport.HandleCall(kindReport, server.handleReportCall)
+	server.registerCollectors()
 	server.http = &http.Server{
 		Handler: server.buildHandler(), MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
@@ -101,6 +108,10 @@ func (server *Server) buildHandler() http.Handler {
 	protected.HandleFunc("GET /admin/v1/status", server.serveClusterStatus)
 	protected.Handle("GET /admin/v1/replica", serveJSON(func(*http.Request) (ReplicaStatus, error) { return server.getReplicaStatus(), nil }))
 	protected.Handle("GET /admin/v1/requests/{id}", serveJSON(server.getTimeline))
+	protected.Handle("GET /admin/v1/settings", serveJSON(func(*http.Request) (*Settings, error) { return server.getSettings() }))
+	protected.Handle("POST /admin/v1/settings", serveJSON(server.changeSettings))
+	protected.Handle("POST /admin/v1/replicas", serveJSON(server.addReplica))
+	protected.Handle("DELETE /admin/v1/replicas/{name}", serveJSON(server.removeReplica))
 	protected.Handle("GET /metrics", promhttp.HandlerFor(server.options.Registry, promhttp.HandlerOpts{}))
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
 	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -82,12 +82,14 @@ func mergePool(pool Pool, reports []memberReport) PoolStatus {
 		Last10Seconds: summarizeWindow(&activity.Last10Seconds), LastMinute: summarizeWindow(&activity.LastMinute),
 	}
 	for _, current := range cells {
+		status.IsIncomplete = status.IsIncomplete || current.IsRecovering
 		status.RunningCount += current.RunningCount
 		status.QueuedCount += current.QueuedCount
 		status.PausedCount += current.PausedCount
 		status.PreemptionCount += current.PreemptionCount
 	}
 	status.Servers, status.Slots = buildServerTable(mergeServers(pool.Servers, cells))
+	status.IsIncomplete = status.IsIncomplete || slices.Contains(status.Servers.States, ServerUnknown)
 	return status
 }
 

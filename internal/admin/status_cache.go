@@ -68,3 +68,10 @@ func (server *Server) serveClusterStatus(writer http.ResponseWriter, call *http.
 	header.Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = writer.Write(body) // A failed write means that the client is gone.
 }
+
+// discardStatus lets an operator see a change in the next status.
+func (cache *statusCache) discardStatus() {
+	cache.permit <- struct{}{}
+	cache.latest = encodedStatus{}
+	<-cache.permit
+}

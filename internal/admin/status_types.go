@@ -69,11 +69,13 @@ type PoolStatus struct {
 	Model  string `json:"model"`
 	Policy string `json:"policy"`
 	// Continuation is prefill or none, or auto until the probe concludes.
-	Continuation string          `json:"continuation"`
-	MaxWait      float64         `json:"max_wait_ms"`
-	MaxPause     float64         `json:"max_pause_ms"`
-	MaxSlowdown  float64         `json:"max_slowdown"`
-	CellCount    int             `json:"cell_count"`
+	Continuation string  `json:"continuation"`
+	MaxWait      float64 `json:"max_wait_ms"`
+	MaxPause     float64 `json:"max_pause_ms"`
+	MaxSlowdown  float64 `json:"max_slowdown"`
+	CellCount    int     `json:"cell_count"`
+	// IsIncomplete reports that a cell did not answer or is still recovering, so the counts may be too low.
+	IsIncomplete bool            `json:"is_incomplete"`
 	Slots        cell.SlotCounts `json:"slots"`
 	RunningCount int             `json:"running_count"`
 	// QueuedCount counts requests that wait for their first start, and PausedCount all other waiting requests.

@@ -74,9 +74,7 @@ func (server *Server) readRequest(ctx context.Context, id request.ID) (request.V
 	if id.Shard() >= len(shards) {
 		return request.View{}, request.ErrNotFound
 	}
-	ctx, cancel := context.WithTimeout(ctx, timelineBarrierTimeout)
-	defer cancel()
-	barrierError := server.options.Node.ReadBarrier(ctx, id.Shard())
+	barrierError := server.waitForMajority(ctx, id.Shard(), timelineBarrierTimeout)
 	caller, err := shards[id.Shard()].FindCaller(id)
 	if barrierError != nil && errors.Is(err, request.ErrNotFound) {
 		err = request.ErrUnavailable
@@ -90,6 +88,13 @@ func (server *Server) readRequest(ctx context.Context, id request.ID) (request.V
 	}
 	defer subscription.Close()
 	return subscription.Read()
+}
+
+// waitForMajority returns nil once this replica has applied everything that shard committed before the call.
+func (server *Server) waitForMajority(ctx context.Context, shard int, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return server.options.Node.ReadBarrier(ctx, shard)
 }
 
 func buildTimeline(id request.ID, view request.View, now time.Time) *Timeline {

@@ -52,7 +52,7 @@ func (call *call) runHandler(handle handler) {
 		_ = call.connection.SetReadDeadline(call.observation.StartTime.Add(limits.BodyTimeout))
 	}
 	var err error
-	if call.connection.exceedsLimit {
+	if call.connection.exceedsLimit || call.server.isDraining.Load() {
 		call.writer.Header().Set("Connection", "close")
 	}
 	if call.connection.exceedsLimit && call.observation.Route != healthRoute { // A failed liveness probe would restart a busy replica.

@@ -32,6 +32,7 @@ type Server struct {
 	batchBuffers     sync.Pool
 	largeBodyParsers *semaphore.Weighted
 
+	isDraining        atomic.Bool
 	connectionCount   atomic.Int64
 	streamCount       atomic.Int64
 	bufferedBodyBytes atomic.Int64
@@ -78,6 +79,14 @@ func (server *Server) Serve(listener net.Listener) error {
 		return err
 	}
 	return nil
+}
+
+// BeginDrain makes each later response close its connection, so that clients reconnect to another replica.
+func (server *Server) BeginDrain() { server.isDraining.Store(true) }
+
+// StopAccepting closes the listener and the idle connections, and waits until all calls have ended or ctx ends.
+func (server *Server) StopAccepting(ctx context.Context) {
+	_ = server.httpServer.Shutdown(ctx) // Close aborts the calls that remain.
 }
 
 // Close aborts every connection, so that clients resume elsewhere, and waits for all calls to return.

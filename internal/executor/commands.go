@@ -15,6 +15,7 @@ const maxUnappliedBytes = 32 << 20
 
 var (
 	errDiskFull = &request.RefusedError{Reason: "gateway disk is nearly full", RetryAfter: 30 * time.Second}
+	errDraining = &request.RefusedError{Reason: "the replica that would run it is shutting down, and it cannot be continued on another", RetryAfter: 2 * time.Second}
 	errBacklog  = &request.RefusedError{Reason: "replication is behind", RetryAfter: time.Second}
 )
 
@@ -147,6 +148,8 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 		return nil, errDiskFull
 	case leader.proposer.getUnappliedByteCount() > maxUnappliedBytes:
 		return nil, errBacklog
+	case leader.service.isDraining.Load() && (!accept.Spec.Continuable || !pool.Upstream.CanContinue()):
+		return nil, errDraining
 	}
 	view := request.NewView(&request.Entry{Clock: leader.proposer.readClock()}, accept, 0)
 	job := leader.newJob(view, pool, sender)

@@ -89,7 +89,8 @@ func (job *job) abort(failure *request.Failure) { job.cancel(&abortError{failure
 
 // acceptAndRun commits a new request, together with its first attempt if a slot is already granted.
 func (job *job) acceptAndRun(submitted *request.Accept, onAccepted func()) error {
-	accept := &request.Accept{Id: submitted.Id, Spec: submitted.Spec, KeyDigest: submitted.KeyDigest}
+	accept := &request.Accept{Id: submitted.Id, Spec: submitted.Spec.WithBody(submitted.Spec.Body), KeyDigest: submitted.KeyDigest}
+	accept.Spec.MaxWait = job.pool.MaxWait.Microseconds()
 	select {
 	case grant := <-job.ticket.Grants():
 		accept.Server = grant.Server
@@ -160,8 +161,9 @@ func (job *job) findFailure() *request.Failure {
 func (job *job) waitForSlot() error {
 	grants := job.ticket.Grants()
 	var startDeadline <-chan time.Time
+	maxWait := job.getMaxWait()
 	if job.view.StartTime == 0 {
-		remaining := job.pool.MaxWait - job.leader.proposer.measureSince(job.view.AcceptClock)
+		remaining := maxWait - job.leader.proposer.measureSince(job.view.AcceptClock)
 		if startDeadline = time.After(remaining); remaining <= 0 {
 			grants = nil
 		}
@@ -171,10 +173,19 @@ func (job *job) waitForSlot() error {
 		start := &request.Start{Serial: job.view.Serial, Attempt: job.view.AttemptCount + 1, Server: grant.Server}
 		return job.commit(&request.Record{Operation: &request.Record_Start{Start: start}})
 	case <-startDeadline:
-		job.abort(newStartTimeoutFailure(job.view.Spec.Model, job.pool.MaxWait))
+		if job.getMaxWait() <= maxWait {
+			job.abort(newStartTimeoutFailure(job.view.Spec.Model, maxWait))
+		}
 	case <-job.ctx.Done():
 	}
 	return nil
+}
+
+// getMaxWait returns the greater of the bound that admitted the request and the current
+// one, by which the cell schedules it, so that no change of the bound fails it.
+func (job *job) getMaxWait() time.Duration {
+	spec := job.view.Spec
+	return max(time.Duration(spec.MaxWait)*time.Microsecond, job.leader.service.options.GetPool(spec.Model).MaxWait)
 }
 
 func (job *job) commitStop(reason request.StopReason, isUnserved bool) error {

@@ -71,6 +71,8 @@ type Service struct {
 	disks   diskTracker
 	stop    context.CancelFunc
 	workers sync.WaitGroup
+
+	isDraining atomic.Bool
 }
 
 // New registers the service's handlers on options.Transport and starts its monitor.
@@ -143,6 +145,9 @@ func (service *Service) listLeaders(yield func(*leader) bool) {
 		}
 	}
 }
+
+// BeginDrain makes the shards led here refuse requests that the coming leader change would fail.
+func (service *Service) BeginDrain() { service.isDraining.Store(true) }
 
 // IsTransferSafe reports whether every generation that this replica runs for shard would survive a leader change.
 func (service *Service) IsTransferSafe(shard int) bool {

@@ -11,13 +11,17 @@ import (
 )
 
 func (replica *replica) startTelemetry() error {
+	exporter, err := telemetry.NewSpanExporter(replica.options.Getenv)
+	if err != nil {
+		return err
+	}
 	replica.registry = prometheus.NewRegistry()
-	replica.recorder = telemetry.NewRecorder(telemetry.Options{
-		Models:     replica.pools.models,
-		Registerer: replica.registry,
-		Logger:     replica.options.Logger,
-	})
-	replica.addCleanup(replica.recorder.Close)
+	options := telemetry.Options{ReplicaName: replica.addresses.Name, Registerer: replica.registry, SpanExporter: exporter, Logger: replica.options.Logger}
+	for _, pool := range replica.config.Pools {
+		options.Models = append(options.Models, pool.Model)
+	}
+	replica.recorder = telemetry.NewRecorder(options)
+	replica.addCloser("telemetry", replica.recorder.Close)
 	return nil
 }
 
@@ -53,6 +57,7 @@ func (replica *replica) startAdminAPI() error {
 		Node:      replica.node,
 		Store:     replica.store,
 		Cells:     replica.cells,
+		Executor:  replica.executor,
 		ClientAPI: replica.clientAPI,
 		Recorder:  replica.recorder,
 		Registry:  replica.registry,
@@ -60,13 +65,4 @@ func (replica *replica) startAdminAPI() error {
 	replica.addCloser("admin API", server.Close)
 	go func() { replica.serveErrors <- server.Serve(listener) }()
 	return nil
-}
-
-// ListPools implements admin.Replica.
-func (replica *replica) ListPools() []admin.Pool {
-	var pools []admin.Pool
-	for _, applied := range replica.pools.topology.Load().Pools {
-		pools = append(pools, admin.Pool{Pool: applied, Upstream: replica.pools.byModel[applied.Model].upstream.GetStatus()})
-	}
-	return pools
 }

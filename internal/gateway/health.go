@@ -7,12 +7,10 @@ import (
 	"time"
 
 	"lengthwise/internal/admin"
-	"lengthwise/internal/transport"
 )
 
 const (
 	healthInterval     = 250 * time.Millisecond
-	drainPollInterval  = 10 * time.Millisecond
 	defaultMinFreeDisk = 512 << 20
 )
 
@@ -35,7 +33,8 @@ func (replica *replica) CheckReady() error {
 
 func (replica *replica) startMonitors() error {
 	replica.startWorker(replica.monitorHealth)
-	replica.startWorker(replica.monitorTopology)
+	replica.startWorker(replica.logReadinessChanges)
+	replica.startTopologyMonitors()
 	return nil
 }
 
@@ -56,6 +55,20 @@ func (replica *replica) monitorHealth(ctx context.Context) {
 	})
 }
 
+func (replica *replica) logReadinessChanges(ctx context.Context) {
+	wasReady := false
+	repeatUntilDone(ctx, time.Second, func() {
+		err := replica.CheckReady()
+		switch {
+		case err == nil && !wasReady:
+			replica.options.Logger.Info("replica is ready")
+		case err != nil && wasReady && !errors.Is(err, errDraining):
+			replica.options.Logger.Warn("replica is not ready", "reason", err)
+		}
+		wasReady = err == nil
+	})
+}
+
 // GetDiskStatus implements admin.Replica.
 func (replica *replica) GetDiskStatus() admin.DiskStatus {
 	usage, err := replica.directory.fs.GetDiskUsage(replica.directory.path)
@@ -64,48 +77,6 @@ func (replica *replica) GetDiskStatus() admin.DiskStatus {
 	}
 	minFreeBytes := cmp.Or(uint64(replica.config.Limits.MinFreeDisk), min(defaultMinFreeDisk, usage.TotalBytes/4))
 	return admin.DiskStatus{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, IsFull: usage.AvailBytes < minFreeBytes}
-}
-
-// drain fails readiness and hands over leadership within shutdown_grace. It
-// first lets generations that a leader change would fail, and the connected
-// clients' replies, finish during four fifths of that time.
-func (replica *replica) drain() {
-	replica.isDraining.Store(true)
-	start, grace := time.Now(), replica.config.ShutdownGrace
-	replyDeadline := start.Add(grace * 4 / 5)
-	waitUntil(replyDeadline, func() bool { return replica.holdsForAllShards(replica.executor.IsTransferSafe) })
-	waitUntil(start.Add(grace*19/20), func() bool {
-		replica.node.SetLeadershipEligible(false)
-		return !replica.hasSuccessor() || replica.holdsForAllShards(func(shard int) bool { return !replica.isLeader(shard) })
-	})
-	waitUntil(replyDeadline, func() bool { return replica.clientAPI.GetStatus().StreamCount == 0 })
-}
-
-// hasSuccessor reports whether a majority remains connected without this replica.
-func (replica *replica) hasSuccessor() bool {
-	connectedCount := 0
-	for _, peer := range replica.transport.GetStatus() {
-		if peer.State == transport.Connected {
-			connectedCount++
-		}
-	}
-	return 2*connectedCount > len(replica.node.GetMembers())
-}
-
-func (replica *replica) holdsForAllShards(predicate func(shard int) bool) bool {
-	for shard := range replica.config.ShardCount {
-		if !predicate(shard) {
-			return false
-		}
-	}
-	return true
-}
-
-// waitUntil polls condition until it holds or deadline passes.
-func waitUntil(deadline time.Time, condition func() bool) {
-	for !condition() && time.Now().Before(deadline) {
-		time.Sleep(drainPollInterval)
-	}
 }
 
 // repeatUntilDone calls step now and after each interval until ctx ends.

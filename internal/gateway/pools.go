@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"lengthwise/internal/cell"
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
 	"lengthwise/internal/learner"
@@ -19,8 +18,6 @@ import (
 type poolSet struct {
 	models  []string
 	byModel map[string]*pool
-	// topology is the last one applied.
-	topology atomic.Pointer[cell.Topology]
 	// coalescing is the value of streams.coalescing.
 	coalescing   string
 	isCoalescing bool
@@ -31,9 +28,8 @@ type pool struct {
 	upstream  *upstream.Pool
 	predictor *predictor.Predictor
 	learner   *learner.Learner
-	// discoveredServers is the last successful result of discovery.
-	discoveredServers  []config.Server
-	isDiscoveryFailing bool
+
+	isDiscoveryFailing atomic.Bool
 	executorPool       atomic.Pointer[executor.Pool]
 }
 
@@ -48,7 +44,6 @@ func (replica *replica) openPools() error {
 		replica.pools.models = append(replica.pools.models, poolConfig.Model)
 		replica.pools.byModel[poolConfig.Model] = opened
 	}
-	replica.discoverServers(context.Background())
 	return nil
 }
 
@@ -61,7 +56,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &pool{config: poolConfig, discoveredServers: poolConfig.Servers}
+	opened := &pool{config: poolConfig}
 	if opened.predictor, err = poolConfig.Scheduler.LoadPredictor(); err != nil {
 		return nil, err
 	}
@@ -81,6 +76,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		Dial:              replica.options.Dial,
 		FirstTokenTimeout: poolConfig.FirstTokenTimeout,
 		StallTimeout:      poolConfig.StallTimeout,
+		BuildTraceparent:  replica.recorder.BuildTraceparent,
 		MaxOutputBytes:    int(replica.config.Limits.MaxOutputBytes),
 		Logger:            replica.options.Logger,
 	})

@@ -40,6 +40,7 @@ type replica struct {
 	executor  *executor.Service
 	clientAPI *api.Server
 
+	topology   topologyState
 	isDraining atomic.Bool
 	// serveErrors receives the result of each HTTP server.
 	serveErrors chan error
@@ -51,7 +52,7 @@ func runReplica(ctx context.Context, options Options, directory dataDirectory) e
 	replica := &replica{options: options, config: options.Config, directory: directory, serveErrors: make(chan error, 2)}
 	defer replica.close()
 	steps := []func() error{
-		replica.loadIdentity, replica.openStore, replica.openPools, replica.startTelemetry, replica.openTransport,
+		replica.loadIdentity, replica.openStore, replica.startTelemetry, replica.openPools, replica.openTransport,
 		replica.startReplication, replica.startMonitors, replica.startClientAPI, replica.startAdminAPI,
 	}
 	for _, step := range steps {
@@ -187,7 +188,6 @@ func (replica *replica) startReplication() (err error) {
 		Logger:        replica.options.Logger,
 	})
 	replica.addCleanup(replica.cells.Close)
-	replica.cells.Configure(replica.pools.applyTopology())
 	replica.executor = executor.New(executor.Options{
 		Node:            replica.node,
 		Store:           replica.store,
@@ -200,6 +200,7 @@ func (replica *replica) startReplication() (err error) {
 		Logger:          replica.options.Logger,
 	})
 	replica.addCleanup(replica.executor.Close)
+	replica.configureTopology()
 	replica.node.Start(replica.executor)
 	replica.addCloser("replication", replica.node.Close)
 	return nil

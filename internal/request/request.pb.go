@@ -212,7 +212,9 @@ type Spec struct {
 	// Predicted survival function of the reply length (predictor.Distribution).
 	Survival []float32 `protobuf:"fixed32,12,rep,packed,name=survival,proto3" json:"survival,omitempty"`
 	// W3C trace context of the client's call, if any.
-	Traceparent   string `protobuf:"bytes,13,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Traceparent string `protobuf:"bytes,13,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	// The pool's max_wait at admission, in microseconds.
+	MaxWait       int64 `protobuf:"varint,20,opt,name=max_wait,json=maxWait,proto3" json:"max_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *Spec) GetTraceparent() string {
 		return x.Traceparent
 	}
 	return ""
+}
+
+func (x *Spec) GetMaxWait() int64 {
+	if x != nil {
+		return x.MaxWait
+	}
+	return 0
 }
 
 // Usage counts a request's tokens across all attempts.
@@ -812,7 +821,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xc1\x03\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xdc\x03\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -829,7 +838,8 @@ const file_internal_request_request_proto_rawDesc = "" +
 	" \x01(\rR\x10promptTokenCount\x12!\n" +
 	"\faffinity_key\x18\v \x01(\x06R\vaffinityKey\x12\x1a\n" +
 	"\bsurvival\x18\f \x03(\x02R\bsurvival\x12 \n" +
-	"\vtraceparent\x18\r \x01(\tR\vtraceparent\"\x85\x01\n" +
+	"\vtraceparent\x18\r \x01(\tR\vtraceparent\x12\x19\n" +
+	"\bmax_wait\x18\x14 \x01(\x03R\amaxWait\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +

@@ -57,5 +57,6 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		AffinityKey:      spec.AffinityKey,
 		Survival:         spec.Survival,
 		Traceparent:      spec.Traceparent,
+		MaxWait:          spec.MaxWait,
 	}
 }

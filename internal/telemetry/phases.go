@@ -57,12 +57,18 @@ func ListPhases(summary *request.Summary, now time.Time) []Phase {
 			appendPhase(Phase{Kind: PhaseOmitted}, attempt.StartTime)
 		}
 		appendWait(attempt.StartTime)
-		phase := Phase{Kind: PhaseAttempt, AttemptNumber: omittedCount + index + 1, Server: attempt.Server, PrefixTokenCount: int(attempt.PrefixTokenCount)}
-		if attempt.StopReason != request.StopReason_NOT_STOPPED {
-			phase.StopReason = strings.ToLower(attempt.StopReason.String())
-		}
-		appendPhase(phase, cmp.Or(attempt.StopTime, endTime))
+		appendPhase(Phase{
+			Kind: PhaseAttempt, AttemptNumber: omittedCount + index + 1, Server: attempt.Server,
+			StopReason: formatStopReason(attempt.StopReason), PrefixTokenCount: int(attempt.PrefixTokenCount),
+		}, cmp.Or(attempt.StopTime, endTime))
 	}
 	appendWait(endTime)
 	return phases
+}
+
+func formatStopReason(reason request.StopReason) string {
+	if reason == request.StopReason_NOT_STOPPED {
+		return ""
+	}
+	return strings.ToLower(reason.String())
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 
 	"lengthwise/internal/api"
 	"lengthwise/internal/request"
@@ -29,9 +30,12 @@ const (
 
 // Options configures a Recorder. Models and Registerer are required.
 type Options struct {
-	Models     []string
-	Registerer prometheus.Registerer
-	Logger     *slog.Logger
+	ReplicaName string
+	Models      []string
+	Registerer  prometheus.Registerer
+	// SpanExporter turns tracing on. Close shuts it down.
+	SpanExporter sdktrace.SpanExporter
+	Logger       *slog.Logger
 }
 
 // Recorder collects one replica's telemetry. It is safe for concurrent use, and recording never blocks.
@@ -39,14 +43,20 @@ type Recorder struct {
 	ringByModel map[string]*windowRing
 	metrics     *requestMetrics
 	log         *eventLog
+	// tracer is nil if tracing is off.
+	tracer *tracer
 }
 
 // NewRecorder registers the metrics and starts the log writer.
 func NewRecorder(options Options) *Recorder {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
 	recorder := &Recorder{
 		ringByModel: map[string]*windowRing{},
 		metrics:     newRequestMetrics(options.Registerer, options.Models),
-		log:         startEventLog(cmp.Or(options.Logger, slog.Default())),
+		log:         startEventLog(options.Logger),
+	}
+	if options.SpanExporter != nil {
+		recorder.tracer = startTracer(options)
 	}
 	for _, model := range options.Models {
 		recorder.ringByModel[model] = &windowRing{origin: time.Now()}
@@ -54,8 +64,22 @@ func NewRecorder(options Options) *Recorder {
 	return recorder
 }
 
-// Close writes the pending log lines.
-func (recorder *Recorder) Close() { recorder.log.close() }
+// Close writes the pending log lines and spans.
+func (recorder *Recorder) Close() error {
+	recorder.log.close()
+	if recorder.tracer == nil {
+		return nil
+	}
+	return recorder.tracer.close()
+}
+
+// BuildTraceparent returns the trace context that an attempt sends to its server: that of the attempt's span, or with tracing off the client's.
+func (recorder *Recorder) BuildTraceparent(id request.ID, attemptNumber int, clientTraceparent string) string {
+	if recorder.tracer == nil {
+		return clientTraceparent
+	}
+	return recorder.tracer.buildTraceparent(id, attemptNumber, clientTraceparent)
+}
 
 // GetActivity returns this replica's recent statistics by model.
 func (recorder *Recorder) GetActivity() map[string]*Activity {
@@ -113,6 +137,9 @@ func (recorder *Recorder) RecordResult(summary *request.Summary, tokenCount int)
 	outcome := classifyOutcome(summary)
 	if outcome == outcomeFailed {
 		recorder.log.recordFailure(summary, tokenCount)
+	}
+	if recorder.tracer != nil {
+		recorder.tracer.recordSpans(summary, tokenCount)
 	}
 	ring := recorder.ringByModel[summary.Spec.Model]
 	if ring == nil {

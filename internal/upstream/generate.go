@@ -96,7 +96,7 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink)
 	pool.watchdog.addStream(progress)
 	defer pool.watchdog.removeStream(progress)
 
-	outcome := newStream(pool, attempt, body, continuable, progress, sink).run(ctx, buildHTTPRequest(attempt, body.data))
+	outcome := newStream(pool, attempt, body, continuable, progress, sink).run(ctx, pool.buildHTTPRequest(attempt, body.data))
 	if outcome.Err == nil {
 		return outcome
 	}
@@ -110,16 +110,20 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink)
 	return outcome
 }
 
-func buildHTTPRequest(attempt Attempt, body []byte) httpRequest {
+func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpRequest {
 	path := "/v1/chat/completions"
 	if attempt.Spec.Endpoint == request.Endpoint_COMPLETIONS {
 		path = "/v1/completions"
 	}
 	headers := "Content-Type: application/json\r\nAccept: text/event-stream\r\n"
+	traceparent := attempt.Spec.Traceparent
 	if attempt.ID != (request.ID{}) { // A probe has no ID.
+		if build := pool.options.BuildTraceparent; build != nil {
+			traceparent = build(attempt.ID, attempt.Number, traceparent)
+		}
 		headers += "X-Request-Id: " + attempt.ID.String() + "\r\nX-Lengthwise-Attempt: " + strconv.Itoa(attempt.Number) + "\r\n"
 	}
-	if traceparent := attempt.Spec.Traceparent; traceparent != "" && httpguts.ValidHeaderFieldValue(traceparent) {
+	if traceparent != "" && httpguts.ValidHeaderFieldValue(traceparent) {
 		headers += "Traceparent: " + traceparent + "\r\n"
 	}
 	return httpRequest{method: http.MethodPost, path: path, headers: headers, body: body}

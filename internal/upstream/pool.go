@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/request"
 	"lengthwise/internal/sse"
 )
 
@@ -54,7 +55,9 @@ type Options struct {
 	// MaxOutputBytes bounds a request's stored output, and MaxEventBytes one event of a server.
 	MaxOutputBytes int
 	MaxEventBytes  int
-	Logger         *slog.Logger
+	// BuildTraceparent returns an attempt's W3C trace context. The default is the client's.
+	BuildTraceparent func(id request.ID, attemptNumber int, clientTraceparent string) string
+	Logger           *slog.Logger
 }
 
 // Status is a snapshot of a Pool's state and counters.

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lengthwise/internal/admin"
+	"lengthwise/internal/config"
+	"lengthwise/internal/operator"
+)
+
+const (
+	adminAddressVariable = "LENGTHWISE_ADMIN"
+	defaultAdminAddress  = "127.0.0.1:9081"
+	// callTimeout is the default for one call, and waitTimeout for a command that waits for a drain or a catch-up.
+	callTimeout = 15 * time.Second
+	waitTimeout = 30 * time.Minute
+)
+
+// addOperatorAction gives command the flags that reach the admin API, and makes it call action.
+func addOperatorAction(command *cobra.Command, timeout time.Duration, action func(context.Context, operator.Console, []string) error) *cobra.Command {
+	var (
+		address string
+		trust   config.UpstreamTLS
+		console operator.Console
+	)
+	flags := command.Flags()
+	flags.StringVar(&address, "admin", cmp.Or(os.Getenv(adminAddressVariable), defaultAdminAddress),
+		"admin `address` or URL of any replica ($"+adminAddressVariable+"); $"+config.ClusterSecretVariable+" authenticates the calls")
+	flags.StringVar(&trust.CAFile, "ca-file", "", "PEM `file` with the authority of the admin certificate; implies HTTPS")
+	flags.DurationVar(&timeout, "timeout", timeout, "longest time to wait")
+	flags.BoolVar(&console.JSON, "json", false, "print JSON")
+	if command.ValidArgs == nil && command.ValidArgsFunction == nil {
+		command.ValidArgsFunction = cobra.NoFileCompletions
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		tlsConfig, err := trust.LoadConfig()
+		if err != nil {
+			return err
+		}
+		if console.Client, err = admin.NewClient(address, strings.TrimSpace(os.Getenv(config.ClusterSecretVariable)), tlsConfig); err != nil {
+			return err
+		}
+		console.Output = command.OutOrStdout()
+		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		defer cancel()
+		return action(ctx, console, arguments)
+	}
+	return command
+}
+
+// newCommandGroup returns a parent that, unlike cobra's default, fails on an unknown subcommand.
+func newCommandGroup(name, description string, children ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(group *cobra.Command, _ []string) error { return group.Help() }}
+	group.AddCommand(children...)
+	return group
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"lengthwise/internal/admin"
+	"lengthwise/internal/config"
+	"lengthwise/internal/operator"
+)
+
+func init() { rootCommand.AddCommand(newReplicaCommand()) }
+
+func newReplicaCommand() *cobra.Command {
+	list := addOperatorAction(&cobra.Command{Use: "list", Short: "Show the members and their health", Args: cobra.NoArgs},
+		callTimeout, func(ctx context.Context, console operator.Console, _ []string) error {
+			return console.ListReplicas(ctx)
+		})
+	remove := addOperatorAction(&cobra.Command{Use: "remove NAME", Short: "Remove a running or lost replica", Args: cobra.ExactArgs(1)},
+		waitTimeout, func(ctx context.Context, console operator.Console, arguments []string) error {
+			return console.RemoveReplica(ctx, arguments[0])
+		})
+	return newCommandGroup("replica", "List, add and remove the replicas of a running cluster", list, newReplicaAddCommand(), remove)
+}
+
+func newReplicaAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add NAME --config FILE",
+		Short: "Add a replica and wait until it has caught up",
+		Long:  "Add a replica and wait until it has caught up. First start it on an empty data directory, with a configuration that lists it.",
+		Args:  cobra.ExactArgs(1),
+	}
+	configPath := command.Flags().String("config", "", "configuration `file` that has the new replica's addresses")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return addOperatorAction(command, waitTimeout, func(ctx context.Context, console operator.Console, arguments []string) error {
+		loaded, err := config.Load(*configPath)
+		if err != nil {
+			return err
+		}
+		replica, err := loaded.FindReplica(arguments[0])
+		if err != nil {
+			return err
+		}
+		return console.AddReplica(ctx, admin.NewMember(replica))
+	})
+}

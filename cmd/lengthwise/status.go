@@ -1,0 +1,26 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"lengthwise/internal/operator"
+)
+
+func init() { rootCommand.AddCommand(newStatusCommand()) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status [REQUEST_ID]",
+		Short: "Show the health, load and latency of a cluster, or one request's timeline",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	requireHealthy := command.Flags().Bool("check", false, "exit with status 1 unless every replica, shard and server is available")
+	return addOperatorAction(command, callTimeout, func(ctx context.Context, console operator.Console, arguments []string) error {
+		if len(arguments) == 1 {
+			return console.PrintTimeline(ctx, arguments[0])
+		}
+		return console.PrintStatus(ctx, *requireHealthy)
+	})
+}

@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"lengthwise/internal/config"
+	"lengthwise/internal/replication"
+	"lengthwise/internal/request"
+	"lengthwise/internal/settings"
+)
+
+const (
+	// membershipTimeout bounds one call. The change continues afterwards, and the call may be repeated.
+	membershipTimeout = 30 * time.Second
+	// majorityTimeout outlasts the election after a silent failure.
+	majorityTimeout = 4 * time.Second
+)
+
+// Settings is the body of the responses of /admin/v1/settings.
+type Settings struct {
+	// Version increases with every change.
+	Version uint64 `json:"version"`
+	// Schedulers holds the effective value of every live key, by model.
+	Schedulers map[string]map[string]string `json:"schedulers"`
+	Overrides  settings.Overrides           `json:"overrides"`
+}
+
+// Membership is the body of the responses of /admin/v1/replicas.
+type Membership struct {
+	Members []Member `json:"members"`
+}
+
+func (server *Server) getSettings() (*Settings, error) {
+	stored := server.options.Executor.GetSettings()
+	overrides, err := settings.DecodeOverrides(stored.GetData())
+	if err != nil {
+		return nil, err
+	}
+	current := &Settings{Version: stored.GetVersion(), Schedulers: map[string]map[string]string{}, Overrides: overrides}
+	for _, pool := range server.options.Replica.ListPools() {
+		resolved, _ := overrides.ResolveScheduler(pool.Source) // The wiring logs the keys that it ignores.
+		current.Schedulers[pool.Model] = map[string]string{}
+		for _, key := range config.ListLiveSchedulerKeys() {
+			current.Schedulers[pool.Model][key] = resolved.FormatValue(key)
+		}
+	}
+	return current, nil
+}
+
+func (server *Server) changeSettings(call *http.Request) (*Settings, error) {
+	change, err := decodeBody[settings.Change](call)
+	if err != nil {
+		return nil, err
+	}
+	var sources []settings.Pool
+	for _, pool := range server.options.Replica.ListPools() {
+		sources = append(sources, pool.Source)
+	}
+	if err := server.options.Executor.UpdateSettings(call.Context(), settings.BuildUpdate(change, sources)); err != nil {
+		return nil, err
+	}
+	server.options.Logger.Info("operator changed the live settings", "change", change, "client", call.RemoteAddr)
+	server.statusCache.discardStatus()
+	return server.getSettings()
+}
+
+func (server *Server) addReplica(call *http.Request) (*Membership, error) {
+	member, err := decodeBody[Member](call)
+	if err != nil {
+		return nil, err
+	}
+	valid, err := config.NormalizeReplica(config.Replica{Name: member.Name, Listen: member.ListenAddress, Peer: member.PeerAddress, Admin: member.AdminAddress})
+	if err != nil {
+		return nil, newError(http.StatusBadRequest, "%v", err)
+	}
+	return server.changeMembership(call, "add", member.Name, func(ctx context.Context) error {
+		return server.options.Node.AddMember(ctx, replication.Member(NewMember(valid)))
+	})
+}
+
+// NewMember converts an entry of the configuration's replica list.
+func NewMember(replica config.Replica) Member {
+	return Member{Name: replica.Name, ListenAddress: replica.Listen, PeerAddress: replica.Peer, AdminAddress: replica.Admin}
+}
+
+func (server *Server) removeReplica(call *http.Request) (*Membership, error) {
+	name := call.PathValue("name")
+	return server.changeMembership(call, "remove", name, func(ctx context.Context) error { return server.options.Node.RemoveMember(ctx, name) })
+}
+
+func (server *Server) changeMembership(call *http.Request, operation, name string, change func(context.Context) error) (*Membership, error) {
+	server.options.Logger.Info("operator requested a membership change", "operation", operation, "member", name, "client", call.RemoteAddr)
+	ctx, cancel := context.WithTimeout(call.Context(), membershipTimeout)
+	defer cancel()
+	defer server.statusCache.discardStatus()
+	if server.waitForMajority(ctx, 0, majorityTimeout) != nil {
+		return nil, request.ErrUnavailable
+	}
+	if err := change(ctx); errors.Is(err, context.DeadlineExceeded) {
+		return nil, newError(http.StatusGatewayTimeout, "the change is still in progress; repeat the call to wait for it")
+	} else if err != nil {
+		return nil, err
+	}
+	membership := &Membership{}
+	for _, member := range server.options.Node.GetMembers() {
+		membership.Members = append(membership.Members, Member(member))
+	}
+	return membership, nil
+}

@@ -1,0 +1,134 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"lengthwise/internal/settings"
+)
+
+// pollInterval separates the calls of a Client that waits for a change to complete.
+const pollInterval = 250 * time.Millisecond
+
+// Client calls one replica's admin API. An error response is returned as an *Error.
+type Client struct {
+	baseURL, secret string
+	http            *http.Client
+}
+
+// NewClient accepts host:port or a URL as address. Without a scheme it uses HTTPS only if tlsConfig is set.
+func NewClient(address, secret string, tlsConfig *tls.Config) (*Client, error) {
+	baseURL := strings.TrimRight(strings.TrimSpace(address), "/")
+	switch {
+	case strings.Contains(baseURL, "://"):
+	case tlsConfig != nil:
+		baseURL = "https://" + baseURL
+	default:
+		baseURL = "http://" + baseURL
+	}
+	if parsed, err := url.Parse(baseURL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("invalid admin address %q, expected host:port or an http or https URL", address)
+	}
+	transport := &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
+	return &Client{baseURL: baseURL, secret: secret, http: &http.Client{Transport: transport}}, nil
+}
+
+// GetStatus returns the status of the whole cluster.
+func (client *Client) GetStatus(ctx context.Context) (*ClusterStatus, error) {
+	return sendCall[ClusterStatus](ctx, client, http.MethodGet, "status", nil)
+}
+
+// WaitForStatus polls until condition holds. If ctx ends first, it returns the context's error.
+func (client *Client) WaitForStatus(ctx context.Context, condition func(*ClusterStatus) bool) (*ClusterStatus, error) {
+	for ; ; time.Sleep(pollInterval) {
+		if status, err := client.GetStatus(ctx); err != nil || condition(status) {
+			return status, err
+		}
+	}
+}
+
+// GetTimeline returns the timeline of the request with the given ID.
+func (client *Client) GetTimeline(ctx context.Context, id string) (*Timeline, error) {
+	return sendCall[Timeline](ctx, client, http.MethodGet, "requests/"+url.PathEscape(id), nil)
+}
+
+// GetSettings returns the live settings as the replica has applied them.
+func (client *Client) GetSettings(ctx context.Context) (*Settings, error) {
+	return sendCall[Settings](ctx, client, http.MethodGet, "settings", nil)
+}
+
+// ChangeSettings returns the new settings once a majority has stored them.
+func (client *Client) ChangeSettings(ctx context.Context, change settings.Change) (*Settings, error) {
+	body, err := json.Marshal(change)
+	if err != nil {
+		return nil, err
+	}
+	return sendCall[Settings](ctx, client, http.MethodPost, "settings", body)
+}
+
+// AddReplica returns once member votes in every shard.
+func (client *Client) AddReplica(ctx context.Context, member Member) error {
+	body, err := json.Marshal(member)
+	if err != nil {
+		return err
+	}
+	return client.changeMembership(ctx, http.MethodPost, "replicas", body)
+}
+
+// RemoveReplica returns once the named replica has left every shard.
+func (client *Client) RemoveReplica(ctx context.Context, name string) error {
+	return client.changeMembership(ctx, http.MethodDelete, "replicas/"+url.PathEscape(name), nil)
+}
+
+// changeMembership repeats the call while the change is in progress.
+func (client *Client) changeMembership(ctx context.Context, method, path string, body []byte) error {
+	for ; ; time.Sleep(pollInterval) {
+		_, err := sendCall[Membership](ctx, client, method, path, body)
+		if response, ok := errors.AsType[*Error](err); !ok || response.Status != http.StatusGatewayTimeout {
+			return err
+		}
+	}
+}
+
+func sendCall[Result any](ctx context.Context, client *Client, method, path string, body []byte) (*Result, error) {
+	call, err := http.NewRequestWithContext(ctx, method, client.baseURL+"/admin/v1/"+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	call.Header.Set("Content-Type", "application/json")
+	if client.secret != "" {
+		call.Header.Set("Authorization", "Bearer "+client.secret)
+	}
+	response, err := client.http.Do(call)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, readError(response)
+	}
+	var result Result
+	if err := json.NewDecoder(response.Body).Decode(&result); err != nil {
+		return nil, fmt.Errorf("decode the response of %s: %w", call.URL, err)
+	}
+	return &result, nil
+}
+
+func readError(response *http.Response) error {
+	data, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes)) // A truncated body is quoted below.
+	var body errorBody
+	if response.Header.Get("Content-Security-Policy") == "" || json.Unmarshal(data, &body) != nil || body.Error == nil {
+		return fmt.Errorf("%s is not a replica's admin API: status %d, body %.120q", response.Request.URL, response.StatusCode, data)
+	}
+	body.Error.Status = response.StatusCode
+	return body.Error
+}

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lengthwise/internal/transport"
+)
+
+const drainPollInterval = 10 * time.Millisecond
+
+// The deadlines of a shutdown, as fractions of shutdown_grace.
+const (
+	// listenerDeadline gives a load balancer time to notice the failed readiness check,
+	// and leaves the last accepted call time to receive its request ID.
+	listenerDeadline = 0.5
+	// generationDeadline bounds the wait for generations that a leader change would fail.
+	generationDeadline = 0.8
+	replyDeadline      = 0.9
+	transferDeadline   = 0.95
+)
+
+// drain fails readiness, then hands over leadership and clients within shutdown_grace.
+func (replica *replica) drain() {
+	start, grace := time.Now(), replica.config.ShutdownGrace
+	computeDeadline := func(fraction float64) time.Time { return start.Add(time.Duration(fraction * float64(grace))) }
+	replica.options.Logger.Info("shutting down", "shutdown_grace", grace.String())
+	replica.isDraining.Store(true)
+	var steps sync.WaitGroup
+	steps.Go(func() {
+		replica.transferLeadership(computeDeadline(generationDeadline), computeDeadline(transferDeadline))
+	})
+	steps.Go(func() { replica.drainClients(computeDeadline(listenerDeadline), computeDeadline(replyDeadline)) })
+	steps.Wait()
+	replica.options.Logger.Info("replica drained", "aborted_stream_count", replica.clientAPI.GetStatus().StreamCount)
+}
+
+func (replica *replica) transferLeadership(generationDeadline, transferDeadline time.Time) {
+	replica.executor.BeginDrain()
+	waitUntil(generationDeadline, func() bool { return replica.holdsForAllShards(replica.executor.IsTransferSafe) })
+	waitUntil(transferDeadline, func() bool {
+		replica.node.SetLeadershipEligible(false) // Repeated, because the health monitor may have raced with isDraining.
+		return !replica.hasSuccessor() || replica.holdsForAllShards(replica.hasRemoteLeader)
+	})
+}
+
+// hasRemoteLeader is false during an election, which may need this replica's vote.
+func (replica *replica) hasRemoteLeader(shard int) bool {
+	name, _ := replica.node.GetLeader(shard)
+	return name != "" && name != replica.addresses.Name
+}
+
+// drainClients lets calls end by themselves. Streams that remain are aborted at exit and resume on another replica.
+func (replica *replica) drainClients(listenerDeadline, replyDeadline time.Time) {
+	replica.clientAPI.BeginDrain()
+	waitUntil(listenerDeadline, func() bool { return replica.clientAPI.GetStatus().ConnectionCount == 0 })
+	ctx, cancel := context.WithDeadline(context.Background(), replyDeadline)
+	defer cancel()
+	replica.clientAPI.StopAccepting(ctx)
+}
+
+// hasSuccessor reports whether a majority remains connected without this replica.
+func (replica *replica) hasSuccessor() bool {
+	connectedCount := 0
+	for _, peer := range replica.transport.GetStatus() {
+		if peer.State == transport.Connected {
+			connectedCount++
+		}
+	}
+	return 2*connectedCount > len(replica.node.GetMembers())
+}
+
+func (replica *replica) holdsForAllShards(predicate func(shard int) bool) bool {
+	for shard := range replica.config.ShardCount {
+		if !predicate(shard) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitUntil polls condition until it holds or deadline passes.
+func waitUntil(deadline time.Time, condition func() bool) {
+	for !condition() && time.Now().Before(deadline) {
+		time.Sleep(drainPollInterval)
+	}
+}
