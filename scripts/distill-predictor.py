@@ -125,7 +125,7 @@ class PromptGenerator:
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("log", help="JSON Lines file, plain or .gz")
-    parser.add_argument("--count", type=int, default=200_000, help="number of rows to write to standard output")
+    parser.add_argument("--count", type=int, default=15 * LABELING_CHUNK_SIZE, help="number of rows to write to standard output")
     parser.add_argument("--teacher", default="sentence-transformers/all-MiniLM-L6-v2", help="BERT-style model name or directory")
     arguments = parser.parse_args()
     random.seed(1)

@@ -51,7 +51,7 @@ func (n *network) computeScore(text *textFeatures) float32 {
 // that size. This extends to sizes and languages that the training data lacks.
 const (
 	minAnchorTokenCount = 100
-	anchorWeight        = 0.7
+	anchorWeight        = 0.85
 )
 
 func (o *outputLayer) computeScore(hidden *hiddenVector, statedTokenCount float32) float32 {
@@ -60,6 +60,7 @@ func (o *outputLayer) computeScore(hidden *hiddenVector, statedTokenCount float3
 		score += max(activation, 0) * o.Weights[unit]
 	}
 	if statedTokenCount >= minAnchorTokenCount {
+		score = max(score, convertToScore(minAnchorTokenCount)) // The network can extrapolate to 0 on unfamiliar prompts.
 		score += anchorWeight * (convertToScore(statedTokenCount) - score)
 	}
 	return score
