@@ -20,6 +20,7 @@ const (
 // pacer decides when a replica's proposers flush. It flushes all of them
 // together, so that their entries share one message per peer and one fsync.
 type pacer struct {
+	flushAll      func()
 	urgentLimiter *rate.Limiter
 
 	mutex         sync.Mutex
@@ -30,13 +31,8 @@ type pacer struct {
 }
 
 func newPacer(flushAll func()) *pacer {
-	created := &pacer{urgentLimiter: rate.NewLimiter(clusterUrgentRate, urgentBurst)}
-	created.timer = time.AfterFunc(time.Hour, func() {
-		created.mutex.Lock()
-		created.lastFlushTime, created.deadline = time.Now(), time.Time{}
-		created.mutex.Unlock()
-		flushAll()
-	})
+	created := &pacer{flushAll: flushAll, urgentLimiter: rate.NewLimiter(clusterUrgentRate, urgentBurst)}
+	created.timer = time.AfterFunc(time.Hour, created.flush)
 	created.timer.Stop()
 	return created
 }
@@ -53,6 +49,23 @@ func (pacer *pacer) requestUrgentFlush() bool {
 	}
 	pacer.scheduleFlush(time.Duration(float64(time.Second) / float64(pacer.urgentLimiter.Limit())))
 	return false
+}
+
+// flushAfter postpones a new flush until sweep has returned, or for batchInterval at most.
+func (pacer *pacer) flushAfter(sweep func()) {
+	pacer.mutex.Lock()
+	pacer.lastFlushTime = time.Now()
+	pacer.mutex.Unlock()
+	sweep()
+	pacer.flush()
+}
+
+func (pacer *pacer) flush() {
+	pacer.mutex.Lock()
+	pacer.timer.Stop()
+	pacer.lastFlushTime, pacer.deadline = time.Now(), time.Time{}
+	pacer.mutex.Unlock()
+	pacer.flushAll()
 }
 
 // scheduleFlush ensures a flush at most interval after the previous one, so an idle replica flushes at once.

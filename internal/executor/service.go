@@ -126,6 +126,9 @@ func (service *Service) OnApply(shard int, term, sequence uint64) {
 	}
 }
 
+// RunSweep is the upstream pools' Options.RunSweep. It proposes the sweep's tokens together, as soon as it ends.
+func (service *Service) RunSweep(sweep func()) { service.pacer.flushAfter(sweep) }
+
 // getLeader returns the shard's local leader if it has recovered and is not deposed, and otherwise nil.
 func (service *Service) getLeader(shard int) *leader {
 	if shard >= len(service.leaders) {

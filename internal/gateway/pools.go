@@ -77,6 +77,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		FirstTokenTimeout: poolConfig.FirstTokenTimeout,
 		StallTimeout:      poolConfig.StallTimeout,
 		BuildTraceparent:  replica.recorder.BuildTraceparent,
+		RunSweep:          func(sweep func()) { replica.executor.RunSweep(sweep) },
 		MaxOutputBytes:    int(replica.config.Limits.MaxOutputBytes),
 		Logger:            replica.options.Logger,
 	})

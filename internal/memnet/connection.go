@@ -39,27 +39,36 @@ func (n *Network) addConnectionLocked(local address) *connection {
 	return c
 }
 
-func (c *connection) Read(buffer []byte) (int, error) {
+func (c *connection) Read(buffer []byte) (int, error) { return c.read(buffer, true) }
+
+// TryRead implements nonblocking.Conn.
+func (c *connection) TryRead(buffer []byte) (int, error) { return c.read(buffer, false) }
+
+func (c *connection) read(buffer []byte, mayWait bool) (int, error) {
 	c.network.mutex.Lock()
 	defer c.network.mutex.Unlock()
 	for {
 		if err := c.checkUsableLocked("read", c.readDeadline); err != nil || len(buffer) == 0 {
 			return 0, err
 		}
+		var wakeTime time.Time
 		switch {
 		case !c.canReceiveLocked():
-			c.waitLocked(c.readDeadline)
 		case len(c.inbound) > 0 && hasPassed(c.inbound[0].arrivalTime):
 			return c.copyArrivedLocked(buffer), nil
 		case len(c.inbound) > 0:
-			c.waitLocked(c.readDeadline, c.inbound[0].arrivalTime)
+			wakeTime = c.inbound[0].arrivalTime
 		case !hasPassed(c.peerCloseTime):
-			c.waitLocked(c.readDeadline, c.peerCloseTime)
+			wakeTime = c.peerCloseTime
 		case c.peer.reset:
 			return 0, newOperationError("read", c.peer.address, syscall.ECONNRESET)
 		default:
 			return 0, io.EOF
 		}
+		if !mayWait {
+			return 0, os.ErrDeadlineExceeded
+		}
+		c.waitLocked(c.readDeadline, wakeTime)
 	}
 }
 
@@ -80,7 +89,15 @@ func (c *connection) copyArrivedLocked(buffer []byte) int {
 	return total
 }
 
-func (c *connection) Write(data []byte) (int, error) {
+func (c *connection) Write(data []byte) (int, error) { return c.write(data, true) }
+
+// TryWrite implements nonblocking.Conn.
+func (c *connection) TryWrite(data []byte) int {
+	total, _ := c.write(data, false) // The next Write repeats the error.
+	return total
+}
+
+func (c *connection) write(data []byte, mayWait bool) (int, error) {
 	c.network.mutex.Lock()
 	defer c.network.mutex.Unlock()
 	for total := 0; ; {
@@ -100,7 +117,7 @@ func (c *connection) Write(data []byte) (int, error) {
 			c.peer.changed.Broadcast()
 			total += size
 		}
-		if total == len(data) {
+		if total == len(data) || !mayWait {
 			return total, nil
 		}
 		c.waitLocked(c.writeDeadline, peerCloseTime)

@@ -44,17 +44,6 @@ type connection struct {
 	idleElement *list.Element
 }
 
-// hasBacklog reports whether received data is probably unread.
-func (connection *connection) hasBacklog() bool {
-	socket := connection.socket
-	if connection.transport != socket { // TLS returns one record at a time from its own buffer.
-		socket.nonBlocking = true
-		_, _ = connection.reader.Peek(1) // TLS repeats a permanent error on the next read.
-		socket.nonBlocking = false
-	}
-	return socket.filledBuffer || connection.reader.Buffered() > 0
-}
-
 // close closes the socket without a TLS alert, whose write could block.
 func (connection *connection) close() { _ = connection.socket.Close() }
 

@@ -57,7 +57,9 @@ type Options struct {
 	MaxEventBytes  int
 	// BuildTraceparent returns an attempt's W3C trace context. The default is the client's.
 	BuildTraceparent func(id request.ID, attemptNumber int, clientTraceparent string) string
-	Logger           *slog.Logger
+	// RunSweep, if set, must call sweep, which appends to many sinks in a row. It lets their owner treat that output as one batch.
+	RunSweep func(sweep func())
+	Logger   *slog.Logger
 }
 
 // Status is a snapshot of a Pool's state and counters.
@@ -85,6 +87,8 @@ type Pool struct {
 
 	servers            atomic.Pointer[[]string]
 	coalescingInterval atomic.Int64
+	// streamCount is the number of responses being relayed.
+	streamCount atomic.Int64
 	// isLlamaCpp is set once a reply has carried llama.cpp's timings.
 	isLlamaCpp atomic.Bool
 
@@ -101,8 +105,12 @@ func NewPool(options Options) *Pool {
 	if options.Dial == nil {
 		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The watchdog detects dead peers.
 	}
+	if options.RunSweep == nil {
+		options.RunSweep = func(sweep func()) { sweep() }
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	pool := &Pool{options: options, connections: newConnectionPool(options), watchdog: newWatchdog(options), startTime: time.Now(), stop: stop}
+	pool.sweepers.runSweep = options.RunSweep
 	pool.servers.Store(new([]string))
 	pool.prober = newProber(pool)
 	pool.goroutines.Go(func() { pool.runMaintenance(ctx) })

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -28,10 +27,9 @@ type stream struct {
 	sink     Sink
 	progress *streamProgress
 
-	decoder         sse.Decoder
-	parser          chunkParser
-	buffer          outputBuffer
-	coalescingTimer *time.Timer
+	decoder sse.Decoder
+	parser  chunkParser
+	buffer  outputBuffer
 
 	// tokenCount counts this attempt's tokens, held ones included.
 	tokenCount int
@@ -75,18 +73,14 @@ func (stream *stream) run(ctx context.Context, httpRequest httpRequest) Outcome 
 
 // relayBody returns the error that ended the stream. The first token never waits for a sweeper.
 func (stream *stream) relayBody(ctx context.Context, response *response) (err error) {
-	for err == nil && stream.tokenCount == 0 {
-		err = stream.relayRead(response)
-	}
-	for mayUseSweeper := true; err == nil; {
-		isCoalesced := stream.getCoalescingInterval() > 0
-		if mayUseSweeper && !isCoalesced {
-			err = stream.relayOnSweeper(ctx, response)
+	stream.pool.streamCount.Add(1)
+	defer stream.pool.streamCount.Add(-1)
+	for maySweep := true; err == nil; {
+		if maySweep && stream.shouldSweep(response.connection.socket) {
+			err, maySweep = stream.relayOnSweeper(ctx, response), false
 		} else {
-			stream.waitForCoalescing(ctx, response.connection)
 			err = stream.relayRead(response)
 		}
-		mayUseSweeper = isCoalesced
 	}
 	return err
 }

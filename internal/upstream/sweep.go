@@ -1,97 +1,58 @@
 package upstream
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
-	"runtime"
-	"slices"
-	"sync"
+	"time"
 )
 
-// socketsPerSweeper is the load past which another sweeper starts, about half a core at 30 ms a token.
-const socketsPerSweeper = 1000
+const (
+	// CoalescingThreshold is the reply length in tokens past which SetCoalescing applies.
+	CoalescingThreshold = 256
+	// MaxCoalescingInterval bounds the argument of SetCoalescing.
+	MaxCoalescingInterval = 250 * time.Millisecond
 
-// errSweepEnded returns a socket that is still in use to its stream's goroutine.
+	// minSweptStreamCount is the number of streams from which sweeping saves enough CPU to justify its delay.
+	minSweptStreamCount = 16
+	// maxReadsPerSweep keeps one fast stream from delaying the others.
+	maxReadsPerSweep = 64
+)
+
+// errSweepEnded returns a stream that is still running to its own goroutine.
 var errSweepEnded = errors.New("sweep ended")
 
-// sweeper reads many sockets on one goroutine. For each token that saves a
-// goroutine wake-up and a read that returns EAGAIN (journal/upstream-token-path.md).
-type sweeper interface {
-	// sweepSocket calls readOnce, which must not block, whenever descriptor is readable. It
-	// returns the first error of readOnce or ctx, or errSweepEnded. No call is in progress then.
-	sweepSocket(ctx context.Context, descriptor int, readOnce func() error) error
-	getSocketCount() int
-	// close ends every sweep with errSweepEnded.
-	close()
+// getCoalescingInterval returns 0 for a short reply and at the end of a reply.
+func (stream *stream) getCoalescingInterval() time.Duration {
+	if stream.attempt.TokenCount+stream.tokenCount <= CoalescingThreshold || stream.parser.finishReason != "" {
+		return 0
+	}
+	return time.Duration(stream.pool.coalescingInterval.Load())
 }
 
-// sweeperGroup starts sweepers on demand, up to one per two processors.
-type sweeperGroup struct {
-	mutex    sync.Mutex
-	sweepers []sweeper
-	// stopped is set after close or a failure to start a sweeper.
-	stopped bool
+func (stream *stream) shouldSweep(socket *socket) bool {
+	return stream.tokenCount > 0 && socket.nonblockingConn != nil &&
+		(stream.pool.streamCount.Load() >= minSweptStreamCount || stream.getCoalescingInterval() > 0)
 }
 
-// selectSweeper returns the least loaded sweeper, or nil if there is none.
-func (group *sweeperGroup) selectSweeper() sweeper {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	var selected sweeper
-	if len(group.sweepers) > 0 {
-		selected = slices.MinFunc(group.sweepers, func(left, right sweeper) int {
-			return cmp.Compare(left.getSocketCount(), right.getSocketCount())
-		})
-	}
-	if group.stopped || selected != nil && (selected.getSocketCount() < socketsPerSweeper || len(group.sweepers) >= runtime.GOMAXPROCS(0)/2) {
-		return selected
-	}
-	started, err := startSweeper()
-	if group.stopped = err != nil; group.stopped {
-		return selected
-	}
-	group.sweepers = append(group.sweepers, started)
-	return started
-}
-
-func (group *sweeperGroup) close() {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	for _, sweeper := range group.sweepers {
-		sweeper.close()
-	}
-	group.sweepers, group.stopped = nil, true
-}
-
-// relayOnSweeper lends the socket to a sweeper until the stream ends or is due
-// for coalescing. It returns nil if the stream continues on its own goroutine.
+// relayOnSweeper lends the connection to a sweeper. It returns nil if the stream continues on its own goroutine.
 func (stream *stream) relayOnSweeper(ctx context.Context, response *response) error {
-	connection := response.connection
-	socket := connection.socket
-	if socket.raw == nil || connection.transport != socket { // A TLS read may need to write.
-		return nil
-	}
-	sweeper := stream.pool.sweepers.selectSweeper()
-	if sweeper == nil || !response.stopCancellation() {
-		return nil
-	}
-	defer func() { response.stopCancellation = context.AfterFunc(ctx, connection.close) }()
-	if !socket.detachFromRuntime() {
-		return nil
-	}
-	err := sweeper.sweepSocket(ctx, socket.detachedDescriptor, func() error {
-		err := stream.relayRead(response)
-		if errors.Is(err, os.ErrDeadlineExceeded) || err == nil && stream.getCoalescingInterval() > 0 {
-			return errSweepEnded
+	socket := response.connection.socket
+	socket.setPolled(true)
+	defer socket.setPolled(false)
+	err := stream.pool.sweepers.pollUntilError(ctx, func() (time.Duration, error) {
+		socket.isDrained = false
+		for range maxReadsPerSweep {
+			if err := stream.relayRead(response); errors.Is(err, os.ErrDeadlineExceeded) {
+				return stream.getCoalescingInterval(), nil
+			} else if err != nil {
+				return 0, err
+			}
 		}
-		return err
+		return 0, errSweepEnded
 	})
-	attachError := socket.attachToRuntime()
-	response.reusable = response.reusable && attachError == nil
 	if errors.Is(err, errSweepEnded) {
-		return attachError
+		return nil
 	}
 	return err
 }

@@ -1,0 +1,70 @@
+// Package nonblocking reads and writes connections without waiting, so that one
+// goroutine can serve many streams in a row.
+package nonblocking
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+)
+
+// Conn is non-blocking access to a connection. It is not safe for concurrent use.
+type Conn interface {
+	// TryRead returns os.ErrDeadlineExceeded, which TLS treats as temporary, if no data has arrived.
+	TryRead(buffer []byte) (int, error)
+	// TryWrite returns the number of bytes that fit. An error appears at the next blocking write.
+	TryWrite(data []byte) int
+}
+
+// Wrap returns non-blocking access to conn, or nil if conn offers none.
+func Wrap(conn net.Conn) Conn {
+	switch conn := conn.(type) {
+	case Conn:
+		return conn
+	case *net.TCPConn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			wrapped := &tcpConn{raw: raw}
+			wrapped.callback = func(descriptor uintptr) {
+				wrapped.byteCount, wrapped.errno = wrapped.operation(descriptor, wrapped.buffer)
+			}
+			return wrapped
+		}
+	}
+	return nil
+}
+
+type tcpConn struct {
+	raw syscall.RawConn
+	// callback is bound once, so that a call allocates nothing. The remaining fields are its arguments and results.
+	callback  func(descriptor uintptr)
+	operation func(descriptor uintptr, buffer []byte) (int, syscall.Errno)
+	buffer    []byte
+	byteCount int
+	errno     syscall.Errno
+}
+
+func (conn *tcpConn) TryRead(buffer []byte) (int, error) {
+	conn.operation, conn.buffer = readDescriptor, buffer
+	switch err := conn.raw.Control(conn.callback); {
+	case err != nil:
+		return 0, err
+	case conn.errno == syscall.EAGAIN || conn.errno == syscall.EINTR:
+		return 0, os.ErrDeadlineExceeded
+	case conn.errno != 0:
+		return 0, os.NewSyscallError("read", conn.errno)
+	case conn.byteCount == 0 && len(buffer) > 0:
+		return 0, io.EOF
+	default:
+		return conn.byteCount, nil
+	}
+}
+
+func (conn *tcpConn) TryWrite(data []byte) int {
+	conn.operation, conn.buffer = writeDescriptor, data
+	err := conn.raw.Control(conn.callback)
+	if conn.buffer = nil; err != nil || conn.errno != 0 {
+		return 0
+	}
+	return conn.byteCount
+}
