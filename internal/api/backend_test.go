@@ -35,8 +35,9 @@ type fakeRequest struct {
 }
 
 type fakeSubscription struct {
-	stored  *fakeRequest
-	updates chan struct{}
+	stored       *fakeRequest
+	updates      chan struct{}
+	inlineReader func() bool
 }
 
 func newFakeBackend() *fakeBackend {
@@ -112,11 +113,18 @@ func (backend *fakeBackend) CheckReady() error { return backend.err }
 
 func (stored *fakeRequest) applyChange(change func()) {
 	stored.mutex.Lock()
-	defer stored.mutex.Unlock()
 	if change(); !stored.isLagging {
 		stored.local = stored.committed
 	}
+	var subscriptions []fakeSubscription
 	for subscription := range stored.subscriptions {
+		subscriptions = append(subscriptions, *subscription)
+	}
+	stored.mutex.Unlock()
+	for _, subscription := range subscriptions {
+		if subscription.inlineReader != nil && subscription.inlineReader() {
+			continue
+		}
 		select {
 		case subscription.updates <- struct{}{}:
 		default:
@@ -169,6 +177,12 @@ func (subscription *fakeSubscription) Read() (request.View, error) {
 }
 
 func (subscription *fakeSubscription) Updates() <-chan struct{} { return subscription.updates }
+
+func (subscription *fakeSubscription) SetInlineReader(read func() bool) {
+	subscription.stored.mutex.Lock()
+	defer subscription.stored.mutex.Unlock()
+	subscription.inlineReader = read
+}
 
 func (subscription *fakeSubscription) Close() {
 	subscription.stored.applyChange(func() { delete(subscription.stored.subscriptions, subscription) })

@@ -45,7 +45,7 @@ func (stream *stream) setResetOnClose(isEnabled bool) {
 	if isEnabled {
 		lingerSeconds = 0
 	}
-	if connection, ok := stream.connection.Conn.(*net.TCPConn); ok {
+	if connection, ok := stream.connection.socket.Conn.(*net.TCPConn); ok {
 		_ = connection.SetLinger(lingerSeconds)
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"lengthwise/internal/nonblocking"
 )
 
 // refusalConnectionCount is the number of connections over Limits.MaxConnections
@@ -41,6 +43,8 @@ type Server struct {
 // clientConnection is the value of connectionKey in a request's context.
 type clientConnection struct {
 	net.Conn
+	// socket is Conn, or the connection below it with TLS.
+	socket       *nonblocking.DeferringConn
 	exceedsLimit bool
 }
 
@@ -69,6 +73,7 @@ func NewServer(options Options) *Server {
 
 // Serve accepts connections until Close, and then returns nil. It closes listener.
 func (server *Server) Serve(listener net.Listener) error {
+	listener = deferringListener{listener}
 	if server.options.TLS != nil {
 		config := server.options.TLS.Clone()
 		config.NextProtos = []string{"http/1.1"}
@@ -112,7 +117,7 @@ func (server *Server) registerConnection(ctx context.Context, connection net.Con
 	if excessCount > refusalConnectionCount {
 		_ = connection.Close()
 	}
-	return context.WithValue(ctx, connectionKey{}, clientConnection{Conn: connection, exceedsLimit: excessCount > 0})
+	return context.WithValue(ctx, connectionKey{}, clientConnection{Conn: connection, socket: getSocket(connection), exceedsLimit: excessCount > 0})
 }
 
 func (server *Server) trackConnection(_ net.Conn, state http.ConnState) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"sync"
 
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/openai"
@@ -14,6 +15,10 @@ type stream struct {
 	cursor *eventstream.Cursor
 	// isActive records a write since the last keep-alive tick.
 	isActive bool
+	// renderedByteCount is the size of the output that the cursor has passed.
+	renderedByteCount int
+	// mutex is held by the stream's goroutine, except while it waits for an update.
+	mutex sync.Mutex
 }
 
 // streamAccepted answers a streaming POST. Unless it resumes, the headers and
@@ -80,27 +85,44 @@ func (stream *stream) writeFirstBatch(view request.View, resumeAfter int) error 
 	return stream.writeBatch(batch)
 }
 
-// followSubscription is the per-token path. It makes no allocation, timer or deadline call for an update.
+// followSubscription sends events until the stream ends. It makes no allocation, timer or deadline call for an update.
 func (stream *stream) followSubscription(subscription request.Subscription) error {
 	stream.server.streamCount.Add(1)
 	defer stream.server.streamCount.Add(-1)
 	interrupts := stream.startInterrupts()
 	defer interrupts.stop()
 
+	stream.mutex.Lock() // It stays locked after the return, which ends inline writes.
+	stream.connection.socket.StartDeferring()
+	subscription.SetInlineReader(func() bool { return stream.tryWriteUpdate(subscription) })
 	err := stream.writeUpdate(subscription)
 	for err == nil && !stream.cursor.HasEnded() {
-		select {
-		case <-subscription.Updates():
+		switch {
+		case stream.waitForUpdate(subscription, interrupts):
 			err = stream.writeUpdate(subscription)
-		case <-interrupts.signals:
-			if !interrupts.scheduleTick() {
-				return errAborted
-			}
+		case interrupts.scheduleTick():
 			err = stream.handleTick(subscription)
+		default:
+			return errAborted
 		}
+	}
+	if err == nil {
+		err = stream.connection.socket.StopDeferring()
 	}
 	stream.observation.ErrorCode = stream.observation.Summary.GetResult().GetFailure().GetCode()
 	return err
+}
+
+// waitForUpdate returns false if an interrupt comes first.
+func (stream *stream) waitForUpdate(subscription request.Subscription, interrupts *interruptSource) bool {
+	stream.mutex.Unlock()
+	defer stream.mutex.Lock()
+	select {
+	case <-subscription.Updates():
+		return true
+	case <-interrupts.signals:
+		return false
+	}
 }
 
 func (stream *stream) handleTick(subscription request.Subscription) error {
@@ -113,7 +135,10 @@ func (stream *stream) handleTick(subscription request.Subscription) error {
 	if err := stream.writeUpdate(subscription); err != nil || stream.isActive {
 		return err
 	}
-	return stream.writeBatch(append(make([]byte, chunkHeaderBytes, 32), eventstream.KeepAlive...))
+	if err := stream.writeBatch(append(make([]byte, chunkHeaderBytes, 32), eventstream.KeepAlive...)); err != nil {
+		return err
+	}
+	return stream.connection.socket.Flush()
 }
 
 func (stream *stream) writeUpdate(subscription request.Subscription) error {
@@ -125,14 +150,22 @@ func (stream *stream) writeUpdate(subscription request.Subscription) error {
 	return stream.writeView(view)
 }
 
-func (stream *stream) writeView(view request.View) (err error) {
+func (stream *stream) writeView(view request.View) error {
+	return stream.renderView(view, stream.connection.socket.Flush)
+}
+
+// renderView writes the events that view adds, and calls flush after each batch.
+func (stream *stream) renderView(view request.View, flush func() error) (err error) {
+	stream.renderedByteCount = len(view.Output)
 	batch := stream.server.batchBuffers.Get().(*[]byte)
 	for hasMore := true; hasMore && err == nil; {
 		*batch, hasMore = stream.cursor.Advance((*batch)[:chunkHeaderBytes], view)
 		if hasMore {
 			stream.extendWriteDeadline() // A long replay handles no ticks.
 		}
-		err = stream.writeBatch(*batch)
+		if err = stream.writeBatch(*batch); err == nil {
+			err = flush()
+		}
 	}
 	if cap(*batch) <= 2*eventstream.MaxBatchBytes {
 		stream.server.batchBuffers.Put(batch)

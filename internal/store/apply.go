@@ -24,7 +24,19 @@ func (shard *Shard) Apply(index, term uint64, data []byte) error {
 	if entry.Sequence != 0 {
 		shard.store.options.OnApply(shard.index, term, entry.Sequence)
 	}
+	shard.deliverUpdates()
 	return nil
+}
+
+// deliverUpdates tells the subscribers about the entry that was just applied. It holds no mutex.
+func (shard *Shard) deliverUpdates() {
+	for _, subscriber := range shard.pendingUpdates {
+		if subscriber.inlineReader == nil || !subscriber.inlineReader() {
+			subscriber.signalUpdate()
+		}
+	}
+	clear(shard.pendingUpdates)
+	shard.pendingUpdates = shard.pendingUpdates[:0]
 }
 
 func (shard *Shard) applyEntry(index uint64, entry *request.Entry) error {
@@ -83,7 +95,10 @@ func (shard *Shard) updateLive(serial uint64, transition func(*requestState) boo
 	state.mutex.Lock()
 	shard.flushBuffer(state)
 	if transition(state) {
-		state.publish()
+		state.isDirty = true
+		for _, subscriber := range state.subscribers {
+			shard.pendingUpdates = append(shard.pendingUpdates, *subscriber)
+		}
 	}
 	state.mutex.Unlock()
 }
@@ -122,7 +137,7 @@ func (shard *Shard) applyUnbuffered(entry *request.Entry, fragment request.Fragm
 func (shard *Shard) flushBuffer(state *requestState) {
 	// A buffer never holds a request's first output, the only one that needs the entry.
 	if fragment, isOpen := shard.buffers.close(state.view.Serial); isOpen && shard.applyFragment(nil, fragment, state) {
-		state.publish()
+		state.isDirty = true
 	}
 }
 

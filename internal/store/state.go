@@ -27,19 +27,10 @@ type requestState struct {
 	expiryClock      int64
 }
 
-// publish marks the state as changed and wakes its subscribers. The caller holds mutex.
-func (state *requestState) publish() {
-	state.isDirty = true
-	state.wakeSubscribers()
-}
-
 // wakeSubscribers requires that the caller holds mutex.
 func (state *requestState) wakeSubscribers() {
 	for _, subscriber := range state.subscribers {
-		select {
-		case subscriber.updates <- struct{}{}:
-		default:
-		}
+		subscriber.signalUpdate()
 	}
 }
 

@@ -15,6 +15,8 @@ var errStateReplaced = fmt.Errorf("a snapshot replaced the shard's state: %w", r
 type Subscription struct {
 	state   *requestState
 	updates chan struct{}
+	// inlineReader is guarded by state.mutex.
+	inlineReader func() bool
 }
 
 // Subscribe follows caller's request as of the locally applied log. It returns
@@ -138,6 +140,20 @@ func (subscription *Subscription) Read() (request.View, error) {
 
 // Updates implements request.Subscription.
 func (subscription *Subscription) Updates() <-chan struct{} { return subscription.updates }
+
+func (subscription *Subscription) signalUpdate() {
+	select {
+	case subscription.updates <- struct{}{}:
+	default:
+	}
+}
+
+// SetInlineReader implements request.Subscription.
+func (subscription *Subscription) SetInlineReader(read func() bool) {
+	subscription.state.mutex.Lock()
+	defer subscription.state.mutex.Unlock()
+	subscription.inlineReader = read
+}
 
 // Close implements request.Subscription.
 func (subscription *Subscription) Close() {
