@@ -12,9 +12,9 @@ The 19,484 rows fall into five folds by a hash of their group. Fold 0 is the hel
 four-fold cross-validation on folds 1 to 4 ("CV"), or by training on folds 2 to 4 and scoring fold 1. A throwaway test
 harness overrode the constants of `internal/predictor`. Two seeds differ by 0.0004 in CV and by up to 0.004 on one fold.
 
-Fold 0 was first scored after the hyperparameters were fixed: 0.652 without distillation. Three fixes to stated sizes
-followed, described below. None came from fold 0, but it was scored again after each. The final figures are 0.652
-without distillation and 0.126 with it.
+Fold 0 was first scored after the hyperparameters were fixed: 0.652 without distillation. Four fixes to stated sizes
+followed, described below. None came from fold 0, but it was scored again after each. The final figures are 0.650
+without distillation (three seeds) and 0.660 to 0.663 with it (four seeds).
 
 ## The network
 
@@ -33,7 +33,7 @@ Each row changes one thing in the design without distillation, before the fixes 
 
 The hidden layer is the largest gain. The likely reason is that "rewrite this" scales with the payload and "classify
 this" does not, which a linear model cannot express. Stated sizes barely move the pooled figure, because few rows have
-one. They stay because they transfer: left out of training, `hellobench_sized` scores 0.505 and the next source 0.362.
+one. They stay because they transfer: left out of training, `hellobench_sized` scores 0.506 and the next source 0.372.
 
 These were tried on the 0.636 design and dropped:
 
@@ -101,7 +101,12 @@ Ignoring sizes after "read" or "wrote" and before a "How many" question leaves t
 A fixed blend of the network's score and the stated size also looked safe. For a 100 KB document followed by "write a
 4,000-word report", the blend predicted 956 tokens. The network's term is now at least 100 tokens when a size is stated.
 The distilled network also predicted only 2,538 tokens for that request alone. Raising the size's weight from 0.7 to 0.85
-gave 3,664 and cost 0.001 in CV.
+cost 0.001 in CV.
+
+Those two changes made training diverge, to a tau-b of 0.126. The network was trained through the blend, and no weights
+can fit a reply far shorter than its stated size, so they grew without bound. The tests missed it, because their only
+long prompt stated a size. The network now trains on the plain length, and the blend applies only at prediction: that
+request gets 4,684 tokens. One test covers the divergence, and another the embedded model's ranking without stated sizes.
 
 ## Baselines kept
 

@@ -44,7 +44,7 @@ func (n *network) computeScore(text *textFeatures) float32 {
 			hidden[unit] += float32(sum) * value * n.EmbeddingScale
 		}
 	}
-	return n.Output.computeScore(&hidden, text.statedTokenCount)
+	return anchorScore(n.Output.computeScore(&hidden), text.statedTokenCount)
 }
 
 // A stated size of at least minAnchorTokenCount moves the score by anchorWeight of the distance to
@@ -54,14 +54,19 @@ const (
 	anchorWeight        = 0.85
 )
 
-func (o *outputLayer) computeScore(hidden *hiddenVector, statedTokenCount float32) float32 {
+func (o *outputLayer) computeScore(hidden *hiddenVector) float32 {
 	score := o.Bias
 	for unit, activation := range hidden {
 		score += max(activation, 0) * o.Weights[unit]
 	}
-	if statedTokenCount >= minAnchorTokenCount {
-		score = max(score, convertToScore(minAnchorTokenCount)) // The network can extrapolate to 0 on unfamiliar prompts.
-		score += anchorWeight * (convertToScore(statedTokenCount) - score)
-	}
 	return score
+}
+
+// anchorScore applies a stated size to the network's output. The network is trained without it.
+func anchorScore(score, statedTokenCount float32) float32 {
+	if statedTokenCount < minAnchorTokenCount {
+		return score
+	}
+	score = max(score, convertToScore(minAnchorTokenCount)) // The network can extrapolate to 0 on unfamiliar prompts.
+	return score + anchorWeight*(convertToScore(statedTokenCount)-score)
 }

@@ -37,10 +37,9 @@ func planPhases(samples, synthetic []networkSample) []trainingPhase {
 
 // networkSample is an example in the form that the network trains on.
 type networkSample struct {
-	features         []textFeature
-	groupValues      [groupCount]float32
-	statedTokenCount float32
-	targetScore      float32
+	features    []textFeature
+	groupValues [groupCount]float32
+	targetScore float32
 	// isLowerBound is true if the reply was cut, so that a higher score is no error.
 	isLowerBound bool
 }
@@ -51,11 +50,10 @@ func buildNetworkSamples(examples []Example) []networkSample {
 		var text textFeatures
 		text.extractFromInput(&example.Input)
 		samples[index] = networkSample{
-			features:         slices.Clone(text.buffer[:text.count]),
-			groupValues:      text.computeGroupValues(),
-			statedTokenCount: text.statedTokenCount,
-			targetScore:      convertToScore(float32(example.TokenCount)),
-			isLowerBound:     !example.Finished,
+			features:     slices.Clone(text.buffer[:text.count]),
+			groupValues:  text.computeGroupValues(),
+			targetScore:  convertToScore(float32(example.TokenCount)),
+			isLowerBound: !example.Finished,
 		}
 	}
 	return samples
@@ -107,7 +105,7 @@ func (t *networkTrainer) learnSample(sample *networkSample, rateFactor, dropoutR
 	for _, input := range inputs {
 		hidden.addScaled(&t.embeddings[input.row], input.value)
 	}
-	residual := sample.targetScore - t.output.computeScore(&hidden, sample.statedTokenCount)
+	residual := sample.targetScore - t.output.computeScore(&hidden)
 	if sample.isLowerBound && residual < 0 {
 		return
 	}

@@ -49,6 +49,20 @@ func TestVariantsOrderShortRepliesAndReports(t *testing.T) {
 	}
 }
 
+func TestEmbeddedModelRanksPromptsWithoutStatedSize(t *testing.T) {
+	predictor, previous := newTestPredictor(t, Options{}), 0.0
+	for _, prompt := range []string{
+		shortPrompt,
+		"Write a Python function that reverses a string.",
+		"Explain why the sky is blue, and give an example.",
+		"Write a detailed step-by-step guide on how to plan and start a vegetable garden.",
+	} {
+		median := predictor.Predict(Input{Prompt: prompt}).ComputeMedian()
+		checkInRange(t, "median of "+prompt, median, 1.5*previous, 1000)
+		previous = median
+	}
+}
+
 func TestNewRefusesUnknownVariant(t *testing.T) {
 	if _, err := New(Options{Variant: "oracle"}); err == nil || !strings.Contains(err.Error(), VariantLearned) {
 		t.Errorf("expected an error that lists the variants, actual %v", err)
