@@ -106,8 +106,8 @@ func (ticket *Ticket) Requeue(reason request.StopReason) {
 		ticket.previousServer = "" // A cell that adopts the ticket would prefer that server.
 	}
 	ticket.hasFailed = ticket.hasFailed || reason == request.StopReason_SERVER_FAILED
-	// An attempt that the server refused was no start, so the previous deadline still applies.
-	if reason != request.StopReason_SERVER_BUSY {
+	// After a refusal, or before the first token, the request may have had no slot, so the previous deadline still applies.
+	if reason != request.StopReason_SERVER_BUSY && ticket.runner.GetTokenCount() > 0 {
 		ticket.hasStarted, ticket.waitStartTime = true, time.Now()
 	}
 	ticket.sendUpdate(TicketUpdate_REQUEUE, reason)

@@ -13,7 +13,7 @@ import (
 // For a known idempotency key it returns the existing ID. A key in ID form is only looked up.
 func (service *Service) Submit(ctx context.Context, spec *request.Spec, idempotencyKey string) (request.ID, error) {
 	if id, isID := request.ParseID(idempotencyKey); isID {
-		view, err := service.readView(ctx, spec.Caller, id)
+		view, err := service.Get(ctx, spec.Caller, id)
 		if err == nil && !bytes.Equal(view.Spec.Fingerprint, spec.Fingerprint) {
 			err = request.ErrKeyConflict
 		}
@@ -36,8 +36,8 @@ func (service *Service) Submit(ctx context.Context, spec *request.Spec, idempote
 		return request.ID{}, err
 	}
 	if existingID := request.ID(reply.Id); existingID != id {
-		// A key outlives its result.
-		_, err = service.readView(ctx, spec.Caller, existingID)
+		// A key outlives its result, and a deposed leader may not know of a deletion.
+		_, err = service.Get(ctx, spec.Caller, existingID)
 		return existingID, err
 	}
 	return id, nil

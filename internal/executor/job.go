@@ -69,12 +69,14 @@ func (job *job) describe(view request.View) cell.Job {
 		Spec:                view.Spec,
 		Continuable:         job.isContinuable(),
 		TokenCount:          view.TokenCount,
-		Started:             view.StartTime != 0,
+		Started:             view.FirstTokenTime != 0,
 		Age:                 job.leader.proposer.measureSince(view.AcceptClock),
 		PreviousServer:      view.GetLastAttempt().GetServer(),
 		PreviousAttemptOpen: view.Status == request.Status_RUNNING,
 	}
-	if !description.PreviousAttemptOpen {
+	if !description.Started { // A committed attempt without output may never have reached a server.
+		description.Waited = description.Age
+	} else if !description.PreviousAttemptOpen {
 		description.Waited = job.leader.proposer.measureSince(view.WaitClock)
 	}
 	return description

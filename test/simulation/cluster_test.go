@@ -37,6 +37,7 @@ type cluster struct {
 	network *memnet.Network
 	client  *http.Client
 	config  *config.Config
+	quirks  simserver.Quirks
 	corpus  *workload.Corpus
 
 	replicas   []*replica
@@ -67,6 +68,9 @@ func newCluster(t *testing.T, settings settings, operations *operationLog) *clus
 	for index := range c.ServerCount {
 		c.servers = append(c.servers, &server{cluster: c, name: fmt.Sprint("server", index)})
 	}
+	var err error
+	c.quirks, err = simserver.GetEngineQuirks(c.Engine)
+	c.requireNoError(err)
 	c.config = c.buildConfig()
 	return c
 }
@@ -83,6 +87,9 @@ func formatLogTime(_ []string, attribute slog.Attr) slog.Attr {
 func (c *cluster) buildConfig() *config.Config {
 	pool := config.Pool{Model: simserver.DefaultModel, Slots: c.SlotCount, Continuation: "prefill"}
 	pool.Scheduler.QuantumTokenCount = c.QuantumTokenCount
+	if !c.RefuseWhenFull { // The gateway learns this delay only from refusals.
+		pool.Scheduler.ReleaseDelay = time.Duration(float64(c.quirks.ReleaseDelay) / c.TimeScale)
+	}
 	for _, s := range c.servers {
 		pool.Servers = append(pool.Servers, config.Server{URL: "http://" + s.getAddress()})
 	}
@@ -132,6 +139,18 @@ func (c *cluster) stopAll() {
 	c.processes.Wait()
 	// Lets net/http's lingering closes end. Virtual time stops when the test function returns.
 	time.Sleep(time.Second)
+}
+
+func (c *cluster) logCells() {
+	for ; c.ctx.Err() == nil; time.Sleep(5 * pollInterval) {
+		for _, r := range c.replicas {
+			status, _ := r.fetchStatus() // An unreachable replica has no cells.
+			for _, hosted := range status.Cells {
+				c.logger.Info("CELL", "replica", r.Name, "cell", hosted.Index, "slots", hosted.Slots, "queued", hosted.QueuedCount,
+					"paused", hosted.PausedCount, "preemptions", hosted.PreemptionCount, "leaders", status.Shards)
+			}
+		}
+	}
 }
 
 // waitUntilSuccess returns the last error of check if none of its calls within recoveryTimeout succeeds.

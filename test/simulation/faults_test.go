@@ -34,6 +34,7 @@ var (
 		{name: "empty-disk", injectIntoReplica: (*replica).eraseDisk, losesData: true},
 		{name: "corrupt-disk", injectIntoReplica: (*replica).corruptDisk, losesData: true},
 		{name: "old-disk", injectIntoReplica: (*replica).restoreOldDisk, losesData: true},
+		{name: "membership-change", injectIntoReplica: (*replica).removeMember, losesData: true},
 		{name: "slow-disk", injectIntoReplica: (*replica).delaySyncs},
 		{name: "failing-disk", injectIntoReplica: (*replica).failSyncs},
 		{name: "nearly-full-disk", injectIntoReplica: (*replica).fillDisk},

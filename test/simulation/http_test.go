@@ -16,6 +16,7 @@ const (
 	clientHost   = "client"
 	chatPath     = "/v1/chat/completions"
 	requestsPath = "/v1/requests/"
+	adminPort    = ":9080"
 	callTimeout  = 10 * time.Second
 	// statusTimeout is short, so that a silent replica does not delay the selection of a target.
 	statusTimeout = 100 * time.Millisecond
@@ -79,8 +80,9 @@ func (c *cluster) fetchBody(call httpCall, timeout time.Duration) ([]byte, error
 	return reply.body, err
 }
 
+// buildShortRequest varies the prompt, because equal prompts go to the same cell.
 func (r *replica) buildShortRequest() httpCall {
-	const body = `{"model":"sim","max_tokens":8,"messages":[{"role":"user","content":"Hello"}]}`
+	body := fmt.Sprintf(`{"model":"sim","max_tokens":8,"messages":[{"role":"user","content":"%s"}]}`, formatTime(time.Now()))
 	return httpCall{method: http.MethodPost, address: r.Listen, path: chatPath, body: body}
 }
 

@@ -9,11 +9,14 @@ import (
 	"lengthwise/internal/workload"
 )
 
+// maxLoadedSlotCount bounds the CPU time of a scenario with many servers.
+const maxLoadedSlotCount = 32
+
 // generateTrace returns Poisson arrivals that offer from half to twice the capacity of the servers.
 func (c *cluster) generateTrace(seed uint64, duration time.Duration) (rows []workload.TraceRow) {
 	const inputTokenCount, meanOutputTokenCount = 40, 80
 	random := newRandom(seed)
-	offeredSlotCount := drawElement(random, 0.5, 1, 2) * float64(c.ServerCount*c.SlotCount)
+	offeredSlotCount := drawElement(random, 0.5, 1, 2) * float64(min(c.ServerCount*c.SlotCount, maxLoadedSlotCount))
 	meanGap := float64(simserver.GetDefaultCostModel().ComputeTotalTime(inputTokenCount, meanOutputTokenCount)) / offeredSlotCount
 	duration = time.Duration(float64(duration) * c.TimeScale) // The load generator divides each offset.
 	for offset := time.Duration(0); offset < duration || len(rows) < 2; offset += time.Duration(random.ExpFloat64() * meanGap) {

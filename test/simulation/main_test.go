@@ -17,6 +17,7 @@ var (
 	singleSeed  = flag.Uint64("seed", 0, "run only this seed, in this process")
 	firstSeed   = flag.Uint64("first-seed", 1, "first seed of the range")
 	seedCount   = flag.Uint64("seeds", 4, "number of seeds")
+	logsCells   = flag.Bool("log-cells", false, "with -seed: log the slots and queues of every cell twice a second")
 	seedTimeout = flag.Duration("seed-timeout", 5*time.Minute, "real time after which a seed counts as deadlocked")
 )
 
@@ -64,6 +65,9 @@ func runSeed(t *testing.T, seed uint64) {
 		c := newCluster(t, scenario.settings, &operations)
 		defer c.stopAll()
 		c.startAll()
+		if *logsCells {
+			c.processes.Go(c.logCells)
+		}
 		for _, round := range scenario.rounds {
 			c.runRound(round)
 		}

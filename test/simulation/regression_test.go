@@ -11,7 +11,7 @@ import (
 func runScript(t *testing.T, script func(c *cluster, leader, follower *replica)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, settings{
-			Seed: 1, ReplicaCount: 3, ShardCount: 1, ServerCount: 4, SlotCount: 4, CellCount: 1,
+			Seed: 1, ReplicaCount: 3, ShardCount: 1, ServerCount: 4, SlotCount: 4,
 			TimeScale: 1, Engine: "plain", NetworkLatency: time.Millisecond,
 		}, &operationLog{})
 		defer c.stopAll()
@@ -38,6 +38,17 @@ func TestCutOffReplicaDoesNotReturnDeletedResult(t *testing.T) {
 		follower.disconnectFromPeers(nil)
 		c.requireStatus(httpCall{method: http.MethodDelete, address: leader.Listen, path: path}, http.StatusOK)
 		c.requireStatus(httpCall{method: http.MethodGet, address: follower.Listen, path: path}, http.StatusServiceUnavailable)
+	})
+}
+
+func TestDeposedLeaderDoesNotReplayDeletedResult(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		submission := leader.buildShortRequest()
+		submission.idempotencyKey = "key"
+		path := requestsPath + c.requireStatus(submission, http.StatusOK).requestID
+		leader.disconnectFromPeers(nil)
+		c.requireStatus(httpCall{method: http.MethodDelete, address: follower.Listen, path: path}, http.StatusOK)
+		c.requireStatus(submission, http.StatusServiceUnavailable)
 	})
 }
 

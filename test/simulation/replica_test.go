@@ -43,7 +43,7 @@ type process struct {
 
 func newReplica(c *cluster, name string) *replica {
 	return &replica{
-		Replica: config.Replica{Name: name, Listen: name + ":8080", Peer: name + ":7080", Admin: name + ":9080"},
+		Replica: config.Replica{Name: name, Listen: name + ":8080", Peer: name + ":7080", Admin: name + adminPort},
 		cluster: c, files: vfs.NewCrashableMem(),
 	}
 }

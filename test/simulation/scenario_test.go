@@ -9,6 +9,8 @@ import (
 
 const (
 	roundCount = 3
+	// twoCellServerCount is the size of the smallest pool that is divided into two cells.
+	twoCellServerCount = 300
 	// roundDuration is the length of a round's arrivals. Faults start in its first half.
 	roundDuration = 8 * time.Second
 )
@@ -23,7 +25,7 @@ type settings struct {
 	Seed                                             uint64
 	ReplicaCount, ShardCount, ServerCount, SlotCount int
 	TimeScale                                        float64
-	CellCount, QuantumTokenCount                     int
+	QuantumTokenCount                                int
 	Engine                                           string
 	RefuseWhenFull                                   bool
 	NetworkLatency, SyncLatency                      time.Duration
@@ -70,7 +72,6 @@ func generateScenario(seed uint64) *scenario {
 		SlotCount:          drawElement(random, 3, 4),
 		TimeScale:          drawElement(random, 1.0, 2),
 		QuantumTokenCount:  drawElement(random, 32, 64, 256),
-		CellCount:          drawElement(random, 1, 1, 2),
 		Engine:             drawElement(random, "plain", "plain", "vllm", "sglang"),
 		RefuseWhenFull:     random.IntN(2) == 0,
 		NetworkLatency:     drawElement(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
@@ -78,6 +79,9 @@ func generateScenario(seed uint64) *scenario {
 		CheckpointInterval: drawElement(random, 300*time.Millisecond, time.Second, 5*time.Second),
 		LogRetention:       drawElement(random, time.Second, 3*time.Second, time.Minute),
 	}}
+	if random.IntN(25) == 0 {
+		generated.ServerCount, generated.SlotCount = twoCellServerCount, 1
+	}
 	for index := range roundCount {
 		next := generated.generateRound(random)
 		next.isPermanent = index == roundCount-1 && !next.isOutage && random.IntN(2) == 0

@@ -56,12 +56,8 @@ func (s *server) startProcess() {
 
 func (s *server) listenAndServe() error {
 	c := s.cluster
-	quirks, err := simserver.GetEngineQuirks(c.Engine)
-	if err != nil {
-		return err
-	}
 	started, err := simserver.New(simserver.Options{
-		Name: s.name, SlotCount: c.SlotCount, RefuseWhenFull: c.RefuseWhenFull, TimeScale: c.TimeScale, Quirks: quirks, Log: c.attemptLog,
+		Name: s.name, SlotCount: c.SlotCount, RefuseWhenFull: c.RefuseWhenFull, TimeScale: c.TimeScale, Quirks: c.quirks, Log: c.attemptLog,
 	})
 	if err != nil {
 		return err
