@@ -10,7 +10,9 @@ import (
 
 // The faults in this file begin while the cluster still recovers from the previous step.
 
-func (h *harness) sleepUpTo(limit time.Duration) { time.Sleep(time.Duration(h.random.Int64N(int64(limit)))) }
+func (h *harness) sleepUpTo(limit time.Duration) {
+	time.Sleep(time.Duration(h.random.Int64N(int64(limit))))
+}
 
 // repeatFault injects and repairs a fault of a random minority several times, without waiting for recovery.
 func repeatFault(action gatewayAction, maxStepDuration time.Duration) injectFunc {

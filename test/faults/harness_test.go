@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -51,6 +52,7 @@ func startHarness(t *testing.T, random *rand.Rand) *harness {
 	h.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Directory: directory, GatewayCount: *replicaCount, ServerCount: *serverCount, ServerHost: serverHost, TimeScale: *timeScale,
 		ClusterSecret: "fault-suite-cluster-secret-0123456789", APIKeys: "faults:" + apiKey,
+		ServerArguments: []string{"--tokens-per-chunk", strconv.Itoa(*tokensPerChunk)},
 		EditConfig: func(generated *config.Config) {
 			generated.Streams.KeepAlive, generated.Limits.MinFreeDisk = keepAliveInterval, minFreeDiskBytes
 			generated.Retention.Results = 3 * retryTimeout

@@ -28,6 +28,7 @@ var (
 	replicaCount   = flag.Int("replicas", 5, "number of gateway replicas, at least 5")
 	serverCount    = flag.Int("servers", 8, "number of 16-slot servers, at least 4; the arrival rate is proportional to it")
 	timeScale      = flag.Float64("time-scale", 5, "divide server costs and arrival times by this factor")
+	tokensPerChunk = flag.Int("tokens-per-chunk", 1, "tokens in each chunk of the servers; more save CPU at a high time scale")
 	loadFactor     = flag.Float64("load", 0.8, "arrival rate relative to the reference peak")
 	faultPattern   = flag.String("faults", "", "inject only the fault kinds that match this regular expression")
 	faultDuration  = flag.Duration("fault-duration", 3500*time.Millisecond, "time from a fault's injection to its repair")
