@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -142,17 +143,19 @@ func (l *diskLog) scanRecords(visit func(sequence uint64, value []byte) error) e
 // loadEntries replaces placeholder data. It wraps pebble.ErrNotFound if a
 // record has been deleted.
 func (l *diskLog) loadEntries(reads []entryRead) error {
-	for _, read := range reads {
-		value, closer, err := l.database.Get(encodeKey(read.sequence))
-		if err != nil {
-			return fmt.Errorf("read log record sequence=%d: %w", read.sequence, err)
-		}
-		read.entry.Data = bytes.Clone(value[len(value)-len(read.entry.Data):])
-		if err := closer.Close(); err != nil {
-			return err
-		}
+	// The sequences ascend, so one iterator reads each block once.
+	iterator, err := l.database.NewIter(nil)
+	if err != nil {
+		return err
 	}
-	return nil
+	for _, read := range reads {
+		if key := encodeKey(read.sequence); !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
+			return fmt.Errorf("read log record sequence=%d: %w", read.sequence, cmp.Or(iterator.Close(), pebble.ErrNotFound))
+		}
+		value := iterator.Value()
+		read.entry.Data = bytes.Clone(value[len(value)-len(read.entry.Data):])
+	}
+	return iterator.Close()
 }
 
 // deleteRecordsBefore unlinks tables without writing a tombstone, which would

@@ -33,6 +33,8 @@ type follower struct {
 	probeExpected bool
 	// loadCount is the number of appends queued for the loader goroutine.
 	loadCount int
+	// loadIndex is the Index field of the last of them.
+	loadIndex uint64
 }
 
 // messageLoad is an append that waits for disk reads, or for an earlier append that does.
@@ -128,13 +130,17 @@ func (s *shard) sendAppend(message *raftpb.Message) {
 	if f == nil || len(message.Entries) == 0 && !f.probeExpected {
 		return
 	}
+	if f.loadCount > 0 && f.loadIndex == message.GetIndex() {
+		// Raft repeats a probe at every heartbeat, which can be faster than the loader.
+		return
+	}
 	f.probeExpected, f.sentCommit = false, message.GetCommit()
 	reads := s.log.locatePlaceholders(message.Entries)
 	if len(reads) == 0 && f.loadCount == 0 {
 		s.sendMessage(message)
 		return
 	}
-	f.loadCount++
+	f.loadCount, f.loadIndex = f.loadCount+1, message.GetIndex()
 	s.node.loads.push(messageLoad{shardMessage{s, message}, f, reads})
 }
 
