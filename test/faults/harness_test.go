@@ -117,7 +117,8 @@ func (h *harness) waitUntilRecovered() {
 	}
 	for _, gateway := range h.Gateways {
 		if err := gateway.WaitUntilReady(ctx); err != nil {
-			h.t.Error(err)
+			h.t.Error(err) // Not fatal, so that the histories are still checked.
+			return
 		}
 	}
 }
