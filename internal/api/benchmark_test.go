@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lengthwise/internal/nonblocking"
 )
 
 const (
@@ -30,19 +32,20 @@ type notifyingListener struct {
 
 type notifyingConnection struct {
 	net.Conn
+	nonblockingAccess
 	listener *notifyingListener
 }
 
 func (listener *notifyingListener) Accept() (net.Conn, error) {
 	connection, err := listener.Listener.Accept()
-	return notifyingConnection{connection, listener}, err
+	return notifyingConnection{connection, nonblocking.Wrap(connection), listener}, err
 }
 
-func (connection notifyingConnection) Write(data []byte) (int, error) {
+func (connection notifyingConnection) TryWrite(data []byte) int {
 	if connection.listener.isCounting.Load() {
 		defer connection.listener.pendingWrites.Done()
 	}
-	return connection.Conn.Write(data)
+	return connection.nonblockingAccess.TryWrite(data)
 }
 
 func getCPUTimes(b *testing.B) (user, system time.Duration) {

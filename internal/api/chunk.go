@@ -25,7 +25,7 @@ func (stream *stream) writeBatch(batch []byte) error {
 	} else if len(batch) == chunkHeaderBytes {
 		return nil
 	}
-	stream.isActive = true
+	stream.activity.hasWritten.Store(true)
 	if !stream.request.ProtoAtLeast(1, 1) {
 		stream.setResetOnClose(!stream.cursor.HasEnded())
 	} else if !isFirst && !stream.cursor.HasEnded() {

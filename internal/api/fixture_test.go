@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/memnet"
+	"lengthwise/internal/nonblocking"
 	"lengthwise/internal/predictor"
 )
 
@@ -48,8 +49,11 @@ type countingListener struct {
 	acceptCount, writeCount, deadlineCount atomic.Int64
 }
 
+type nonblockingAccess = nonblocking.Conn
+
 type countingConnection struct {
 	net.Conn
+	nonblockingAccess
 	listener *countingListener
 }
 
@@ -59,12 +63,17 @@ func (listener *countingListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	listener.acceptCount.Add(1)
-	return countingConnection{connection, listener}, nil
+	return countingConnection{connection, nonblocking.Wrap(connection), listener}, nil
 }
 
 func (connection countingConnection) Write(data []byte) (int, error) {
 	connection.listener.writeCount.Add(1)
 	return connection.Conn.Write(data)
+}
+
+func (connection countingConnection) TryWrite(data []byte) int {
+	connection.listener.writeCount.Add(1)
+	return connection.nonblockingAccess.TryWrite(data)
 }
 
 func (connection countingConnection) SetWriteDeadline(deadline time.Time) error {

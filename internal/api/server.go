@@ -30,7 +30,8 @@ type Server struct {
 	mux              *http.ServeMux
 	authenticator    authenticator
 	cancelCalls      context.CancelFunc
-	connections      sync.WaitGroup
+	goroutines       sync.WaitGroup
+	idleScanner      idleScanner
 	batchBuffers     sync.Pool
 	largeBodyParsers *semaphore.Weighted
 
@@ -57,6 +58,8 @@ func NewServer(options Options) *Server {
 	server := &Server{options: options, authenticator: newAuthenticator(options.APIKeys), cancelCalls: cancel}
 	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
 	server.largeBodyParsers = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
+	server.idleScanner.activities = map[*activity]struct{}{}
+	server.goroutines.Go(func() { server.idleScanner.run(ctx, options.KeepAliveInterval/2) })
 	server.mux = server.buildMux()
 	server.httpServer = &http.Server{
 		Handler:           http.HandlerFunc(server.routeRequest),
@@ -98,7 +101,7 @@ func (server *Server) StopAccepting(ctx context.Context) {
 func (server *Server) Close() error {
 	err := server.httpServer.Close()
 	server.cancelCalls()
-	server.connections.Wait()
+	server.goroutines.Wait()
 	return err
 }
 
@@ -112,7 +115,7 @@ func (server *Server) GetStatus() Status {
 }
 
 func (server *Server) registerConnection(ctx context.Context, connection net.Conn) context.Context {
-	server.connections.Add(1)
+	server.goroutines.Add(1)
 	excessCount := server.connectionCount.Add(1) - int64(server.options.Limits.MaxConnections)
 	if excessCount > refusalConnectionCount {
 		_ = connection.Close()
@@ -123,6 +126,6 @@ func (server *Server) registerConnection(ctx context.Context, connection net.Con
 func (server *Server) trackConnection(_ net.Conn, state http.ConnState) {
 	if state == http.StateClosed {
 		server.connectionCount.Add(-1)
-		server.connections.Done()
+		server.goroutines.Done()
 	}
 }

@@ -12,9 +12,8 @@ import (
 // stream sends one request's events to one client.
 type stream struct {
 	*call
-	cursor *eventstream.Cursor
-	// isActive records a write since the last keep-alive tick.
-	isActive bool
+	cursor   *eventstream.Cursor
+	activity activity
 	// renderedByteCount is the size of the output that the cursor has passed.
 	renderedByteCount int
 	// mutex is held by the stream's goroutine, except while it waits for an update.
@@ -89,55 +88,54 @@ func (stream *stream) writeFirstBatch(view request.View, resumeAfter int) error 
 func (stream *stream) followSubscription(subscription request.Subscription) error {
 	stream.server.streamCount.Add(1)
 	defer stream.server.streamCount.Add(-1)
-	interrupts := stream.startInterrupts()
-	defer interrupts.stop()
+	stream.server.idleScanner.add(&stream.activity)
+	defer stream.server.idleScanner.remove(&stream.activity)
 
 	stream.mutex.Lock() // It stays locked after the return, which ends inline writes.
 	stream.connection.socket.StartDeferring()
 	subscription.SetInlineReader(func() bool { return stream.tryWriteUpdate(subscription) })
 	err := stream.writeUpdate(subscription)
 	for err == nil && !stream.cursor.HasEnded() {
-		switch {
-		case stream.waitForUpdate(subscription, interrupts):
-			err = stream.writeUpdate(subscription)
-		case interrupts.scheduleTick():
-			err = stream.handleTick(subscription)
-		default:
-			return errAborted
-		}
-	}
-	if err == nil {
-		err = stream.connection.socket.StopDeferring()
+		err = stream.handleNextSignal(subscription)
 	}
 	stream.observation.ErrorCode = stream.observation.Summary.GetResult().GetFailure().GetCode()
-	return err
+	if err != nil {
+		return err
+	}
+	stream.extendWriteDeadline()
+	return stream.connection.socket.StopDeferring()
 }
 
-// waitForUpdate returns false if an interrupt comes first.
-func (stream *stream) waitForUpdate(subscription request.Subscription, interrupts *interruptSource) bool {
+// handleNextSignal waits for an update that was not written inline, or for the need of a keep-alive.
+func (stream *stream) handleNextSignal(subscription request.Subscription) error {
+	ctx, isIdle := stream.request.Context(), false
 	stream.mutex.Unlock()
-	defer stream.mutex.Lock()
 	select {
 	case <-subscription.Updates():
-		return true
-	case <-interrupts.signals:
-		return false
+	case <-stream.activity.idleSignals:
+		isIdle = true
+	case <-ctx.Done():
 	}
-}
-
-func (stream *stream) handleTick(subscription request.Subscription) error {
-	stream.extendWriteDeadline()
-	if stream.isActive {
-		stream.isActive = false
-		return nil
+	stream.mutex.Lock()
+	if ctx.Err() != nil {
+		return errAborted
 	}
-	// A keep-alive claims that this replica can still continue the stream.
-	if err := stream.writeUpdate(subscription); err != nil || stream.isActive {
+	// A keep-alive claims that this replica can still continue the stream, so it follows a read too.
+	if err := stream.writeUpdate(subscription); err != nil || !isIdle || stream.activity.hasWritten.Load() {
 		return err
 	}
 	if err := stream.writeBatch(append(make([]byte, chunkHeaderBytes, 32), eventstream.KeepAlive...)); err != nil {
 		return err
 	}
+	return stream.flushBacklog()
+}
+
+// flushBacklog blocks until a slow client has taken what was written, for Limits.WriteTimeout at most.
+func (stream *stream) flushBacklog() error {
+	if !stream.connection.socket.HasBacklog() {
+		return nil
+	}
+	stream.extendWriteDeadline()
 	return stream.connection.socket.Flush()
 }
 
@@ -151,7 +149,7 @@ func (stream *stream) writeUpdate(subscription request.Subscription) error {
 }
 
 func (stream *stream) writeView(view request.View) error {
-	return stream.renderView(view, stream.connection.socket.Flush)
+	return stream.renderView(view, stream.flushBacklog)
 }
 
 // renderView writes the events that view adds, and calls flush after each batch.
@@ -160,9 +158,6 @@ func (stream *stream) renderView(view request.View, flush func() error) (err err
 	batch := stream.server.batchBuffers.Get().(*[]byte)
 	for hasMore := true; hasMore && err == nil; {
 		*batch, hasMore = stream.cursor.Advance((*batch)[:chunkHeaderBytes], view)
-		if hasMore {
-			stream.extendWriteDeadline() // A long replay handles no ticks.
-		}
 		if err = stream.writeBatch(*batch); err == nil {
 			err = flush()
 		}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"sync/atomic"
+
 	"lengthwise/internal/api/completion"
 	"lengthwise/internal/api/fingerprint"
 	"lengthwise/internal/openai"
@@ -109,8 +111,12 @@ func (call *call) waitForSuccess() (request.View, error) {
 		return request.View{}, err
 	}
 	defer subscription.Close()
-	interrupts := call.startInterrupts()
-	defer interrupts.stop()
+	// Only the first output, for its timing, and the end need this goroutine.
+	var hasSeenOutput atomic.Bool
+	subscription.SetInlineReader(func() bool {
+		view, err := subscription.Read()
+		return err == nil && !view.IsFinished() && hasSeenOutput.Swap(len(view.Output) > 0)
+	})
 	for {
 		view, err := subscription.Read()
 		if err != nil {
@@ -125,10 +131,8 @@ func (call *call) waitForSuccess() (request.View, error) {
 		}
 		select {
 		case <-subscription.Updates():
-		case <-interrupts.signals:
-			if !interrupts.scheduleTick() {
-				return view, errAborted
-			}
+		case <-call.request.Context().Done():
+			return view, errAborted
 		}
 	}
 }
