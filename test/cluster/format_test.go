@@ -1,0 +1,200 @@
+package cluster
+
+import (
+	"encoding/json"
+	"flag"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/config"
+	"lengthwise/internal/devcluster"
+)
+
+var updateFormatFixture = flag.Bool("update-format-fixture", false, "rewrite "+currentFormatFixture+" with the current binary")
+
+const (
+	// currentFormatFixture is never rewritten once its format is released. A new format gets a new file.
+	currentFormatFixture = "testdata/format-1.tar.zst"
+	maxFixtureBytes      = 200_000
+	manifestName         = "requests.json"
+	storedMaxWait        = "47s"
+)
+
+type storedState string
+
+const (
+	storedCompleted storedState = "completed"
+	storedCancelled storedState = "cancelled"
+	storedDeleted   storedState = "deleted"
+	storedLive      storedState = "live"
+)
+
+// storedRequest is what a client knew about a request when the fixture was written.
+type storedRequest struct {
+	State                    storedState
+	ID, IdempotencyKey, Text string
+	TokenCount, LastEventID  int
+	// Status is the body of GET /v1/requests/{id}.
+	Status json.RawMessage
+}
+
+func startFormatCluster(t *testing.T) fixture {
+	return startFixture(t, devcluster.Options{EditConfig: func(c *config.Config) { c.ShardCount = 4 }})
+}
+
+func TestDataDirectoriesOfEveryFormatAreReadable(t *testing.T) {
+	t.Parallel()
+	// The outer subtest returns only after the parallel one has ended.
+	if *updateFormatFixture && !t.Run("update", func(t *testing.T) { t.Run("write", writeFormatFixture) }) {
+		return
+	}
+	archivePaths, err := filepath.Glob("testdata/format-*.tar.zst")
+	if len(archivePaths) == 0 {
+		t.Fatalf("expected at least %s, actual no fixture and error %v", currentFormatFixture, err)
+	}
+	for _, archivePath := range archivePaths {
+		t.Run(filepath.Base(archivePath), func(t *testing.T) { verifyFormatFixture(t, archivePath) })
+	}
+}
+
+func verifyFormatFixture(t *testing.T, archivePath string) {
+	f := startFormatCluster(t)
+	for _, gateway := range f.Gateways {
+		requireNoError(t, gateway.WipeData())
+	}
+	extractArchive(t, archivePath, f.Directory)
+	manifest, err := os.ReadFile(filepath.Join(f.Directory, manifestName))
+	requireNoError(t, err)
+	var requests []storedRequest
+	requireNoError(t, json.Unmarshal(manifest, &requests))
+	f.restartGateways()
+
+	for _, gateway := range f.Gateways {
+		for _, stored := range requests {
+			f.verifyStoredRequest(gateway, stored)
+		}
+		// A replica that cannot read its data discards it, and would still answer correctly from its peers' copy.
+		_, err := os.Stat(filepath.Join(gateway.DataDirectory, "corrupt"))
+		expectEqual(t, gateway.Name+" kept its data", true, os.IsNotExist(err))
+	}
+	if settings := f.runSettingsCommand("show"); !strings.Contains(settings, storedMaxWait) {
+		t.Errorf("expected max_wait=%s, actual settings:\n%s", storedMaxWait, settings)
+	}
+	openStream(t, f.Gateways[0], chatRequest{tokenCount: 20, idempotencyKey: "after-upgrade"}).requireIntactReply()
+}
+
+func (f fixture) verifyStoredRequest(gateway *devcluster.Gateway, stored storedRequest) {
+	request := chatRequest{tokenCount: stored.TokenCount, idempotencyKey: stored.IdempotencyKey}
+	label := string(stored.State) + " request " + stored.ID + " on " + gateway.Name + ": "
+	retried := &stream{t: f.t, request: request, id: stored.ID}
+	if stored.State == storedDeleted {
+		expectEqual(f.t, label+"error code", "result_expired", retried.fetchStatus(gateway).Get("error.code").Str)
+		response := retryUnavailable(f.t, func() httpResponse { return postChat(f.t, gateway, request, "") })
+		expectEqual(f.t, label+"status of a retry", http.StatusGone, response.status)
+		return
+	}
+	retried.resumeByKey(gateway)
+	if stored.State == storedCancelled {
+		retried.requireExplicitError()
+	} else {
+		retried.requireIntactReply()
+	}
+	if stored.State == storedLive {
+		resumed := &stream{t: f.t, id: stored.ID, lastEventID: stored.LastEventID, roleCount: 1}
+		resumed.resumeByID(gateway)
+		resumed.requireFinish("stop")
+		expectEqual(f.t, label+"resumed text", retried.text, stored.Text+resumed.text)
+		return
+	}
+	expectEqual(f.t, label+"text", stored.Text, retried.text)
+	expectEqual(f.t, label+"last event ID", stored.LastEventID, retried.lastEventID)
+	expectEqual(f.t, label+"new attempts", 0, len(f.listAttempts(retried)))
+	status := retried.fetchStatus(gateway)
+	for name, expected := range gjson.ParseBytes(stored.Status).Map() {
+		expectEqual(f.t, label+name, expected.Raw, status.Get(name).Raw)
+	}
+}
+
+// writeFormatFixture stores requests before a graceful restart, which leaves them
+// in a checkpoint, and again before a crash, which leaves them in the log.
+func writeFormatFixture(t *testing.T) {
+	f := startFormatCluster(t)
+	f.runSettingsCommand("set", "max_wait="+storedMaxWait)
+	f.setServerFaults(throttled)
+	requests := f.storeRequests("checkpoint-")
+	for _, gateway := range f.Gateways {
+		requireNoError(t, gateway.Terminate(testTimeout))
+	}
+	f.restartGateways()
+	requests = append(requests, f.storeRequests("log-")...)
+	for _, stored := range requests {
+		status := (&stream{t: t, id: stored.ID}).fetchStatus(f.Gateways[0]).Get("status").Str
+		if stored.State == storedLive && (status == "completed" || status == "failed") {
+			t.Fatalf("request %s: expected to be live at the crash, actual status %s", stored.ID, status)
+		}
+	}
+	paths := []string{manifestName}
+	for _, gateway := range f.Gateways {
+		gateway.Kill()
+		paths = append(paths, gateway.Name)
+	}
+	manifest, err := json.Marshal(requests)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(f.Directory, manifestName), manifest, 0o600))
+	archive := createArchive(t, f.Directory, paths)
+	if t.Failed() || len(archive) > maxFixtureBytes {
+		t.Fatalf("fixture not written: it has %d bytes, expected at most %d and no earlier failure", len(archive), maxFixtureBytes)
+	}
+	requireNoError(t, os.WriteFile(currentFormatFixture, archive, 0o644))
+}
+
+func (f fixture) storeRequests(keyPrefix string) []storedRequest {
+	return []storedRequest{
+		f.storeRequest(storedCompleted, chatRequest{tokenCount: 10}),
+		f.storeRequest(storedCompleted, chatRequest{tokenCount: 20, idempotencyKey: keyPrefix + "completed"}),
+		f.storeRequest(storedDeleted, chatRequest{tokenCount: 5, idempotencyKey: keyPrefix + "deleted"}),
+		f.storeRequest(storedCancelled, chatRequest{tokenCount: longTokenCount, idempotencyKey: keyPrefix + "cancelled"}),
+		f.storeRequest(storedLive, chatRequest{tokenCount: 2 * longTokenCount, idempotencyKey: keyPrefix + "live"}),
+	}
+}
+
+// storeRequest submits request and brings it to the given state.
+func (f fixture) storeRequest(state storedState, request chatRequest) storedRequest {
+	gateway := f.Gateways[0]
+	s := openStream(f.t, gateway, request)
+	defer s.body.Close()
+	s.readTokens(3)
+	url := gateway.URL + "/v1/requests/" + s.id
+	switch state {
+	case storedCompleted:
+		s.requireIntactReply()
+	case storedDeleted:
+		s.requireIntactReply()
+		expectEqual(f.t, "delete status", http.StatusOK, sendRequest(f.t, http.MethodDelete, url, "", nil).status)
+	case storedCancelled:
+		expectEqual(f.t, "cancel status", http.StatusOK, sendRequest(f.t, http.MethodPost, url+"/cancel", "", nil).status)
+		s.requireExplicitError()
+	}
+	return storedRequest{
+		State: state, ID: s.id, IdempotencyKey: request.idempotencyKey, TokenCount: request.tokenCount,
+		Text: s.text, LastEventID: s.lastEventID, Status: json.RawMessage(s.fetchStatus(gateway).Raw),
+	}
+}
+
+func (f fixture) runSettingsCommand(arguments ...string) string {
+	binary, err := devcluster.FindBinary()
+	requireNoError(f.t, err)
+	arguments = slices.Concat([]string{"settings"}, arguments, []string{"--admin", f.Gateways[0].AdminURL})
+	output, err := exec.CommandContext(f.t.Context(), binary, arguments...).CombinedOutput()
+	if err != nil {
+		f.t.Fatalf("lengthwise %v: %v\n%s", arguments, err, output)
+	}
+	return string(output)
+}
