@@ -78,7 +78,7 @@ func (values *simulateFlags) registerSchedulerFlags(command *cobra.Command) {
 	flags.Float64Var(&options.MaxSlowdown, "max-slowdown", scheduler.DefaultMaxSlowdown, "forecast slowdown of long replies above which they are refused")
 	flags.IntVar(&options.QuantumTokenCount, "quantum", scheduler.DefaultQuantumTokenCount, "tokens for which a start or resumption is protected")
 	flags.Float64Var(&options.HeadroomFraction, "headroom", 0, "fraction of slots kept free; 0 adapts to the load, negative keeps none")
-	flags.Float64Var(&options.AgingRate, "aging-rate", scheduler.DefaultAgingRate, "rank credit in tokens per token interval waited; negative disables aging")
+	flags.Float64Var(&options.AgingRate, "aging-rate", scheduler.DefaultAgingRate, "strength of aging; negative disables aging")
 	flags.StringVar(&values.victim, "victim", string(scheduler.VictimWorstRank), "worst-rank, most-remaining, cheapest or furthest-ahead")
 	flags.DurationVar(&options.ReleaseDelay, "release-delay", 0, "minimum time for which the scheduler leaves a slot unused after a disconnect")
 	flags.BoolVar(&options.DisableAffinity, "no-affinity", false, "always select the least-loaded server")

@@ -26,7 +26,7 @@ func (cell *cell) requeueDueRetries() {
 // findRetryServer returns a generating server for a job that has failed and was granted a server
 // without recent tokens. It returns nil to keep the grant. A busy cell has no untested servers.
 func (cell *cell) findRetryServer(job *job) *server {
-	if !job.ticket.HasFailed || job.server.isGenerating(cell.now) || cell.scheduler.GetLoad() >= spareLoad {
+	if !job.ticket.HasFailed || job.server.isGenerating(cell.now) || cell.scheduler.GetLoad() >= scheduler.SpareLoad {
 		return nil
 	}
 	var best *server

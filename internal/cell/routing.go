@@ -3,7 +3,6 @@ package cell
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,13 +18,6 @@ const (
 	reserveTimeout = 5 * time.Second
 	// maxRefusalCount is the number of cells with capacity whose refusal is final.
 	maxRefusalCount = 2
-
-	// A ticket stays with its affine cell if that cell's load is below spareLoad, so
-	// that a slot is free, and exceeds the other candidate's by less than affinityMargin.
-	spareLoad      = 0.9
-	affinityMargin = 0.1
-	// loadScale is the difference in jobs per slot that divides a cell's odds of selection by e.
-	loadScale = 0.05
 
 	// pausedMoveTickCount is the silence after which paused tickets leave a cell. It outlasts an ordinary failover.
 	pausedMoveTickCount = 60
@@ -129,21 +121,14 @@ func (pool *sessionPool) selectLink(ticket *Ticket, excluded []*cellLink) *cellL
 		return first
 	}
 	second := findCandidate(first.key.index+1+rand.IntN(len(pool.links)-1), first)
-	if second != nil && rand.Float64() < computeDiversionProbability(first.load, second.load, ticket.spec.AffinityKey != 0) {
+	if second != nil && rand.Float64() < scheduler.ComputeDiversionProbability(first.getLoad(), second.getLoad(), ticket.spec.AffinityKey != 0) {
 		return second
 	}
 	return first
 }
 
-// computeDiversionProbability returns the probability of selecting the second of two cells. Always
-// selecting the lower load would send all sessions to the same cell while their reports are stale.
-func computeDiversionProbability(first, second loadReport, hasAffinity bool) float64 {
-	excessLoad := first.jobsPerSlot - second.jobsPerSlot
-	if hasAffinity && first.jobsPerSlot < spareLoad && excessLoad < affinityMargin {
-		return 0
-	}
-	sizeRatio := float64(first.usableSlotCount) / float64(second.usableSlotCount)
-	return 1 / (1 + sizeRatio*math.Exp(-excessLoad/loadScale))
+func (link *cellLink) getLoad() scheduler.CellLoad {
+	return scheduler.CellLoad{JobsPerSlot: link.load.jobsPerSlot, SlotCount: link.load.usableSlotCount}
 }
 
 // moveStrandedTickets moves waiting tickets out of a cell that is silent or has lost capacity.

@@ -5,16 +5,16 @@ import (
 	"time"
 )
 
-var (
-	// pauseTargetFraction is the part of max_pause after which a paused job preempts another.
-	pauseTargetFraction = 0.75
-	// slowdownSpread is the ratio of the worst to the mean waiting share of long jobs.
-	slowdownSpread = 1.35
-	// refusalRampFraction is the excess of long jobs, relative to their limit, that divides the admitted long probability by e.
-	refusalRampFraction = 0.03
-)
-
+// The tuned constants of this file are measured in journal/admission.md.
 const (
+	// slowdownSpread is the ratio of the p99 to the mean waiting share of long jobs.
+	slowdownSpread = 1.43
+	// refusalRampFraction is the excess of long jobs, relative to their limit, that divides the admitted long probability by e.
+	refusalRampFraction = 0.07
+	// retryPreference multiplies that probability for a client that returns after its Retry-After.
+	retryPreference = 1.5
+	// burstAllowance is the discounted fraction of a burst's long jobs.
+	burstAllowance = 0.45
 	// capacitySlack is the fraction of the slots that admission counts on; the rest allows for a failure.
 	capacitySlack = 0.9
 	// minLongShare is the fraction of the slots for which long jobs are admitted under any load of short ones.
@@ -23,6 +23,9 @@ const (
 	minRefusalRamp = 4
 	// unpinnedReserveFraction is the fraction of the slots that likely-long non-continuable jobs may not take.
 	unpinnedReserveFraction = 0.04
+
+	// The discount of a burst is full up to an offered load of recoveredLoad and ends at sustainedOverload.
+	recoveredLoad, sustainedOverload = 1.3, 1.7
 
 	minRetryAfter seconds = 1
 	maxRetryAfter seconds = 60
@@ -51,8 +54,10 @@ type demand struct {
 	pausedWork seconds
 	// longCount is the expected number of long jobs, and longTokens their expected remaining tokens.
 	longCount, longTokens float64
-	// pinnedCount counts jobs that cannot be preempted, and blockingCount those of them that may outlast the wait horizon.
+	// pinnedCount counts jobs that cannot be preempted, and blockingCount those of them that may outlast a wait bound.
 	pinnedCount, blockingCount int
+	// pinnedLongCount is the part of longCount that cannot be preempted and therefore never waits.
+	pinnedLongCount float64
 	// preemptorCount counts jobs in stateQueued that preempt others without waiting for their deadline.
 	preemptorCount int
 	// unstartedCount counts jobs that wait for their first start.
@@ -64,6 +69,7 @@ func (total *demand) addScaled(term *demand, factor int) {
 	total.pausedWork += float64(factor) * term.pausedWork
 	total.longCount += float64(factor) * term.longCount
 	total.longTokens += float64(factor) * term.longTokens
+	total.pinnedLongCount += float64(factor) * term.pinnedLongCount
 	total.pinnedCount += factor * term.pinnedCount
 	total.blockingCount += factor * term.blockingCount
 	total.preemptorCount += factor * term.preemptorCount
@@ -77,12 +83,13 @@ func (scheduler *Scheduler) setDemand(job *jobRecord, current demand) {
 }
 
 func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
-	result := demand{longCount: job.forecast.longProbability, longTokens: job.forecast.longProbability * job.forecast.remainingMean}
+	probability := job.forecast.longProbability
+	result := demand{longCount: probability, longTokens: probability * job.forecast.remainingMean}
 	horizon := scheduler.subtractMargin(scheduler.options.MaxWait)
 	work := scheduler.computeProtectedDuration(job)
-	if !scheduler.isPreemptible(job) {
-		result.pinnedCount = 1
-		if work >= horizon {
+	if !job.isPreemptible() {
+		result.pinnedCount, result.pinnedLongCount = 1, probability
+		if work >= min(horizon, scheduler.subtractMargin(scheduler.options.MaxPause)) {
 			result.blockingCount = 1
 		}
 	}
@@ -91,7 +98,8 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 	} else {
 		result.committedWork = min(work, horizon)
 	}
-	if job.state == stateQueued && (scheduler.options.Policy.isSpeculative() || job.hasStarted || !job.isLikelyLong()) {
+	policy := scheduler.options.Policy
+	if job.state == stateQueued && policy.isPreemptive() && (policy.isSpeculative() || job.hasStarted || !job.isLikelyLong()) {
 		result.preemptorCount = 1
 	}
 	if job.server == nil && !job.hasStarted {
@@ -105,7 +113,7 @@ func (job *jobRecord) isLikelyLong() bool { return job.forecast.longProbability 
 // computeProtectedDuration returns the longest time for which job can hold a slot against a waiting job. It uses no prediction.
 func (scheduler *Scheduler) computeProtectedDuration(job *jobRecord) seconds {
 	tokenCount, factor := max(1, job.getTokenLimit()-job.tokenCount), float64(pinnedSafetyFactor)
-	if scheduler.isPreemptible(job) {
+	if job.isPreemptible() {
 		tokenCount, factor = min(tokenCount, scheduler.getQuantumRemainder(job)), 1
 	}
 	interval := scheduler.getTokenInterval()
@@ -113,7 +121,7 @@ func (scheduler *Scheduler) computeProtectedDuration(job *jobRecord) seconds {
 		interval = job.server.speed.getInterval(interval)
 	}
 	duration := float64(tokenCount) * interval
-	if job.server == nil || job.tokenCount == job.grantTokenCount {
+	if job.server == nil || !job.hasProgressed() {
 		duration += scheduler.prefill.estimateDuration(job.getInputTokenCount())
 	}
 	return factor * duration
@@ -128,12 +136,13 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 	}
 	record := scheduler.newJobRecord(&job)
 	record.forecast = record.hazards.computeForecast(0, record.getTokenLimit())
+	scheduler.offeredSlotCount.addEvent(record.forecast.remainingMean, scheduler.tokenClock)
 	if reason := scheduler.findRefusalReason(record); reason != "" {
 		scheduler.refusalCount++
 		return &Refusal{Reason: reason, RetryAfter: scheduler.computeRetryAfter(reason, record)}
 	}
 	scheduler.admissionCount++
-	scheduler.arrivalRate.setValue(scheduler.arrivalRate.getValue(scheduler.now)+1/arrivalRateWindow, scheduler.now)
+	scheduler.arrivalRate.addEvent(1, scheduler.now)
 	scheduler.jobs[job.ID] = record
 	scheduler.setState(record, stateQueued)
 	return nil
@@ -150,11 +159,9 @@ func (scheduler *Scheduler) findRefusalReason(job *jobRecord) string {
 		return ""
 	case !scheduler.canMeetMaxWait(&added):
 		return ReasonMaxWait
-	case !scheduler.options.Policy.isPreemptive():
-		return ""
 	case !scheduler.canMeetMaxPause(&added):
 		return ReasonMaxPause
-	case added.longCount > scheduler.computeMaxLongProbability():
+	case scheduler.options.Policy.isPreemptive() && added.longCount > scheduler.computeMaxLongProbability(job):
 		return ReasonMaxSlowdown
 	default:
 		return ""
@@ -207,18 +214,34 @@ func (scheduler *Scheduler) canMeetMaxPause(added *demand) bool {
 	return float64(excessCount) <= capacitySlack*float64(rotatingCount)*roundCount
 }
 
-// computeLongLimit returns the number of slots that short jobs leave, and the number of long jobs that can share them within max_slowdown.
-func (scheduler *Scheduler) computeLongLimit() (slotCount, jobCount float64) {
+// getLongSlotCount returns the number of slots that short jobs leave to long ones.
+func (scheduler *Scheduler) getLongSlotCount() float64 {
 	capacity := float64(scheduler.getCapacity())
-	slotCount = max(minLongShare*capacity, capacity-scheduler.meanShortCount)
-	return slotCount, slotCount * (1 + (scheduler.options.MaxSlowdown-1)/slowdownSpread)
+	return max(minLongShare*capacity, capacity-scheduler.meanShortCount-float64(scheduler.computeHeadroom()))
 }
 
-// computeMaxLongProbability returns the highest probability of being long with which a job is admitted.
-// It falls continuously with the excess of long jobs, so admission has no on-off cycle.
-func (scheduler *Scheduler) computeMaxLongProbability() float64 {
-	_, limit := scheduler.computeLongLimit()
-	return math.Exp((limit - scheduler.demand.longCount) / max(minRefusalRamp, refusalRampFraction*limit))
+// computeMaxLongProbability returns the highest probability of being long with which a job is admitted. By
+// Little's law, long jobs per slot equal their mean slowdown. The probability falls continuously with the
+// excess of long jobs, so admission has no on-off cycle.
+func (scheduler *Scheduler) computeMaxLongProbability(job *jobRecord) float64 {
+	slotCount := scheduler.getLongSlotCount()
+	limit := slotCount + max(0, slotCount-scheduler.demand.pinnedLongCount)*(scheduler.options.MaxSlowdown-1)/slowdownSpread
+	probability := math.Exp((limit - scheduler.forecastLongCount()) / max(minRefusalRamp, refusalRampFraction*limit))
+	if retryTime := scheduler.retryTimes.findValue(job.getRetryKey()); retryTime > 0 && retryTime <= scheduler.now {
+		return retryPreference * probability
+	}
+	return probability
+}
+
+// getRetryKey returns a key that is equal for a refused job and its retry, or 0 if the job has no affinity key.
+func (job *jobRecord) getRetryKey() uint64 { return job.affinityKey * uint64(2*job.promptTokenCount+1) }
+
+// forecastLongCount returns the number of long jobs that a new one will share the slots with. The excess
+// over the long-term mean is discounted once the offered load fits the pool again, because that burst will drain.
+func (scheduler *Scheduler) forecastLongCount() float64 {
+	offeredLoad := scheduler.offeredSlotCount.getValue(scheduler.tokenClock) / float64(scheduler.getCapacity())
+	recovery := min(1, max(0, (sustainedOverload-offeredLoad)/(sustainedOverload-recoveredLoad)))
+	return scheduler.demand.longCount - burstAllowance*recovery*max(0, scheduler.demand.longCount-scheduler.meanLongCount)
 }
 
 // computeRetryAfter forecasts when the cell has room for job. Refused jobs form a virtual
@@ -230,12 +253,13 @@ func (scheduler *Scheduler) computeRetryAfter(reason string, job *jobRecord) tim
 	case ReasonNoCapacity:
 		spacing = 0
 	case ReasonMaxSlowdown, ReasonPinnedSlots:
-		slotCount, _ := scheduler.computeLongLimit()
 		meanDuration := scheduler.demand.longTokens / max(1, scheduler.demand.longCount) * scheduler.getTokenInterval()
-		retryTime, spacing = &scheduler.longRetryTime, job.forecast.longProbability*meanDuration/slotCount
+		retryTime, spacing = &scheduler.longRetryTime, job.forecast.longProbability*meanDuration/scheduler.getLongSlotCount()
 	}
 	delay := min(maxRetryAfter, max(0, *retryTime-scheduler.now)+spacing)
 	*retryTime = scheduler.now + delay
-	upper := min(maxRetryAfter, 1.5*max(minRetryAfter, delay))
-	return convertToDuration(upper * (1 - scheduler.random.Float64()/3))
+	const jitterFactor = 1.5
+	delay = min(maxRetryAfter/jitterFactor, max(minRetryAfter, delay))
+	scheduler.retryTimes.storeValue(job.getRetryKey(), scheduler.now+delay, scheduler.slotCount)
+	return convertToDuration(delay * (1 + (jitterFactor-1)*scheduler.random.Float64()))
 }

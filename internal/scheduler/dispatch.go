@@ -5,12 +5,16 @@ import (
 	"time"
 )
 
-var (
+// The headroom constants are measured in journal/preemption.md.
+const (
 	// headroomDeviationCount is the headroom in standard deviations of the net arrivals during one preemption.
 	headroomDeviationCount = 3.0
 	// maxHeadroomFraction and maxHysteresisFraction bound the idle slots while paused jobs wait.
 	maxHeadroomFraction   = 0.02
 	maxHysteresisFraction = 0.01
+	// releasingFractionPerSecond raises the headroom bound with the preemption latency,
+	// because slots that are being released count as headroom but are not idle.
+	releasingFractionPerSecond = 0.007
 )
 
 // preemptionTimeout is the time after which an unconfirmed preemption is replaced by another.
@@ -66,7 +70,13 @@ func (scheduler *Scheduler) expireJobTimers() {
 			scheduler.setState(queue.getFirst(), nextState)
 		}
 	}
-	expire(&scheduler.pausedByDeadline, stateDue)
+	for scheduler.pausedByDeadline.getFirstKey() <= scheduler.now {
+		job, state := scheduler.pausedByDeadline.getFirst(), statePaused
+		if job.waitStartTime+scheduler.getPauseTarget() <= scheduler.now || scheduler.outranksVictim(job) {
+			state = stateDue
+		}
+		scheduler.setState(job, state)
+	}
 	expire(&scheduler.dueJobs, stateCritical)
 	expire(&scheduler.queuedByDeadline, stateCritical)
 	expire(&scheduler.preemptingJobs, stateUnresponsive)
@@ -102,7 +112,7 @@ func (scheduler *Scheduler) computeHeadroom() int {
 	}
 	latency := scheduler.confirmationLatency.value + scheduler.getReleaseDelay(scheduler.getTokenInterval())
 	deviation := math.Sqrt(2 * scheduler.arrivalRate.getValue(scheduler.now) * latency)
-	return int(min(math.Ceil(headroomDeviationCount*deviation), maxHeadroomFraction*capacity))
+	return int(min(math.Ceil(headroomDeviationCount*deviation), (maxHeadroomFraction+releasingFractionPerSecond*min(latency, maxLearnedReleaseDelay))*capacity))
 }
 
 // selectWaitingJob returns the job that gets the next free slot, or nil to keep the slot free.
@@ -139,7 +149,8 @@ func (scheduler *Scheduler) selectVictim(headroom int) *jobRecord {
 	switch {
 	case scheduler.victims.Len() > 0 && supply < criticalCount+queuedCount+scheduler.dueJobs.Len()+headroom:
 		return scheduler.victims.getFirst()
-	case supply < criticalCount:
+	// A resumption spares attempts that are still in prefill, whose key is 0, or no job might ever progress.
+	case supply < scheduler.criticalStarts.Len(), supply < criticalCount && scheduler.protectedJobs.getFirstKey() < 0:
 		return scheduler.protectedJobs.getFirst()
 	default:
 		return nil

@@ -48,11 +48,11 @@ func (estimator *prefillEstimator) addSample(inputTokenCount int, duration secon
 }
 
 func (estimator *prefillEstimator) estimateDuration(inputTokenCount int) seconds {
-	// ridgeVariance keeps the slope near zero while all inputs have about the same size.
-	const ridgeVariance = 100 * 100
+	// ridgeVariance keeps the slope near priorSlope while all inputs have about the same size.
+	const ridgeVariance, priorSlope = 100 * 100, 100e-6
 	meanSize, meanDuration := estimator.size.value, estimator.duration.value
 	covariance := estimator.product.value - meanSize*meanDuration
-	slope := max(0, covariance/(estimator.sizeSquared.value-meanSize*meanSize+ridgeVariance))
+	slope := max(0, (covariance+priorSlope*ridgeVariance)/(estimator.sizeSquared.value-meanSize*meanSize+ridgeVariance))
 	return max(0, meanDuration+slope*(float64(inputTokenCount)-meanSize))
 }
 
@@ -74,6 +74,11 @@ func (decaying *decayingValue) setValue(value float64, now seconds) {
 	decaying.value, decaying.updateTime = value, now
 }
 
+// addEvent makes the value an estimate of the events' total weight per unit of time.
+func (decaying *decayingValue) addEvent(weight float64, now seconds) {
+	decaying.setValue(decaying.getValue(now)+weight/decaying.timeConstant, now)
+}
+
 func (scheduler *Scheduler) getTokenInterval() seconds {
 	return scheduler.speed.getInterval(scheduler.grossSpeed.getInterval(initialTokenInterval))
 }
@@ -84,7 +89,7 @@ func (scheduler *Scheduler) learnTiming(job *jobRecord, tokenCount int) {
 	switch {
 	case job.isProgressTimeUnknown:
 		job.isProgressTimeUnknown = false
-	case job.tokenCount > job.grantTokenCount:
+	case job.hasProgressed():
 		scheduler.speed.addSample(elapsed, addedCount, max(poolSampleWindow, scheduler.slotCount))
 		job.server.speed.addSample(elapsed, addedCount, serverSampleWindow)
 	default:

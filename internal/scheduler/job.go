@@ -13,8 +13,8 @@ const (
 	pinnedSafetyFactor = 2
 	// rankStepTokenCount is the progress after which a running job is ranked again.
 	rankStepTokenCount = 32
-	// readerTokenRate is the reading speed, in tokens per second, that VictimFurthestAhead assumes.
-	readerTokenRate = 6
+	// pauseTargetFraction is the part of max_pause after which a paused job preempts another.
+	pauseTargetFraction = 0.65
 )
 
 // JobID identifies a job. The caller chooses it, and it must be unique among live jobs.
@@ -68,9 +68,15 @@ const (
 )
 
 type jobRecord struct {
-	id                              JobID
-	state                           jobState
-	isContinuable, hasStarted       bool
+	id                        JobID
+	state                     jobState
+	isContinuable, hasStarted bool
+	// wasPolicyPreemptive stays set after a change of policy, because admission has counted on preempting the job.
+	wasPolicyPreemptive bool
+	// maxWait is the lowest Options.MaxWait since the job's admission.
+	maxWait time.Duration
+	// quantumEnd is the token count at which the current attempt loses its protection.
+	quantumEnd                      int
 	isProgressTimeUnknown           bool
 	isCountedLong                   bool
 	tokenCount, grantTokenCount     int
@@ -103,6 +109,7 @@ func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 	record := &jobRecord{
 		id: job.ID, isContinuable: job.Continuable, affinityKey: job.AffinityKey,
 		promptTokenCount: job.PromptTokenCount, maxTokenCount: job.MaxTokenCount,
+		wasPolicyPreemptive: scheduler.options.Policy.isPreemptive(), maxWait: scheduler.options.MaxWait,
 		acceptTime: scheduler.now, waitStartTime: scheduler.now, waitStartClock: scheduler.tokenClock,
 	}
 	record.rankNode.item, record.timerNode.item = record, record
@@ -123,16 +130,19 @@ func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 	return record
 }
 
-func (scheduler *Scheduler) isPreemptible(job *jobRecord) bool {
-	return job.isContinuable && job.state != stateUnresponsive && scheduler.options.Policy.isPreemptive()
+func (job *jobRecord) isPreemptible() bool {
+	return job.isContinuable && job.wasPolicyPreemptive && job.state != stateUnresponsive
 }
+
+// hasProgressed reports whether the current attempt has produced a token.
+func (job *jobRecord) hasProgressed() bool { return job.tokenCount > job.grantTokenCount }
 
 // getQuantumRemainder returns the number of protected tokens left in the job's current or next attempt.
 func (scheduler *Scheduler) getQuantumRemainder(job *jobRecord) int {
 	if job.server == nil {
 		return scheduler.options.QuantumTokenCount
 	}
-	return max(0, job.grantTokenCount+scheduler.options.QuantumTokenCount-job.tokenCount)
+	return max(0, job.quantumEnd-job.tokenCount)
 }
 
 // setState puts job in the queues of state and updates its rank and its share of the total demand.
@@ -146,7 +156,7 @@ func (scheduler *Scheduler) setState(job *jobRecord, state jobState) {
 		scheduler.queuedByDeadline.setKey(&job.timerNode, scheduler.computeCriticalTime(job))
 	case statePaused:
 		scheduler.pausedByRank.setKey(&job.rankNode, scheduler.computeWaitingKey(job))
-		scheduler.pausedByDeadline.setKey(&job.timerNode, job.waitStartTime+scheduler.getPauseTarget())
+		scheduler.pausedByDeadline.setKey(&job.timerNode, min(job.waitStartTime+scheduler.getPauseTarget(), scheduler.computeNextAgingTime()))
 	case stateDue:
 		job.rankNode.remove()
 		scheduler.dueJobs.setKey(&job.timerNode, scheduler.computeCriticalTime(job))
@@ -174,46 +184,14 @@ func (scheduler *Scheduler) indexRunningJob(job *jobRecord) {
 		job.server.longCount++
 	}
 	switch {
-	case !scheduler.isPreemptible(job):
+	case !job.isPreemptible() || job.tokenCount == 0:
 		job.rankNode.remove()
+	case !job.hasProgressed():
+		scheduler.protectedJobs.setKey(&job.rankNode, 0)
 	case scheduler.getQuantumRemainder(job) > 0:
 		scheduler.protectedJobs.setKey(&job.rankNode, -float64(job.tokenCount))
 	default:
 		scheduler.victims.setKey(&job.rankNode, -scheduler.computeVictimScore(job))
-	}
-}
-
-// computeRank returns the policy's rank in tokens, before aging. Lower ranks run first.
-func (scheduler *Scheduler) computeRank(job *jobRecord) float64 {
-	switch scheduler.options.Policy {
-	case PolicyFCFS:
-		return 0
-	case PolicyShortest, PolicyShortestPreemptive:
-		return job.forecast.remainingMean
-	case PolicyFeedback:
-		return float64(job.tokenCount)
-	default:
-		return job.forecast.gittinsRank
-	}
-}
-
-// computeWaitingKey returns the aged rank plus a term that is equal for all waiting jobs, which makes it constant in time.
-func (scheduler *Scheduler) computeWaitingKey(job *jobRecord) float64 {
-	return scheduler.computeRank(job) + scheduler.options.AgingRate*(job.waitStartClock-job.waitedTokens)
-}
-
-// computeVictimScore returns a score that is highest for the job to preempt first.
-func (scheduler *Scheduler) computeVictimScore(job *jobRecord) float64 {
-	switch scheduler.options.Victim {
-	case VictimMostRemaining:
-		return job.forecast.remainingMean
-	case VictimCheapest:
-		return -float64(job.getInputTokenCount())
-	case VictimFurthestAhead:
-		return float64(job.tokenCount) + readerTokenRate*job.acceptTime
-	default:
-		resumptionCost := scheduler.prefill.estimateDuration(job.getInputTokenCount()) / scheduler.getTokenInterval()
-		return scheduler.computeRank(job) - scheduler.options.AgingRate*job.waitedTokens - resumptionCost
 	}
 }
 
@@ -229,7 +207,7 @@ func (scheduler *Scheduler) computeCriticalTime(job *jobRecord) seconds {
 	if job.hasStarted {
 		return job.waitStartTime + scheduler.subtractMargin(scheduler.options.MaxPause)
 	}
-	return job.waitStartTime + scheduler.subtractMargin(scheduler.options.MaxWait)
+	return job.waitStartTime + scheduler.subtractMargin(job.maxWait)
 }
 
 // getPauseTarget returns the duration after which a paused job enters stateDue.

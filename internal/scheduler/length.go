@@ -9,6 +9,8 @@ import (
 const (
 	// longTokenCount is the length above which a job is subject to Options.MaxSlowdown.
 	longTokenCount = 1024
+	// earlySurvival selects the quantile of length at which a long job's slowdown is evaluated.
+	earlySurvival = 0.95
 	// maxHazard keeps a tail beyond every bucket, so that a job that outlives its prediction still has a rank.
 	maxHazard = 0.999
 	// unknownHazard applies to buckets that the prediction considers unreachable.
@@ -28,6 +30,8 @@ type lengthForecast struct {
 	gittinsRank     float64
 	remainingMean   float64
 	longProbability float64
+	// earlyTokenCount is the total length that the reply exceeds with probability earlySurvival.
+	earlyTokenCount float64
 }
 
 // findBucket returns the index of the bucket in which a reply of tokenCount tokens ends.
@@ -39,7 +43,7 @@ func findBucket(tokenCount int) int {
 // computeForecast conditions the distribution on tokenCount and truncates it at tokenLimit.
 // Lengths are uniform within a bucket.
 func (hazards *hazards) computeForecast(tokenCount, tokenLimit int) lengthForecast {
-	forecast := lengthForecast{gittinsRank: infinity}
+	forecast := lengthForecast{gittinsRank: infinity, earlyTokenCount: float64(tokenLimit)}
 	if tokenCount >= longTokenCount {
 		forecast.longProbability = 1
 	}
@@ -53,6 +57,9 @@ func (hazards *hazards) computeForecast(tokenCount, tokenLimit int) lengthForeca
 		density := float64(hazards[index]) / float64(upper-lower)
 		endSurvival := survival * (1 - density*float64(end-lower)) / (1 - density*float64(position-lower))
 		forecast.remainingMean += (survival + endSurvival) / 2 * float64(end-position)
+		if survival > earlySurvival && endSurvival <= earlySurvival {
+			forecast.earlyTokenCount = float64(position) + float64(end-position)*(survival-earlySurvival)/(survival-endSurvival)
+		}
 		position, survival = end, endSurvival
 		if survival < 1 {
 			forecast.gittinsRank = min(forecast.gittinsRank, forecast.remainingMean/(1-survival))
@@ -90,7 +97,7 @@ func (table *lifeTable) calibratePrediction(distribution *predictor.Distribution
 	previousSurvival := float32(1)
 	for index, survival := range distribution {
 		prior := float32(unknownHazard)
-		if previousSurvival > 0 && survival >= 0 && survival <= previousSurvival {
+		if previousSurvival > 0 && survival >= 0 && survival <= min(1, previousSurvival) {
 			prior = 1 - survival/previousSurvival
 		}
 		calibrated[index] = min(maxHazard, (table.endedCounts[index]+priorWeight*prior)/(table.reachedCounts[index]+priorWeight))

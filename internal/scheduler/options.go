@@ -89,7 +89,8 @@ type Options struct {
 	// HeadroomFraction is the fraction of slots kept free for arrivals. Zero derives
 	// it from the arrival rate and the preemption latency; a negative value keeps none.
 	HeadroomFraction float64
-	// AgingRate is the rank credit, in tokens, per token interval spent waiting. A negative value disables aging.
+	// AgingRate is the rank credit, in tokens, per token interval spent waiting. Under PolicyGittins it
+	// scales the slowdown credit instead. A negative value disables aging.
 	AgingRate float64
 	// ReleaseDelay is the minimum time for which a slot stays unused after a disconnect. Set it for
 	// engines that free slots late and queue silently; the delay of engines that answer 429 is learned.

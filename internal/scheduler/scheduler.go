@@ -25,8 +25,12 @@ var infinity = math.Inf(1)
 // Time constants of the exponentially weighted estimates.
 const (
 	arrivalRateWindow  seconds = 2
-	shortCountWindow   seconds = 10
 	releaseDelayWindow seconds = 120
+
+	// These are in token intervals.
+	shortCountWindow  = 300
+	offeredLoadWindow = 500
+	longCountWindow   = 9000
 )
 
 func convertToDuration(value seconds) time.Duration {
@@ -55,7 +59,7 @@ type Scheduler struct {
 	servers                                          map[string]*serverRecord
 	availableServers, suspendedServers               priorityQueue[serverRecord]
 	releases                                         priorityQueue[slotRelease]
-	affinity                                         affinityTable
+	affinity                                         recentTable[string]
 	slotCount, freeCount, foreignCount, runningCount int
 
 	lifeTables map[predictionClass]*lifeTable
@@ -64,9 +68,13 @@ type Scheduler struct {
 	prefill                          prefillEstimator
 	confirmationLatency              movingAverage
 	arrivalRate, learnedReleaseDelay decayingValue
-	meanShortCount                   float64
+	// offeredSlotCount is the expected slot demand of all arrivals, refused ones included. It decays on the token clock.
+	offeredSlotCount              decayingValue
+	meanShortCount, meanLongCount float64
 	// startRetryTime and longRetryTime are the ends of the virtual queues of refused jobs.
 	startRetryTime, longRetryTime seconds
+	// retryTimes holds the earliest retry time given to recently refused jobs.
+	retryTimes recentTable[seconds]
 
 	admissionCount, refusalCount, preemptionCount uint64
 }
@@ -81,6 +89,7 @@ func New(options Options, now time.Time) *Scheduler {
 		servers:             make(map[string]*serverRecord),
 		lifeTables:          make(map[predictionClass]*lifeTable),
 		arrivalRate:         decayingValue{timeConstant: arrivalRateWindow},
+		offeredSlotCount:    decayingValue{timeConstant: offeredLoadWindow},
 		learnedReleaseDelay: decayingValue{timeConstant: releaseDelayWindow},
 	}
 }
@@ -93,7 +102,10 @@ func (scheduler *Scheduler) SetOptions(options Options, now time.Time) {
 	}
 	scheduler.options = options
 	for _, id := range slices.Sorted(maps.Keys(scheduler.jobs)) {
-		scheduler.setState(scheduler.jobs[id], scheduler.jobs[id].state)
+		job := scheduler.jobs[id]
+		job.wasPolicyPreemptive = job.wasPolicyPreemptive || options.Policy.isPreemptive()
+		job.maxWait = min(job.maxWait, options.MaxWait)
+		scheduler.setState(job, job.state)
 	}
 }
 
@@ -104,9 +116,11 @@ func (scheduler *Scheduler) advanceClock(now time.Time) {
 		return
 	}
 	scheduler.now = current
-	scheduler.tokenClock += elapsed / scheduler.getTokenInterval()
+	elapsedTokens := elapsed / scheduler.getTokenInterval()
+	scheduler.tokenClock += elapsedTokens
 	shortCount := float64(len(scheduler.jobs)) - scheduler.demand.longCount
-	scheduler.meanShortCount += (shortCount - scheduler.meanShortCount) * min(1, elapsed/shortCountWindow)
+	scheduler.meanShortCount += (shortCount - scheduler.meanShortCount) * min(1, elapsedTokens/shortCountWindow)
+	scheduler.meanLongCount += (scheduler.demand.longCount - scheduler.meanLongCount) * min(1, elapsedTokens/longCountWindow)
 	scheduler.expireServerTimers()
 }
 
@@ -127,9 +141,9 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 		record.isProgressTimeUnknown = true
 		scheduler.occupySlot(record, scheduler.ensureServer(history.RunningOn))
 		// Only the first quantum is protected: a new one for every adopted job would leave no victim.
-		record.grantTokenCount = 0
+		record.grantTokenCount, record.quantumEnd = 0, scheduler.options.QuantumTokenCount
 		scheduler.setState(record, stateRunning)
-	case history.Interrupted || history.TokenCount < scheduler.options.QuantumTokenCount || !scheduler.isPreemptible(record):
+	case history.Interrupted || history.TokenCount < scheduler.options.QuantumTokenCount || !record.isPreemptible():
 		scheduler.setState(record, stateQueued)
 	default:
 		scheduler.setState(record, statePaused)
@@ -146,13 +160,13 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 	if job.server != nil {
 		scheduler.learnTiming(job, tokenCount)
 	}
-	wasProtected := scheduler.getQuantumRemainder(job) > 0
+	isFirstProgress, wasProtected := !job.hasProgressed(), job.tokenCount < job.quantumEnd
 	job.lifeTable.recordProgress(job.tokenCount, tokenCount)
 	job.tokenCount, job.hasStarted = tokenCount, true
 	switch {
 	case job.state == stateUnresponsive:
 		scheduler.setState(job, stateRunning)
-	case tokenCount >= job.rankedTokenCount+rankStepTokenCount, wasProtected && scheduler.getQuantumRemainder(job) == 0:
+	case tokenCount >= job.rankedTokenCount+rankStepTokenCount, isFirstProgress, wasProtected && tokenCount >= job.quantumEnd:
 		scheduler.setState(job, job.state)
 	}
 }
@@ -180,11 +194,11 @@ func (scheduler *Scheduler) Requeue(id JobID, reason request.StopReason, now tim
 	}
 	scheduler.vacateSlot(job, reason)
 	job.waitStartClock = scheduler.tokenClock
-	// An attempt that the server refused was no start, so the previous deadline still applies.
-	if reason != request.StopReason_SERVER_BUSY {
-		job.hasStarted, job.waitStartTime = true, scheduler.now
+	// An attempt without a token ended no wait or pause, so the previous deadline still applies.
+	if job.hasProgressed() {
+		job.waitStartTime = scheduler.now
 	}
-	if reason != request.StopReason_PREEMPTED {
+	if reason != request.StopReason_PREEMPTED || job.tokenCount == 0 {
 		scheduler.setState(job, stateQueued)
 		return
 	}
@@ -226,10 +240,16 @@ func (scheduler *Scheduler) findJob(id JobID, now time.Time) *jobRecord {
 
 func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord) {
 	job.server, job.grantTokenCount, job.progressTime = server, job.tokenCount, scheduler.now
+	job.quantumEnd = job.tokenCount + scheduler.options.QuantumTokenCount
+	if job.state == statePaused {
+		// A job that resumes early, in a spare slot, is protected only until its first token.
+		// With whole quanta, such jobs would close every slot of a small pool to arrivals.
+		job.quantumEnd = job.tokenCount + 1
+	}
 	server.runningCount++
 	scheduler.runningCount++
 	scheduler.indexServer(server)
-	scheduler.affinity.recordServer(job.affinityKey, server.name, affinityEntriesPerSlot*scheduler.slotCount)
+	scheduler.affinity.storeValue(job.affinityKey, server.name, scheduler.slotCount)
 	scheduler.setState(job, stateRunning)
 }
 

@@ -7,8 +7,6 @@ const (
 	disconnectLatency seconds = 0.02
 	// maxLearnedReleaseDelay bounds the release delay that SERVER_BUSY answers can cause.
 	maxLearnedReleaseDelay seconds = 3
-	// affinityEntriesPerSlot sizes one generation of the affinity table.
-	affinityEntriesPerSlot = 16
 )
 
 // serverRecord accounts for one server's slots.
@@ -99,7 +97,7 @@ func (scheduler *Scheduler) getCapacity() int {
 // slot, and otherwise the least-loaded one. At least one slot must be free.
 func (scheduler *Scheduler) selectServer(job *jobRecord) *serverRecord {
 	if !scheduler.options.DisableAffinity {
-		for _, name := range [...]string{job.previousServer, scheduler.affinity.findServer(job.affinityKey)} {
+		for _, name := range [...]string{job.previousServer, scheduler.affinity.findValue(job.affinityKey)} {
 			if server := scheduler.servers[name]; server != nil && server.freeCount > 0 && name != job.avoidedServer {
 				return server
 			}
@@ -152,24 +150,4 @@ func (scheduler *Scheduler) expireServerTimers() {
 		server.suspensionNode.remove()
 		scheduler.indexServer(server)
 	}
-}
-
-// affinityTable remembers the servers of recent conversations in two generations of bounded size.
-type affinityTable struct{ current, previous map[uint64]string }
-
-func (table *affinityTable) findServer(key uint64) string {
-	if name, isFound := table.current[key]; isFound {
-		return name
-	}
-	return table.previous[key]
-}
-
-func (table *affinityTable) recordServer(key uint64, name string, generationSize int) {
-	if key == 0 {
-		return
-	}
-	if table.current == nil || len(table.current) >= generationSize {
-		table.previous, table.current = table.current, make(map[uint64]string)
-	}
-	table.current[key] = name
 }

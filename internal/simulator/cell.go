@@ -23,7 +23,8 @@ type cell struct {
 	servers []*server
 	timer   wakeTimer
 	// viewedLoad is the load at the last refresh of the load view.
-	viewedLoad float64
+	viewedLoad scheduler.CellLoad
+	slotCount  int
 }
 
 func newCell(simulation *simulation, index int) *cell {
@@ -40,6 +41,7 @@ func newCell(simulation *simulation, index int) *cell {
 func (cell *cell) addServer(server *server) {
 	cell.scheduler.SetServer(strconv.Itoa(len(cell.servers)), server.slotCount)
 	cell.servers = append(cell.servers, server)
+	cell.slotCount += server.slotCount
 	cell.applyDecisions()
 }
 

@@ -6,20 +6,19 @@ import (
 	"lengthwise/internal/scheduler"
 )
 
-// drawIndexPair returns two random indexes below count, which differ if count permits.
-func (simulation *simulation) drawIndexPair(count int) (int, int) {
-	first := simulation.random.IntN(count)
-	return first, (first + 1 + simulation.random.IntN(max(1, count-1))) % count
+// drawOtherIndex returns a random index below count, which differs from index if count permits.
+func (simulation *simulation) drawOtherIndex(index, count int) int {
+	return (index + 1 + simulation.random.IntN(max(1, count-1))) % count
 }
 
-// admitToCell offers job to the less loaded of two random cells, and to the other if the first refuses.
+// admitToCell draws between the job's affine cell and a random one, and tries the other if the first refuses.
 func (simulation *simulation) admitToCell(job *job) (refusal *scheduler.Refusal) {
-	first, second := simulation.drawIndexPair(len(simulation.cells))
-	candidates := []*cell{simulation.cells[first], simulation.cells[second]}
-	if candidates[1].viewedLoad < candidates[0].viewedLoad {
+	description := simulation.describeJob(job)
+	affineIndex := int(description.AffinityKey>>33) % len(simulation.cells)
+	candidates := []*cell{simulation.cells[affineIndex], simulation.cells[simulation.drawOtherIndex(affineIndex, len(simulation.cells))]}
+	if len(simulation.cells) > 1 && simulation.random.Float64() < scheduler.ComputeDiversionProbability(candidates[0].viewedLoad, candidates[1].viewedLoad, true) {
 		slices.Reverse(candidates)
 	}
-	description := simulation.describeJob(job)
 	for _, cell := range slices.Compact(candidates) {
 		if refusal = cell.scheduler.Admit(description, simulation.clock.getTime()); refusal == nil {
 			job.cell = cell
@@ -32,7 +31,8 @@ func (simulation *simulation) admitToCell(job *job) (refusal *scheduler.Refusal)
 // selectServerFromView routes without a scheduler. A replica's view is the shared one plus its own requests since.
 func (simulation *simulation) selectServerFromView(job *job) *server {
 	view := simulation.serverLoadViews[job.arrival.ReplicaIndex]
-	index, otherIndex := simulation.drawIndexPair(len(view))
+	index := simulation.random.IntN(len(view))
+	otherIndex := simulation.drawOtherIndex(index, len(view))
 	if simulation.options.Routing == RoutingLeastLoaded {
 		// The scan starts at a random index, so that ties are broken at random.
 		for minLoad := slices.Min(view); view[index] != minLoad; {
@@ -48,7 +48,7 @@ func (simulation *simulation) selectServerFromView(job *job) *server {
 
 func (simulation *simulation) refreshLoadViews() {
 	for _, cell := range simulation.cells {
-		cell.viewedLoad = cell.scheduler.GetLoad()
+		cell.viewedLoad = scheduler.CellLoad{JobsPerSlot: cell.scheduler.GetLoad(), SlotCount: cell.slotCount}
 	}
 	if simulation.options.Routing == RoutingCells {
 		return
