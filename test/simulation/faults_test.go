@@ -23,11 +23,10 @@ type faultKind struct {
 
 var (
 	powerLoss = &faultKind{name: "power-loss", injectIntoReplica: (*replica).cutPower}
-	tornWrite = &faultKind{name: "torn-write", injectIntoReplica: (*replica).cutPowerDuringWrite}
 
 	replicaFaultKinds = []*faultKind{
 		powerLoss,
-		tornWrite,
+		{name: "torn-write", injectIntoReplica: (*replica).cutPowerDuringWrite},
 		{name: "crash", injectIntoReplica: (*replica).killProcess},
 		{name: "crash-during-recovery", injectIntoReplica: (*replica).interruptRecovery, losesData: true},
 		{name: "graceful-restart", injectIntoReplica: (*replica).terminateProcess},
@@ -52,8 +51,8 @@ func (r *replica) killProcess(random *rand.Rand) repairFunc {
 	return r.startProcess
 }
 
-func (r *replica) cutPower(*rand.Rand) repairFunc {
-	r.process.cutPower(vfs.CrashCloneCfg{})
+func (r *replica) cutPower(random *rand.Rand) repairFunc {
+	r.process.cutPower(vfs.CrashCloneCfg{UnsyncedDataPercent: drawElement(random, 0, 50), RNG: random})
 	return r.startProcess
 }
 
@@ -117,7 +116,7 @@ func (r *replica) delaySyncs(random *rand.Rand) repairFunc {
 	return func() { latency.Store(previous) }
 }
 
-// failSyncs makes the process exit by itself. The repair discards the writes that it could not sync.
+// failSyncs makes the process exit by itself. The repair is a power cycle.
 func (r *replica) failSyncs(random *rand.Rand) repairFunc {
 	r.process.disk.isFailing.Store(true)
 	return func() {

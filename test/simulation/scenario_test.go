@@ -132,7 +132,7 @@ func generateFault(random *rand.Rand, kinds []*faultKind) fault {
 func (s *settings) generateClusterPowerLoss(random *rand.Rand) []fault {
 	faults := make([]fault, s.ReplicaCount)
 	for index := range faults {
-		faults[index] = generateFault(random, []*faultKind{powerLoss, tornWrite})
+		faults[index] = generateFault(random, []*faultKind{powerLoss})
 		faults[index].start = faults[0].start
 	}
 	return faults
