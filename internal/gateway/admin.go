@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lengthwise/internal/admin"
+	"lengthwise/internal/admin/dashboard"
 	"lengthwise/internal/request"
 	"lengthwise/internal/store"
 	"lengthwise/internal/telemetry"
@@ -51,6 +52,7 @@ func (replica *replica) startAdminAPI() error {
 		Version:   version.GetVersion(),
 		Secret:    replica.secrets.ClusterSecret,
 		TLS:       tlsConfig,
+		Dashboard: dashboard.NewHandler(),
 		Logger:    replica.options.Logger,
 		Replica:   replica,
 		Transport: replica.transport,

@@ -1,0 +1,22 @@
+// Elements that several panels use.
+import { createElement } from "./dom.js";
+
+/** severity is good, neutral, warning or critical. */
+export const createBadge = (severity, ...children) => createElement("span", { class: `badge ${severity}` }, children);
+
+export const createNote = (text) => createElement("span", { class: "note" }, text);
+
+export const createEmptyState = (text) => createElement("p", { class: "empty" }, text);
+
+export function createLegendItem(marker, label, value) {
+  return createElement("span", { class: "legend-item" }, marker, label, createElement("b", {}, value));
+}
+
+/** Each column is {title, isNumeric, renderCell(row)}. */
+export function createTable(columns, rows) {
+  const createRow = (tag, getContent) =>
+    createElement("tr", {}, columns.map((column) => createElement(tag, { class: column.isNumeric ? "numeric" : "" }, getContent(column))));
+  return createElement("table", {},
+    createElement("thead", {}, createRow("th", (column) => column.title)),
+    createElement("tbody", {}, rows.map((row) => createRow("td", (column) => column.renderCell(row)))));
+}

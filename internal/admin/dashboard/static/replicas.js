@@ -1,0 +1,38 @@
+// The table of replicas.
+import { createBadge, createNote, createTable } from "./components.js";
+import { hasAnswered } from "./diagnosis.js";
+import { createElement, getElement, renderChildren } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatIdentifier } from "./format.js";
+
+const SEVERITY_BY_STATE = { ready: "good", not_ready: "warning" };
+
+/** A replica that did not answer has no figures. */
+const defineFigure = (title, renderValue) => ({ title, isNumeric: true, renderCell: (replica) => (hasAnswered(replica) ? renderValue(replica) : "–") });
+
+const COLUMNS = [
+  { title: "Replica", renderCell: createDashboardLink },
+  { title: "State", renderCell: ({ state, reason = "" }) => [createBadge(SEVERITY_BY_STATE[state] ?? "critical", formatIdentifier(state)), createNote(` ${reason}`)] },
+  defineFigure("Shards led", (replica) => replica.led_shard_count),
+  defineFigure("Cells", (replica) => replica.cell_count),
+  defineFigure("Streams", (replica) => formatCount(replica.stream_count)),
+  defineFigure("Data", (replica) => formatBytes(replica.data_bytes)),
+  defineFigure("Disk free", describeDisk),
+  defineFigure("Uptime", (replica) => formatDuration(replica.uptime_seconds * 1000)),
+  defineFigure("Version", (replica) => replica.version),
+];
+
+export function renderReplicas(replicas) {
+  renderChildren(getElement("replicas"), createTable(COLUMNS, replicas));
+}
+
+/** An admin address that binds every interface takes the host of the peer address. */
+export function createDashboardLink({ name, admin, peer }) {
+  const address = admin.replace(/^(0\.0\.0\.0|\[::\])?(?=:\d+$)/, () => peer.replace(/:\d+$/, ""));
+  return createElement("a", { href: `${location.protocol}//${address}/${location.hash}` }, name);
+}
+
+function describeDisk(replica) {
+  const freeSpace = replica.disk_total_bytes > 0 ? formatBytes(replica.disk_free_bytes) : "unknown";
+  if (replica.is_disk_full) return createBadge("critical", `full, ${freeSpace}`);
+  return replica.is_disk_slow ? createBadge("warning", `slow, ${freeSpace}`) : freeSpace;
+}

@@ -1,0 +1,51 @@
+// The list of slow requests, and the selection and loading of a timeline.
+import { fetchTimeline } from "./api.js";
+import { createEmptyState, createTable } from "./components.js";
+import { createElement, getElement, renderChildren } from "./dom.js";
+import { formatCount, formatDuration } from "./format.js";
+import { buildFragment, readRoute } from "./route.js";
+import { createTimeline } from "./timeline.js";
+
+const PERMANENT_ERROR_STATUSES = [400, 404, 410];
+
+// needsFetch is false while a fetch is in flight and once the response is final.
+let selection = {};
+
+getElement("request-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  selection = {};
+  location.hash = buildFragment({ request: getElement("request-id").value.trim() });
+});
+
+/** Shows the timeline of the request in the URL fragment, or else of the slowest one. */
+export function renderRequests({ slowest }) {
+  const id = readRoute().request ?? slowest[0]?.id;
+  renderChildren(getElement("slowest"), slowest.length === 0 ? createEmptyState("No request ended in the last minute.") : createTable([
+    { title: "Request", renderCell: (request) => createRequestLink(request.id, request.id === id) },
+    { title: "Length", renderCell: (request) => request.length_class },
+    { title: "Tokens", isNumeric: true, renderCell: (request) => formatCount(request.token_count) },
+    { title: "Slot wait", isNumeric: true, renderCell: (request) => formatDuration(request.slot_wait_ms) },
+    { title: "First token", isNumeric: true, renderCell: (request) => formatDuration(request.first_token_ms) },
+  ], slowest));
+  if (id !== selection.id) selection = { id, needsFetch: true };
+  if (!id) renderChildren(getElement("timeline"), createEmptyState("Enter a request ID to see where its time went."));
+  else if (selection.needsFetch) loadTimeline(selection);
+}
+
+function createRequestLink(id, isSelected) {
+  return createElement("a", { href: buildFragment({ request: id }), title: id, "aria-current": isSelected }, createElement("code", {}, `req_…${id.slice(-8)}`));
+}
+
+async function loadTimeline(target) {
+  target.needsFetch = false;
+  let content;
+  try {
+    const timeline = await fetchTimeline(target.id);
+    target.needsFetch = timeline.status !== "completed" && timeline.status !== "failed";
+    content = createTimeline(timeline);
+  } catch (error) {
+    target.needsFetch = !PERMANENT_ERROR_STATUSES.includes(error.status);
+    content = [createElement("code", {}, target.id), createElement("p", { class: "error-text" }, `Cannot load the timeline: ${error.message}.`)];
+  }
+  if (target === selection) renderChildren(getElement("timeline"), content);
+}
