@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lengthwise/internal/config"
+	"lengthwise/internal/demo"
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simserver"
 )
@@ -18,7 +19,7 @@ func init() { rootCommand.AddCommand(newDevCommand()) }
 
 func newDevCommand() *cobra.Command {
 	var policy string
-	var useRandomPorts bool
+	var useRandomPorts, playDemo bool
 	options := devcluster.Options{EditConfig: func(generated *config.Config) { generated.Scheduler.Policy = policy }}
 	command := &cobra.Command{
 		Use:   "dev",
@@ -26,8 +27,18 @@ func newDevCommand() *cobra.Command {
 		Long: "Run gateway replicas and simulated servers as separate processes on loopback, until Ctrl-C or SIGTERM.\n" +
 			"Ports start at 8081 (clients), 7081 (peers), 9081 (admin) and 10001 (servers). A busy port is replaced by a free one.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.PreferDefaultPorts = !useRandomPorts
+			if min(options.GatewayCount, options.ServerCount, options.SlotCount) < 1 {
+				return fmt.Errorf("--gateways=%d, --servers=%d and --slots=%d, expected at least 1 each",
+					options.GatewayCount, options.ServerCount, options.SlotCount)
+			}
+			if options.Binary, err = os.Executable(); err != nil {
+				return err
+			}
+			if playDemo {
+				return runDemo(command, options)
+			}
 			return runDevCluster(command, options)
 		},
 	}
@@ -39,17 +50,27 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&policy, "policy", "", "scheduling policy, as scheduler.policy in the configuration")
 	flags.BoolVar(&useRandomPorts, "random-ports", false, "use random free ports even if the default ports are free")
 	flags.StringVar(&options.Directory, "dir", "", "keep the configuration, data and logs in this directory (default: temporary)")
+	flags.BoolVar(&playDemo, "demo", false, fmt.Sprintf("compare FCFS with the default policy through a report burst and a replica crash "+
+		"(changes the defaults to --servers %d --time-scale %g)", demo.DefaultServerCount, demo.DefaultTimeScale))
+	command.MarkFlagsMutuallyExclusive("demo", "policy")
 	return command
 }
 
-func runDevCluster(command *cobra.Command, options devcluster.Options) (err error) {
-	if min(options.GatewayCount, options.ServerCount, options.SlotCount) < 1 {
-		return fmt.Errorf("--gateways=%d, --servers=%d and --slots=%d, expected at least 1 each",
-			options.GatewayCount, options.ServerCount, options.SlotCount)
+func runDemo(command *cobra.Command, options devcluster.Options) error {
+	if !command.Flags().Changed("servers") {
+		options.ServerCount = demo.DefaultServerCount
 	}
-	if options.Binary, err = os.Executable(); err != nil {
-		return err
+	if !command.Flags().Changed("time-scale") {
+		options.TimeScale = demo.DefaultTimeScale
 	}
+	err := demo.Run(command.Context(), demo.Options{Cluster: options, Input: command.InOrStdin(), Output: command.OutOrStdout()})
+	if command.Context().Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 	ctx := command.Context()
 	cluster, err := devcluster.Start(ctx, options)
 	if err != nil {
