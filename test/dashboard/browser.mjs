@@ -9,7 +9,7 @@ export const readFixture = () => JSON.parse(process.env.DASHBOARD_FIXTURE);
 /** errors collects exceptions, policy violations and requests to other origins. */
 export async function openPage(url, options = {}) {
   const executablePath = process.env.CHROMIUM_PATH ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-lcd-text"] });
   const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ...options }), errors = [];
   page.setDefaultTimeout(60_000);
   page.on("pageerror", (error) => errors.push(error.stack));

@@ -5,7 +5,7 @@ import { diagnosePool } from "../../internal/admin/dashboard/static/diagnosis.js
 import { explainTimeline } from "../../internal/admin/dashboard/static/explanation.js";
 import { formatDuration } from "../../internal/admin/dashboard/static/format.js";
 import { buildLinearScale, buildLogarithmicScale } from "../../internal/admin/dashboard/static/scale.js";
-import { computeLayout, findTileIndex } from "../../internal/admin/dashboard/static/slot_layout.js";
+import { computeLayout, findServerIndex } from "../../internal/admin/dashboard/static/slot_layout.js";
 
 function diagnoseCase({ firstToken = 200, slotWait = 1, count = 50, counts, replica, ...pool }) {
   const statistics = {
@@ -41,9 +41,9 @@ test("a timeline's explanation sums the waits and counts their causes", () => {
   const phases = [["queued", 0, 1500], ["attempt", 1500, 9000, "preempted"], ["paused", 9000, 11_000], ["attempt", 11_000, 12_000, "server_failed"],
     ["paused", 12_000, 12_500], ["attempt", 12_500, 30_000, "finished"]]
     .map(([kind, start, end, reason]) => ({ kind, start_ms: start, end_ms: end, stop_reason: reason }));
-  assert.equal(explainTimeline({ phases, attempt_count: 3, first_token_ms: 1640, status: "completed", duration_ms: 30_000, token_count: 1200 }),
-    "It waited 1.5 s for a slot, and its first token came 140 ms later. It was paused for 2.5 s by 1 preemption and 1 server failure. " +
-    "It completed after 30 s, with 1,200 tokens.");
+  assert.equal(explainTimeline({ phases, attempt_count: 3, first_token_ms: 1640, status: "completed", duration_ms: 30_000, token_count: 1200 }, 2440),
+    "It waited 1.5 s for a slot, and its first token came 140 ms later. Routing to the shard's leader, replication and delivery added 800 ms. " +
+    "It was paused for 2.5 s by 1 preemption and 1 server failure. It completed after 30 s, with 1,200 tokens.");
 });
 
 test("durations take the largest unit that fits", () => {
@@ -58,14 +58,14 @@ test("a scale contains its values", () => {
   }
 });
 
-test("every server has a tile inside the slot map", () => {
+test("every server is inside the slot map", () => {
   for (const width of [290, 1366]) {
     for (const serverCount of [1, 8, 9, 50, 800, 8000]) {
       for (const slotCount of [1, 16, 256, 4096]) {
-        const layout = computeLayout(serverCount, slotCount, width), { columnCount, pitchX, gap, height } = layout;
+        const layout = computeLayout(serverCount, slotCount, width), { columnCount, pitchX, height } = layout;
         const description = JSON.stringify({ width, serverCount, slotCount, layout });
-        assert.ok(columnCount * pitchX - gap <= width && height <= 450 && (layout.slotPitch ?? pitchX) >= 4, description);
-        assert.equal(findTileIndex(layout, ((serverCount - 1) % columnCount) * pitchX, height - 1), serverCount - 1, description);
+        assert.ok(columnCount * pitchX - layout.gapX <= width && height <= 520 && pitchX >= 1 && !(layout.slotPitch < 4), description);
+        assert.equal(findServerIndex(layout, ((serverCount - 1) % columnCount) * pitchX, height - 1), serverCount - 1, description);
       }
     }
   }

@@ -22,18 +22,18 @@ test("draws every server within one screen and with a bounded DOM", async () => 
   await waitForText("#verdict", "200 of 8,000 servers down");
   await waitForText("#slot-legend", "Down3,200");
   const downShare = await measureSlotShare(page, "down");
-  assert.ok(downShare > 0.01 && downShare <= 0.03, `down share=${downShare}, expected 2.5% less the crosses`);
+  assert.ok(downShare > 0.024 && downShare <= 0.03, `down share=${downShare}, expected 2.5% plus the markers`);
   assert.ok((await page.locator("#slot-map").boundingBox()).height <= 400);
   assert.ok(await page.locator("*").count() < 1000);
   await saveScreenshot("8000-servers");
 });
 
 test("identifies the server under the pointer in both orders", async () => {
-  await page.hover("#slot-map", { position: { x: 2, y: 2 } });
-  await waitForText("#tooltip", "/rack00/server000");
+  await page.hover("#slot-map", { position: { x: 100, y: 2 } });
+  await waitForText("#tooltip", "/rack00/server100");
   await page.getByText("By load").click();
-  await page.hover("#slot-map", { position: { x: 2, y: 2 } });
-  await waitForText("#tooltip", "/rack17/server000 down");
+  await page.hover("#slot-map", { position: { x: 100, y: 2 } });
+  await waitForText("#tooltip", "/rack17/server100 down");
 });
 
 // One machine cannot fill 128,000 slots, so this test rewrites the slot counts of the real status.
@@ -51,11 +51,14 @@ test("draws a full pool", async (context) => {
   });
   await waitForText("#slot-legend", /Long\d\d,\d{3}/);
   const longShare = await measureSlotShare(page, "long");
-  assert.ok(Math.abs(longShare - 0.975 * 9 / 16) < 0.05, `long share=${longShare}, expected about 9 of 16 slots`);
+  assert.ok(Math.abs(longShare - 0.975 * 9 / 16) < 0.02, `long share=${longShare}, expected about 9 of 16 slots`);
   await saveScreenshot("8000-servers-by-load");
   await page.getByText("By address").click();
   await saveScreenshot("8000-servers-full");
   context.diagnostic(`render durations in ms: ${await measureRenders(7)}`);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Emulation.setEmulatedVisionDeficiency", { type: "deuteranopia" });
+  await saveScreenshot("8000-servers-deuteranopia");
   await page.unrouteAll({ behavior: "ignoreErrors" });
   assert.deepEqual(errors, []);
 });

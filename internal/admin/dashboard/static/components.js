@@ -12,10 +12,10 @@ export function createLegendItem(marker, label, value) {
   return createElement("span", { class: "legend-item" }, marker, label, createElement("b", {}, value));
 }
 
-/** Each column is {title, isNumeric, renderCell(row)}. */
+/** Each column is {title, isRightAligned, renderCell(row)}. */
 export function createTable(columns, rows) {
   const createRow = (tag, getContent) =>
-    createElement("tr", {}, columns.map((column) => createElement(tag, { class: column.isNumeric ? "numeric" : "" }, getContent(column))));
+    createElement("tr", {}, columns.map((column) => createElement(tag, { class: column.isRightAligned ? "numeric" : "" }, getContent(column))));
   return createElement("table", {},
     createElement("thead", {}, createRow("th", (column) => column.title)),
     createElement("tbody", {}, rows.map((row) => createRow("td", (column) => column.renderCell(row)))));

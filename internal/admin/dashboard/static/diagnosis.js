@@ -6,6 +6,8 @@ import { countSlots, OVERRUN, summarizePredictions } from "./pool.js";
 const SLOT_WAIT_LIMITS = { warning: 100, critical: 1000 };
 const FIRST_TOKEN_LIMITS = { warning: 1000, critical: 5000 };
 
+// A shorter queue is normal while preempted attempts release their slots.
+const MAX_QUEUED_PER_SLOT = 0.02;
 const MAX_OVERRUN_SHARE = 0.03;
 const MIN_OVERRUN_COUNT = 5;
 const MAX_LISTED_NAME_COUNT = 4;
@@ -19,6 +21,12 @@ export function diagnosePool(status, pool) {
     .sort((left, right) => SEVERITY_ORDER.indexOf(left.severity) - SEVERITY_ORDER.indexOf(right.severity));
   const [severity, headline, evidence] = evaluateAvailability(status, pool) ?? evaluateLatency(pool);
   return { severity, headline, evidence, findings };
+}
+
+/** Also considers the findings, because short replies can be fast in a degraded cluster. */
+export function findWorstSeverity(diagnosis) {
+  const severities = [diagnosis, ...diagnosis.findings].map(({ severity }) => severity);
+  return ["critical", "warning"].find((severity) => severities.includes(severity)) ?? diagnosis.severity;
 }
 
 /** Returns the latencies of the shortest period that has a short reply. A queue makes the last minute's obsolete. */
@@ -67,7 +75,8 @@ function evaluateLatency(pool) {
 }
 
 function* inspectQueue(pool) {
-  if (pool.queued_count > 0) yield ["warning", `${formatQuantity(pool.queued_count, "request")} queued. ${explainQueue(pool)}`];
+  const severity = pool.queued_count > MAX_QUEUED_PER_SLOT * countSlots(pool).usable ? "warning" : "neutral";
+  if (pool.queued_count > 0) yield [severity, `${formatQuantity(pool.queued_count, "request")} queued. ${explainQueue(pool)}`];
   if (pool.paused_count > 0) {
     yield ["neutral", `${formatQuantity(pool.paused_count, "started request")} paused, to continue from the last token (max_pause ${formatDuration(pool.max_pause_ms)}).`];
   }

@@ -9,8 +9,12 @@ const INTERRUPTIONS = {
   leader_changed: "leader change",
 };
 
-export function explainTimeline(timeline) {
-  return [explainStart(timeline), explainInterruptions(timeline), explainResult(timeline)].filter(Boolean).join(" ");
+const MIN_OVERHEAD_MILLISECONDS = 20;
+
+/** clientFirstToken, if known, is the time from the receipt of the request to the delivery of its first token. */
+export function explainTimeline(timeline, clientFirstToken = 0) {
+  return [explainStart(timeline), explainOverhead(timeline, clientFirstToken), explainInterruptions(timeline), explainResult(timeline)]
+    .filter(Boolean).join(" ");
 }
 
 const sumDurations = (phases, kind) => sumValues(phases.filter((phase) => phase.kind === kind).map((phase) => phase.end_ms - phase.start_ms));
@@ -22,6 +26,11 @@ function explainStart({ phases, attempt_count: attemptCount, first_token_ms: fir
   return firstToken === null
     ? `${start} and has produced no token.`
     : `${start}, and its first token came ${formatDuration(Math.max(0, firstToken - queueTime))} later.`;
+}
+
+function explainOverhead({ first_token_ms: firstToken }, clientFirstToken) {
+  const overhead = clientFirstToken - firstToken;
+  return overhead < MIN_OVERHEAD_MILLISECONDS ? "" : `Routing to the shard's leader, replication and delivery added ${formatDuration(overhead)}.`;
 }
 
 function explainInterruptions({ phases }) {

@@ -7,7 +7,7 @@ import { formatBytes, formatCount, formatDuration, formatIdentifier } from "./fo
 const SEVERITY_BY_STATE = { ready: "good", not_ready: "warning" };
 
 /** A replica that did not answer has no figures. */
-const defineFigure = (title, renderValue) => ({ title, isNumeric: true, renderCell: (replica) => (hasAnswered(replica) ? renderValue(replica) : "–") });
+const defineFigure = (title, renderValue) => ({ title, isRightAligned: true, renderCell: (replica) => (hasAnswered(replica) ? renderValue(replica) : "–") });
 
 const COLUMNS = [
   { title: "Replica", renderCell: createDashboardLink },

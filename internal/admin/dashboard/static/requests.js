@@ -22,12 +22,12 @@ export function renderRequests({ slowest }) {
   const id = readRoute().request ?? slowest[0]?.id;
   renderChildren(getElement("slowest"), slowest.length === 0 ? createEmptyState("No request ended in the last minute.") : createTable([
     { title: "Request", renderCell: (request) => createRequestLink(request.id, request.id === id) },
-    { title: "Length", renderCell: (request) => request.length_class },
-    { title: "Tokens", isNumeric: true, renderCell: (request) => formatCount(request.token_count) },
-    { title: "Slot wait", isNumeric: true, renderCell: (request) => formatDuration(request.slot_wait_ms) },
-    { title: "First token", isNumeric: true, renderCell: (request) => formatDuration(request.first_token_ms) },
+    { title: "First token", isRightAligned: true, renderCell: (request) => formatDuration(request.first_token_ms) },
+    { title: "Slot wait", isRightAligned: true, renderCell: (request) => formatDuration(request.slot_wait_ms) },
+    { title: "Tokens", isRightAligned: true, renderCell: (request) => formatCount(request.token_count) },
+    { title: "Length", isRightAligned: true, renderCell: (request) => request.length_class },
   ], slowest));
-  if (id !== selection.id) selection = { id, needsFetch: true };
+  if (id !== selection.id) selection = { id, needsFetch: true, clientFirstToken: slowest.find((request) => request.id === id)?.first_token_ms };
   if (!id) renderChildren(getElement("timeline"), createEmptyState("Enter a request ID to see where its time went."));
   else if (selection.needsFetch) loadTimeline(selection);
 }
@@ -42,7 +42,7 @@ async function loadTimeline(target) {
   try {
     const timeline = await fetchTimeline(target.id);
     target.needsFetch = timeline.status !== "completed" && timeline.status !== "failed";
-    content = createTimeline(timeline);
+    content = createTimeline(timeline, target.clientFirstToken);
   } catch (error) {
     target.needsFetch = !PERMANENT_ERROR_STATUSES.includes(error.status);
     content = [createElement("code", {}, target.id), createElement("p", { class: "error-text" }, `Cannot load the timeline: ${error.message}.`)];

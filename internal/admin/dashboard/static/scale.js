@@ -11,10 +11,11 @@ export function buildLinearScale(values) {
   return { ticks, normalize: (value) => value / ticks.at(-1) };
 }
 
-/** Spans whole decades from 1 to at least 1,000. Values below 1 are drawn at 1. */
+/** Spans at least two whole decades, up to at least 1,000. Values below 1 are drawn at 1. */
 export function buildLogarithmicScale(values) {
-  const decadeCount = Math.ceil(Math.log10(Math.max(1000, ...values)));
-  return { ticks: listIntegers(0, decadeCount).map((exponent) => 10 ** exponent), normalize: (value) => Math.log10(Math.max(1, value)) / decadeCount };
+  const computeExponent = (value) => Math.log10(Math.max(1, value));
+  const last = Math.ceil(computeExponent(Math.max(1000, ...values))), first = Math.min(last - 2, Math.floor(computeExponent(Math.min(...values))));
+  return { ticks: listIntegers(first, last).map((exponent) => 10 ** exponent), normalize: (value) => (computeExponent(value) - first) / (last - first) };
 }
 
 export function buildTimeScale(startTime, endTime, maxTickCount) {

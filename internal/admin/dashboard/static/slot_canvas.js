@@ -4,14 +4,14 @@ import { SLOT_KINDS } from "./pool.js";
 import { LABEL_HEIGHT } from "./slot_layout.js";
 
 const DOWN_INDEX = SLOT_KINDS.indexOf("down");
-const MIN_CROSS_SIZE = 6;
+const MARKER_SIZE = 5;
 
 /** palette is {slots, label, background}, where slots is indexed like SLOT_KINDS. */
 export function drawServers(canvas, servers, layout, palette) {
   canvas.style.height = `${layout.height}px`;
   canvas.width = Math.round(canvas.clientWidth * devicePixelRatio);
   canvas.height = Math.round(layout.height * devicePixelRatio);
-  const context = canvas.getContext("2d"), drawServer = layout.slotPitch ? drawLabelledServer : drawTile;
+  const context = canvas.getContext("2d"), drawServer = layout.slotPitch ? drawLabelledServer : drawBar;
   context.scale(devicePixelRatio, devicePixelRatio);
   context.font = `12px ${getComputedStyle(canvas).fontFamily}`;
   context.strokeStyle = palette.background;
@@ -21,10 +21,10 @@ export function drawServers(canvas, servers, layout, palette) {
   });
 }
 
-function drawLabelledServer(context, server, left, top, { pitchX, gap, slotColumnCount, slotPitch }, palette) {
+function drawLabelledServer(context, server, left, top, { pitchX, gapX, slotColumnCount, slotPitch }, palette) {
   const label = formatServerURL(server.url) + (server.state === "healthy" ? "" : ` · ${server.state}`);
   context.fillStyle = palette.label;
-  context.fillText(truncateLabel(context, label, pitchX - gap), left, top + 12);
+  context.fillText(truncateLabel(context, label, pitchX - gapX), left, top + 12);
   const size = slotPitch - Math.ceil(slotPitch / 10);
   server.counts.flatMap((count, kindIndex) => Array(count).fill(kindIndex)).forEach((kindIndex, index) => {
     const x = left + (index % slotColumnCount) * slotPitch, y = top + LABEL_HEIGHT + Math.floor(index / slotColumnCount) * slotPitch;
@@ -36,23 +36,30 @@ function drawLabelledServer(context, server, left, top, { pitchX, gap, slotColum
   });
 }
 
-/** Stacks the server's slots from the bottom of one square. */
-function drawTile(context, { counts, slotCount }, x, y, { pitchX, gap }, palette) {
-  const size = pitchX - gap;
+/** Stacks the server's slots from the bottom. A bar may be one pixel wide, so a triangle marks a server without a usable slot. */
+function drawBar(context, { counts, slotCount }, x, y, { pitchX, pitchY, gapX, gapY }, palette) {
+  const width = pitchX - gapX, fullHeight = pitchY - gapY, bottom = y + fullHeight;
   let stackedCount = 0, stackedHeight = 0;
   counts.forEach((count, kindIndex) => {
+    if (count === 0) return;
     stackedCount += count;
-    const height = Math.round(size * stackedCount / Math.max(1, slotCount));
-    if (height === stackedHeight) return;
+    const height = Math.round(fullHeight * stackedCount / slotCount);
     context.fillStyle = palette.slots[kindIndex];
-    context.fillRect(x, y + size - height, size, height - stackedHeight);
+    context.fillRect(x, bottom - height, width, height - stackedHeight);
     stackedHeight = height;
+    if (kindIndex === DOWN_INDEX && count === slotCount) drawTriangle(context, x + width / 2, bottom + 1);
   });
-  if (counts[DOWN_INDEX] === slotCount) drawCross(context, x, y, size);
+}
+
+function drawTriangle(context, apexX, apexY) {
+  context.beginPath();
+  context.moveTo(apexX, apexY);
+  context.lineTo(apexX + MARKER_SIZE, apexY + MARKER_SIZE);
+  context.lineTo(apexX - MARKER_SIZE, apexY + MARKER_SIZE);
+  context.fill();
 }
 
 function drawCross(context, x, y, size) {
-  if (size < MIN_CROSS_SIZE) return;
   const start = size * 0.28, end = size - start;
   context.lineWidth = Math.max(1, size / 10);
   context.beginPath();

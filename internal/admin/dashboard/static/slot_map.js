@@ -4,7 +4,7 @@ import { createElement, getElement, readRadioValue, renderChildren } from "./dom
 import { formatCount, formatQuantity, formatServerURL } from "./format.js";
 import { countSlots, SLOT_KINDS, sumValues } from "./pool.js";
 import { drawServers } from "./slot_canvas.js";
-import { computeLayout, findTileIndex } from "./slot_layout.js";
+import { computeLayout, findServerIndex } from "./slot_layout.js";
 import { attachTooltip } from "./tooltip.js";
 
 const MAX_LISTED_SERVER_COUNT = 3;
@@ -15,7 +15,7 @@ const canvas = getElement("slot-map");
 let servers = [], layout;
 
 attachTooltip(canvas, (x, y) => {
-  const server = layout && servers[findTileIndex(layout, x, y)];
+  const server = layout && servers[findServerIndex(layout, x, y)];
   return server && [createElement("b", {}, server.url), createNote(` ${server.state}`), createLegendItems(server.counts)];
 });
 

@@ -1,6 +1,6 @@
 // The top of the page: pool tabs, the verdict and the key figures.
 import { createBadge } from "./components.js";
-import { diagnosePool, selectShortLatency } from "./diagnosis.js";
+import { diagnosePool, findWorstSeverity, selectShortLatency } from "./diagnosis.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { formatCount, formatDuration, formatPercent, formatQuantity, formatRate } from "./format.js";
 import { countSlots, sumValues } from "./pool.js";
@@ -22,8 +22,9 @@ export function renderSummary(status, pool) {
 }
 
 function createPoolTab(status, pool, isSelected) {
-  const { severity, headline } = diagnosePool(status, pool);
-  return createElement("a", { href: buildFragment({ pool: pool.model, request: "" }), "aria-current": isSelected, title: headline }, createBadge(severity, pool.model));
+  const diagnosis = diagnosePool(status, pool), severity = findWorstSeverity(diagnosis);
+  return createElement("a", { href: buildFragment({ pool: pool.model, request: "" }), "aria-current": isSelected, title: diagnosis.headline },
+    createBadge(severity, pool.model));
 }
 
 function listFigures({ replicas }, pool) {

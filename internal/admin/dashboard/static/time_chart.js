@@ -52,7 +52,7 @@ export class TimeChart {
         // "h0" makes a segment of one point visible.
         return [isFilled && createPath("area", ([[firstX]]) => `V${bottom}H${firstX}Z`), createPath("series", () => "h0")];
       }),
-      values.length === 0 && createLabel(width / 2, bottom / 2 + 8, "middle", "No reply has ended since this page was opened."));
+      values.length === 0 && createLabel(width / 2, bottom / 3, "middle", "No reply has ended since this page was opened."));
   }
 
   #createLegendItems(sample) {

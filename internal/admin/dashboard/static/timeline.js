@@ -6,7 +6,7 @@ import { formatClockTime, formatCount, formatDuration, formatIdentifier, formatQ
 
 const PHASE_LABELS = { queued: "Queued", paused: "Paused", omitted: "Earlier attempts" };
 
-export function createTimeline(timeline) {
+export function createTimeline(timeline, clientFirstToken) {
   const { p10, p50, p90 } = timeline.predicted_token_count;
   const attributes = [
     `Accepted ${formatClockTime(timeline.accept_time_ms)}`,
@@ -19,7 +19,7 @@ export function createTimeline(timeline) {
   ];
   return [
     createElement("code", {}, timeline.id),
-    createElement("p", { class: "explanation" }, explainTimeline(timeline)),
+    createElement("p", { class: "explanation" }, explainTimeline(timeline, clientFirstToken)),
     createElement("ul", { class: "phases" }, timeline.phases.map((phase) => createPhaseRow(phase, timeline.duration_ms))),
     createNote(attributes.filter(Boolean).join(" · ")),
   ];
