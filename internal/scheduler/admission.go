@@ -17,6 +17,9 @@ const (
 	burstAllowance = 0.45
 	// capacitySlack is the fraction of the slots that admission counts on; the rest allows for a failure.
 	capacitySlack = 0.9
+	// minRoundCount is the least number of resumptions per slot and max_pause that admission counts on:
+	// a short max_pause shortens the quantum instead of ruling out preemption.
+	minRoundCount = 2
 	// minLongShare is the fraction of the slots for which long jobs are admitted under any load of short ones.
 	minLongShare = 0.2
 	// minRefusalRamp is the lower bound, in jobs, of the ramp. It keeps a small pool open to short jobs.
@@ -54,8 +57,8 @@ type demand struct {
 	pausedWork seconds
 	// longCount is the expected number of long jobs, and longTokens their expected remaining tokens.
 	longCount, longTokens float64
-	// pinnedCount counts jobs that cannot be preempted, and blockingCount those of them that may outlast a wait bound.
-	pinnedCount, blockingCount int
+	// pinnedCount counts jobs that cannot be preempted.
+	pinnedCount int
 	// pinnedLongCount is the part of longCount that cannot be preempted and therefore never waits.
 	pinnedLongCount float64
 	// preemptorCount counts jobs in stateQueued that preempt others without waiting for their deadline.
@@ -71,7 +74,6 @@ func (total *demand) addScaled(term *demand, factor int) {
 	total.longTokens += float64(factor) * term.longTokens
 	total.pinnedLongCount += float64(factor) * term.pinnedLongCount
 	total.pinnedCount += factor * term.pinnedCount
-	total.blockingCount += factor * term.blockingCount
 	total.preemptorCount += factor * term.preemptorCount
 	total.unstartedCount += factor * term.unstartedCount
 }
@@ -89,12 +91,9 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 	work := scheduler.computeProtectedDuration(job)
 	if !job.isPreemptible() {
 		result.pinnedCount, result.pinnedLongCount = 1, probability
-		if work >= min(horizon, scheduler.subtractMargin(scheduler.options.MaxPause)) {
-			result.blockingCount = 1
-		}
 	}
 	if job.state == statePaused {
-		result.pausedWork = min(work, horizon)
+		result.pausedWork = min(work, horizon, scheduler.getPauseHorizon()/minRoundCount)
 	} else {
 		result.committedWork = min(work, horizon)
 	}
@@ -123,6 +122,9 @@ func (scheduler *Scheduler) computeProtectedDuration(job *jobRecord) seconds {
 	duration := float64(tokenCount) * interval
 	if job.server == nil || !job.hasProgressed() {
 		duration += scheduler.prefill.estimateDuration(job.getInputTokenCount())
+	}
+	if job.server == nil && job.isPreemptible() {
+		duration += scheduler.getReleaseDelay(interval) // The horizon allows only for the releases of running jobs.
 	}
 	return factor * duration
 }
@@ -153,7 +155,7 @@ func (scheduler *Scheduler) findRefusalReason(job *jobRecord) string {
 	switch {
 	case scheduler.getCapacity() == 0:
 		return ReasonNoCapacity
-	case added.blockingCount > 0 && job.isLikelyLong() && scheduler.isUnpinnedReserveExhausted():
+	case added.pinnedCount > 0 && job.isLikelyLong() && scheduler.isUnpinnedReserveExhausted():
 		return ReasonPinnedSlots
 	case scheduler.freeCount > len(scheduler.jobs)-scheduler.runningCount:
 		return ""
@@ -171,14 +173,14 @@ func (scheduler *Scheduler) findRefusalReason(job *jobRecord) string {
 func (scheduler *Scheduler) isUnpinnedReserveExhausted() bool {
 	capacity := scheduler.getCapacity()
 	reservedCount := int(unpinnedReserveFraction * float64(capacity))
-	return scheduler.options.Policy.isPreemptive() && reservedCount > 0 && capacity-scheduler.demand.blockingCount <= reservedCount
+	return scheduler.options.Policy.isPreemptive() && reservedCount > 0 && capacity-scheduler.demand.pinnedCount <= reservedCount
 }
 
 // computeStartBound returns the time within which every queued job, and one more, starts in any order. It is the
 // list scheduling bound: while a job waits, every slot performs committed work. It is valid below the wait horizon.
 func (scheduler *Scheduler) computeStartBound() seconds {
-	dueFraction := min(1, scheduler.subtractMargin(scheduler.options.MaxWait)/scheduler.getPauseTarget())
-	work := scheduler.demand.committedWork + dueFraction*scheduler.demand.pausedWork
+	resumptionCount := scheduler.subtractMargin(scheduler.options.MaxWait) / scheduler.getPauseHorizon()
+	work := scheduler.demand.committedWork + resumptionCount*scheduler.demand.pausedWork
 	return work / (capacitySlack * float64(max(1, scheduler.getCapacity())))
 }
 
@@ -193,7 +195,7 @@ func (scheduler *Scheduler) getQuantumDuration() seconds {
 func (scheduler *Scheduler) canMeetMaxWait(added *demand) bool {
 	horizon := scheduler.subtractMargin(scheduler.options.MaxWait)
 	precedingCount := len(scheduler.jobs) - scheduler.runningCount - scheduler.pausedByRank.Len()
-	if scheduler.freeCount > precedingCount || scheduler.computeStartBound() < horizon {
+	if scheduler.freeCount > precedingCount || max(minHorizon, scheduler.computeStartBound()) < horizon {
 		return true
 	}
 	preemptibleCount := scheduler.getCapacity() - scheduler.demand.pinnedCount - added.pinnedCount
@@ -208,9 +210,8 @@ func (scheduler *Scheduler) canMeetMaxPause(added *demand) bool {
 	if excessCount <= 0 || scheduler.demand.pinnedCount+added.pinnedCount == jobCount {
 		return true
 	}
-	rotatingCount := scheduler.getCapacity() - scheduler.demand.blockingCount - added.blockingCount
-	// A max_pause below one quantum shortens the quantum instead of refusing every preemption.
-	roundCount := max(2, scheduler.subtractMargin(scheduler.options.MaxPause)/scheduler.getQuantumDuration())
+	rotatingCount := scheduler.getCapacity() - scheduler.demand.pinnedCount - added.pinnedCount
+	roundCount := max(minRoundCount, scheduler.getPauseHorizon()/scheduler.getQuantumDuration())
 	return float64(excessCount) <= capacitySlack*float64(rotatingCount)*roundCount
 }
 

@@ -97,8 +97,10 @@ func (scheduler *Scheduler) learnTiming(job *jobRecord, tokenCount int) {
 		if addedCount >= rankStepTokenCount/2 {
 			scheduler.grossSpeed.addSample(elapsed, addedCount, poolSampleWindow)
 		}
-		decodeDuration := float64(addedCount) * job.server.speed.getInterval(scheduler.getTokenInterval())
-		scheduler.prefill.addSample(job.getInputTokenCount(), max(0, elapsed-decodeDuration))
+		// Without a measured speed, the split between prefill and decoding is unknown.
+		if interval := job.server.speed.getInterval(scheduler.speed.getInterval(0)); interval > 0 {
+			scheduler.prefill.addSample(job.getInputTokenCount(), max(0, elapsed-float64(addedCount)*interval))
+		}
 	}
 	job.progressTime = scheduler.now
 }

@@ -13,6 +13,8 @@ const (
 	pinnedSafetyFactor = 2
 	// rankStepTokenCount is the progress after which a running job is ranked again.
 	rankStepTokenCount = 32
+	// minHorizon is the result of subtractMargin for a bound that leaves no time for a preemption.
+	minHorizon seconds = 0.001
 	// pauseTargetFraction is the part of max_pause after which a paused job preempts another.
 	pauseTargetFraction = 0.65
 )
@@ -197,7 +199,7 @@ func (scheduler *Scheduler) indexRunningJob(job *jobRecord) {
 
 // subtractMargin returns the part of a wait bound that is left after the time to preempt a job and deliver a grant.
 func (scheduler *Scheduler) subtractMargin(bound time.Duration) seconds {
-	const minHorizon, maxDeliveryMargin seconds = 0.001, 1
+	const maxDeliveryMargin seconds = 1
 	margin := min(bound.Seconds()/5, maxDeliveryMargin) + scheduler.getReleaseDelay(scheduler.getTokenInterval())
 	return max(minHorizon, bound.Seconds()-margin)
 }
@@ -205,12 +207,19 @@ func (scheduler *Scheduler) subtractMargin(bound time.Duration) seconds {
 // computeCriticalTime returns the time at which a waiting job enters stateCritical.
 func (scheduler *Scheduler) computeCriticalTime(job *jobRecord) seconds {
 	if job.hasStarted {
-		return job.waitStartTime + scheduler.subtractMargin(scheduler.options.MaxPause)
+		return job.waitStartTime + scheduler.getPauseHorizon()
 	}
 	return job.waitStartTime + scheduler.subtractMargin(job.maxWait)
 }
 
+// getPauseHorizon returns the duration after which a paused job enters stateCritical. It
+// allows for a critical start to take the slot first and keep it until its first token.
+func (scheduler *Scheduler) getPauseHorizon() seconds {
+	horizon := scheduler.subtractMargin(scheduler.options.MaxPause)
+	return max(horizon/2, horizon-scheduler.prefill.duration.value-scheduler.getReleaseDelay(scheduler.getTokenInterval()))
+}
+
 // getPauseTarget returns the duration after which a paused job enters stateDue.
 func (scheduler *Scheduler) getPauseTarget() seconds {
-	return pauseTargetFraction * scheduler.subtractMargin(scheduler.options.MaxPause)
+	return pauseTargetFraction * scheduler.getPauseHorizon()
 }
