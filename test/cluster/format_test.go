@@ -122,8 +122,8 @@ func (f fixture) verifyStoredRequest(gateway *devcluster.Gateway, stored storedR
 	}
 }
 
-// writeFormatFixture stores requests before a graceful restart, which leaves them
-// in a checkpoint, and again before a crash, which leaves them in the log.
+// writeFormatFixture stores requests before a checkpoint, and again before a crash, which
+// leaves those only in the log. The graceful restart between them saves the predictor.
 func writeFormatFixture(t *testing.T) {
 	f := startFormatCluster(t)
 	f.runSettingsCommand("set", "max_wait="+storedMaxWait)
@@ -133,6 +133,7 @@ func writeFormatFixture(t *testing.T) {
 		requireNoError(t, gateway.Terminate(testTimeout))
 	}
 	f.restartGateways()
+	f.waitForCheckpoints()
 	requests = append(requests, f.storeRequests("log-")...)
 	for _, stored := range requests {
 		status := (&stream{t: t, id: stored.ID}).fetchStatus(f.Gateways[0]).Get("status").Str
@@ -153,6 +154,22 @@ func writeFormatFixture(t *testing.T) {
 		t.Fatalf("fixture not written: it has %d bytes, expected at most %d and no earlier failure", len(archive), maxFixtureBytes)
 	}
 	requireNoError(t, os.WriteFile(currentFormatFixture, archive, 0o644))
+}
+
+// waitForCheckpoints waits until every replica's state database has flushed a new table.
+func (f fixture) waitForCheckpoints() {
+	listTables := func(gateway *devcluster.Gateway) []string {
+		paths, err := filepath.Glob(filepath.Join(gateway.DataDirectory, "replica", "state", "*.sst"))
+		requireNoError(f.t, err)
+		return paths
+	}
+	var previousTables [][]string
+	for _, gateway := range f.Gateways {
+		previousTables = append(previousTables, listTables(gateway))
+	}
+	for index, gateway := range f.Gateways {
+		waitUntil(f.t, gateway.Name+" has a new checkpoint", func() bool { return !slices.Equal(previousTables[index], listTables(gateway)) })
+	}
 }
 
 func (f fixture) storeRequests(keyPrefix string) []storedRequest {

@@ -1,0 +1,16 @@
+# Format fixture
+
+A later release must read the first release's data directories, and no round-trip test shows that: the writer and the reader change together.
+The fixture is therefore the whole data of three killed replicas, read back through the client API. Golden files per record type were
+not built, because they would miss the directory layout, Pebble's own format and the hashes behind idempotency keys.
+
+The first generator stored requests, restarted the replicas gracefully, stored more and killed them. The guess that a graceful stop
+writes a checkpoint was wrong: the state database was empty and everything came from log replay. Deliberately incompatible binaries
+(`go build -overlay`, passed in `LENGTHWISE_BINARY`) exposed it. The generator now waits for a checkpoint before the second set of requests.
+
+| Incompatible change | Without the wait (74 KB) | With it (95 KB) |
+| --- | --- | --- |
+| Another prefix for key records | missed | caught: a retry gets a new ID |
+| Another segment number for request bodies | missed | caught: a live request fails |
+| State format version 2 | missed | caught: the replica refuses to start |
+| Log format version 2 | not tried | caught: the replica refuses to start |
