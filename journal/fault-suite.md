@@ -1,0 +1,56 @@
+# The real-process fault suite
+
+## Problem
+
+The in-process simulation replaces sockets, disks and signals with models. The promises must also hold for the shipped
+binary on a real kernel, and that check has to run in CI, on one machine, without privileges.
+
+## How faults are injected
+
+| need | options | choice |
+| --- | --- | --- |
+| Partitions | TCP proxies; network namespaces | Namespaces. Peer addresses are replicated state, so replicas cannot each get their own proxy addresses. A proxy also acknowledges what it drops, which hides TCP's backoff. |
+| Slow and failing disks | a switch in the product; FUSE; seccomp user notification | Seccomp. The forking thread installs a filter on `fsync` and `fdatasync`, and the test answers late or with EIO. The binary is unmodified. |
+| Full disk | ENOSPC through the same filter; a tmpfs | A tmpfs for one replica, because `statfs` must agree. |
+| A kill during a preemption | random timing; watching the attempt logs | The suite starts a burst and kills as soon as a server logs a closed attempt. |
+| Load | one run per fault; continuous | Continuous, as overlapping 5-second runs, so a report lives through several faults. |
+
+Only the chosen options were built. Stalls are measured on short replies, because a gap in a long one can be a
+preemption. The stall targets are always printed but enforced only with `-enforce-stalls`: the longest stall after a
+plain kill and restart was 0.14 s at a load average of about 50 on 32 cores and 1.07 s at about 300 (`data-corrupt`).
+
+## Finding: catch-up fell behind its own probes
+
+The first run, with each fault once, broke no promise, but one replica needed 14 s to recover from an old copy. The wrong
+guess was the shared disk. With repeated faults on a tmpfs, recovery took 6, 20 and 38 s, and at fault 45 an intact
+replica was not ready after 60 s:
+
+```sh
+go test -tags faults -v ./test/faults -seed 3 -servers 4 -faults 'combined|data-|pause-all' -fault-duration 1s -min-faults 60
+```
+
+Raft resends a probing append at every heartbeat. The leader queued each 512 KiB copy for its one loader goroutine,
+which read every entry with a separate Pebble lookup. Once loading was slower than the heartbeats the queue only grew,
+and every follower that needed an entry from disk waited behind it.
+
+Seconds until a wiped replica is ready, after about 45, 90 and 135 s of log. The four variants ran at the same time,
+once each, on a busy machine (`-servers 4 -faults data-empty -fault-duration 40s -min-faults 3`, `GOMAXPROCS=2`):
+
+| variant | first | second | third |
+| --- | --: | --: | --: |
+| Before | 1.5 | 6.3 | 4.4 |
+| Drop a probe that is already queued | 1.9 | 2.0 | 2.9 |
+| One iterator per append | 1.8 | 1.3 | 2.6 |
+| Both (kept) | 1.8 | 1.2 | 2.0 |
+
+The iterator only moves the threshold, and dropping duplicates removes the feedback. With both, the failing command
+passes its 61 faults, and the slowest recovery takes 6.4 s.
+
+## Other observations
+
+- A replica that is cut off from all servers stalled its streams for 2.7 and 3.1 s in two runs. It waits for three
+  health checks of 750 ms in a row before it gives up its leadership.
+- The never-healing fault stalled a stream for up to 3.6 s. It silences replicas and hangs servers at the same moment,
+  so one stream can wait for an election and then for a stall timeout.
+- After a burst of reports, the loss of a quarter of the servers made admission refuse up to 78% of all arrivals, short
+  ones included, for `max_slowdown`. The limit on long jobs falls at once, and their number cannot.
