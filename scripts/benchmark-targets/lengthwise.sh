@@ -2,7 +2,8 @@
 
 # A policy that never preempts can keep a short max_wait only by refusing requests, which would hide its queueing delay.
 if [[ $policy == fcfs || $policy == shortest ]]; then
-  max_wait=${max_wait:-1h}
+  max_wait=${max_wait:-24h}
+  scheduler_config=${scheduler_config:-max_slowdown: 1000}
 fi
 
 print_gateway_config() {
