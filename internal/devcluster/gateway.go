@@ -48,6 +48,16 @@ func (c *Cluster) newGateway(index int) *Gateway {
 	return &Gateway{Process: process, URL: scheme + replica.Listen, AdminURL: scheme + replica.Admin, DataDirectory: dataDirectory, cluster: c}
 }
 
+// AddGateway appends a replica to the configuration file and returns its gateway, which is not started.
+func (c *Cluster) AddGateway() (*Gateway, error) {
+	if err := c.appendReplica(); err != nil {
+		return nil, err
+	}
+	gateway := c.newGateway(len(c.Config.Replicas) - 1)
+	c.Gateways = append(c.Gateways, gateway)
+	return gateway, c.WriteConfig()
+}
+
 // FindGateway returns the gateway with the given replica name, or nil.
 func (c *Cluster) FindGateway(name string) *Gateway {
 	for _, gateway := range c.Gateways {

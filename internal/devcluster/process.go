@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -33,7 +34,10 @@ type execution struct {
 }
 
 // Start starts the process, unless it is running. It does not wait for readiness.
-func (p *Process) Start() error {
+func (p *Process) Start() error { return p.StartWith(nil, nil) }
+
+// StartWith is Start with further arguments and NAME=value pairs, for this start only.
+func (p *Process) StartWith(arguments, environment []string) error {
 	if p.IsRunning() {
 		return nil
 	}
@@ -42,8 +46,8 @@ func (p *Process) Start() error {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	defer logFile.Close()
-	run := &execution{command: exec.Command(p.arguments[0], p.arguments[1:]...), exited: make(chan struct{})}
-	run.command.Env, run.command.Stdout, run.command.Stderr = p.environment, logFile, logFile
+	run := &execution{command: exec.Command(p.arguments[0], slices.Concat(p.arguments[1:], arguments)...), exited: make(chan struct{})}
+	run.command.Env, run.command.Stdout, run.command.Stderr = slices.Concat(p.environment, environment), logFile, logFile
 	started := make(chan error)
 	go p.superviseExecution(run, started)
 	if err := <-started; err != nil {

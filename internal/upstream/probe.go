@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -75,7 +76,7 @@ func (prober *prober) probeUntilConclusive(ctx context.Context) {
 			if servers := *prober.pool.servers.Load(); len(servers) > 0 && prober.getMode() == ContinuationAuto {
 				outcome := prober.probeServer(ctx, servers[serverIndex%len(servers)])
 				if outcome.Err != nil && !outcome.Unreached { // A refused connection costs the server nothing.
-					options.Logger.Warn("continuation probe is inconclusive", "model", options.Model, "error", outcome.Err)
+					options.Logger.Warn("continuation probe is inconclusive", "model", options.Model, "error", redactKey(outcome.Err.Error(), options.APIKey))
 					retryDelay = min(2*retryDelay, maxProbeRetryDelay)
 				}
 			}
@@ -84,6 +85,14 @@ func (prober *prober) probeUntilConclusive(ctx context.Context) {
 			due = time.After(retryDelay/2 + rand.N(retryDelay))
 		}
 	}
+}
+
+// redactKey removes apiKey from a server's message, which may quote it.
+func redactKey(message, apiKey string) string {
+	if apiKey == "" {
+		return message
+	}
+	return strings.ReplaceAll(message, apiKey, "[redacted]")
 }
 
 // probeServer sets the mode if the probe concludes. Otherwise its outcome tells why it did not.

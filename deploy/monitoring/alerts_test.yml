@@ -1,0 +1,122 @@
+# promtool test rules alerts_test.yml. Each input is healthy for 10 minutes and then fails.
+rule_files: [alerts.yml]
+tests:
+  - name: MajorityLost
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_peers_connected{job="lengthwise",instance="gw1"}', values: 10x10 9x60}
+      - {series: 'lengthwise_members{job="lengthwise",instance="gw1"}', values: 20x70}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseMajorityLost
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, severity: critical}
+            exp_annotations: {summary: "No replica reaches a majority, so no request is accepted."}
+  - name: RequestsFailing
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_requests_total{job="lengthwise",instance="gw1",model="sim",outcome="failed"}', values: 0+0x10 10+10x60}
+      - {series: 'lengthwise_requests_total{job="lengthwise",instance="gw1",model="sim",outcome="client_error"}', values: 0+1000x70}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseRequestsFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, model: sim, severity: critical}
+            exp_annotations: {summary: "More than 0.1% of the accepted requests end in an error."}
+  - name: ShortRepliesWaiting
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_slot_wait_seconds_bucket{job="lengthwise",instance="gw1",model="sim",length_class="short",le="0.1"}', values: 0+995x10 10850+900x60}
+      - {series: 'lengthwise_slot_wait_seconds_count{job="lengthwise",instance="gw1",model="sim",length_class="short"}', values: 0+1000x70}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseShortRepliesWaiting
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, model: sim, severity: critical}
+            exp_annotations: {summary: "More than 1% of the short replies wait over 100 ms for a slot."}
+  - name: RefusingRequests
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_refusals_total{job="lengthwise",instance="gw1",model="sim"}', values: 0+5x10 150+100x60}
+      - {series: 'lengthwise_requests_total{job="lengthwise",instance="gw1",model="sim",outcome="completed"}', values: 0+1000x70}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseRefusingRequests
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, model: sim, severity: warning}
+            exp_annotations: {summary: "More than 1% of the submissions are refused with 429."}
+  - name: ServersUnavailable
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_servers{job="lengthwise",instance="gw1",model="sim",state="down"}', values: 1x10 3x60}
+      - {series: 'lengthwise_servers{job="lengthwise",instance="gw1",model="sim",state="healthy"}', values: 17x70}
+      - {series: 'lengthwise_servers{job="lengthwise",instance="gw1",model="sim",state="draining"}', values: 50x70}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseServersUnavailable
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, model: sim, severity: warning}
+            exp_annotations: {summary: "More than 10% of the servers are down or ejected."}
+  - name: ReplicaUnavailable
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lengthwise",instance="gw1"}', values: 1x70}
+      - {series: 'lengthwise_ready{job="lengthwise",instance="gw1"}', values: 1 0 0 1x7 0x60}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseReplicaUnavailable
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, instance: gw1, severity: warning}
+            exp_annotations: {summary: "The replica is down or not ready."}
+  - name: DiskFull
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_disk_full{job="lengthwise",instance="gw1"}', values: 0x10 1x60}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseDiskFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, instance: gw1, severity: critical}
+            exp_annotations: {summary: "The replica refuses requests because its disk is nearly full."}
+  - name: DiskFilling
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_disk_free_bytes{job="lengthwise",instance="gw1"}', values: 300x10 295-5x59}
+      - {series: 'lengthwise_disk_size_bytes{job="lengthwise",instance="gw1"}', values: 1000x70}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseDiskFilling
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, instance: gw1, severity: warning}
+            exp_annotations: {summary: "The disk will be full within an hour."}
+  - name: LogSyncSlow
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_log_sync_seconds_total{job="lengthwise",instance="gw1"}', values: 0+1x10 60+50x60}
+      - {series: 'lengthwise_log_syncs_total{job="lengthwise",instance="gw1"}', values: 0+1000x70}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseLogSyncSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, instance: gw1, severity: warning}
+            exp_annotations: {summary: "A log sync takes over 20 ms on average. A first token waits for two on a majority."}
+  - name: DiscoveryFailing
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_discovery_failing{job="lengthwise",instance="gw1",model="sim"}', values: 0x10 1x60}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseDiscoveryFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, model: sim, severity: warning}
+            exp_annotations: {summary: "servers_file or servers_dns cannot be read, so the server list is frozen."}

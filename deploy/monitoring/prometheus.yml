@@ -1,0 +1,11 @@
+# Example scrape configuration. The alert rules and the dashboard expect one job per cluster, named lengthwise*.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: lengthwise
+    authorization:
+      credentials_file: cluster-secret # Holds the value of LENGTHWISE_CLUSTER_SECRET.
+    static_configs:
+      - targets: ["gw1:9081", "gw2:9081", "gw3:9081"]

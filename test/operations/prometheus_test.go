@@ -1,0 +1,98 @@
+//go:build external
+
+package operations
+
+import (
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/devcluster"
+)
+
+const monitoringDirectory = "../../deploy/monitoring"
+
+var (
+	selectorPattern = regexp.MustCompile(`\b(lengthwise|gen_ai)_\w+(\{[^}]*\})?`)
+	holdTimePattern = regexp.MustCompile(`for: \w+`)
+)
+
+func readMonitoringFile(t *testing.T, name string) string {
+	data, err := os.ReadFile(filepath.Join(monitoringDirectory, name))
+	requireNoError(t, err)
+	return string(data)
+}
+
+func runPromtool(t *testing.T, input string, arguments ...string) {
+	command := exec.CommandContext(t.Context(), "promtool", arguments...)
+	command.Stdin = strings.NewReader(input)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("promtool %s: %v\n%s", strings.Join(arguments, " "), err, output)
+	}
+}
+
+func TestAlertRules(t *testing.T) {
+	runPromtool(t, "", "test", "rules", filepath.Join(monitoringDirectory, "alerts_test.yml"))
+}
+
+// startPrometheus uses the shipped files with the cluster's addresses and shorter times. It returns a function that counts a query's series.
+func (f fixture) startPrometheus() (countSeries func(query string) int) {
+	directory, configuration := f.t.TempDir(), strings.ReplaceAll(readMonitoringFile(f.t, "prometheus.yml"), "15s", "1s")
+	for _, replica := range f.Config.Replicas {
+		configuration = strings.Replace(configuration, replica.Name+":9081", replica.Admin, 1)
+	}
+	rules := holdTimePattern.ReplaceAllString(readMonitoringFile(f.t, "alerts.yml"), "for: 1s")
+	for name, content := range map[string]string{"prometheus.yml": configuration, "alerts.yml": rules, "cluster-secret": clusterSecret} {
+		requireNoError(f.t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(f.t, err)
+	requireNoError(f.t, listener.Close())
+	command := exec.CommandContext(f.t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+listener.Addr().String(), "--log.level=warn")
+	command.Dir, command.Stderr = directory, f.t.Output()
+	requireNoError(f.t, command.Start())
+	f.t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
+	return func(query string) int {
+		return int(f.sendRequest(http.MethodGet, "http://"+listener.Addr().String()+"/api/v1/query?query="+url.QueryEscape(query), "", "", nil).Get("data.result.#").Int())
+	}
+}
+
+func TestPrometheusEvaluatesDashboardAndAlerts(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	stopAndCheck := f.startLoad(f.GetURLs())
+	countSeries := f.startPrometheus()
+	queries := selectorPattern.FindAllString(readMonitoringFile(t, "alerts.yml"), -1)
+	variables := strings.NewReplacer("$job", "lengthwise", "$model", ".*", "$__rate_interval", "1m")
+	panelQueries := gjson.Get(readMonitoringFile(t, "grafana-dashboard.json"), "panels.#.targets.#.expr|@flatten").Array()
+	if len(queries) == 0 || len(panelQueries) == 0 {
+		t.Fatalf("expected queries in both files, actual %d and %d", len(queries), len(panelQueries))
+	}
+	for _, query := range panelQueries {
+		queries = append(queries, variables.Replace(query.String()))
+	}
+	for _, query := range queries {
+		waitUntil(t, query+" has data", func() bool { return countSeries("("+query+") >= 0") > 0 })
+	}
+	runPromtool(t, f.sendRequest(http.MethodGet, f.Gateways[0].AdminURL+"/metrics", clusterSecret, "", nil).Raw, "check", "metrics")
+	stopAndCheck()
+
+	countFiring := func(name string) int {
+		return countSeries(`ALERTS{alertstate="firing",alertname="Lengthwise` + name + `"}`)
+	}
+	for _, fault := range []struct {
+		process *devcluster.Process
+		alert   string
+	}{{f.Servers[0].Process, "ServersUnavailable"}, {f.Gateways[1].Process, "ReplicaUnavailable"}, {f.Gateways[2].Process, "MajorityLost"}} {
+		waitUntil(t, fault.alert+" is inactive", func() bool { return countFiring(fault.alert) == 0 })
+		fault.process.Kill()
+		waitUntil(t, fault.alert+" fires", func() bool { return countFiring(fault.alert) == 1 })
+	}
+}

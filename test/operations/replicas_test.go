@@ -1,0 +1,91 @@
+package operations
+
+import (
+	"net/http"
+	"syscall"
+	"testing"
+
+	"lengthwise/internal/admin"
+	"lengthwise/internal/config"
+	"lengthwise/internal/devcluster"
+	"lengthwise/internal/simserver"
+)
+
+func TestReplicaCommandsUnderLoad(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	stopAndCheck := f.startLoad(f.GetURLs())
+	f.expectCommandError(`replica "gw9" is not a member`, "replica", "remove", "gw9")
+
+	added, err := f.AddGateway()
+	requireNoError(t, err)
+	requireNoError(t, added.Start())
+	expectText(t, added.Name, f.runCommand("replica", "add", added.Name, "--config", f.ConfigPath))
+	f.waitUntilHealthy()
+	f.requireStatus(http.StatusOK, f.sendCall(added, clientCall{}))
+
+	running, lost := f.Gateways[1], f.Gateways[2]
+	f.runCommand("replica", "remove", "GW2", "--admin", running.AdminURL)
+	requireNoError(t, running.Terminate(testTimeout))
+	requireNoError(t, lost.WipeData())
+	waitUntil(t, "the lost replica is down", func() bool { return f.getStatus(f.Gateways[0]).Replicas[1].State == admin.ReplicaDown })
+	expectText(t, "down: the peer address refuses connections", f.runCommand("replica", "list"))
+	f.expectCommandError("degraded", "status", "--check")
+	f.expectCommandError("no majority of the voters is reachable", "replica", "remove", added.Name)
+	f.runCommand("replica", "remove", lost.Name)
+	f.waitUntilHealthy()
+	stopAndCheck()
+	if members := f.getStatus(added).Replicas; len(members) != 2 {
+		t.Errorf("expected gw1 and gw4, actual %+v", members)
+	}
+}
+
+func TestLostMajorityRunbook(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	survivor, keyed := f.Gateways[0], clientCall{headers: map[string]string{"Idempotency-Key": "before-the-loss"}}
+	original := f.requireStatus(http.StatusOK, f.sendCall(survivor, keyed))
+	f.runCommand("settings", "set", "max_wait=7s")
+	for _, lost := range f.Gateways[1:] {
+		requireNoError(t, lost.WipeData())
+	}
+	f.expectCommandError("no majority", "settings", "set", "max_wait=8s")
+	expectText(t, "degraded", f.runCommand("status"))
+
+	requireNoError(t, survivor.Terminate(testTimeout))
+	requireNoError(t, survivor.StartWith([]string{"--force-members", survivor.Name}, nil))
+	f.waitUntilHealthy()
+	f.requireStatus(http.StatusOK, f.sendCall(survivor, clientCall{}))
+	requireNoError(t, survivor.Terminate(testTimeout))
+	requireNoError(t, survivor.Start())
+	f.waitUntilHealthy()
+	for _, replacement := range f.Gateways[1:] {
+		requireNoError(t, replacement.Start())
+		f.runCommand("replica", "add", replacement.Name, "--config", f.ConfigPath, "--timeout", testTimeout.String())
+	}
+	f.waitUntilHealthy()
+
+	if repeated := f.requireStatus(http.StatusOK, f.sendCall(f.Gateways[2], keyed)); repeated.Raw != original.Raw {
+		t.Errorf("expected the stored result %s, actual %s", original.Raw, repeated.Raw)
+	}
+	f.waitForPool("max_wait is 7s", func(pool admin.PoolStatus) bool { return pool.MaxWait == 7000 })
+}
+
+func TestShutdownCompletesCallsThatCannotMove(t *testing.T) {
+	f := startFixture(t, devcluster.Options{GatewayCount: 1, ServerCount: 1, EditConfig: func(generated *config.Config) { generated.ShutdownGrace = 2 * testTimeout }})
+	gateway, server := f.Gateways[0], f.Servers[0]
+	requireNoError(t, server.SetFaults(t.Context(), throttled))
+	const severalChoices = `"n":2,`
+	plain, pinned := f.startCall(gateway, clientCall{tokenCount: 2000}), f.startCall(gateway, clientCall{tokenCount: 1000, fields: severalChoices})
+	waitUntil(t, "both requests run", func() bool { return f.getServerStatus(server).RunningCount >= 2 })
+
+	gateway.SendSignal(syscall.SIGTERM)
+	waitUntil(t, "new work that cannot move is refused", func() bool {
+		return f.sendCall(gateway, clientCall{tokenCount: 1, fields: severalChoices}).status == http.StatusTooManyRequests
+	})
+	f.requireStatus(http.StatusServiceUnavailable, f.sendRequest(http.MethodGet, gateway.URL+"/readyz", "", "", nil))
+	f.requireStatus(http.StatusOK, f.sendCall(gateway, clientCall{tokenCount: 1}))
+	requireNoError(t, server.SetFaults(t.Context(), simserver.Faults{}))
+	f.requireStatus(http.StatusOK, <-plain)
+	f.requireStatus(http.StatusOK, <-pinned)
+	waitUntil(t, "the replica exits", func() bool { return !gateway.IsRunning() })
+	requireNoError(t, gateway.Terminate(testTimeout))
+}
