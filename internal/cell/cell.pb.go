@@ -409,6 +409,7 @@ type TicketState struct {
 	PreviousServer string `protobuf:"bytes,14,opt,name=previous_server,json=previousServer,proto3" json:"previous_server,omitempty"`
 	// An earlier attempt ended with SERVER_FAILED.
 	HasFailed     bool `protobuf:"varint,15,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	OffersTools   bool `protobuf:"varint,20,opt,name=offers_tools,json=offersTools,proto3" json:"offers_tools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +545,13 @@ func (x *TicketState) GetPreviousServer() string {
 func (x *TicketState) GetHasFailed() bool {
 	if x != nil {
 		return x.HasFailed
+	}
+	return false
+}
+
+func (x *TicketState) GetOffersTools() bool {
+	if x != nil {
+		return x.OffersTools
 	}
 	return false
 }
@@ -1025,7 +1033,7 @@ const file_internal_cell_cell_proto_rawDesc = "" +
 	"cell_count\x18\x01 \x01(\rR\tcellCount\x12/\n" +
 	"\x13predecessor_replica\x18\x02 \x01(\tR\x12predecessorReplica\x12)\n" +
 	"\x10predecessor_term\x18\x03 \x01(\x04R\x0fpredecessorTerm\x12/\n" +
-	"\x13predecessor_servers\x18\x04 \x03(\tR\x12predecessorServers\"\x9a\x04\n" +
+	"\x13predecessor_servers\x18\x04 \x03(\tR\x12predecessorServers\"\xbd\x04\n" +
 	"\vTicketState\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12'\n" +
 	"\x0fneeds_admission\x18\x02 \x01(\bR\x0eneedsAdmission\x12\x1a\n" +
@@ -1044,7 +1052,8 @@ const file_internal_cell_cell_proto_rawDesc = "" +
 	"\x06server\x18\r \x01(\tR\x06server\x12'\n" +
 	"\x0fprevious_server\x18\x0e \x01(\tR\x0epreviousServer\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x0f \x01(\bR\thasFailed\"\xdf\x01\n" +
+	"has_failed\x18\x0f \x01(\bR\thasFailed\x12!\n" +
+	"\foffers_tools\x18\x14 \x01(\bR\voffersTools\"\xdf\x01\n" +
 	"\fTicketUpdate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12E\n" +
 	"\toperation\x18\x02 \x01(\x0e2'.lengthwise.cell.TicketUpdate.OperationR\toperation\x12\x1f\n" +

@@ -125,6 +125,7 @@ func (m *TicketState) CloneVT() *TicketState {
 	r.Server = m.Server
 	r.PreviousServer = m.PreviousServer
 	r.HasFailed = m.HasFailed
+	r.OffersTools = m.OffersTools
 	if rhs := m.Survival; rhs != nil {
 		tmpContainer := make([]float32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -571,6 +572,18 @@ func (m *TicketState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OffersTools {
+		i--
+		if m.OffersTools {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasFailed {
 		i--
@@ -1234,6 +1247,9 @@ func (m *TicketState) SizeVT() (n int) {
 	}
 	if m.HasFailed {
 		n += 2
+	}
+	if m.OffersTools {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2475,6 +2491,26 @@ func (m *TicketState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFailed = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffersTools", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OffersTools = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4492,6 +4528,26 @@ func (m *TicketState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasFailed = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffersTools", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OffersTools = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

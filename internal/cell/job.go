@@ -31,6 +31,7 @@ func (job *job) buildSchedulerJob() scheduler.Job {
 		MaxTokenCount:    int(job.ticket.MaxTokenCount),
 		AffinityKey:      job.ticket.AffinityKey,
 		Continuable:      job.ticket.Continuable,
+		MayPin:           job.ticket.OffersTools,
 	}
 	copy(built.Distribution[:], job.ticket.Survival)
 	return built

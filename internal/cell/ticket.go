@@ -172,6 +172,7 @@ func (ticket *Ticket) encodeState() *TicketState {
 		PromptTokenCount:  ticket.spec.PromptTokenCount,
 		MaxTokenCount:     ticket.spec.MaxTokenCount,
 		AffinityKey:       ticket.spec.AffinityKey,
+		OffersTools:       ticket.spec.OffersTools,
 		Continuable:       ticket.isContinuable,
 		AgeNanoseconds:    int64(now.Sub(ticket.acceptTime)),
 		WaitedNanoseconds: int64(now.Sub(ticket.waitStartTime)),

@@ -38,8 +38,9 @@ type Request struct {
 	// Continuable tells whether the parameters allow continuation from a text prefix.
 	Continuable bool
 
-	user   string
-	prompt promptSummary
+	offersTools bool
+	user        string
+	prompt      promptSummary
 }
 
 // ParseRequest validates the fields that the gateway uses and the common
@@ -58,6 +59,7 @@ func ParseRequest(endpoint request.Endpoint, body []byte) (*Request, error) {
 		Stream:        object.getBool("stream"),
 		IncludeUsage:  readIncludeUsage(object),
 		MaxTokenCount: readMaxTokenCount(object),
+		offersTools:   object.hasField("tools") || object.hasField("functions"),
 		user:          cmp.Or(object.getString("user"), object.getString("safety_identifier")),
 	}
 	if endpoint == request.Endpoint_CHAT {
@@ -131,6 +133,7 @@ func (parsed *Request) BuildSpec(caller string) *request.Spec {
 		Endpoint:         parsed.Endpoint,
 		Body:             parsed.Body,
 		Continuable:      parsed.Continuable,
+		OffersTools:      parsed.offersTools,
 		MaxTokenCount:    uint32(parsed.MaxTokenCount),
 		PromptTokenCount: uint32(parsed.prompt.tokenCount),
 		AffinityKey:      hashStrings(caller, parsed.prompt.systemText, parsed.prompt.firstUserText),

@@ -214,7 +214,9 @@ type Spec struct {
 	// W3C trace context of the client's call, if any.
 	Traceparent string `protobuf:"bytes,13,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	// The pool's max_wait at admission, in microseconds.
-	MaxWait       int64 `protobuf:"varint,20,opt,name=max_wait,json=maxWait,proto3" json:"max_wait,omitempty"`
+	MaxWait int64 `protobuf:"varint,20,opt,name=max_wait,json=maxWait,proto3" json:"max_wait,omitempty"`
+	// Whether the reply may turn into a tool call, which cannot be continued.
+	OffersTools   bool `protobuf:"varint,25,opt,name=offers_tools,json=offersTools,proto3" json:"offers_tools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *Spec) GetMaxWait() int64 {
 		return x.MaxWait
 	}
 	return 0
+}
+
+func (x *Spec) GetOffersTools() bool {
+	if x != nil {
+		return x.OffersTools
+	}
+	return false
 }
 
 // Usage counts a request's tokens across all attempts.
@@ -821,7 +830,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xdc\x03\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xff\x03\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -839,7 +848,8 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\faffinity_key\x18\v \x01(\x06R\vaffinityKey\x12\x1a\n" +
 	"\bsurvival\x18\f \x03(\x02R\bsurvival\x12 \n" +
 	"\vtraceparent\x18\r \x01(\tR\vtraceparent\x12\x19\n" +
-	"\bmax_wait\x18\x14 \x01(\x03R\amaxWait\"\x85\x01\n" +
+	"\bmax_wait\x18\x14 \x01(\x03R\amaxWait\x12!\n" +
+	"\foffers_tools\x18\x19 \x01(\bR\voffersTools\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +

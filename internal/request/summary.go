@@ -58,5 +58,6 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		Survival:         spec.Survival,
 		Traceparent:      spec.Traceparent,
 		MaxWait:          spec.MaxWait,
+		OffersTools:      spec.OffersTools,
 	}
 }

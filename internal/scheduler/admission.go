@@ -49,86 +49,6 @@ type Refusal struct {
 	RetryAfter time.Duration
 }
 
-// demand is one job's claim on the slots, or the sum over all jobs.
-type demand struct {
-	// committedWork is the worst-case slot time that precedes a new start. Each job counts for at most the wait horizon.
-	committedWork seconds
-	// pausedWork is the slot time of the next quantum of paused jobs.
-	pausedWork seconds
-	// longCount is the expected number of long jobs, and longTokens their expected remaining tokens.
-	longCount, longTokens float64
-	// pinnedCount counts jobs that cannot be preempted.
-	pinnedCount int
-	// pinnedLongCount is the part of longCount that cannot be preempted and therefore never waits.
-	pinnedLongCount float64
-	// preemptorCount counts jobs in stateQueued that preempt others without waiting for their deadline.
-	preemptorCount int
-	// unstartedCount counts jobs that wait for their first start.
-	unstartedCount int
-}
-
-func (total *demand) addScaled(term *demand, factor int) {
-	total.committedWork += float64(factor) * term.committedWork
-	total.pausedWork += float64(factor) * term.pausedWork
-	total.longCount += float64(factor) * term.longCount
-	total.longTokens += float64(factor) * term.longTokens
-	total.pinnedLongCount += float64(factor) * term.pinnedLongCount
-	total.pinnedCount += factor * term.pinnedCount
-	total.preemptorCount += factor * term.preemptorCount
-	total.unstartedCount += factor * term.unstartedCount
-}
-
-func (scheduler *Scheduler) setDemand(job *jobRecord, current demand) {
-	scheduler.demand.addScaled(&job.demand, -1)
-	job.demand = current
-	scheduler.demand.addScaled(&job.demand, 1)
-}
-
-func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
-	probability := job.forecast.longProbability
-	result := demand{longCount: probability, longTokens: probability * job.forecast.remainingMean}
-	horizon := scheduler.subtractMargin(scheduler.options.MaxWait)
-	work := scheduler.computeProtectedDuration(job)
-	if !job.isPreemptible() {
-		result.pinnedCount, result.pinnedLongCount = 1, probability
-	}
-	if job.state == statePaused {
-		result.pausedWork = min(work, horizon, scheduler.getPauseHorizon()/minRoundCount)
-	} else {
-		result.committedWork = min(work, horizon)
-	}
-	policy := scheduler.options.Policy
-	if job.state == stateQueued && policy.isPreemptive() && (policy.isSpeculative() || job.hasStarted || !job.isLikelyLong()) {
-		result.preemptorCount = 1
-	}
-	if job.server == nil && !job.hasStarted {
-		result.unstartedCount = 1
-	}
-	return result
-}
-
-func (job *jobRecord) isLikelyLong() bool { return job.forecast.longProbability > 0.5 }
-
-// computeProtectedDuration returns the longest time for which job can hold a slot against a waiting job. It uses no prediction.
-func (scheduler *Scheduler) computeProtectedDuration(job *jobRecord) seconds {
-	tokenCount, factor := max(1, job.getTokenLimit()-job.tokenCount), float64(pinnedSafetyFactor)
-	if job.isPreemptible() {
-		tokenCount, factor = min(tokenCount, scheduler.getQuantumRemainder(job)), 1
-	}
-	interval := scheduler.getTokenInterval()
-	if job.server != nil {
-		interval = job.server.speed.getInterval(interval)
-	}
-	duration := float64(tokenCount) * interval
-	if job.server == nil || !job.hasProgressed() {
-		duration += scheduler.prefill.estimateDuration(job.getInputTokenCount())
-	}
-	if job.server == nil && job.isPreemptible() {
-		duration += scheduler.getReleaseDelay(interval) // The horizon allows only for the releases of running jobs.
-	}
-	return factor * duration
-}
-
 // Admit queues job and returns nil, or refuses it and keeps no record of it.
 // Admitting a live ID again has no effect.
 func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
@@ -159,7 +79,7 @@ func (scheduler *Scheduler) findRefusalReason(job *jobRecord) string {
 		return ReasonPinnedSlots
 	case scheduler.freeCount > len(scheduler.jobs)-scheduler.runningCount:
 		return ""
-	case !scheduler.canMeetMaxWait(&added):
+	case !scheduler.canMeetMaxWait(job, &added):
 		return ReasonMaxWait
 	case !scheduler.canMeetMaxPause(&added):
 		return ReasonMaxPause
@@ -187,20 +107,42 @@ func (scheduler *Scheduler) computeStartBound() seconds {
 // getQuantumDuration returns the slot time of a typical quantum, with its prefill and release.
 func (scheduler *Scheduler) getQuantumDuration() seconds {
 	interval := scheduler.getTokenInterval()
-	return scheduler.prefill.duration.value + float64(scheduler.options.QuantumTokenCount)*interval + scheduler.getReleaseDelay(interval)
+	return scheduler.prefill.duration.value + float64(scheduler.options.QuantumTokenCount)*interval + scheduler.getReleaseDelay()
 }
 
 // canMeetMaxWait tests two sufficient conditions: the list scheduling bound, and that each
-// preemptible slot starts one job per quantum. The second is tighter for simultaneous arrivals.
-func (scheduler *Scheduler) canMeetMaxWait(added *demand) bool {
+// preemptible slot starts one job per round. The second is tighter for simultaneous arrivals.
+func (scheduler *Scheduler) canMeetMaxWait(job *jobRecord, added *demand) bool {
 	horizon := scheduler.subtractMargin(scheduler.options.MaxWait)
 	precedingCount := len(scheduler.jobs) - scheduler.runningCount - scheduler.pausedByRank.Len()
 	if scheduler.freeCount > precedingCount || max(minHorizon, scheduler.computeStartBound()) < horizon {
 		return true
 	}
-	preemptibleCount := scheduler.getCapacity() - scheduler.demand.pinnedCount - added.pinnedCount
-	roundCount := math.Floor(horizon / scheduler.getQuantumDuration())
-	return float64(precedingCount) < capacitySlack*float64(preemptibleCount)*roundCount
+	roundCount := math.Floor(horizon / scheduler.getRoundDuration())
+	if scheduler.prefill.estimateDuration(job.promptTokenCount)+scheduler.getTokenInterval()+progressLatency < horizon {
+		roundCount = max(1, roundCount) // A max_wait below one round shortens quanta instead of refusing every job.
+	}
+	preemptibleCount := float64(scheduler.getPreemptibleSlotCount() - added.pinnedCount - added.pinnableCount)
+	return float64(precedingCount) < capacitySlack*preemptibleCount*roundCount
+}
+
+func (scheduler *Scheduler) getPreemptibleSlotCount() int {
+	return scheduler.getCapacity() - scheduler.demand.pinnedCount - scheduler.demand.pinnableCount
+}
+
+// getRoundDuration returns the slot time that admission allots to a start or resumption. It is less than
+// a quantum if recent replies were much shorter. If the admitted ones are not, deadlines cut their quanta short.
+func (scheduler *Scheduler) getRoundDuration() seconds {
+	duration := scheduler.getQuantumDuration()
+	if observed := &scheduler.firstQuantumDuration; observed.sampleCount > 0 {
+		duration = min(duration, durationSafetyFactor*observed.value+scheduler.getReleaseDelay())
+	}
+	return max(duration, scheduler.getMinRoundDuration())
+}
+
+// getMinRoundDuration returns the time in which a slot can start a job, report its first token and be freed again.
+func (scheduler *Scheduler) getMinRoundDuration() seconds {
+	return durationSafetyFactor*(scheduler.prefill.duration.value+scheduler.getTokenInterval()+progressLatency) + scheduler.getReleaseDelay()
 }
 
 // canMeetMaxPause reports whether the preemptible slots can give every job a quantum per pause if no job ever ends.
@@ -211,7 +153,7 @@ func (scheduler *Scheduler) canMeetMaxPause(added *demand) bool {
 		return true
 	}
 	rotatingCount := scheduler.getCapacity() - scheduler.demand.pinnedCount - added.pinnedCount
-	roundCount := max(minRoundCount, scheduler.getPauseHorizon()/scheduler.getQuantumDuration())
+	roundCount := max(minRoundCount, scheduler.getPauseHorizon()/max(scheduler.getQuantumDuration(), scheduler.getMinRoundDuration()))
 	return float64(excessCount) <= capacitySlack*float64(rotatingCount)*roundCount
 }
 

@@ -58,15 +58,15 @@ func (scheduler *Scheduler) Schedule(now time.Time) Decisions {
 	}
 	if wakeTime := scheduler.computeWakeTime(); wakeTime < infinity {
 		// The extra microsecond keeps rounding from waking the caller before the timer has expired.
-		decisions.WakeTime = scheduler.epoch.Add(convertToDuration(wakeTime) + time.Microsecond)
+		decisions.WakeTime = scheduler.epoch.Add(convertToDuration(max(wakeTime, scheduler.now)) + time.Microsecond)
 	}
 	scheduler.decisions = decisions
 	return decisions
 }
 
 func (scheduler *Scheduler) expireJobTimers() {
-	expire := func(queue *priorityQueue[jobRecord], nextState jobState) {
-		for queue.getFirstKey() <= scheduler.now {
+	expire := func(queue *priorityQueue[jobRecord], lead seconds, nextState jobState) {
+		for queue.getFirstKey()-lead <= scheduler.now {
 			scheduler.setState(queue.getFirst(), nextState)
 		}
 	}
@@ -77,15 +77,26 @@ func (scheduler *Scheduler) expireJobTimers() {
 		}
 		scheduler.setState(job, state)
 	}
-	expire(&scheduler.dueJobs, stateCritical)
-	expire(&scheduler.queuedByDeadline, stateCritical)
-	expire(&scheduler.preemptingJobs, stateUnresponsive)
+	expire(&scheduler.preemptingJobs, 0, stateUnresponsive)
+	expire(&scheduler.dueJobs, scheduler.computeCriticalLead(scheduler.dueJobs.Len()+scheduler.criticalResumptions.Len()), stateCritical)
+	expire(&scheduler.queuedByDeadline, scheduler.computeCriticalLead(scheduler.demand.unstartedCount), stateCritical)
+}
+
+// computeCriticalLead returns how much earlier jobCount waiting jobs become critical when they outnumber the slots and must take them in rounds.
+func (scheduler *Scheduler) computeCriticalLead(jobCount int) seconds {
+	slotCount := scheduler.getPreemptibleSlotCount()
+	if slotCount <= 0 || jobCount <= slotCount {
+		return 0
+	}
+	return float64((jobCount-1)/slotCount) * scheduler.getMinRoundDuration()
 }
 
 func (scheduler *Scheduler) computeWakeTime() seconds {
 	wakeTime := min(scheduler.releases.getFirstKey(), scheduler.suspendedServers.getFirstKey(),
-		scheduler.pausedByDeadline.getFirstKey(), scheduler.dueJobs.getFirstKey(),
-		scheduler.queuedByDeadline.getFirstKey(), scheduler.preemptingJobs.getFirstKey())
+		scheduler.pausedByDeadline.getFirstKey(),
+		scheduler.dueJobs.getFirstKey()-scheduler.computeCriticalLead(scheduler.dueJobs.Len()+scheduler.criticalResumptions.Len()),
+		scheduler.queuedByDeadline.getFirstKey()-scheduler.computeCriticalLead(scheduler.demand.unstartedCount),
+		scheduler.preemptingJobs.getFirstKey())
 	if orderTime := scheduler.computeDeadlineOrderTime(); orderTime > scheduler.now {
 		return min(wakeTime, orderTime)
 	}
@@ -110,7 +121,7 @@ func (scheduler *Scheduler) computeHeadroom() int {
 	case fraction > 0:
 		return int(min(fraction, 0.5) * capacity)
 	}
-	latency := scheduler.confirmationLatency.value + scheduler.getReleaseDelay(scheduler.getTokenInterval())
+	latency := scheduler.confirmationLatency.value + scheduler.getReleaseDelay()
 	deviation := math.Sqrt(2 * scheduler.arrivalRate.getValue(scheduler.now) * latency)
 	return int(min(math.Ceil(headroomDeviationCount*deviation), (maxHeadroomFraction+releasingFractionPerSecond*min(latency, maxLearnedReleaseDelay))*capacity))
 }

@@ -104,3 +104,10 @@ func (scheduler *Scheduler) learnTiming(job *jobRecord, tokenCount int) {
 	}
 	job.progressTime = scheduler.now
 }
+
+// learnFirstQuantum records the slot time of a job whose first quantum ends now. It ignores any other job.
+func (scheduler *Scheduler) learnFirstQuantum(job *jobRecord) {
+	if job.server != nil && job.grantTokenCount == 0 && job.tokenCount < job.quantumEnd {
+		scheduler.firstQuantumDuration.addSample(scheduler.now-job.grantTime, poolSampleWindow)
+	}
+}

@@ -9,8 +9,12 @@ import (
 const (
 	// assumedTokenLimit is the worst-case length of a job without an output limit.
 	assumedTokenLimit = 32768
-	// pinnedSafetyFactor allows for a job that cannot be preempted to run slower than the learned speed.
-	pinnedSafetyFactor = 2
+	// durationSafetyFactor allows for servers to run slower than they were observed to.
+	durationSafetyFactor = 2
+	// progressLatency is the assumed interval between progress reports.
+	progressLatency seconds = 0.25
+	// pinMemory is the time after an unannounced Pin during which any job is expected to pin.
+	pinMemory seconds = 600
 	// rankStepTokenCount is the progress after which a running job is ranked again.
 	rankStepTokenCount = 32
 	// minHorizon is the result of subtractMargin for a bound that leaves no time for a preemption.
@@ -33,6 +37,8 @@ type Job struct {
 	AffinityKey uint64
 	// Continuable is false for a job that must never be preempted.
 	Continuable bool
+	// MayPin announces that the job may become non-continuable while it runs, as with a tool call.
+	MayPin bool
 }
 
 // History is the past of a job that another scheduler admitted.
@@ -70,9 +76,9 @@ const (
 )
 
 type jobRecord struct {
-	id                        JobID
-	state                     jobState
-	isContinuable, hasStarted bool
+	id                                JobID
+	state                             jobState
+	isContinuable, mayPin, hasStarted bool
 	// wasPolicyPreemptive stays set after a change of policy, because admission has counted on preempting the job.
 	wasPolicyPreemptive bool
 	// maxWait is the lowest Options.MaxWait since the job's admission.
@@ -83,7 +89,7 @@ type jobRecord struct {
 	isCountedLong                   bool
 	tokenCount, grantTokenCount     int
 	rankedTokenCount                int
-	progressTime                    seconds
+	grantTime, progressTime         seconds
 	server                          *serverRecord
 	lifeTable                       *lifeTable
 	promptTokenCount, maxTokenCount int
@@ -109,7 +115,7 @@ func (job *jobRecord) getTokenLimit() int {
 
 func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 	record := &jobRecord{
-		id: job.ID, isContinuable: job.Continuable, affinityKey: job.AffinityKey,
+		id: job.ID, isContinuable: job.Continuable, mayPin: job.MayPin, affinityKey: job.AffinityKey,
 		promptTokenCount: job.PromptTokenCount, maxTokenCount: job.MaxTokenCount,
 		wasPolicyPreemptive: scheduler.options.Policy.isPreemptive(), maxWait: scheduler.options.MaxWait,
 		acceptTime: scheduler.now, waitStartTime: scheduler.now, waitStartClock: scheduler.tokenClock,
@@ -200,7 +206,7 @@ func (scheduler *Scheduler) indexRunningJob(job *jobRecord) {
 // subtractMargin returns the part of a wait bound that is left after the time to preempt a job and deliver a grant.
 func (scheduler *Scheduler) subtractMargin(bound time.Duration) seconds {
 	const maxDeliveryMargin seconds = 1
-	margin := min(bound.Seconds()/5, maxDeliveryMargin) + scheduler.getReleaseDelay(scheduler.getTokenInterval())
+	margin := min(bound.Seconds()/5, maxDeliveryMargin) + scheduler.getReleaseDelay()
 	return max(minHorizon, bound.Seconds()-margin)
 }
 
@@ -216,7 +222,7 @@ func (scheduler *Scheduler) computeCriticalTime(job *jobRecord) seconds {
 // allows for a critical start to take the slot first and keep it until its first token.
 func (scheduler *Scheduler) getPauseHorizon() seconds {
 	horizon := scheduler.subtractMargin(scheduler.options.MaxPause)
-	return max(horizon/2, horizon-scheduler.prefill.duration.value-scheduler.getReleaseDelay(scheduler.getTokenInterval()))
+	return max(horizon/2, horizon-scheduler.prefill.duration.value-scheduler.getReleaseDelay())
 }
 
 // getPauseTarget returns the duration after which a paused job enters stateDue.

@@ -64,10 +64,12 @@ type Scheduler struct {
 
 	lifeTables map[predictionClass]*lifeTable
 	// grossSpeed includes prefill. It applies until speed has a sample.
-	speed, grossSpeed                speedEstimator
-	prefill                          prefillEstimator
-	confirmationLatency              movingAverage
-	arrivalRate, learnedReleaseDelay decayingValue
+	speed, grossSpeed speedEstimator
+	prefill           prefillEstimator
+	// pinExpiryTime is the time until which every job is treated as if it had Job.MayPin.
+	pinExpiryTime                             seconds
+	firstQuantumDuration, confirmationLatency movingAverage
+	arrivalRate, learnedReleaseDelay          decayingValue
 	// offeredSlotCount is the expected slot demand of all arrivals, refused ones included. It decays on the token clock.
 	offeredSlotCount              decayingValue
 	meanShortCount, meanLongCount float64
@@ -161,6 +163,9 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 		scheduler.learnTiming(job, tokenCount)
 	}
 	isFirstProgress, wasProtected := !job.hasProgressed(), job.tokenCount < job.quantumEnd
+	if tokenCount >= job.quantumEnd {
+		scheduler.learnFirstQuantum(job)
+	}
 	job.lifeTable.recordProgress(job.tokenCount, tokenCount)
 	job.tokenCount, job.hasStarted = tokenCount, true
 	switch {
@@ -176,6 +181,9 @@ func (scheduler *Scheduler) Pin(id JobID, now time.Time) {
 	job := scheduler.findJob(id, now)
 	if job == nil {
 		return
+	}
+	if job.isContinuable && !job.mayPin {
+		scheduler.pinExpiryTime = scheduler.now + pinMemory
 	}
 	job.isContinuable = false
 	if job.server != nil {
@@ -218,10 +226,11 @@ func (scheduler *Scheduler) Finish(id JobID, reason request.StopReason, now time
 		return
 	}
 	if job.server != nil {
-		scheduler.vacateSlot(job, reason)
 		if reason == request.StopReason_FINISHED && job.tokenCount > 0 {
 			job.lifeTable.recordEnd(job.tokenCount)
+			scheduler.learnFirstQuantum(job)
 		}
+		scheduler.vacateSlot(job, reason)
 	}
 	job.rankNode.remove()
 	job.timerNode.remove()
@@ -239,7 +248,8 @@ func (scheduler *Scheduler) findJob(id JobID, now time.Time) *jobRecord {
 }
 
 func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord) {
-	job.server, job.grantTokenCount, job.progressTime = server, job.tokenCount, scheduler.now
+	job.server, job.grantTokenCount = server, job.tokenCount
+	job.grantTime, job.progressTime = scheduler.now, scheduler.now
 	job.quantumEnd = job.tokenCount + scheduler.options.QuantumTokenCount
 	if job.state == statePaused {
 		// A job that resumes early, in a spare slot, is protected only until its first token.

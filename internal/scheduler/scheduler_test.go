@@ -235,6 +235,50 @@ func TestNonContinuableJobCannotTakeLastRotatingSlot(t *testing.T) {
 	f.checkAdmission(Job{ID: 2}, ReasonMaxPause)
 }
 
+func TestAdmissionDoesNotCountOnJobsThatMayPin(t *testing.T) {
+	f := newFixture(t, Options{}, 1)
+	f.checkAdmission(Job{ID: 1, Continuable: true, MayPin: true}, "")
+	f.checkDecisions("grant 1 s0")
+	f.checkAdmission(buildJob(2, 100), ReasonMaxWait)
+	f.generateTokens(DefaultQuantumTokenCount, 1)
+	f.admitJobs(100, 2)
+	f.checkDecisions("preempt 1")
+}
+
+func TestUnannouncedPinMakesAdmissionExpectMore(t *testing.T) {
+	f := newFixture(t, Options{}, 2)
+	f.admitJobs(100, 1)
+	f.checkDecisions("grant 1 s0")
+	f.Pin(1, f.now)
+	f.admitJobs(100, 2)
+	f.checkAdmission(buildJob(3, 100), ReasonMaxWait)
+}
+
+func TestQueueAdmittedAfterFastRepliesStartsInTimeWhenAllAreLong(t *testing.T) {
+	f := newFixture(t, Options{}, 4)
+	f.admitJobs(10, 100)
+	f.Schedule(f.now)
+	f.generateTokens(5, 100)
+	f.Finish(100, request.StopReason_FINISHED, f.now)
+	for id := range JobID(30) {
+		f.admitJobs(10, id)
+	}
+	var running []JobID
+	for deadline := f.now.Add(DefaultMaxWait); f.now.Before(deadline); f.generateTokens(8, running...) {
+		decisions := f.Schedule(f.now)
+		for _, grant := range decisions.Grants {
+			running = append(running, grant.Job)
+		}
+		for _, id := range decisions.Preemptions {
+			running = slices.DeleteFunc(running, func(other JobID) bool { return other == id })
+			f.Requeue(id, request.StopReason_PREEMPTED, f.now)
+		}
+	}
+	if actual := f.GetStatus().QueuedCount; actual != 0 {
+		t.Errorf("expected no unstarted job at max_wait, actual %d", actual)
+	}
+}
+
 func TestOverloadRefusesLongJobsButAdmitsShortOnes(t *testing.T) {
 	f := newFixture(t, Options{}, 4)
 	for id := range JobID(13) {

@@ -5,6 +5,8 @@ const (
 	suspensionDuration seconds = 0.25
 	// disconnectLatency allows for a closed connection to be noticed by the server.
 	disconnectLatency seconds = 0.02
+	// slowTokenInterval sets the release delay until a speed has been measured.
+	slowTokenInterval seconds = 0.1
 	// maxLearnedReleaseDelay bounds the release delay that SERVER_BUSY answers can cause.
 	maxLearnedReleaseDelay seconds = 3
 )
@@ -16,7 +18,7 @@ type serverRecord struct {
 	slotCount                                  int
 	runningCount, releasingCount, foreignCount int
 	longCount, freeCount                       int
-	isListed                                   bool
+	isListed, hasReleasedLate                  bool
 	speed                                      speedEstimator
 	// lastRelease is the most recent slot release that has completed.
 	lastRelease              *slotRelease
@@ -110,17 +112,24 @@ func (scheduler *Scheduler) selectServer(job *jobRecord) *serverRecord {
 	return server
 }
 
-// getReleaseDelay returns the time for which a server with the given token interval may hold a slot after a disconnect.
-func (scheduler *Scheduler) getReleaseDelay(tokenInterval seconds) seconds {
-	expectedDelay := max(1.5*tokenInterval, scheduler.options.ReleaseDelay.Seconds()) + disconnectLatency
-	return max(expectedDelay, scheduler.learnedReleaseDelay.getValue(scheduler.now))
+// getBaseReleaseDelay returns the time for which a server with the given token interval may hold a slot after a disconnect.
+func (scheduler *Scheduler) getBaseReleaseDelay(tokenInterval seconds) seconds {
+	return max(1.5*tokenInterval, scheduler.options.ReleaseDelay.Seconds()) + disconnectLatency
+}
+
+// getReleaseDelay also covers the servers that have released a slot late.
+func (scheduler *Scheduler) getReleaseDelay() seconds {
+	return max(scheduler.getBaseReleaseDelay(scheduler.getTokenInterval()), scheduler.learnedReleaseDelay.getValue(scheduler.now))
 }
 
 func (scheduler *Scheduler) beginRelease(server *serverRecord) {
 	release := &slotRelease{server: server, disconnectTime: scheduler.now}
 	release.node.item = release
 	server.releasingCount++
-	delay := scheduler.getReleaseDelay(server.speed.getInterval(scheduler.getTokenInterval()))
+	delay := scheduler.getBaseReleaseDelay(server.speed.getInterval(scheduler.speed.getInterval(slowTokenInterval)))
+	if server.hasReleasedLate {
+		delay = max(delay, scheduler.getReleaseDelay())
+	}
 	scheduler.releases.setKey(&release.node, scheduler.now+delay)
 }
 
@@ -132,6 +141,7 @@ func (scheduler *Scheduler) learnReleaseDelay(server *serverRecord) {
 	elapsed := scheduler.now - server.lastRelease.disconnectTime
 	server.lastRelease = nil
 	if elapsed < maxLearnedReleaseDelay {
+		server.hasReleasedLate = true
 		delay := max(min(2*elapsed, maxLearnedReleaseDelay), scheduler.learnedReleaseDelay.getValue(scheduler.now))
 		scheduler.learnedReleaseDelay.setValue(delay, scheduler.now)
 	}

@@ -44,7 +44,7 @@ func (scheduler *Scheduler) GetStatus() Status {
 		PreemptionCount: scheduler.preemptionCount,
 		HeadroomCount:   scheduler.computeHeadroom(),
 		TokenInterval:   convertToDuration(scheduler.getTokenInterval()),
-		ReleaseDelay:    convertToDuration(scheduler.getReleaseDelay(scheduler.getTokenInterval())),
+		ReleaseDelay:    convertToDuration(scheduler.getReleaseDelay()),
 	}
 	for _, server := range scheduler.servers {
 		status.Servers = append(status.Servers, ServerStatus{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ import (
 	"lengthwise/internal/simserver"
 	"lengthwise/internal/workload"
 )
+
+var seedCount = flag.Uint64("seeds", 150, "number of random overload configurations")
 
 func buildOptions(name string, scale float64) Options {
 	return Options{Workload: workload.Options{Name: name, Scale: scale, Seed: 1}}
@@ -89,7 +92,7 @@ func drawOverloadedOptions(seed uint64) Options {
 }
 
 func TestLoadNeverBreaksWaitOrPauseBounds(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			options := drawOverloadedOptions(seed)
