@@ -56,7 +56,7 @@ func (call *call) runHandler(handle handler) {
 		call.writer.Header().Set("Connection", "close")
 	}
 	if call.connection.exceedsLimit && call.observation.Route != healthRoute { // A failed liveness probe would restart a busy replica.
-		err = call.newCapacityError("too_many_connections", "This replica has reached its limit of %d connections.", limits.MaxConnections)
+		err = call.newCapacityError("too_many_connections", "This replica has reached its limit of %d connections, or of open files.", limits.MaxConnections)
 	} else {
 		err = handle(call)
 	}

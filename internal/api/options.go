@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"lengthwise/internal/descriptor"
 	"lengthwise/internal/predictor"
 	"lengthwise/internal/request"
 )
@@ -44,6 +45,8 @@ type Options struct {
 	// KeepAliveInterval is the longest idle time on a stream. The default is 1 s.
 	KeepAliveInterval time.Duration
 	Limits            Limits
+	// Descriptors is charged one descriptor per connection. The default is a budget of the whole process.
+	Descriptors *descriptor.Budget
 	// Observer, if set, is called once after every call, on the call's goroutine.
 	Observer func(Observation)
 	Logger   *slog.Logger
@@ -58,7 +61,7 @@ type Limits struct {
 	MaxBufferedBodyBytes int64
 	// MaxHeaderBytes bounds the request line and headers. The default is 32 KiB.
 	MaxHeaderBytes int
-	// MaxConnections bounds the open client connections. The default is 50,000.
+	// MaxConnections bounds the open client connections. The default follows from Options.Descriptors.
 	MaxConnections int
 	// HeaderTimeout bounds the TLS handshake and the reading of headers. The default is 10 s.
 	HeaderTimeout time.Duration
@@ -73,11 +76,12 @@ type Limits struct {
 func (options *Options) applyDefaults() {
 	options.KeepAliveInterval = cmp.Or(options.KeepAliveInterval, time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Descriptors = cmp.Or(options.Descriptors, descriptor.NewBudget(0))
 	limits := &options.Limits
 	limits.MaxBodyBytes = cmp.Or(limits.MaxBodyBytes, 8<<20)
 	limits.MaxBufferedBodyBytes = max(cmp.Or(limits.MaxBufferedBodyBytes, 256<<20), 2*limits.MaxBodyBytes)
 	limits.MaxHeaderBytes = cmp.Or(limits.MaxHeaderBytes, 32<<10)
-	limits.MaxConnections = cmp.Or(limits.MaxConnections, 50_000)
+	limits.MaxConnections = cmp.Or(limits.MaxConnections, options.Descriptors.GetClientLimit())
 	limits.HeaderTimeout = cmp.Or(limits.HeaderTimeout, 10*time.Second)
 	limits.BodyTimeout = cmp.Or(limits.BodyTimeout, 30*time.Second)
 	limits.WriteTimeout = cmp.Or(limits.WriteTimeout, 30*time.Second)

@@ -19,10 +19,6 @@ import (
 	"lengthwise/internal/nonblocking"
 )
 
-// refusalConnectionCount is the number of connections over Limits.MaxConnections
-// that receive an error response. Further ones are closed at once.
-const refusalConnectionCount = 256
-
 // Server is one replica's client API.
 type Server struct {
 	options          Options
@@ -34,6 +30,10 @@ type Server struct {
 	idleScanner      idleScanner
 	batchBuffers     sync.Pool
 	largeBodyParsers *semaphore.Weighted
+
+	// refusedConnections is the set of open connections over a limit, and refusalCount its size.
+	refusedConnections sync.Map
+	refusalCount       atomic.Int64
 
 	isDraining        atomic.Bool
 	connectionCount   atomic.Int64
@@ -116,15 +116,24 @@ func (server *Server) GetStatus() Status {
 
 func (server *Server) registerConnection(ctx context.Context, connection net.Conn) context.Context {
 	server.goroutines.Add(1)
-	excessCount := server.connectionCount.Add(1) - int64(server.options.Limits.MaxConnections)
-	if excessCount > refusalConnectionCount {
-		_ = connection.Close()
+	admittedCount := server.connectionCount.Add(1) - server.refusalCount.Load()
+	exceedsLimit := admittedCount > int64(server.options.Limits.MaxConnections) || !server.options.Descriptors.TryAcquire()
+	if exceedsLimit {
+		server.refusedConnections.Store(connection, nil)
+		if server.refusalCount.Add(1) > int64(server.options.Descriptors.GetRefusalLimit()) {
+			_ = connection.Close()
+		}
 	}
-	return context.WithValue(ctx, connectionKey{}, clientConnection{Conn: connection, socket: getSocket(connection), exceedsLimit: excessCount > 0})
+	return context.WithValue(ctx, connectionKey{}, clientConnection{Conn: connection, socket: getSocket(connection), exceedsLimit: exceedsLimit})
 }
 
-func (server *Server) trackConnection(_ net.Conn, state http.ConnState) {
+func (server *Server) trackConnection(connection net.Conn, state http.ConnState) {
 	if state == http.StateClosed {
+		if _, wasRefused := server.refusedConnections.LoadAndDelete(connection); wasRefused {
+			server.refusalCount.Add(-1)
+		} else {
+			server.options.Descriptors.Release()
+		}
 		server.connectionCount.Add(-1)
 		server.goroutines.Done()
 	}

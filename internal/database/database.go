@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"lengthwise/internal/descriptor"
 )
 
 // ErrCorrupt reports that a database's files are damaged. The replica then
@@ -34,6 +36,7 @@ func Open(directory string, options *pebble.Options, logger *slog.Logger, onCorr
 	// Pebble retries a failed flush without delay, for example while the disk is full.
 	throttle := rate.Sometimes{Interval: 5 * time.Second}
 	options.Logger = pebbleLogger{logger}
+	options.MaxOpenFiles = descriptor.NewBudget(0).GetDatabaseLimit()
 	options.FormatMajorVersion = formatVersion
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {

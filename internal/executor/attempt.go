@@ -41,6 +41,11 @@ func (job *job) generate() upstream.Outcome {
 		stop()
 	}
 	job.mutex.Unlock()
+	descriptors := job.leader.service.options.Descriptors
+	if descriptors.Acquire(ctx) != nil {
+		return upstream.Outcome{Reason: request.StopReason_PREEMPTED}
+	}
+	defer descriptors.Release()
 	view := job.view
 	return job.pool.Upstream.Generate(ctx, upstream.Attempt{
 		ID:           job.id,

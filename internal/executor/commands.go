@@ -14,9 +14,10 @@ import (
 const maxUnappliedBytes = 32 << 20
 
 var (
-	errDiskFull = &request.RefusedError{Reason: "gateway disk is nearly full", RetryAfter: 30 * time.Second}
-	errDraining = &request.RefusedError{Reason: "the replica that would run it is shutting down, and it cannot be continued on another", RetryAfter: 2 * time.Second}
-	errBacklog  = &request.RefusedError{Reason: "replication is behind", RetryAfter: time.Second}
+	errDiskFull  = &request.RefusedError{Reason: "gateway disk is nearly full", RetryAfter: 30 * time.Second}
+	errDraining  = &request.RefusedError{Reason: "the replica that would run it is shutting down, and it cannot be continued on another", RetryAfter: 2 * time.Second}
+	errFileLimit = &request.RefusedError{Reason: "gateway is near its limit of open files", RetryAfter: 2 * time.Second}
+	errBacklog   = &request.RefusedError{Reason: "replication is behind", RetryAfter: time.Second}
 )
 
 // executeCommand runs a command from the replica named sender.
@@ -148,6 +149,8 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 		return nil, errDiskFull
 	case leader.proposer.getUnappliedByteCount() > maxUnappliedBytes:
 		return nil, errBacklog
+	case leader.service.options.Descriptors.IsNearlyExhausted():
+		return nil, errFileLimit
 	case leader.service.isDraining.Load() && (!accept.Spec.Continuable || !pool.Upstream.CanContinue()):
 		return nil, errDraining
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"lengthwise/internal/cell"
+	"lengthwise/internal/descriptor"
 	"lengthwise/internal/replication"
 	"lengthwise/internal/request"
 	"lengthwise/internal/store"
@@ -49,6 +50,8 @@ type Options struct {
 	Store     *store.Store
 	Cells     *cell.Service
 	Transport *transport.Transport
+	// Descriptors is charged one descriptor per running attempt.
+	Descriptors *descriptor.Budget
 	// GetPool returns nil for an unknown model.
 	GetPool func(model string) *Pool
 	// ResultRetention and KeyRetention are counted from the end of a request.

@@ -15,6 +15,7 @@ import (
 
 	"lengthwise/internal/config"
 	"lengthwise/internal/database"
+	"lengthwise/internal/descriptor"
 	"lengthwise/internal/replication"
 	"lengthwise/internal/store"
 	"lengthwise/internal/transport"
@@ -35,15 +36,17 @@ type Options struct {
 	Store       store.Options
 
 	// These default to the operating system's.
-	FS         vfs.FS
-	Listen     func(address string) (net.Listener, error)
-	Dial       transport.DialFunc
-	LookupHost config.LookupHost
-	Getenv     func(name string) string
+	Descriptors *descriptor.Budget
+	FS          vfs.FS
+	Listen      func(address string) (net.Listener, error)
+	Dial        transport.DialFunc
+	LookupHost  config.LookupHost
+	Getenv      func(name string) string
 }
 
 func (options *Options) applyDefaults() {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Descriptors = cmp.Or(options.Descriptors, descriptor.NewBudget(0))
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	if options.Listen == nil {
 		options.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }

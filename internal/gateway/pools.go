@@ -74,6 +74,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		APIKey:            apiKey,
 		TLS:               tlsConfig,
 		Dial:              replica.options.Dial,
+		MaxIdleCount:      max(1, replica.options.Descriptors.GetIdleLimit()/len(replica.config.Pools)),
 		FirstTokenTimeout: poolConfig.FirstTokenTimeout,
 		StallTimeout:      poolConfig.StallTimeout,
 		BuildTraceparent:  replica.recorder.BuildTraceparent,

@@ -193,6 +193,7 @@ func (replica *replica) startReplication() (err error) {
 		Store:           replica.store,
 		Cells:           replica.cells,
 		Transport:       replica.transport,
+		Descriptors:     replica.options.Descriptors,
 		GetPool:         replica.pools.getExecutorPool,
 		ResultRetention: replica.config.Retention.Results,
 		KeyRetention:    replica.config.Retention.Keys,
@@ -231,6 +232,7 @@ func (replica *replica) startClientAPI() error {
 		APIKeys:           replica.secrets.APIKeys,
 		TLS:               tlsConfig,
 		KeepAliveInterval: replica.config.Streams.KeepAlive,
+		Descriptors:       replica.options.Descriptors,
 		Limits: api.Limits{
 			MaxBodyBytes:         int64(limits.MaxBodyBytes),
 			MaxBufferedBodyBytes: int64(limits.MaxBufferedBytes),

@@ -49,9 +49,10 @@ func (connection *connection) close() { _ = connection.socket.Close() }
 
 // connectionPool dials servers and keeps a bounded set of idle connections.
 type connectionPool struct {
-	dial      func(ctx context.Context, network, address string) (net.Conn, error)
-	tlsConfig *tls.Config
-	apiKey    string
+	dial         func(ctx context.Context, network, address string) (net.Conn, error)
+	tlsConfig    *tls.Config
+	apiKey       string
+	maxIdleCount int
 
 	dialCount, reuseCount atomic.Uint64
 
@@ -70,7 +71,7 @@ func newConnectionPool(options Options) *connectionPool {
 	}
 	return &connectionPool{
 		dial: options.Dial, tlsConfig: tlsConfig, apiKey: strings.TrimSpace(options.APIKey),
-		idleByServer: make(map[string][]*connection),
+		idleByServer: make(map[string][]*connection), maxIdleCount: cmp.Or(options.MaxIdleCount, maxIdleCount),
 	}
 }
 
@@ -155,7 +156,7 @@ func (pool *connectionPool) closeExpired() {
 	pool.mutex.Lock()
 	for pool.idleByAge.Len() > 0 {
 		oldest := pool.idleByAge.Front().Value.(*connection)
-		if !pool.closed && pool.idleByAge.Len() <= maxIdleCount && time.Since(oldest.idleSince) < idleTimeout {
+		if !pool.closed && pool.idleByAge.Len() <= pool.maxIdleCount && time.Since(oldest.idleSince) < idleTimeout {
 			break
 		}
 		expired = append(expired, pool.removeIdleLocked(oldest))

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 
+	"lengthwise/internal/descriptor"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -102,6 +104,10 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink)
 	}
 	if parent.Err() != nil {
 		return Outcome{Reason: request.StopReason_PREEMPTED}
+	}
+	if descriptor.IsExhaustionError(outcome.Err) { // The failure is local, so it counts against neither server nor request.
+		time.Sleep(watchdogInterval)
+		return Outcome{Reason: request.StopReason_PREEMPTED, Unreached: true}
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, ErrStalled) {
 		outcome.Err = cause

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/descriptor"
 	"lengthwise/internal/request"
 	"lengthwise/internal/sse"
 )
@@ -49,6 +50,8 @@ type Options struct {
 	// TLS configures connections to https servers.
 	TLS  *tls.Config
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// MaxIdleCount bounds the idle connections to all servers. The default is 8,192.
+	MaxIdleCount int
 	// FirstTokenTimeout and StallTimeout replace the adaptive limits on silence before and after the first token.
 	FirstTokenTimeout time.Duration
 	StallTimeout      time.Duration
@@ -155,6 +158,9 @@ func (pool *Pool) SetCoalescing(interval time.Duration) {
 // CheckHealth returns nil if GET /health on server answers with status 200 before ctx ends.
 func (pool *Pool) CheckHealth(ctx context.Context, server string) error {
 	response, err := pool.connections.sendRequest(ctx, server, httpRequest{method: http.MethodGet, path: "/health"})
+	if descriptor.IsExhaustionError(err) {
+		return nil // The failure is local, so it must not eject the server.
+	}
 	if err != nil {
 		return fmt.Errorf("check health of %s: %w", server, err)
 	}
