@@ -20,6 +20,10 @@ const (
 	keysPerRound   = 8
 	clientsPerKey  = 3
 	callsPerClient = 6
+
+	// These parameters rule out a continuation, from the start or from the fifth token.
+	twoChoices = `"n":2,`
+	toolCall   = `"tools":[{"type":"function","function":{"name":"search"}}],"sim_tool_call_after":5,`
 )
 
 // operationLog holds the history of every contended key.
@@ -29,6 +33,8 @@ type operationLog struct{ keys []*contendedKey }
 type contendedKey struct {
 	cluster *cluster
 	reply   simtext.Reply
+	// parameters holds further members of the request body, each followed by a comma.
+	parameters string
 
 	mutex sync.Mutex
 	// requestID is empty until a client has received it.
@@ -40,6 +46,7 @@ func (c *cluster) startContendingClients(seed uint64) {
 	random := newRandom(seed)
 	for range keysPerRound {
 		key := &contendedKey{cluster: c, reply: simtext.Reply{Nonce: random.Uint64(), TokenCount: 1 + random.IntN(40)}}
+		key.parameters = drawElement(random, "", "", twoChoices, toolCall)
 		c.operations.keys = append(c.operations.keys, key)
 		delay, maxGap := drawDuration(random, roundDuration*3/4), drawElement(random, 5*time.Millisecond, 100*time.Millisecond, time.Second)
 		for range clientsPerKey {
@@ -63,7 +70,7 @@ func (key *contendedKey) drawCall(random *rand.Rand) (httpCall, []step) {
 	switch choice := random.IntN(10); {
 	case choice < 3 || key.requestID == "":
 		bodyIndex := drawElement(random, 0, 0, 0, 1)
-		body := fmt.Sprintf(`{"model":"sim","stream":true,"messages":[{"role":"user","content":"body %d"}],%s}`, bodyIndex, key.reply.AppendField(nil))
+		body := fmt.Sprintf(`{"model":"sim","stream":true,"messages":[{"role":"user","content":"body %d"}],%s%s}`, bodyIndex, key.parameters, key.reply.AppendField(nil))
 		call := httpCall{method: http.MethodPost, path: chatPath, body: body, idempotencyKey: fmt.Sprint("key-", key.reply.Nonce)}
 		return call, []step{{kind: stepSubmit, bodyIndex: bodyIndex}}
 	case choice == 3:

@@ -1,0 +1,38 @@
+# Whole-cluster simulation
+
+## Problem
+
+The fault suite on real processes injects one fault at a time, in real time. Bugs that need two faults to overlap under
+overload are out of its reach. `test/simulation` runs the unmodified replicas in one `testing/synctest` bubble.
+
+## Choices, and what failed
+
+| question | tried | chosen |
+| --- | --- | --- |
+| Determinism | Not attempted: it would need every component rewritten around one seeded event loop. | Seeded schedules, unseeded goroutines. The preemption collapse below recurred in 3 of 3 reruns of its seed. |
+| Load per seed | Up to 64 slots at four times the speed: about 12 s per seed on a shared machine. | At most 32 loaded slots at twice the speed. Small pools saturate, which is where the bugs were. |
+| Slow disks | Sleeping in the sync of state tables. Seeds hung: Pebble stalls writes while it holds a mutex, and a goroutine that waits for a mutex stops virtual time. | Sleep only in write-ahead log syncs, outside log rotation. |
+| Killing a replica | Goroutines cannot be killed. | Reset its connections, refuse its dials, clone its disk, and let it shut down on the original. |
+| Whole-cluster power loss | Some replicas waited for their next sync before they died. A gateway that never syncs its log passed 15 of 15 seeds. | One instant for all. That gateway now fails 2 of seeds 1 to 20. |
+
+A wrong guess: that an idle, repaired cluster returns to full capacity. An ejected server is readmitted only by a request, so the harness sends some.
+
+## Bugs found
+
+| bug | found by | fix |
+| --- | --- | --- |
+| A leader committed a start and was cut off before it dispatched. Its successor took the request as started and applied `max_pause`: a wait of 15.9 s against a `max_wait` of 10 s. A dial timeout or a 500 had the same effect. | Promise 5 | A request keeps its start deadline until its first token. |
+| One server freed a slot late, and the cell applied the learned delay to all servers. Requests near their deadline then preempted requests that had no token yet, and each preemption blocked a slot. All 12 slots stayed blocked for 10 s; 7 requests failed and 26 waited too long, some for 28 s. The first guess, a partial partition in the same round, was wrong; `-log-cells` showed the cause. | Errors outside an outage | No preemption before the first token. Admission counts the release delay. |
+| A deposed leader answered a retry with a result that had been deleted. | Linearizability, 2 of about 150 seeds | A retry reads through a barrier. |
+| A stream stayed on a server that was ejected as slow, at 3 s per token, until the clients' 5-minute timeout. | A fault that never heals | The cell preempts such attempts. |
+| A replica that had just been cut off returned a deleted result from a status read. | Code review, then a script | No fallback to the local copy. |
+| A keyless submission that its own repetition overtook skipped the duplicate check, so two jobs could run under one ID. | Code review | Commands from peers are always checked. |
+| A 429 could follow an unanswered copy of the same command, which the leader might still accept. | Code review, then a script | That case is a 503. |
+
+Before the first three fixes, 8 of 155 seeds failed. The scheduling fixes were measured only together.
+No seed lost an accepted request, corrupted a stream or started a second generation.
+
+## Remaining limit
+
+The gateway cannot know whether an attempt without output ever had a slot. Such a request keeps the priority of its start deadline,
+but does not end in `start_timeout`, because that would also fail a long prefill whose server crashed. If no server is left, it waits for one.
