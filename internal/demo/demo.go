@@ -21,8 +21,8 @@ import (
 
 // The defaults let both clusters finish within a minute on two cores.
 const (
-	DefaultServerCount = 3
-	DefaultTimeScale   = 15.0
+	DefaultServerCount = 2
+	DefaultTimeScale   = 12.0
 )
 
 // minGatewayCount is the smallest cluster that keeps its majority through the crash.

@@ -47,7 +47,7 @@ test("a timeline's explanation sums the waits and counts their causes", () => {
 });
 
 test("durations take the largest unit that fits", () => {
-  assert.deepEqual([0, 0.26, 164.4, 1250, 90_000, 864e5].map(formatDuration), ["0 ms", "0.3 ms", "164 ms", "1.3 s", "1.5 min", "1 d"]);
+  assert.deepEqual([0, 0.26, 164.4, 1250, 100_000, 150_000, 864e5].map(formatDuration), ["0 ms", "0.3 ms", "164 ms", "1.3 s", "100 s", "2.5 min", "1 d"]);
 });
 
 test("a scale contains its values", () => {

@@ -13,10 +13,11 @@ export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${c
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
 export const formatServerURL = (url) => url.replace(/^https?:\/\//, "");
 
+/** A unit is [size, name, minCount], and applies from minCount times its size. */
 function formatWithUnit(value, units) {
-  const [size, name] = units.findLast(([unitSize]) => value >= unitSize) ?? units[0];
+  const [size, name] = units.findLast(([unitSize, , minCount = 1]) => value >= minCount * unitSize) ?? units[0];
   return `${formatSignificant(value / size)} ${name}`;
 }
 
-export const formatDuration = (milliseconds) => formatWithUnit(milliseconds, [[1, "ms"], [1e3, "s"], [6e4, "min"], [36e5, "h"], [864e5, "d"]]);
+export const formatDuration = (milliseconds) => formatWithUnit(milliseconds, [[1, "ms"], [1e3, "s"], [6e4, "min", 2], [36e5, "h"], [864e5, "d"]]);
 export const formatBytes = (byteCount) => formatWithUnit(byteCount, ["B", "KiB", "MiB", "GiB", "TiB"].map((name, index) => [1024 ** index, name]));
