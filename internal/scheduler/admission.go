@@ -153,6 +153,10 @@ func (scheduler *Scheduler) canMeetMaxPause(added *demand) bool {
 		return true
 	}
 	rotatingCount := scheduler.getCapacity() - scheduler.demand.pinnedCount - added.pinnedCount
+	// Starts precede resumptions, so a standing queue of starts must drain while resumptions are due.
+	if scheduler.dueJobs.Len()+scheduler.criticalResumptions.Len() > 0 && scheduler.demand.unstartedCount > rotatingCount {
+		return false
+	}
 	roundCount := max(minRoundCount, scheduler.getPauseHorizon()/max(scheduler.getQuantumDuration(), scheduler.getMinRoundDuration()))
 	return float64(excessCount) <= capacitySlack*float64(rotatingCount)*roundCount
 }

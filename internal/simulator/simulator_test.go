@@ -189,3 +189,11 @@ func TestCancelledContextStopsSimulation(t *testing.T) {
 		t.Errorf("expected context.Canceled, actual %v", err)
 	}
 }
+
+func BenchmarkBurstAtScaleOne(b *testing.B) {
+	for b.Loop() {
+		if _, err := RunSimulation(b.Context(), buildOptions(workload.Burst, 1)); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
