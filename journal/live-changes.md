@@ -31,5 +31,5 @@ The first version waited until its shards were safe to transfer, transferred the
 The first rolling-restart test passed but proved too little: on a loaded machine 20 restarts took 180 s, and arrivals had ended after
 120 s. It now counts only restarts during arrivals and repeats the workload if necessary. With `shutdown_grace: 2s`, 20 replicas and 16
 servers at four times real speed, 25 restarts left all 8,103 requests completed, with no refusal and no broken promise. The longest
-stall was 864 ms. Its latencies say little, because the load generator itself lagged 198 ms at p99. The checker counted 47 preempted
-short replies, which is unexplained.
+stall was 864 ms. Its latencies say little, because the load generator itself lagged 198 ms at p99. A transfer closes running attempts,
+which the checker cannot tell from a preemption; it counted 47 such short replies.
