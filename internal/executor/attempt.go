@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"lengthwise/internal/request"
 	"lengthwise/internal/upstream"
@@ -14,6 +15,7 @@ var errPreempted = errors.New("preempted")
 // runAttempt runs the committed open attempt, and commits the result or the attempt's end.
 func (job *job) runAttempt() error {
 	outcome := job.generate()
+	job.promptTokenCount = cmp.Or(job.promptTokenCount, outcome.PromptTokenCount)
 	if outcome.Interrupted { // The server frees the slot as late as after a preemption.
 		return job.finish(outcome.Result, request.StopReason_PREEMPTED)
 	}
@@ -23,12 +25,19 @@ func (job *job) runAttempt() error {
 	if job.ctx.Err() != nil {
 		return nil
 	}
+	if errors.Is(outcome.Err, upstream.ErrUnresponsive) && job.GetTokenCount() == 0 {
+		return job.finish(&request.Result{Failure: newUnresponsiveFailure(job.view.Spec.Model, outcome.Err)}, outcome.Reason)
+	}
 	job.attemptError = cmp.Or(outcome.Err, errPreempted)
 	// The cell learns of a failed server before the commit, so that it stops granting its slots.
 	job.ticket.Requeue(outcome.Reason)
 	job.mutex.Lock()
 	job.isPreemptRequested = false
 	job.mutex.Unlock()
+	if errors.Is(outcome.Err, upstream.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
+		job.relocationCount++
+		return job.commitStop(request.StopReason_SERVER_BUSY, false)
+	}
 	return job.commitStop(outcome.Reason, outcome.Unreached || outcome.Reason == request.StopReason_SERVER_BUSY)
 }
 
@@ -47,14 +56,22 @@ func (job *job) generate() upstream.Outcome {
 	}
 	defer descriptors.Release()
 	view := job.view
+	var remainingWait time.Duration
+	if view.FirstTokenTime == 0 {
+		remainingWait = job.getMaxWait() - job.leader.proposer.measureSince(view.AcceptClock)
+	}
 	return job.pool.Upstream.Generate(ctx, upstream.Attempt{
-		ID:           job.id,
-		Number:       int(view.AttemptCount),
-		Server:       view.GetLastAttempt().Server,
-		Spec:         view.Spec,
-		Output:       view.Output,
-		TokenCount:   view.TokenCount,
-		FailureCount: int(view.FailureCount),
+		ID:               job.id,
+		Number:           int(view.AttemptCount),
+		Server:           view.GetLastAttempt().Server,
+		Spec:             view.Spec,
+		Output:           view.Output,
+		TokenCount:       view.TokenCount,
+		FailureCount:     int(view.FailureCount),
+		IsLast:           int(view.FailureCount)+1 >= job.pool.MaxAttempts,
+		RemainingWait:    remainingWait,
+		RelocationCount:  job.relocationCount,
+		PromptTokenCount: job.promptTokenCount,
 	}, &attemptSink{job: job, serial: view.Serial, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0})
 }
 

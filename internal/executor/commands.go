@@ -17,6 +17,7 @@ var (
 	errDiskFull  = &request.RefusedError{Reason: "gateway disk is nearly full", RetryAfter: 30 * time.Second}
 	errDraining  = &request.RefusedError{Reason: "the replica that would run it is shutting down, and it cannot be continued on another", RetryAfter: 2 * time.Second}
 	errFileLimit = &request.RefusedError{Reason: "gateway is near its limit of open files", RetryAfter: 2 * time.Second}
+	errProbing   = &request.RefusedError{Reason: "no server has answered the continuation probe yet", RetryAfter: time.Second}
 	errBacklog   = &request.RefusedError{Reason: "replication is behind", RetryAfter: time.Second}
 )
 
@@ -151,6 +152,8 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 		return nil, errBacklog
 	case leader.service.options.Descriptors.IsNearlyExhausted():
 		return nil, errFileLimit
+	case !pool.Upstream.WaitForVerdict(ctx, operationTimeout/2):
+		return nil, errProbing
 	case leader.service.isDraining.Load() && (!accept.Spec.Continuable || !pool.Upstream.CanContinue()):
 		return nil, errDraining
 	}

@@ -32,6 +32,10 @@ func newStartTimeoutFailure(model string, maxWait time.Duration) *request.Failur
 		fmt.Sprintf("No server of model %q could start the request within max_wait=%s.", model, maxWait))
 }
 
+func newUnresponsiveFailure(model string, cause error) *request.Failure {
+	return newServerFailure(http.StatusGatewayTimeout, "start_timeout", fmt.Sprintf("No server of model %q started the request: %v.", model, cause))
+}
+
 func newServerLostFailure(summary *request.Summary, cause error) *request.Failure {
 	return newServerFailure(http.StatusBadGateway, "server_lost",
 		fmt.Sprintf("The generation on server %s was interrupted and cannot be continued: %v.", summary.GetLastAttempt().Server, cause))

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -11,6 +12,10 @@ import (
 	"lengthwise/internal/request"
 	"lengthwise/internal/store"
 )
+
+// restartGracePeriod extends max_wait for a request whose server failed before the first token.
+// It has no output to lose, so it does not wait indefinitely for the pool to recover.
+const restartGracePeriod = time.Minute
 
 // job is the leader's side of one live request. Its goroutine proposes all of
 // the request's records, and decides each step from the committed state.
@@ -37,7 +42,10 @@ type job struct {
 	view         request.View
 	subscription *store.Subscription
 	// attemptError explains why the last attempt ended.
-	attemptError error
+	attemptError    error
+	relocationCount int
+	// promptTokenCount is the first count that a server reported in this term, or 0.
+	promptTokenCount uint32
 
 	// mutex orders a preemption against the attempt's output.
 	mutex              sync.Mutex
@@ -169,6 +177,8 @@ func (job *job) waitForSlot() error {
 		if startDeadline = time.After(remaining); remaining <= 0 {
 			grants = nil
 		}
+	} else if job.view.FirstTokenTime == 0 && (job.view.FailureCount > 0 || job.relocationCount > 0) {
+		startDeadline = time.After(maxWait + restartGracePeriod - job.leader.proposer.measureSince(job.view.WaitClock))
 	}
 	select {
 	case grant := <-grants:
@@ -201,7 +211,7 @@ func (job *job) finish(result *request.Result, releaseReason request.StopReason)
 		job.ticket.Release(releaseReason)
 	}
 	if result.Usage == nil {
-		result.Usage = &request.Usage{PromptTokenCount: job.view.Spec.PromptTokenCount, CompletionTokenCount: uint32(job.GetTokenCount())}
+		result.Usage = &request.Usage{PromptTokenCount: cmp.Or(job.promptTokenCount, job.view.Spec.PromptTokenCount), CompletionTokenCount: uint32(job.GetTokenCount())}
 	}
 	options := &job.leader.service.options
 	return job.commit(&request.Record{Operation: &request.Record_Finish{Finish: &request.Finish{

@@ -9,7 +9,7 @@ import (
 
 // reportsPerGracePeriod is the number of reader reports that a request must miss to be abandoned.
 // Counting reports instead of time keeps a pause of the leader from cancelling anything.
-const reportsPerGracePeriod = 5
+const reportsPerGracePeriod = 30
 
 // clientSubscription is a client's subscription. It fails once the replica no
 // longer follows the shard, and keeps an abandonable request alive while open.

@@ -25,7 +25,7 @@ func (replica *replica) CheckReady() error {
 	case replica.isDraining.Load():
 		return errDraining
 	case replica.pools.isProbing():
-		return errProbing
+		return cmp.Or(replica.executor.CheckReady(), replica.cells.CheckReady(), errProbing)
 	default:
 		return cmp.Or(replica.executor.CheckReady(), replica.cells.CheckReady())
 	}
@@ -35,6 +35,7 @@ func (replica *replica) startMonitors() error {
 	replica.startWorker(replica.monitorHealth)
 	replica.startWorker(replica.logReadinessChanges)
 	replica.startTopologyMonitors()
+	replica.startVerdictExchange()
 	return nil
 }
 

@@ -70,7 +70,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 	opened.upstream = upstream.NewPool(upstream.Options{
 		Model:             poolConfig.Model,
 		Continuation:      poolConfig.Continuation,
-		ReplicaIndex:      slices.IndexFunc(replica.config.Replicas, func(other config.Replica) bool { return other.Name == replica.addresses.Name }),
+		DefersProbe:       true,
 		APIKey:            apiKey,
 		TLS:               tlsConfig,
 		Dial:              replica.options.Dial,

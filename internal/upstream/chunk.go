@@ -40,7 +40,9 @@ type chunkParser struct {
 	reportedTokenCount int
 	usage              gjson.Result
 	hasTimings         bool
-	finishReason       string
+	// timedPromptTokenCount is the prompt size in llama.cpp's timings, or 0.
+	timedPromptTokenCount int64
+	finishReason          string
 	// unfinished marks the choices other than 0 that have started and not finished.
 	unfinished        [openai.MaxChoiceCount]bool
 	finalChoiceFields []byte
@@ -98,6 +100,9 @@ func (parser *chunkParser) parseField(chunk *parsedChunk, key, value gjson.Resul
 	case "timings":
 		if counter := value.Get("predicted_n"); counter.Exists() {
 			parser.hasTimings, chunk.counter = true, counter
+			if cached := value.Get("cache_n"); cached.Exists() {
+				parser.timedPromptTokenCount = cached.Int() + value.Get("prompt_n").Int()
+			}
 		}
 		if parser.setFinalField(field); parser.keepsTimings {
 			chunk.extraFields = append(chunk.extraFields, field)

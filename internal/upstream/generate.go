@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,17 @@ type Attempt struct {
 	// FailureCount is the number of earlier attempts that ended with SERVER_FAILED.
 	// It extends the timeouts, so that a slow request does not exhaust its attempts.
 	FailureCount int
+	// IsLast is set if a failure would end the request.
+	IsLast bool
+	// RemainingWait is the time left until the start deadline of a request without output.
+	// RelocationCount is the number of earlier attempts that ended with ErrRelocated.
+	RemainingWait   time.Duration
+	RelocationCount int
+	// PromptTokenCount is Outcome.PromptTokenCount of an earlier attempt, or 0.
+	PromptTokenCount uint32
 }
+
+func (attempt *Attempt) isProbe() bool { return attempt.ID == request.ID{} }
 
 // Sink receives an attempt's output. Its calls are sequential and end before
 // Generate returns. They must not block, because one goroutine may serve many streams.
@@ -51,36 +62,68 @@ type Outcome struct {
 	Unreached bool
 	// Interrupted marks a FINISHED attempt that the gateway ended before the server did, so its slot may be freed late.
 	Interrupted bool
+	// PromptTokenCount is the size of the client's prompt by the server's count, or 0 if it reported none.
+	PromptTokenCount uint32
 }
 
 // Generate runs one attempt and blocks until it ends. Cancelling ctx closes the
 // connection, which stops the generation; that is done when Generate returns.
 func (pool *Pool) Generate(ctx context.Context, attempt Attempt, sink Sink) Outcome {
-	if len(attempt.Output) > 0 {
-		if outcome, ended := pool.checkContinuation(ctx, attempt); ended {
+	if len(attempt.Output) == 0 {
+		return pool.runAttempt(ctx, attempt, sink)
+	}
+	spec := attempt.Spec
+	if spec.Continuable && spec.MaxTokenCount > 0 && attempt.TokenCount >= int(spec.MaxTokenCount) {
+		usage := &request.Usage{PromptTokenCount: cmp.Or(attempt.PromptTokenCount, spec.PromptTokenCount), CompletionTokenCount: uint32(attempt.TokenCount)}
+		return newFinishedOutcome(&request.Result{FinishReason: "length", Usage: usage})
+	}
+	isChat := spec.Endpoint == request.Endpoint_CHAT
+	if spec.Continuable && isChat && pool.prober.shouldProbe() {
+		// A failed probe is not the request's failure: the server may reject only the probe's prompt.
+		if outcome := pool.prober.probeServer(ctx, attempt.Server, 0); outcome.Unreached || outcome.Reason == request.StopReason_SERVER_BUSY {
 			return outcome
 		}
 	}
-	return pool.runAttempt(ctx, attempt, sink)
+	switch mode := pool.prober.getMode(); {
+	case !spec.Continuable || mode == ContinuationNone:
+		return newUnsupportedOutcome(attempt.Server)
+	case isChat && mode == ContinuationAuto:
+		return pool.runGuardedAttempt(ctx, attempt, sink)
+	default:
+		return pool.runAttempt(ctx, attempt, sink)
+	}
 }
 
-// checkContinuation returns true, with the outcome, if the continuation must not be sent.
-func (pool *Pool) checkContinuation(ctx context.Context, attempt Attempt) (Outcome, bool) {
-	spec := attempt.Spec
-	if spec.Continuable && spec.MaxTokenCount > 0 && attempt.TokenCount >= int(spec.MaxTokenCount) {
-		usage := &request.Usage{PromptTokenCount: spec.PromptTokenCount, CompletionTokenCount: uint32(attempt.TokenCount)}
-		return newFinishedOutcome(&request.Result{FinishReason: "length", Usage: usage}), true
+// runGuardedAttempt continues a reply on an engine that no probe has verified.
+func (pool *Pool) runGuardedAttempt(ctx context.Context, attempt Attempt, sink Sink) Outcome {
+	guard := &restartGuard{sink: sink, committed: attempt.Output}
+	outcome := pool.runAttempt(ctx, attempt, guard)
+	if outcome.Reason == request.StopReason_FINISHED && !guard.releaseHeld() {
+		outcome = Outcome{Reason: request.StopReason_PREEMPTED}
 	}
-	if spec.Continuable && spec.Endpoint == request.Endpoint_CHAT && pool.prober.getMode() == ContinuationAuto {
-		if outcome := pool.prober.probeServer(ctx, attempt.Server); pool.prober.getMode() == ContinuationAuto {
-			return outcome, true
-		}
+	if guard.hasRestarted {
+		pool.prober.setMode(ContinuationNone, attempt.Server, "the server started a reply again")
+		outcome = newUnsupportedOutcome(attempt.Server)
+		outcome.Interrupted = true
 	}
-	if !spec.Continuable || !pool.CanContinue() {
-		return newGatewayErrorOutcome("continuation_unsupported",
-			"The generation was interrupted, and server %s cannot continue it.", attempt.Server), true
+	return outcome
+}
+
+func (pool *Pool) newStreamProgress(attempt Attempt, abort context.CancelCauseFunc) *streamProgress {
+	progress := &streamProgress{
+		abort:            abort,
+		promptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
+		failureCount:     attempt.FailureCount,
+		isLastAttempt:    attempt.IsLast,
+		alternativeCount: max(0, len(*pool.servers.Load())-1),
 	}
-	return Outcome{}, false
+	if attempt.RelocationCount < min(progress.alternativeCount, maxRelocationCount) {
+		progress.remainingWait = attempt.RemainingWait
+	}
+	if attempt.isProbe() { // Aborting a probe costs nothing, even on the only server.
+		progress.alternativeCount = max(1, progress.alternativeCount)
+	}
+	return progress
 }
 
 func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink) Outcome {
@@ -88,13 +131,8 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink)
 	defer cancel(nil)
 	continuable := attempt.Spec.Continuable && pool.CanContinue()
 	body := buildRequestBody(attempt, continuable, pool.isLlamaCpp.Load())
-	progress := &streamProgress{
-		abort:            cancel,
-		promptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
-		failureCount:     attempt.FailureCount,
-		hasAlternative:   len(*pool.servers.Load()) > 1,
-	}
-	progress.extendedTimeout.Store(!continuable || body.offersTools)
+	progress := pool.newStreamProgress(attempt, cancel)
+	progress.extendedTimeout.Store(!continuable || body.offersTools || attempt.isProbe())
 	pool.watchdog.addStream(progress)
 	defer pool.watchdog.removeStream(progress)
 
@@ -103,7 +141,7 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink)
 		return outcome
 	}
 	if parent.Err() != nil {
-		return Outcome{Reason: request.StopReason_PREEMPTED}
+		return Outcome{Reason: request.StopReason_PREEMPTED, PromptTokenCount: outcome.PromptTokenCount}
 	}
 	if descriptor.IsExhaustionError(outcome.Err) { // The failure is local, so it counts against neither server nor request.
 		time.Sleep(watchdogInterval)
@@ -123,7 +161,7 @@ func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpRequest {
 	}
 	headers := "Content-Type: application/json\r\nAccept: text/event-stream\r\n"
 	traceparent := attempt.Spec.Traceparent
-	if attempt.ID != (request.ID{}) { // A probe has no ID.
+	if !attempt.isProbe() {
 		if build := pool.options.BuildTraceparent; build != nil {
 			traceparent = build(attempt.ID, attempt.Number, traceparent)
 		}
@@ -158,6 +196,10 @@ func newFinishedOutcome(result *request.Result) Outcome {
 
 func newFailedOutcome(err error) Outcome {
 	return Outcome{Reason: request.StopReason_SERVER_FAILED, Err: err, Unreached: errors.Is(err, errUnreached)}
+}
+
+func newUnsupportedOutcome(server string) Outcome {
+	return newGatewayErrorOutcome("continuation_unsupported", "The generation was interrupted, and server %s cannot continue it.", server)
 }
 
 func newGatewayErrorOutcome(code, format string, arguments ...any) Outcome {

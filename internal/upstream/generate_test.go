@@ -2,8 +2,10 @@ package upstream
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lengthwise/internal/request"
@@ -145,5 +147,20 @@ func TestPreemptionClosesConnection(t *testing.T) {
 		requireReason(t, request.StopReason_PREEMPTED, newTestPool(t, Options{}).Generate(ctx, state.Attempt, state))
 		<-disconnected
 		cancel()
+	}
+}
+
+func TestDescriptorExhaustionIsNoServerFailure(t *testing.T) {
+	pool := newTestPool(t, Options{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EMFILE }})
+	requireReason(t, request.StopReason_PREEMPTED, newChatRequest(t, "").runAttempt(t, pool, virtualServer))
+	assertEqual(t, "health check error", nil, pool.CheckHealth(t.Context(), virtualServer))
+}
+
+func TestLocalLengthFinishReportsServerPromptCount(t *testing.T) {
+	for _, counter := range []string{`"usage":{"prompt_tokens":77,"completion_tokens":1}`, `"timings":{"cache_n":70,"prompt_n":7,"predicted_n":1}`} {
+		server := startScriptedServer(t, sendAndDisconnect(encodeEvents(`{"choices":[{"delta":{"content":"a"}}],`+counter+`}`)))
+		pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"max_tokens":1`)
+		state.PromptTokenCount = state.runAttempt(t, pool, server.URL).PromptTokenCount
+		assertEqual(t, "prompt tokens", 77, requireSuccess(t, state.runAttempt(t, pool, server.URL)).Usage.PromptTokenCount)
 	}
 }

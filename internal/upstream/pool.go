@@ -43,8 +43,8 @@ type Options struct {
 	Model string
 	// Continuation is ContinuationAuto (the default), ContinuationPrefill or ContinuationNone.
 	Continuation string
-	// ReplicaIndex is this replica's position in the cluster. It spreads the replicas' probes over servers and time.
-	ReplicaIndex int
+	// DefersProbe makes the initial probe wait for StartProbe or AdoptVerdict.
+	DefersProbe bool
 	// APIKey is sent to the servers as a bearer token.
 	APIKey string
 	// TLS configures connections to https servers.
@@ -115,9 +115,10 @@ func NewPool(options Options) *Pool {
 	pool := &Pool{options: options, connections: newConnectionPool(options), watchdog: newWatchdog(options), startTime: time.Now(), stop: stop}
 	pool.sweepers.runSweep = options.RunSweep
 	pool.servers.Store(new([]string))
-	pool.prober = newProber(pool)
+	probeContext, stopProbe := context.WithCancel(ctx)
+	pool.prober = newProber(pool, stopProbe)
 	pool.goroutines.Go(func() { pool.runMaintenance(ctx) })
-	pool.goroutines.Go(func() { pool.prober.probeUntilConclusive(ctx) })
+	pool.goroutines.Go(func() { pool.prober.runInitialProbe(probeContext) })
 	return pool
 }
 
@@ -145,10 +146,6 @@ func (pool *Pool) SetServers(urls []string) {
 // true while the probe is inconclusive: Generate then probes before it continues
 // a reply, so a replica that has just started does not fail the requests it inherits.
 func (pool *Pool) CanContinue() bool { return pool.prober.getMode() != ContinuationNone }
-
-// IsProbing reports whether the first probe is pending, for at most a few seconds after NewPool.
-// That probe uses a slot that no scheduler has granted, so a replica should not report readiness meanwhile.
-func (pool *Pool) IsProbing() bool { return pool.prober.isFirstProbePending() }
 
 // SetCoalescing makes streams past CoalescingThreshold tokens read once per interval. 0 turns that off.
 func (pool *Pool) SetCoalescing(interval time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,11 +20,15 @@ const (
 	probePrompt     = "Repeat this sentence exactly: The quick brown fox jumps over the lazy dog and runs far into the green forest."
 	probeTokenCount = 6
 
-	// probeSpacing separates the probes of replicas that share a server.
-	probeSpacing       = 500 * time.Millisecond
+	minProbeRetryDelay = 250 * time.Millisecond
 	maxProbeRetryDelay = 30 * time.Second
-	// maxReadinessDelay bounds the time for which Pool.IsProbing is true.
-	maxReadinessDelay = 3 * time.Second
+	// initialProbeWait is the start deadline of the first probe, so that one hung server delays readiness little.
+	initialProbeWait = 3 * time.Second
+	// After maxProbeFailureCount failures, the engine counts as not answering the probe until reprobeInterval has passed.
+	maxProbeFailureCount = 2
+	reprobeInterval      = 5 * time.Minute
+	// maxBusyProbeCount is the number of probes that full servers refuse before the pool takes requests anyway.
+	maxBusyProbeCount = 5
 	// maxContinuationErrorCount is the number of probes whose continuation alone
 	// gets a server error after which the engine counts as rejecting continuations.
 	maxContinuationErrorCount = 3
@@ -35,21 +40,45 @@ type prober struct {
 	pool *Pool
 	// mode is ContinuationAuto until a probe concludes.
 	mode                   atomic.Pointer[string]
-	firstProbeEnded        atomic.Bool
 	continuationErrorCount atomic.Int64
 	serversChanged         chan struct{}
+
+	// pending ends with the verdict, at verdictTime.
+	pending       context.Context
+	cancelPending context.CancelFunc
+	verdictTime   atomic.Pointer[time.Time]
+	// start closes started, and stop ends the initial probe.
+	started     chan struct{}
+	start, stop func()
+
+	failureCount, busyCount atomic.Int64
+	// retryTime is the time before which the engine counts as not answering the probe.
+	retryTime atomic.Pointer[time.Time]
 }
 
-func newProber(pool *Pool) *prober {
-	prober := &prober{pool: pool, serversChanged: make(chan struct{}, 1)}
+func newProber(pool *Pool, stop func()) *prober {
+	prober := &prober{pool: pool, serversChanged: make(chan struct{}, 1), started: make(chan struct{}), stop: stop}
 	prober.mode.Store(&pool.options.Continuation)
+	prober.retryTime.Store(new(time.Time))
+	prober.start = sync.OnceFunc(func() { close(prober.started) })
+	prober.pending, prober.cancelPending = context.WithCancel(context.Background())
+	if pool.options.Continuation != ContinuationAuto {
+		prober.cancelPending()
+	} else if !pool.options.DefersProbe {
+		prober.start()
+	}
 	return prober
 }
 
 func (prober *prober) getMode() string { return *prober.mode.Load() }
 
-func (prober *prober) isFirstProbePending() bool {
-	return prober.getMode() == ContinuationAuto && !prober.firstProbeEnded.Load() && time.Since(prober.pool.startTime) < maxReadinessDelay
+func (prober *prober) shouldProbe() bool {
+	return prober.getMode() == ContinuationAuto && time.Now().After(*prober.retryTime.Load())
+}
+
+func (prober *prober) endPending() {
+	prober.verdictTime.CompareAndSwap(nil, new(time.Now()))
+	prober.cancelPending()
 }
 
 func (prober *prober) notifyServersChanged() {
@@ -59,32 +88,46 @@ func (prober *prober) notifyServersChanged() {
 	}
 }
 
-// probeUntilConclusive tries one server after another, with exponential backoff.
-func (prober *prober) probeUntilConclusive(ctx context.Context) {
-	options := &prober.pool.options
-	retryDelay := probeSpacing
-	var due <-chan time.Time
-	for serverIndex := options.ReplicaIndex; prober.getMode() == ContinuationAuto; {
+// runInitialProbe tries one server after another, with exponential backoff, until there is a verdict.
+// Later probes run in the slot of a request that is to be continued.
+func (prober *prober) runInitialProbe(ctx context.Context) {
+	select {
+	case <-prober.started:
+	case <-ctx.Done():
+	}
+	retryDelay, remainingWait := minProbeRetryDelay, initialProbeWait
+	for serverIndex := 0; ctx.Err() == nil && prober.pool.IsProbing(); {
+		if servers := *prober.pool.servers.Load(); len(servers) > 0 {
+			outcome := prober.probeServer(ctx, servers[serverIndex%len(servers)], remainingWait)
+			if !outcome.Unreached { // A refused connection costs the server nothing.
+				retryDelay, remainingWait = min(2*retryDelay, maxProbeRetryDelay), 0
+			}
+			serverIndex += 1 + rand.N(max(1, len(servers)-1)) // Adjacent servers often fail together.
+		}
 		select {
 		case <-ctx.Done():
-			return
 		case <-prober.serversChanged:
-			if serverCount := len(*prober.pool.servers.Load()); serverCount > 0 && due == nil {
-				due = time.After(time.Duration(options.ReplicaIndex/serverCount) * probeSpacing)
-			}
-		case <-due:
-			if servers := *prober.pool.servers.Load(); len(servers) > 0 && prober.getMode() == ContinuationAuto {
-				outcome := prober.probeServer(ctx, servers[serverIndex%len(servers)])
-				if outcome.Err != nil && !outcome.Unreached { // A refused connection costs the server nothing.
-					options.Logger.Warn("continuation probe is inconclusive", "model", options.Model, "error", redactKey(outcome.Err.Error(), options.APIKey))
-					retryDelay = min(2*retryDelay, maxProbeRetryDelay)
-				}
-			}
-			prober.firstProbeEnded.Store(true)
-			serverIndex++
-			due = time.After(retryDelay/2 + rand.N(retryDelay))
+		case <-time.After(retryDelay/2 + rand.N(retryDelay)):
 		}
 	}
+}
+
+// probeServer sets the mode if the probe concludes. Otherwise it records and returns the reason.
+func (prober *prober) probeServer(ctx context.Context, server string, remainingWait time.Duration) Outcome {
+	outcome := prober.classifyServer(ctx, server, remainingWait)
+	if outcome.Err == nil || outcome.Unreached || errors.Is(outcome.Err, ErrRelocated) {
+		return outcome
+	}
+	options := &prober.pool.options
+	options.Logger.Warn("continuation probe is inconclusive", "model", options.Model, "error", redactKey(outcome.Err.Error(), options.APIKey))
+	isBusy := outcome.Reason == request.StopReason_SERVER_BUSY
+	if !isBusy && prober.failureCount.Add(1) >= maxProbeFailureCount {
+		prober.retryTime.Store(new(time.Now().Add(reprobeInterval)))
+	}
+	if !prober.shouldProbe() || errors.Is(outcome.Err, ErrStalled) || isBusy && prober.busyCount.Add(1) >= maxBusyProbeCount {
+		prober.endPending()
+	}
+	return outcome
 }
 
 // redactKey removes apiKey from a server's message, which may quote it.
@@ -95,26 +138,26 @@ func redactKey(message, apiKey string) string {
 	return strings.ReplaceAll(message, apiKey, "[redacted]")
 }
 
-// probeServer sets the mode if the probe concludes. Otherwise its outcome tells why it did not.
-func (prober *prober) probeServer(ctx context.Context, server string) Outcome {
-	original := prober.generateSample(ctx, server, nil)
+func (prober *prober) classifyServer(ctx context.Context, server string, remainingWait time.Duration) Outcome {
+	original := prober.generateSample(ctx, Attempt{Server: server, RemainingWait: remainingWait}, nil)
 	if !original.isUsable() {
 		return original.describeFailure()
 	}
 	prefixLength := (len(original.texts) + 1) / 2
-	continued := prober.generateSample(ctx, server, original.texts[:prefixLength])
+	continued := prober.generateSample(ctx, Attempt{Server: server}, original.texts[:prefixLength])
 	_, isServerError := errors.AsType[*openai.Error](continued.outcome.Err)
+	isServerError = isServerError && continued.outcome.Reason == request.StopReason_SERVER_FAILED && len(continued.texts) == 0
 	switch {
-	case continued.outcome.Result.GetFailure() != nil,
-		isServerError && continued.outcome.Reason == request.StopReason_SERVER_FAILED && len(continued.texts) == 0 &&
-			prober.continuationErrorCount.Add(1) >= maxContinuationErrorCount:
+	case isServerError && prober.continuationErrorCount.Add(1) < maxContinuationErrorCount:
+		return prober.classifyServer(ctx, server, 0)
+	case isServerError, continued.outcome.Result.GetFailure() != nil:
 		prober.setMode(ContinuationNone, server, "the server rejects continuations")
 	case continued.outcome.Reason != request.StopReason_FINISHED:
 		return continued.outcome
 	default:
 		verdict := compareSamples(original, continued, prefixLength)
 		if verdict == verdictNewTurnIfDeterministic {
-			repeated := prober.generateSample(ctx, server, nil)
+			repeated := prober.generateSample(ctx, Attempt{Server: server}, nil)
 			if !repeated.isUsable() {
 				return repeated.describeFailure()
 			}
@@ -136,12 +179,13 @@ func (prober *prober) setMode(mode, server, reason string) {
 	if options := &prober.pool.options; prober.mode.CompareAndSwap(&options.Continuation, &mode) {
 		options.Logger.Info("continuation probe concluded", "model", options.Model, "continuation", mode, "server", server, "reason", reason)
 	}
+	prober.endPending()
 }
 
-func (prober *prober) generateSample(ctx context.Context, server string, prefix []string) *probeSample {
+func (prober *prober) generateSample(ctx context.Context, attempt Attempt, prefix []string) *probeSample {
 	body := fmt.Appendf(nil, `{"model":%s,"messages":[{"role":"user","content":%q}],"temperature":0,"max_tokens":%d}`,
 		gjson.AppendJSONString(nil, prober.pool.options.Model), probePrompt, probeTokenCount)
-	attempt := Attempt{Server: server, Spec: &request.Spec{Body: body, Continuable: true}, TokenCount: len(prefix)}
+	attempt.Spec, attempt.TokenCount = &request.Spec{Body: body, Continuable: true}, len(prefix)
 	for _, text := range prefix {
 		attempt.Output = attempt.Output.Append(request.TextEvent, []byte(text))
 	}

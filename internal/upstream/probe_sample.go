@@ -25,8 +25,13 @@ type probeSample struct {
 	outcome Outcome
 }
 
-// Append also accepts reasoning as text, because a reasoning model starts every reply with it.
 func (sample *probeSample) Append(events request.Output, _ int, _ bool) bool {
+	sample.texts = append(sample.texts, listTexts(events)...)
+	return len(sample.texts) <= probeTokenCount
+}
+
+// listTexts also accepts reasoning as text, because a reasoning model starts every reply with it.
+func listTexts(events request.Output) (texts []string) {
 	for event := range events.Events() {
 		text := string(event.Data)
 		if event.Kind == request.ChunkEvent {
@@ -34,10 +39,10 @@ func (sample *probeSample) Append(events request.Output, _ int, _ bool) bool {
 			text = cmp.Or(delta.Get("content").Str, delta.Get("reasoning_content").Str, delta.Get("reasoning").Str)
 		}
 		if text != "" {
-			sample.texts = append(sample.texts, text)
+			texts = append(texts, text)
 		}
 	}
-	return len(sample.texts) <= probeTokenCount
+	return texts
 }
 
 func (sample *probeSample) joinText() string { return strings.Join(sample.texts, "") }

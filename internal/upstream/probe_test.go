@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -112,6 +113,67 @@ func TestContinuationProbesFirstWhileInconclusive(t *testing.T) {
 			} else {
 				assertEqual(t, "text and error code", " a b c/", state.getText()+"/"+code)
 			}
+		})
+	}
+}
+
+// interceptProbe passes every request but the probe's to engine.
+func interceptProbe(answerProbe http.HandlerFunc, engine http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, httpRequest *http.Request) {
+		body, _ := io.ReadAll(httpRequest.Body)
+		if httpRequest.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(probePrompt)) {
+			answerProbe(writer, httpRequest)
+		} else {
+			engine.ServeHTTP(writer, httpRequest)
+		}
+	}
+}
+
+// continueAfterTwoTokens returns the text and error code of a continued reply of 8 tokens.
+func continueAfterTwoTokens(t *testing.T, pool *Pool, engine *wordEngine) string {
+	state := newChatRequest(t, `,"max_tokens":8`)
+	for index := range 2 {
+		state.Append(request.Output{}.Append(request.TextEvent, []byte(engine.selectWord(index, 9))), 1, false)
+	}
+	outcome := state.runAttempt(t, pool, virtualServer)
+	requireReason(t, request.StopReason_FINISHED, outcome)
+	return state.getText() + "/" + outcome.Result.GetFailure().GetCode()
+}
+
+func TestUnansweredProbeNeitherFailsNorRepeatsReplies(t *testing.T) {
+	for name, answerProbe := range map[string]http.HandlerFunc{
+		"status 400": respondWith(http.StatusBadRequest, ""), "status 500": respondWith(http.StatusInternalServerError, ""),
+		"empty reply": sendStream(ending), "disconnect": sendAndDisconnect(""),
+		"hang": func(_ http.ResponseWriter, httpRequest *http.Request) { <-httpRequest.Context().Done() },
+	} {
+		for expected, engine := range map[string]*wordEngine{
+			" a b c d e f g h/":                   {selectWord: selectLetterWord},
+			" x x x x x x x x/":                   {selectWord: func(int, int) string { return " x" }},
+			" a b/continuation_unsupported":       {selectWord: selectLetterWord, startsNewTurn: true},
+			" r9-0 r9-1/continuation_unsupported": {selectWord: selectTaggedWord, startsNewTurn: true},
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				pool := startVirtualPool(t, Options{Continuation: ContinuationAuto}, interceptProbe(answerProbe, engine))
+				pool.SetServers([]string{virtualServer})
+				assertEqual(t, name+": has a verdict", true, pool.WaitForVerdict(t.Context(), 11*time.Second))
+				assertEqual(t, name+": text and error code", expected, continueAfterTwoTokens(t, pool, engine))
+				assertEqual(t, name+": CanContinue", !engine.startsNewTurn, pool.CanContinue())
+			})
+		}
+	}
+}
+
+func TestAdoptedVerdictReplacesProbeUntilItExpires(t *testing.T) {
+	for age, expected := range map[time.Duration]string{time.Minute: "none after 0 requests", MaxVerdictAge: "prefill after 2 requests"} {
+		synctest.Test(t, func(t *testing.T) {
+			engine := &wordEngine{selectWord: selectLetterWord}
+			pool := startVirtualPool(t, Options{Continuation: ContinuationAuto, DefersProbe: true}, engine)
+			pool.SetServers([]string{virtualServer})
+			assertEqual(t, "has a verdict before adoption", false, pool.WaitForVerdict(t.Context(), time.Minute))
+			pool.AdoptVerdict(Verdict{Continuation: ContinuationNone, Age: age}, "peer")
+			time.Sleep(time.Minute)
+			verdict, _ := pool.GetVerdict()
+			assertEqual(t, "verdict", expected, fmt.Sprintf("%s after %d requests", verdict.Continuation, engine.requestCount.Load()))
 		})
 	}
 }

@@ -95,7 +95,7 @@ func TestProbeClassifiesSimulatedServers(t *testing.T) {
 			server := newSimulatedServer(t, simserver.Options{Quirks: simserver.Quirks{Continuation: mode}})
 			pool := startVirtualPool(t, Options{Continuation: ContinuationAuto}, server)
 			pool.SetServers([]string{virtualServer})
-			time.Sleep(probeSpacing)
+			time.Sleep(500 * time.Millisecond)
 			assertEqual(t, "continuation with mode "+string(mode), expected, pool.GetStatus().Continuation)
 		})
 	}

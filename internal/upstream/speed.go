@@ -94,11 +94,15 @@ func (speed *speedEstimator) computeStallTimeout() time.Duration {
 func (speed *speedEstimator) computeFirstTokenTimeout(promptTokenCount int) time.Duration {
 	size := time.Duration(promptTokenCount)
 	if speed.typicalPrefill == 0 {
-		return min(initialTimeout+size*initialPrefillPerToken, maxFirstTokenTimeout)
+		return computeInitialTimeout(promptTokenCount)
 	}
 	expected := speed.estimatePrefill(getSizeClass(promptTokenCount))
 	uncertainty := initialTimeout * time.Duration(minPrefillSampleCount-speed.prefillSampleCount) / minPrefillSampleCount
 	return min(max(minTimeout, uncertainty, prefillMargin*expected, size*minPrefillPerToken), maxFirstTokenTimeout)
+}
+
+func computeInitialTimeout(promptTokenCount int) time.Duration {
+	return min(initialTimeout+time.Duration(promptTokenCount)*initialPrefillPerToken, maxFirstTokenTimeout)
 }
 
 // estimatePrefill extrapolates linearly from the nearest sampled class at or below

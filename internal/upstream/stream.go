@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,7 @@ func (stream *stream) run(ctx context.Context, httpRequest httpRequest) Outcome 
 		defer response.close()
 	}
 	outcome := stream.buildOutcome(err)
+	outcome.PromptTokenCount = stream.getPromptTokenCount()
 	outcome.Interrupted = outcome.Result != nil && (errors.Is(err, errStopMatched) || errors.Is(err, errOutputTooLarge) || errors.Is(err, sse.ErrEventTooLarge))
 	return outcome
 }
@@ -115,6 +117,7 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 	}
 	payload, err := stream.parser.parseChunk(event.Data)
 	if err != nil || payload.isEmpty() {
+		stream.progress.hasEvent.Store(true)
 		return err
 	}
 	tokenCount := max(1, stream.parser.reportedTokenCount-stream.tokenCount)
@@ -183,22 +186,24 @@ func (stream *stream) finishReply() Outcome {
 	})
 }
 
+// getPromptTokenCount returns the server's count without the prefix, or 0 if it has reported none.
+func (stream *stream) getPromptTokenCount() uint32 {
+	count := cmp.Or(stream.parser.usage.Get("prompt_tokens").Int(), stream.parser.timedPromptTokenCount)
+	return uint32(max(0, min(count, maxTokenCount)-int64(stream.attempt.TokenCount)))
+}
+
 // buildUsage moves the prefix, which the server counted as prompt, to the completion.
 // Without usage from the server it returns the estimated prompt size and the counted tokens.
 func (stream *stream) buildUsage() *request.Usage {
 	prefixCount := int64(stream.attempt.TokenCount)
 	usage := &request.Usage{
-		PromptTokenCount:     stream.attempt.Spec.PromptTokenCount,
+		PromptTokenCount:     cmp.Or(stream.attempt.PromptTokenCount, stream.getPromptTokenCount(), stream.attempt.Spec.PromptTokenCount),
 		CompletionTokenCount: uint32(stream.attempt.TokenCount + stream.tokenCount),
 	}
 	var details []byte
 	for key, value := range stream.parser.usage.ForEach {
 		switch count := min(value.Int(), maxTokenCount); key.Str {
-		case "", "total_tokens":
-		case "prompt_tokens":
-			if count > prefixCount {
-				usage.PromptTokenCount = uint32(count - prefixCount)
-			}
+		case "", "total_tokens", "prompt_tokens":
 		case "completion_tokens":
 			if count > 0 {
 				usage.CompletionTokenCount = uint32(count + prefixCount)

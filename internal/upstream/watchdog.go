@@ -31,9 +31,14 @@ type streamProgress struct {
 	abort            context.CancelCauseFunc
 	promptTokenCount int
 	failureCount     int
-	// hasAlternative is set if the pool has another server.
-	hasAlternative bool
+	isLastAttempt    bool
+	// alternativeCount is the number of the pool's other servers.
+	alternativeCount int
+	// remainingWait is the time from the attempt's start to the start deadline, or 0 if the stream cannot be relocated.
+	remainingWait time.Duration
 
+	// hasEvent is set by any chunk, which shows that the server has given the request a slot.
+	hasEvent   atomic.Bool
 	tokenCount atomic.Int64
 	// extendedTimeout is set if an abort would fail the request, or if the engine may buffer a tool call.
 	extendedTimeout atomic.Bool
@@ -48,7 +53,7 @@ type streamProgress struct {
 
 // isMovable reports whether lag may abort the stream. That happens once per request, so it never exhausts the attempts.
 func (stream *streamProgress) isMovable() bool {
-	return stream.failureCount == 0 && stream.hasAlternative && !stream.extendedTimeout.Load()
+	return stream.failureCount == 0 && stream.alternativeCount > 0 && !stream.extendedTimeout.Load()
 }
 
 // watchdog aborts stalled streams. One periodic scan replaces a timer reset per token.
@@ -120,7 +125,10 @@ func (watchdog *watchdog) observeProgress(stream *streamProgress, tokenInterval 
 }
 
 func (watchdog *watchdog) detectStall(stream *streamProgress) error {
-	timeout := watchdog.computeTimeout(stream)
+	if stream.observedTokenCount == 0 {
+		return watchdog.detectFirstTokenStall(stream)
+	}
+	timeout := watchdog.computeStallTimeout(stream)
 	if stream.silence > timeout {
 		return fmt.Errorf("%w: no token for %s after %d tokens", ErrStalled, stream.silence, stream.observedTokenCount)
 	}
@@ -130,16 +138,9 @@ func (watchdog *watchdog) detectStall(stream *streamProgress) error {
 	return nil
 }
 
-func (watchdog *watchdog) computeTimeout(stream *streamProgress) time.Duration {
-	started := stream.observedTokenCount > 0
+func (watchdog *watchdog) computeStallTimeout(stream *streamProgress) time.Duration {
 	backoffExponent := min(stream.failureCount, maxBackoffExponent)
 	switch {
-	case !started && watchdog.firstTokenTimeout > 0:
-		return watchdog.firstTokenTimeout
-	case !started && !stream.hasAlternative: // Another attempt could only repeat the prefill on the same server.
-		return extendedTimeoutFactor * watchdog.speed.computeFirstTokenTimeout(stream.promptTokenCount) << backoffExponent
-	case !started:
-		return watchdog.speed.computeFirstTokenTimeout(stream.promptTokenCount) << backoffExponent
 	case watchdog.stallTimeout > 0:
 		return watchdog.stallTimeout
 	case stream.extendedTimeout.Load():
