@@ -16,6 +16,8 @@ overload are out of its reach. `test/simulation` runs the unmodified replicas in
 | Whole-cluster power loss | Some replicas waited for their next sync before they died. A gateway that never syncs its log passed 15 of 15 seeds. | One instant for all. That gateway now fails 2 of seeds 1 to 20. |
 
 A wrong guess: that an idle, repaired cluster returns to full capacity. An ejected server is readmitted only by a request, so the harness sends some.
+One schedule was invalid: it kept one of three replicas dead until its removal while a second restarted. The recovery rule then waits
+for the dead one, as documented. Outage rounds now remove only running replicas.
 
 ## Bugs found
 
@@ -25,6 +27,7 @@ A wrong guess: that an idle, repaired cluster returns to full capacity. An eject
 | One server freed a slot late, and the cell applied the learned delay to all servers. Requests near their deadline then preempted requests that had no token yet, and each preemption blocked a slot. All 12 slots stayed blocked for 10 s; 7 requests failed and 26 waited too long, some for 28 s. The first guess, a partial partition in the same round, was wrong; `-log-cells` showed the cause. | Errors outside an outage | No preemption before the first token. Admission counts the release delay. |
 | A deposed leader answered a retry with a result that had been deleted. | Linearizability, 2 of about 150 seeds | A retry reads through a barrier. |
 | A stream stayed on a server that was ejected as slow, at 3 s per token, until the clients' 5-minute timeout. | A fault that never heals | The cell preempts such attempts. |
+| Log truncation right after a failed sync ended the process with a Pebble panic instead of an error message. | A failing disk | No flush follows a failed write. |
 | A replica that had just been cut off returned a deleted result from a status read. | Code review, then a script | No fallback to the local copy. |
 | A keyless submission that its own repetition overtook skipped the duplicate check, so two jobs could run under one ID. | Code review | Commands from peers are always checked. |
 | A 429 could follow an unanswered copy of the same command, which the leader might still accept. | Code review, then a script | That case is a 503. |

@@ -47,6 +47,8 @@ type entryRead struct {
 type diskLog struct {
 	database *pebble.DB
 	batch    *pebble.Batch // reused by writeRecords
+	// writeError holds the result of the last write. Receiving it excludes other writes and flushes.
+	writeError chan error
 }
 
 func openDiskLog(options Options) (*diskLog, error) {
@@ -66,7 +68,8 @@ func openDiskLog(options Options) (*diskLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &diskLog{opened, opened.NewBatch(pebble.WithMaxRetainedSizeBytes(memTableBytes))}
+	l := &diskLog{opened, opened.NewBatch(pebble.WithMaxRetainedSizeBytes(memTableBytes)), make(chan error, 1)}
+	l.writeError <- nil
 	if options.FS == vfs.Default {
 		if err := l.prefillWALFiles(); err != nil {
 			return nil, fmt.Errorf("allocate log files in directory %q: %w", options.Directory, errors.Join(err, l.close()))
@@ -121,7 +124,17 @@ func (l *diskLog) writeRecords(records []record) error {
 			return err
 		}
 	}
-	return database.CommitSynced(l.batch)
+	return l.runUnlessFailed(func() error { return database.CommitSynced(l.batch) })
+}
+
+// runUnlessFailed keeps operation from following a failed sync, after which Pebble panics when it rotates its log.
+func (l *diskLog) runUnlessFailed(operation func() error) error {
+	err := <-l.writeError
+	if err == nil {
+		err = operation()
+	}
+	l.writeError <- err
+	return err
 }
 
 // scanRecords visits all records in order. value is valid only during the call.
@@ -162,7 +175,11 @@ func (l *diskLog) loadEntries(reads []entryRead) error {
 // overlap all of them.
 func (l *diskLog) deleteRecordsBefore(ctx context.Context, sequence uint64) error {
 	// An excise that overlaps a memtable blocks commits during the flush.
-	flushed, err := l.database.AsyncFlush()
+	var flushed <-chan struct{}
+	err := l.runUnlessFailed(func() (err error) {
+		flushed, err = l.database.AsyncFlush()
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -49,9 +49,11 @@ type cluster struct {
 	attemptLog    *simserver.AttemptLog
 	attemptBuffer bytes.Buffer
 	operations    *operationLog
-	outages       []checker.Interval
-	histories     []*history.History
-	faultCount    atomic.Int64
+	// isOutage belongs to the current round.
+	isOutage   bool
+	outages    []checker.Interval
+	histories  []*history.History
+	faultCount atomic.Int64
 }
 
 func newCluster(t *testing.T, settings settings, operations *operationLog) *cluster {

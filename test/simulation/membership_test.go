@@ -12,7 +12,8 @@ const membersPath = "/admin/v1/replicas"
 
 // removeMember takes the replica out of the cluster, before or after it dies. The repair adds it again with an empty disk.
 func (r *replica) removeMember(random *rand.Rand) repairFunc {
-	if random.IntN(2) == 0 {
+	// In an outage, a restarted peer may need this replica's log position before any majority can remove it.
+	if random.IntN(2) == 0 && !r.cluster.isOutage {
 		r.killProcess(random)
 	}
 	r.sendToPeerAdmin(httpCall{method: http.MethodDelete, path: membersPath + "/" + r.Name}, random)

@@ -24,6 +24,7 @@ const (
 // runRound returns once its faults are repaired and every replica is ready. Its clients may still run.
 func (c *cluster) runRound(current round) {
 	startTime := time.Now()
+	c.isOutage = current.isOutage
 	c.logger.Info("ROUND", "outage", current.isOutage, "permanent", current.isPermanent)
 	c.startLoad(current.seed, roundDuration)
 	c.startContendingClients(current.seed)
