@@ -20,6 +20,8 @@ const (
 	// minRoundCount is the least number of resumptions per slot and max_pause that admission counts on:
 	// a short max_pause shortens the quantum instead of ruling out preemption.
 	minRoundCount = 2
+	// minQueueLength is the queue that a small cell admits, if max_wait allows, even at the cost of shorter quanta.
+	minQueueLength = 12
 	// minLongShare is the fraction of the slots for which long jobs are admitted under any load of short ones.
 	minLongShare = 0.2
 	// minRefusalRamp is the lower bound, in jobs, of the ramp. It keeps a small pool open to short jobs.
@@ -27,7 +29,8 @@ const (
 	// unpinnedReserveFraction is the fraction of the slots that likely-long non-continuable jobs may not take.
 	unpinnedReserveFraction = 0.04
 
-	// The discount of a burst is full up to an offered load of recoveredLoad and ends at sustainedOverload.
+	// The discount of a burst is full up to an offered load of recoveredLoad and falls to minRecovery towards sustainedOverload.
+	minRecovery                      = 0.22
 	recoveredLoad, sustainedOverload = 1.3, 1.7
 
 	minRetryAfter seconds = 1
@@ -59,12 +62,12 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 	record := scheduler.newJobRecord(&job)
 	record.forecast = record.hazards.computeForecast(0, record.getTokenLimit())
 	scheduler.offeredSlotCount.addEvent(record.forecast.remainingMean, scheduler.tokenClock)
+	scheduler.arrivalRate.addEvent(1, scheduler.now)
 	if reason := scheduler.findRefusalReason(record); reason != "" {
 		scheduler.refusalCount++
 		return &Refusal{Reason: reason, RetryAfter: scheduler.computeRetryAfter(reason, record)}
 	}
 	scheduler.admissionCount++
-	scheduler.arrivalRate.addEvent(1, scheduler.now)
 	scheduler.jobs[job.ID] = record
 	scheduler.setState(record, stateQueued)
 	return nil
@@ -83,11 +86,18 @@ func (scheduler *Scheduler) findRefusalReason(job *jobRecord) string {
 		return ReasonMaxWait
 	case !scheduler.canMeetMaxPause(&added):
 		return ReasonMaxPause
-	case scheduler.options.Policy.isPreemptive() && added.longCount > scheduler.computeMaxLongProbability(job):
+	case scheduler.options.Policy.isPreemptive() && added.longCount > scheduler.computeMaxLongProbability(job) && !scheduler.isSustainable(job):
 		return ReasonMaxSlowdown
 	default:
 		return ""
 	}
+}
+
+// isSustainable reports whether the cell would keep up if every arrival were like job. Refusing
+// such jobs would hardly shrink a backlog, such as the one that a loss of servers leaves.
+func (scheduler *Scheduler) isSustainable(job *jobRecord) bool {
+	slotCount := scheduler.arrivalRate.getValue(scheduler.now) * job.forecast.remainingMean * scheduler.getTokenInterval()
+	return !job.isLikelyLong() && slotCount < float64(scheduler.getCapacity())
 }
 
 func (scheduler *Scheduler) isUnpinnedReserveExhausted() bool {
@@ -118,12 +128,14 @@ func (scheduler *Scheduler) canMeetMaxWait(job *jobRecord, added *demand) bool {
 	if scheduler.freeCount > precedingCount || max(minHorizon, scheduler.computeStartBound()) < horizon {
 		return true
 	}
-	roundCount := math.Floor(horizon / scheduler.getRoundDuration())
-	if scheduler.prefill.estimateDuration(job.promptTokenCount)+scheduler.getTokenInterval()+progressLatency < horizon {
-		roundCount = max(1, roundCount) // A max_wait below one round shortens quanta instead of refusing every job.
+	if scheduler.prefill.estimateDuration(job.promptTokenCount)+scheduler.getTokenInterval()+progressLatency >= horizon {
+		return false
 	}
+	// A max_wait below one round shortens quanta instead of refusing every job.
+	roundCount := max(1, math.Floor(horizon/scheduler.getRoundDuration()))
 	preemptibleCount := float64(scheduler.getPreemptibleSlotCount() - added.pinnedCount - added.pinnableCount)
-	return float64(precedingCount) < capacitySlack*preemptibleCount*roundCount
+	maxRoundCount := math.Floor(horizon / scheduler.getMinRoundDuration())
+	return float64(precedingCount) < capacitySlack*max(preemptibleCount*roundCount, min(minQueueLength, preemptibleCount*maxRoundCount))
 }
 
 func (scheduler *Scheduler) getPreemptibleSlotCount() int {
@@ -187,7 +199,7 @@ func (job *jobRecord) getRetryKey() uint64 { return job.affinityKey * uint64(2*j
 // over the long-term mean is discounted once the offered load fits the pool again, because that burst will drain.
 func (scheduler *Scheduler) forecastLongCount() float64 {
 	offeredLoad := scheduler.offeredSlotCount.getValue(scheduler.tokenClock) / float64(scheduler.getCapacity())
-	recovery := min(1, max(0, (sustainedOverload-offeredLoad)/(sustainedOverload-recoveredLoad)))
+	recovery := min(1, max(minRecovery, (sustainedOverload-offeredLoad)/(sustainedOverload-recoveredLoad)))
 	return scheduler.demand.longCount - burstAllowance*recovery*max(0, scheduler.demand.longCount-scheduler.meanLongCount)
 }
 

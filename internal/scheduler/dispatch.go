@@ -149,6 +149,13 @@ func (scheduler *Scheduler) selectWaitingJob(headroom int) *jobRecord {
 	}
 }
 
+// hasStandingQueue reports whether arrivals alone keep the slots busy. Long jobs then keep their whole quanta, so that they progress.
+func (scheduler *Scheduler) hasStandingQueue() bool {
+	const standingWait seconds = 1
+	oldest := scheduler.queuedByDeadline.getFirst()
+	return oldest != nil && scheduler.now-oldest.waitStartTime > standingWait
+}
+
 // selectVictim returns the next job to preempt, or nil if enough slots are free or about to be.
 func (scheduler *Scheduler) selectVictim(headroom int) *jobRecord {
 	supply := scheduler.freeCount + scheduler.preemptingJobs.Len() + scheduler.releases.Len()
@@ -160,6 +167,8 @@ func (scheduler *Scheduler) selectVictim(headroom int) *jobRecord {
 	switch {
 	case scheduler.victims.Len() > 0 && supply < criticalCount+queuedCount+scheduler.dueJobs.Len()+headroom:
 		return scheduler.victims.getFirst()
+	case scheduler.yieldingJobs.Len() > 0 && (supply < criticalCount || supply < criticalCount+queuedCount && !scheduler.hasStandingQueue()):
+		return scheduler.yieldingJobs.getFirst()
 	// A resumption spares attempts that are still in prefill, whose key is 0, or no job might ever progress.
 	case supply < scheduler.criticalStarts.Len(), supply < criticalCount && scheduler.protectedJobs.getFirstKey() < 0:
 		return scheduler.protectedJobs.getFirst()

@@ -89,6 +89,8 @@ func (scheduler *Scheduler) learnTiming(job *jobRecord, tokenCount int) {
 	switch {
 	case job.isProgressTimeUnknown:
 		job.isProgressTimeUnknown = false
+	case job.state == statePreempting:
+		// The last report of a preempted attempt covers too short a time, and would bias the speed.
 	case job.hasProgressed():
 		scheduler.speed.addSample(elapsed, addedCount, max(poolSampleWindow, scheduler.slotCount))
 		job.server.speed.addSample(elapsed, addedCount, serverSampleWindow)

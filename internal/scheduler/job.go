@@ -153,6 +153,12 @@ func (scheduler *Scheduler) getQuantumRemainder(job *jobRecord) int {
 	return max(0, job.quantumEnd-job.tokenCount)
 }
 
+// isYielding reports whether job is within a quantum but probably long. It then gives way to an arrival that finds no other victim.
+func (scheduler *Scheduler) isYielding(job *jobRecord) bool {
+	return job.server != nil && job.hasProgressed() && job.tokenCount < job.quantumEnd &&
+		(job.tokenCount >= scheduler.options.QuantumTokenCount || job.isLikelyLong())
+}
+
 // setState puts job in the queues of state and updates its rank and its share of the total demand.
 func (scheduler *Scheduler) setState(job *jobRecord, state jobState) {
 	job.state, job.rankedTokenCount = state, job.tokenCount
@@ -196,6 +202,8 @@ func (scheduler *Scheduler) indexRunningJob(job *jobRecord) {
 		job.rankNode.remove()
 	case !job.hasProgressed():
 		scheduler.protectedJobs.setKey(&job.rankNode, 0)
+	case scheduler.isYielding(job):
+		scheduler.yieldingJobs.setKey(&job.rankNode, -float64(job.tokenCount))
 	case scheduler.getQuantumRemainder(job) > 0:
 		scheduler.protectedJobs.setKey(&job.rankNode, -float64(job.tokenCount))
 	default:

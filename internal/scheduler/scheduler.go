@@ -47,14 +47,14 @@ type Scheduler struct {
 	tokenClock float64
 	decisions  Decisions
 
-	jobs                                map[JobID]*jobRecord
-	queuedByRank, queuedByDeadline      priorityQueue[jobRecord]
-	pausedByRank, pausedByDeadline      priorityQueue[jobRecord]
-	dueJobs                             priorityQueue[jobRecord]
-	criticalStarts, criticalResumptions priorityQueue[jobRecord]
-	protectedJobs, victims              priorityQueue[jobRecord]
-	preemptingJobs                      priorityQueue[jobRecord]
-	demand                              demand
+	jobs                                 map[JobID]*jobRecord
+	queuedByRank, queuedByDeadline       priorityQueue[jobRecord]
+	pausedByRank, pausedByDeadline       priorityQueue[jobRecord]
+	dueJobs                              priorityQueue[jobRecord]
+	criticalStarts, criticalResumptions  priorityQueue[jobRecord]
+	protectedJobs, yieldingJobs, victims priorityQueue[jobRecord]
+	preemptingJobs                       priorityQueue[jobRecord]
+	demand                               demand
 
 	servers                                          map[string]*serverRecord
 	availableServers, suspendedServers               priorityQueue[serverRecord]

@@ -93,7 +93,7 @@ func (f *fixture) generateTokens(tokenCount int, ids ...JobID) {
 // newPreemptingFixture returns a one-slot cell in which job 2 has caused a decision to preempt job 1.
 func newPreemptingFixture(t *testing.T, options Options) *fixture {
 	f := newFixture(t, options, 1)
-	f.admitJobs(6000, 1)
+	f.admitJobs(300, 1)
 	f.checkDecisions("grant 1 s0")
 	f.generateTokens(DefaultQuantumTokenCount-1, 1)
 	f.admitJobs(100, 2)
@@ -125,6 +125,33 @@ func TestBusyServerRaisesReleaseDelay(t *testing.T) {
 	if actual := f.GetStatus().ReleaseDelay; actual < delay*3/2 {
 		t.Errorf("expected a release delay of about twice %s, actual %s", delay, actual)
 	}
+}
+
+func TestLikelyLongJobYieldsWithinItsQuantum(t *testing.T) {
+	f := newFixture(t, Options{}, 1)
+	f.admitJobs(6000, 1)
+	f.checkDecisions("grant 1 s0")
+	f.admitJobs(100, 2)
+	f.checkDecisions("")
+	f.generateTokens(1, 1)
+	f.checkDecisions("preempt 1")
+}
+
+func TestLossOfServersKeepsShortJobsAdmitted(t *testing.T) {
+	f := newFixture(t, Options{}, 100, 100)
+	for id := range JobID(450) {
+		f.Adopt(buildJob(id, 6000), History{TokenCount: 2000}, f.now)
+	}
+	f.now = f.now.Add(time.Hour)
+	f.SetServer("s1", 0)
+	f.SetOptions(Options{MaxPause: 2 * time.Hour}, f.now)
+	f.Schedule(f.now)
+	f.checkAdmission(buildJob(1000, 6000), ReasonMaxSlowdown)
+	job := buildJob(1001, 100)
+	for index := findBucket(100); index < findBucket(6000); index++ {
+		job.Distribution[index] = 0.03
+	}
+	f.checkAdmission(job, "")
 }
 
 func TestVictimMayFinishInsteadOfPausing(t *testing.T) {

@@ -11,6 +11,10 @@ import (
 const (
 	// progressPeriod is the interval at which a cell learns the token counts of its jobs.
 	progressPeriod = 250 * time.Millisecond
+	// An attempt with more than sparseTokenCount tokens reports only every sparseProgressPeriod. Its
+	// rank hardly changes in that time, and its reports would dominate the simulation's cost.
+	sparseTokenCount     = 512
+	sparseProgressPeriod = 8 * progressPeriod
 	// preemptionLatency is the time from a preemption decision to the disconnect and its confirmation.
 	preemptionLatency = 20 * time.Millisecond
 )
@@ -88,10 +92,14 @@ func (cell *cell) finishJob(job *job) {
 
 func (cell *cell) reportProgress() {
 	now := cell.simulation.clock.getTime()
+	isSparseReportDue := cell.simulation.clock.now%sparseProgressPeriod == 0
 	for _, server := range cell.servers {
 		server.advanceTokenClock()
 		for _, attempt := range server.decoding {
 			tokenCount := attempt.getTokenCount()
+			if !isSparseReportDue && tokenCount-attempt.prefixTokenCount > sparseTokenCount {
+				continue
+			}
 			cell.scheduler.ReportProgress(attempt.job.id, tokenCount, now)
 			cell.simulation.observeLength(attempt.job, tokenCount, false)
 		}
