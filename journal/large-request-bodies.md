@@ -56,3 +56,42 @@ We took the limit. It costs two thirds of the large-body throughput, but 60 MB/s
 
 Memory follows the same rule. A body reserves memory as its bytes arrive, not by its declared length, and large bodies cannot use the last
 quarter of the budget.
+
+## The same gap behind the API
+
+The parse limit did not protect replication. Three real replicas with four processors each, one shared disk and a server that answers at once:
+
+```sh
+go test ./test/cluster -run '^$' -bench . -benchtime 200x -prompt-files prose.txt   # 30x for the first table
+```
+
+`prose.txt` held distinct real chat prompts. Other work kept the machine's load average at 300 to 500, so only large differences count.
+Median milliseconds to the first token, one run:
+
+| endpoint | 100 B | 48 KB | 2 MB |
+| --- | --- | --- | --- |
+| Legacy completions | 5.2 | 7.0 | 83 |
+| Chat | 4.9 | 7.5 | 68 |
+| Responses | 6.9 | 8.8 | 87 |
+
+A 100-byte request while six clients send 2 MB prompts without a pause; three alternating runs:
+
+| option | p50, ms | p99, ms | large prompts a second |
+| --- | --- | --- | --- |
+| No large prompts | 5.5, 5.7, 6.0 | 12, 12, 19 | 0 |
+| No pacing | 51, 42, 28 | 264, 135, 92 | 29, 38, 54 |
+| One at a time per replica, then a pause of 2 commit times | 24, 18, 15 | 227, 80, 72 | 18, 32, 40 |
+| **The same with 8 commit times** | 7.3, 6.9, 6.1 | 125, 42, 42 | 10, 15, 15 |
+
+A large entry occupies each peer connection and the log's one group commit, and a small request needs two commits. Pacing by the
+commit time needs no configured rate. It applies to bodies over 512 KiB, and only on a replica that has had a smaller one in the last 5 s.
+It costs about two thirds of the large-prompt throughput. The tail remains, because a request that arrives during a large commit still waits for it;
+removing that needs bodies split over several entries.
+
+Each of these was tried alone, before pacing, in three alternating runs, and dropped:
+
+| option | result |
+| --- | --- |
+| s2 compression of the prompt in the log entry | Small requests beside large ones: p50 30 to 39 ms instead of 44 to 58, and no gain on tmpfs. A 2 MB prompt alone: 75 to 91 ms instead of 60 to 84. No change at 48 KB. Loopback hides any saving on a real network. |
+| Parsing without two copies of the body, and a vectorized depth check | Parsing was 40% of the CPU time, but no latency changed beyond the noise. |
+| `GOGC=600`, because a replica collected over 20 times a second | p50 16 to 18 ms instead of 18 to 34 on tmpfs, with the same p99, for several times the heap. |

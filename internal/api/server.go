@@ -30,6 +30,7 @@ type Server struct {
 	idleScanner      idleScanner
 	batchBuffers     sync.Pool
 	largeBodyParsers *semaphore.Weighted
+	uploadPacer      *uploadPacer
 
 	// refusedConnections is the set of open connections over a limit, and refusalCount its size.
 	refusedConnections sync.Map
@@ -55,7 +56,7 @@ type connectionKey struct{}
 func NewServer(options Options) *Server {
 	options.applyDefaults()
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &Server{options: options, authenticator: newAuthenticator(options.APIKeys), cancelCalls: cancel}
+	server := &Server{options: options, authenticator: newAuthenticator(options.APIKeys), cancelCalls: cancel, uploadPacer: newUploadPacer()}
 	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
 	server.largeBodyParsers = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
 	server.idleScanner.activities = map[*activity]struct{}{}

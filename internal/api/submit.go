@@ -67,7 +67,11 @@ func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acc
 	}
 	call.observation.Stream = submitted.parsed.Stream
 	spec := call.buildSpec(submitted)
-	id, err := call.backend.Submit(call.request.Context(), spec, key)
+	var id request.ID
+	err = call.server.uploadPacer.runSubmission(call.request.Context(), len(spec.Body), func() (err error) {
+		id, err = call.backend.Submit(call.request.Context(), spec, key)
+		return err
+	})
 	if err != nil {
 		return acceptance{}, err
 	}
