@@ -21,10 +21,23 @@ of a new turn: the text or its numbering starts over, or a deterministic server 
 least 3 tokens more than the prefix. On llama.cpp the prompt grew from 52 to 55 tokens, exactly the prefix. A wrong `none`
 would turn off preemption for the pool, so doubt resolves to `prefill`. `TestProbeClassifiesEngines` has 12 kinds of server.
 
-Replica i starts at server i, replicas that share a server wait 500 ms each, and readiness waits up to 3 s for the first probe.
+## One probe for the cluster
 
-While the probe is inconclusive the pool counts as continuable, and a continuation first probes in its own slot. The
-opposite default would make a restarted replica fail the requests that it inherits.
+At first every replica probed at every start, readiness waited at most 3 s, and an inconclusive probe before a continuation counted
+as that request's failed attempt. A black-box check with its own mock servers, three replicas and two servers found three faults.
+
+| Case | Before | Change | After |
+| --- | --- | --- | --- |
+| Replicas restart under load | 22 probe requests, 10 to full servers | The leader of shard 0 probes; the others ask for the verdict | 2, none to a full server |
+| 2.5 s a token | Requests started after 12 and 15 s, behind the probes | Readiness and admission wait for the verdict | 2.1 s |
+| The server answers only the probe with 400 or nothing | Both preempted requests failed, with no fault | Continue, and compare the first 4 tokens with the opening | All complete |
+
+The remaining 2.1 s were a second mistake: the 2 s stall timeout aborted the slow probe, and its retry ran after readiness. Probes now get the
+extended timeout, and after the verdict they run only in granted slots. The requests then started at once.
+
+A verdict is not stored, and not adopted after an hour: a stored one would outlive a replaced engine. Probing with the request's own prompt would
+work where the probe's prompt is rejected, but the server would see a second generation of that request. Refusing to preempt without a
+conclusive probe would turn the scheduler off behind any guardrail.
 
 ## Mistake
 

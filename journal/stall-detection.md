@@ -34,3 +34,18 @@ token counts as lag, and a request moves for slowness only once; after that its 
 
 A replica with fewer than 32 observed replies waits up to 10 s for a first token, and longer with none. A few quick replies
 say too little about prefill, and a false abort repeats the prefill and uses an attempt.
+
+## The start deadline
+
+That cost broke `max_wait`. With two servers, one of them hung, and `max_wait: 3s`, requests of a cold pool started after 9.1 to 9.4 s.
+With a single hung server, five doubling timeouts would have taken about 26 minutes to give an error.
+
+| Option | Verdict |
+| --- | --- |
+| Fail any request without a token at `max_wait` | Fails every prefill longer than that; real engines send nothing before the first token. |
+| Start a second attempt beside the silent one | Two generations of one request, and a slot that admission did not count. |
+| **Move after two thirds of the remaining time** | Starts after 1.9 to 2.0 s. A wrong guess repeats a few seconds of prefill, and uses no attempt. |
+
+Doubling was wrong in the other direction too: after a prefix cache hit, an uncached 12,000-token prompt got 3, 6, 12, 24 and 48 s, so
+a 2-minute prefill could never finish. The third attempt now gets the whole silence limit, and passing that limit ends the request.
+A wholly hung pool therefore still exceeds `max_wait` before its error; no signal separates it from a slow prefill.

@@ -54,6 +54,9 @@ func (budget *Budget) GetClientLimit() int {
 // GetRefusalLimit returns the number of connections outside the budget that may receive an error response.
 func (budget *Budget) GetRefusalLimit() int { return min(budget.limit/16, 256) }
 
+// GetAdminLimit returns the limit of admin API connections.
+func (budget *Budget) GetAdminLimit() int { return budget.limit / 32 }
+
 // GetIdleLimit returns the limit of idle server connections, over all pools.
 func (budget *Budget) GetIdleLimit() int { return min(budget.limit/16, 8192) }
 

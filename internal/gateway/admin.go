@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/netutil"
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/admin/dashboard"
@@ -48,6 +49,7 @@ func (replica *replica) startAdminAPI() error {
 	if err != nil {
 		return err
 	}
+	listener = netutil.LimitListener(listener, replica.options.Descriptors.GetAdminLimit())
 	server := admin.NewServer(admin.Options{
 		Version:   version.GetVersion(),
 		Secret:    replica.secrets.ClusterSecret,

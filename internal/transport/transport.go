@@ -23,7 +23,7 @@ import (
 // MaxPayloadSize is the largest payload of a message, call or reply, in bytes.
 const MaxPayloadSize = 64 << 20
 
-// Kind identifies a handler. Ranges: 1-31 replication, 32-63 cell, 64-95 executor, 96-127 admin.
+// Kind identifies a handler. Ranges: 1-31 replication, 32-63 cell, 64-95 executor, 96-127 admin, 128-159 gateway.
 type Kind uint8
 
 // DialFunc opens a connection, like net.Dialer.DialContext.

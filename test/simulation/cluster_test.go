@@ -13,6 +13,7 @@ import (
 
 	"lengthwise/internal/checker"
 	"lengthwise/internal/config"
+	"lengthwise/internal/descriptor"
 	"lengthwise/internal/history"
 	"lengthwise/internal/memnet"
 	"lengthwise/internal/simserver"
@@ -39,6 +40,8 @@ type cluster struct {
 	config  *config.Config
 	quirks  simserver.Quirks
 	corpus  *workload.Corpus
+	// descriptors, if set, is shared by all replicas.
+	descriptors *descriptor.Budget
 
 	replicas   []*replica
 	servers    []*server

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lengthwise/internal/descriptor"
 )
 
 // runScript calls script on an idle cluster of three replicas and one shard.
@@ -60,5 +62,25 @@ func TestRefusalAfterUnansweredCommandIsIndeterminate(t *testing.T) {
 		c.requireStatus(follower.buildShortRequest(), http.StatusTooManyRequests)
 		time.AfterFunc(time.Second, follower.disconnectFrom(leader.Name))
 		c.requireStatus(follower.buildShortRequest(), http.StatusServiceUnavailable)
+	})
+}
+
+func TestDescriptorShortageRefusesNewWorkAndKeepsAcceptedWork(t *testing.T) {
+	budget := descriptor.NewBudget(1024)
+	runConfiguredScript(t, 2, func(c *cluster) { c.descriptors = budget }, func(c *cluster) {
+		id, heldCount := c.submitAndDisconnect("a", 100, "a"), 0
+		for time.Sleep(time.Second); budget.TryAcquire(); heldCount++ {
+		}
+		c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusTooManyRequests)
+		for _, s := range c.servers {
+			s.killProcess()
+			s.startProcess()
+		}
+		time.Sleep(10 * time.Second)
+		for range heldCount {
+			budget.Release()
+		}
+		c.expectState(id, `["completed",2]`)
+		c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
 	})
 }
