@@ -5,6 +5,7 @@ package engine
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -53,7 +54,9 @@ func generateReply(t *testing.T, pool *upstream.Pool, server *llamaServer, body 
 }
 
 func startPool(t *testing.T) (*upstream.Pool, *llamaServer) {
-	server, pool := startLlamaServer(t), upstream.NewPool(upstream.Options{Model: modelName})
+	// These tests compare text. On a busy machine the adaptive timeouts would report the engine as stalled.
+	options := upstream.Options{Model: modelName, FirstTokenTimeout: time.Minute, StallTimeout: time.Minute}
+	server, pool := startLlamaServer(t), upstream.NewPool(options)
 	t.Cleanup(pool.Close)
 	pool.SetServers([]string{server.url})
 	return pool, server
