@@ -116,6 +116,9 @@ func buildDatabaseOptions(options Options) *pebble.Options {
 	}
 	// Nearly every key lookup is for a new key, which a Bloom filter answers without I/O.
 	databaseOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Values are rarely read again, so cheaper flushes and compactions matter most (journal/state-store.md).
+	databaseOptions.Levels[0].BlockSize = 32 << 10
+	databaseOptions.L0CompactionThreshold = 24
 	return databaseOptions
 }
 
