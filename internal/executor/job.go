@@ -104,6 +104,7 @@ func (job *job) acceptAndRun(submitted *request.Accept, onAccepted func()) error
 	select {
 	case grant := <-job.ticket.Grants():
 		accept.Server = grant.Server
+		job.pool.Upstream.WarmConnection(grant.Server) // The handshake overlaps the commit.
 	default:
 	}
 	defer job.unsubscribe()

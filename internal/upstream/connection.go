@@ -106,6 +106,12 @@ func (pool *connectionPool) dialServer(ctx context.Context, server string) (*con
 	return connection, nil
 }
 
+func (pool *connectionPool) hasIdle(server string) bool {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return len(pool.idleByServer[server]) > 0
+}
+
 // takeIdle returns the most recently used connection to server that is still open, or nil.
 func (pool *connectionPool) takeIdle(server string) *connection {
 	for {

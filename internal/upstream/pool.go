@@ -95,6 +95,7 @@ type Pool struct {
 	// isLlamaCpp is set once a reply has carried llama.cpp's timings.
 	isLlamaCpp atomic.Bool
 
+	ctx        context.Context
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -112,7 +113,7 @@ func NewPool(options Options) *Pool {
 		options.RunSweep = func(sweep func()) { sweep() }
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	pool := &Pool{options: options, connections: newConnectionPool(options), watchdog: newWatchdog(options), startTime: time.Now(), stop: stop}
+	pool := &Pool{options: options, connections: newConnectionPool(options), watchdog: newWatchdog(options), startTime: time.Now(), ctx: ctx, stop: stop}
 	pool.sweepers.runSweep = options.RunSweep
 	pool.servers.Store(new([]string))
 	probeContext, stopProbe := context.WithCancel(ctx)
@@ -150,6 +151,19 @@ func (pool *Pool) CanContinue() bool { return pool.prober.getMode() != Continuat
 // SetCoalescing makes streams past CoalescingThreshold tokens read once per interval. 0 turns that off.
 func (pool *Pool) SetCoalescing(interval time.Duration) {
 	pool.coalescingInterval.Store(int64(min(interval, MaxCoalescingInterval)))
+}
+
+// WarmConnection dials server in the background unless a connection to it is idle. It sends no request.
+func (pool *Pool) WarmConnection(server string) {
+	if pool.connections.hasIdle(server) {
+		return
+	}
+	pool.goroutines.Go(func() {
+		// The attempt dials again, and reports a failure.
+		if connection, err := pool.connections.dialServer(pool.ctx, server); err == nil {
+			pool.connections.putIdle(connection)
+		}
+	})
 }
 
 // CheckHealth returns nil if GET /health on server answers with status 200 before ctx ends.

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// sweepInterval is the longest time that a swept stream's token waits in its socket, unless it is coalesced.
-	sweepInterval = 20 * time.Millisecond
+	// SweepInterval is the longest time that a swept stream's token waits in its socket, unless it is coalesced.
+	SweepInterval = 20 * time.Millisecond
 	// streamsPerSweeper is the load past which another sweeper starts.
 	streamsPerSweeper = 1500
 )
@@ -58,7 +58,7 @@ type scheduledPoller struct {
 }
 
 // sweeper is a goroutine that reads its streams in turn, once per
-// sweepInterval. Tokens are proposed in batches anyway, so this adds little
+// SweepInterval. Tokens are proposed in batches anyway, so this adds little
 // delay and replaces a wake-up per token with one per batch (journal/token-waves.md).
 type sweeper struct {
 	// sweeperGroup.mutex guards these fields.
@@ -111,7 +111,7 @@ func (group *sweeperGroup) addPoller(added *poller) {
 func (group *sweeperGroup) runSweeper(running *sweeper) {
 	defer close(running.done)
 	var pollers []scheduledPoller
-	ticks := time.Tick(sweepInterval)
+	ticks := time.Tick(SweepInterval)
 	for sweepNumber := 0; ; sweepNumber++ {
 		if pollers = group.collectPollers(running, pollers); len(pollers) == 0 {
 			return
@@ -150,7 +150,7 @@ func pollDue(pollers []scheduledPoller, sweepNumber int) []scheduledPoller {
 			if !isRegistered {
 				continue
 			}
-			scheduled.dueSweep = sweepNumber + int(delay/sweepInterval)
+			scheduled.dueSweep = sweepNumber + int(delay/SweepInterval)
 		}
 		remaining = append(remaining, scheduled)
 	}
