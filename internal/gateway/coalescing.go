@@ -1,44 +1,86 @@
 package gateway
 
 import (
+	"fmt"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/config"
+	"lengthwise/internal/transport"
+	"lengthwise/internal/upstream"
 )
 
 const (
+	kindCPUPressure transport.Kind = 128
+
 	// coalescingInterval leaves room for the commit within 250 ms between a long stream's chunks.
 	coalescingInterval = 200 * time.Millisecond
-	// coalescingTokenRate is the number of tokens per second and core at which
-	// relaying them singly takes about a quarter of the CPU.
-	coalescingTokenRate = 8000
+	// coalescingHoldTime keeps coalescing on after a report, because it removes the pressure that caused it.
+	coalescingHoldTime = 5 * time.Minute
+	// pressureReportInterval spaces one replica's reports.
+	pressureReportInterval = 5 * time.Second
+
+	// pressureOperationRate is the number of socket reads and writes per second and
+	// core at which tokens that are handled singly take about a tenth of the CPU.
+	pressureOperationRate = 5000
+	// pressureStallPercent is the share of time in which runnable tasks wait for a CPU (Linux only).
+	// It reveals contention with other processes, and counts from minContendedOperationRate on.
+	pressureStallPercent      = 15
+	minContendedOperationRate = 5000
 )
 
-// updateCoalescing batches the reads of long streams while the replica is under
-// CPU pressure. It measures pressure by the token rate, which, unlike CPU use,
-// does not fall once coalescing is on.
-func (pools *poolSet) updateCoalescing() {
-	threshold := float64(coalescingTokenRate * runtime.GOMAXPROCS(0))
-	if pools.isCoalescing {
-		threshold /= 2
+// coalescingState decides whether long streams are read in batches. The tokens that one
+// replica writes are read by all, so CPU pressure on any replica turns it on everywhere.
+type coalescingState struct {
+	// pressureTime is the arrival time of the last report, or nil.
+	pressureTime   atomic.Pointer[time.Time]
+	lastReportTime time.Time
+}
+
+func (state *coalescingState) handleReport(string, []byte) { state.pressureTime.Store(new(time.Now())) }
+
+func (replica *replica) updateCoalescing() {
+	mode, state := replica.config.Streams.Coalescing, &replica.coalescing
+	if mode != config.CoalescingNever && time.Since(state.lastReportTime) >= pressureReportInterval && replica.isUnderCPUPressure() {
+		state.lastReportTime = time.Now()
+		for _, member := range replica.node.GetMembers() {
+			replica.transport.Send(member.Name, kindCPUPressure, nil)
+		}
 	}
-	pools.isCoalescing = pools.coalescing == config.CoalescingAlways ||
-		pools.coalescing != config.CoalescingNever && pools.estimateTokenRate() > threshold
 	var interval time.Duration
-	if pools.isCoalescing {
+	if pressureTime := state.pressureTime.Load(); mode == config.CoalescingAlways ||
+		mode != config.CoalescingNever && pressureTime != nil && time.Since(*pressureTime) < coalescingHoldTime {
 		interval = coalescingInterval
 	}
-	for _, pool := range pools.byModel {
+	for _, pool := range replica.pools.byModel {
 		pool.upstream.SetCoalescing(interval)
 	}
 }
 
-func (pools *poolSet) estimateTokenRate() (tokensPerSecond float64) {
-	for _, pool := range pools.byModel {
+func (replica *replica) isUnderCPUPressure() bool {
+	operationRate := replica.estimateOperationRate()
+	return operationRate > float64(pressureOperationRate*runtime.GOMAXPROCS(0)) ||
+		operationRate > minContendedOperationRate && replica.readCPUStallPercent() > pressureStallPercent
+}
+
+// estimateOperationRate returns the socket reads and writes per second that the streams need without coalescing.
+func (replica *replica) estimateOperationRate() float64 {
+	var readRate, upstreamCount float64
+	for _, pool := range replica.pools.byModel {
 		if status := pool.upstream.GetStatus(); status.TokenInterval > 0 {
-			tokensPerSecond += float64(status.StreamCount) / status.TokenInterval.Seconds()
+			readRate += float64(status.StreamCount) / max(status.TokenInterval, upstream.SweepInterval).Seconds()
+			upstreamCount += float64(status.StreamCount)
 		}
 	}
-	return tokensPerSecond
+	return readRate * (1 + float64(replica.clientAPI.GetStatus().StreamCount)/max(upstreamCount, 1))
+}
+
+// readCPUStallPercent returns 0 where the kernel does not report pressure.
+func (replica *replica) readCPUStallPercent() (percent float64) {
+	if file, err := replica.directory.fs.Open("/proc/pressure/cpu"); err == nil {
+		defer file.Close()
+		_, _ = fmt.Fscanf(file, "some avg10=%f", &percent)
+	}
+	return percent
 }

@@ -32,6 +32,7 @@ func (replica *replica) CheckReady() error {
 }
 
 func (replica *replica) startMonitors() error {
+	replica.transport.HandleMessage(kindCPUPressure, replica.coalescing.handleReport)
 	replica.startWorker(replica.monitorHealth)
 	replica.startWorker(replica.logReadinessChanges)
 	replica.startTopologyMonitors()
@@ -52,7 +53,7 @@ func (replica *replica) monitorHealth(ctx context.Context) {
 		if !replica.isDraining.Load() {
 			replica.node.SetLeadershipEligible(!isDiskFull && !replica.cells.IsIsolated())
 		}
-		replica.pools.updateCoalescing()
+		replica.updateCoalescing()
 	})
 }
 

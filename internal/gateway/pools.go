@@ -18,9 +18,6 @@ import (
 type poolSet struct {
 	models  []string
 	byModel map[string]*pool
-	// coalescing is the value of streams.coalescing.
-	coalescing   string
-	isCoalescing bool
 }
 
 type pool struct {
@@ -34,7 +31,7 @@ type pool struct {
 }
 
 func (replica *replica) openPools() error {
-	replica.pools = &poolSet{byModel: map[string]*pool{}, coalescing: replica.config.Streams.Coalescing}
+	replica.pools = &poolSet{byModel: map[string]*pool{}}
 	for index := range replica.config.Pools {
 		poolConfig := &replica.config.Pools[index]
 		opened, err := replica.openPool(poolConfig)

@@ -41,6 +41,7 @@ type replica struct {
 	clientAPI *api.Server
 
 	topology   topologyState
+	coalescing coalescingState
 	isDraining atomic.Bool
 	// serveErrors receives the result of each HTTP server.
 	serveErrors chan error
@@ -53,7 +54,7 @@ func runReplica(ctx context.Context, options Options, directory dataDirectory) e
 	defer replica.close()
 	steps := []func() error{
 		replica.loadIdentity, replica.openStore, replica.startTelemetry, replica.openPools, replica.openTransport,
-		replica.startReplication, replica.startMonitors, replica.startClientAPI, replica.startAdminAPI,
+		replica.startReplication, replica.startClientAPI, replica.startMonitors, replica.startAdminAPI,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
