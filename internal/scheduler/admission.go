@@ -195,11 +195,14 @@ func (scheduler *Scheduler) computeMaxLongProbability(job *jobRecord) float64 {
 // getRetryKey returns a key that is equal for a refused job and its retry, or 0 if the job has no affinity key.
 func (job *jobRecord) getRetryKey() uint64 { return job.affinityKey * uint64(2*job.promptTokenCount+1) }
 
+func (scheduler *Scheduler) getOfferedLoad() float64 {
+	return scheduler.offeredSlotCount.getValue(scheduler.tokenClock) / float64(scheduler.getCapacity())
+}
+
 // forecastLongCount returns the number of long jobs that a new one will share the slots with. The excess
 // over the long-term mean is discounted once the offered load fits the pool again, because that burst will drain.
 func (scheduler *Scheduler) forecastLongCount() float64 {
-	offeredLoad := scheduler.offeredSlotCount.getValue(scheduler.tokenClock) / float64(scheduler.getCapacity())
-	recovery := min(1, max(minRecovery, (sustainedOverload-offeredLoad)/(sustainedOverload-recoveredLoad)))
+	recovery := min(1, max(minRecovery, (sustainedOverload-scheduler.getOfferedLoad())/(sustainedOverload-recoveredLoad)))
 	return scheduler.demand.longCount - burstAllowance*recovery*max(0, scheduler.demand.longCount-scheduler.meanLongCount)
 }
 
@@ -214,6 +217,8 @@ func (scheduler *Scheduler) computeRetryAfter(reason string, job *jobRecord) tim
 	case ReasonMaxSlowdown, ReasonPinnedSlots:
 		meanDuration := scheduler.demand.longTokens / max(1, scheduler.demand.longCount) * scheduler.getTokenInterval()
 		retryTime, spacing = &scheduler.longRetryTime, job.forecast.longProbability*meanDuration/scheduler.getLongSlotCount()
+		// While arrivals exceed the capacity, there is no room until a part of the backlog has finished.
+		*retryTime = max(*retryTime, scheduler.now+meanDuration*min(1, scheduler.getOfferedLoad()-1))
 	}
 	delay := min(maxRetryAfter, max(0, *retryTime-scheduler.now)+spacing)
 	*retryTime = scheduler.now + delay
