@@ -1,0 +1,68 @@
+# Independent check of the five promises
+
+The repository's tests share their authors' assumptions: its simulated server, its checker, and mostly pools of many slots. A model that
+wrote none of the code therefore checked the built binary as a black box. No person reviewed the results.
+[guarantees.md](../docs/guarantees.md) states the outcome for users.
+
+## Method
+
+A separate Python client, mock server and record checker, kept out of the repository, ran 3 or 5 real replica processes on loopback.
+Each scenario started a cold cluster with the minimal configuration, once with `continuation: auto` and once with `prefill`.
+
+- **Servers:** 1 to 4, with 1 to 4 slots; 0.1 ms to 2.5 s a token; queueing or 429 when full; with and without usage. Each token holds
+  its index and a random value per attempt, so a gap, a duplicate or a rerun shows in the text.
+- **Faults under load:** SIGKILL, SIGTERM and SIGSTOP; all replicas killed; wiped and restored directories, also as part of a stale
+  majority; two-way, one-way and single-link partitions; servers that die, freeze, hang, or end a stream in five wrong ways.
+- **Clients:** with and without keys, concurrent copies of a key, random disconnects, tools, schemas, retries past the connection and
+  buffer limits, and one that never reads.
+- **Checks:** one terminal result, equal on every replica and in a replay; contiguous events and tokens; each attempt's prefix equals
+  the delivered text; a refused request never reaches a server; the start, **as the server saw it**, within `max_wait` plus 0.3 s.
+
+Not covered: power loss (directories were on tmpfs), retention expiry, membership changes, TLS, several cells and real engines.
+`max_wait` was not asserted in scenarios that lose the majority. The 32-core machine had a load average of 40 to 400, so latencies are high.
+
+## Counts
+
+| Commit | Runs | With a violation | Requests | Accepted | Refused | Tokens | Continuations | Replica faults |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 59f0167 | 132 | 15 | 10,400 | 5,938 | 4,441 | 437,110 | 1,923 | 182 |
+| da3e86c | 132 | 10 | 10,201 | 5,753 | 4,416 | 423,305 | 1,970 | 193 |
+| 28ef692 | 134 | 10 | 10,144 | 5,764 | 4,348 | 418,432 | 1,695 | 186 |
+
+No run lost a stored request, skipped or repeated a token, started a generation for a retry, or ran a refused request. At 28ef692 all 20
+runs of repeated faults under load passed, with 2,889 accepted requests. Of 58 keyless requests that got 503, one ran.
+
+## Findings
+
+The defects were in scheduling and timeouts on small or cold pools. None was in replication.
+
+| Finding | Evidence | At 28ef692 |
+| --- | --- | --- |
+| False starts: near the deadline, queued requests preempted each other before reaching a server | Status reported a wait of 2.4 s; the server first saw them after up to 8.6 s (`max_wait: 3s`) | Fixed |
+| A hung or queueing server held a request while another was idle | Start after 9 to 10 s (`max_wait: 3s`) | Fixed: 2 s |
+| An inconclusive probe counted as the request's failure | Preempted replies ended `attempts_exhausted` without a fault | Fixed |
+| Probes took slots that the scheduler did not count | Start after 12 to 15 s at 2.5 s a token | Fixed |
+| Requests were queued behind replies that then began a tool call | 2 of 4 ended `start_timeout` | Fixed |
+| Each resumption got a new protected quantum | 4 slots: short replies' median first token 3.4 s | 0.2 s; waits or refusals remain during the first quantum |
+| A burst of short requests was mostly refused | 8 of 30 accepted; the pool was idle 0.5 s later | 15 of 30 cold, then all |
+| Abandonment was late | 40 s instead of 30 s | Fixed: 31 s |
+| Requests are queued behind replies that then begin to reason | 2 of 4 end `start_timeout` | **Open** |
+| The first token slows from 20 ms to 1.5 s | 7 or 8 of 16 end `start_timeout` (`max_wait: 3s`) | **Open** |
+| The only server hangs | No terminal result within 90 s (`max_wait: 3s`) | **Open** |
+| Thrashing at 200 ms a token, 0.5 s prefill and `max_pause: 3s`, new since admission was relaxed | Over 300 continuations; 14 s replies unfinished 70 s after the load stopped | **Open** |
+| A healthy server that is silent near the deadline loses the attempt | Two attempts from the bare prompt without a fault; the client's stream is right | **Open**; the cost of leaving hung servers early |
+| 429 with free slots just after a replica pauses | Up to 2 of 40 requests | Intermittent; not seen in the last run |
+
+Three apparent violations were the harness's own errors, and were corrected without relaxing a check. A frozen mock recorded an
+abandoned attempt's arrival when it resumed. The checker expected tool calls and reasoning in `output_text`. At da3e86c the checker
+blocked its own peer proxy for over a second, which silenced all links and caused 503s in one run.
+
+## Two corrected tests in `internal/cell`
+
+Both corrections precede the tests' first commit, so the earlier forms were rebuilt with `go test -overlay`. Both are accepted.
+
+- `TestUnreachableSessionDoesNotLeakSlots` samples at 5.5 s instead of 6 s. Slots are blocked at about 5 s, and the documented trial
+  offers one of them a second later, so the old sample sees 2 blocked slots by design. The assertion is still exact, and it fails when
+  blocking, release or expiry is removed from `foreign.go`.
+- The mock's dead server resets its connections at once, as a real process does. With the delayed reset restored,
+  `TestQuarterOfServersFailsAtOnce/dead` passes 50 of 50 runs, so the correction hides no failure of that test.
