@@ -13,6 +13,8 @@ type Verdict struct {
 	// Continuation is ContinuationAuto if the engine does not answer the probe.
 	Continuation string        `json:"continuation"`
 	Age          time.Duration `json:"age"`
+	// Prefill is the time to the first token of a small prompt, or 0. It replaces the sample that a probe would give.
+	Prefill time.Duration `json:"prefill"`
 }
 
 // IsProbing reports whether the pool has no verdict yet. It should then get no new requests: the initial
@@ -37,7 +39,7 @@ func (pool *Pool) StartProbe() { pool.prober.start() }
 // GetVerdict returns false while IsProbing is true. A configured mode has MaxVerdictAge, because it says nothing about the engine.
 func (pool *Pool) GetVerdict() (Verdict, bool) {
 	hasVerdict := !pool.IsProbing()
-	verdict := Verdict{Continuation: pool.prober.getMode(), Age: MaxVerdictAge}
+	verdict := Verdict{Continuation: pool.prober.getMode(), Age: MaxVerdictAge, Prefill: pool.watchdog.getSmallPrefill()}
 	if verdictTime := pool.prober.verdictTime.Load(); verdictTime != nil {
 		verdict.Age = time.Since(*verdictTime)
 	}
@@ -52,6 +54,7 @@ func (pool *Pool) AdoptVerdict(verdict Verdict, replica string) {
 		prober.start()
 	default:
 		prober.stop()
+		pool.watchdog.seedSmallPrefill(verdict.Prefill)
 		prober.verdictTime.CompareAndSwap(nil, new(time.Now().Add(-verdict.Age)))
 		if verdict.Continuation != ContinuationAuto {
 			prober.setMode(verdict.Continuation, "", "verdict of replica "+replica)

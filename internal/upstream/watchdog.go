@@ -151,6 +151,20 @@ func (watchdog *watchdog) computeStallTimeout(stream *streamProgress) time.Durat
 	}
 }
 
+func (watchdog *watchdog) getSmallPrefill() time.Duration {
+	watchdog.mutex.Lock()
+	defer watchdog.mutex.Unlock()
+	return watchdog.speed.prefillBySize[0]
+}
+
+func (watchdog *watchdog) seedSmallPrefill(prefill time.Duration) {
+	watchdog.mutex.Lock()
+	defer watchdog.mutex.Unlock()
+	if prefill > 0 {
+		watchdog.speed.addPrefillSample(0, prefill)
+	}
+}
+
 func (watchdog *watchdog) fillStatus(status *Status) {
 	watchdog.mutex.Lock()
 	defer watchdog.mutex.Unlock()

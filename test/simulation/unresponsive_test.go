@@ -32,6 +32,15 @@ func runConfiguredScript(t *testing.T, serverCount int, configure, script func(c
 
 func enableProbe(c *cluster) { c.config.Pools[0].Continuation = "auto" }
 
+func (c *cluster) restartReplicas() {
+	for _, r := range c.replicas {
+		r.process.terminate()
+		<-r.process.exited
+		r.startProcess()
+		c.requireNoError(waitUntilSuccess(c.checkReady))
+	}
+}
+
 // submitAndDisconnect returns the ID of an accepted stream. An empty idempotencyKey lets it be abandoned.
 func (c *cluster) submitAndDisconnect(prompt string, tokenCount int, idempotencyKey string) string {
 	body := fmt.Sprintf(`{"model":"sim","stream":true,"messages":[{"role":"user","content":%q}],%s}`,
@@ -71,8 +80,9 @@ func TestHungPoolEndsRequestInStartTimeout(t *testing.T) {
 			for _, s := range c.servers {
 				c.requireNoError(s.process.SetFaults(simserver.Faults{Hang: true}))
 			}
+			c.restartReplicas() // The leader then knows the pool's speed only from an adopted verdict.
 			id := c.submitAndDisconnect("a", 4, "a")
-			time.Sleep(90 * time.Second)
+			time.Sleep(70 * time.Second)
 			c.expectState(id, expected)
 		})
 	}
@@ -92,12 +102,7 @@ func TestLongPrefillOnColdPoolRunsOnce(t *testing.T) {
 
 func TestOneProbeServesAllReplicasAndRestarts(t *testing.T) {
 	runConfiguredScript(t, 2, enableProbe, func(c *cluster) {
-		for _, r := range c.replicas {
-			r.process.terminate()
-			<-r.process.exited
-			r.startProcess()
-			c.requireNoError(waitUntilSuccess(c.checkReady))
-		}
+		c.restartReplicas()
 		c.requireNoError(c.attemptLog.GetError())
 		if recordCount := bytes.Count(c.attemptBuffer.Bytes(), []byte("\n")); recordCount != 4 {
 			c.t.Errorf("attempt records: expected the start and end of 2 probe requests, actual %d", recordCount)
