@@ -169,7 +169,9 @@ func (scheduler *Scheduler) canMeetMaxPause(added *demand) bool {
 	if scheduler.dueJobs.Len()+scheduler.criticalResumptions.Len() > 0 && scheduler.demand.unstartedCount > rotatingCount {
 		return false
 	}
-	roundCount := max(minRoundCount, scheduler.getPauseHorizon()/max(scheduler.getQuantumDuration(), scheduler.getMinRoundDuration()))
+	horizon := scheduler.getPauseHorizon()
+	// Rounds below the minimum would spend most of their slot time on prefill.
+	roundCount := min(horizon/scheduler.getMinRoundDuration(), max(minRoundCount, horizon/scheduler.getQuantumDuration()))
 	return float64(excessCount) <= capacitySlack*float64(rotatingCount)*roundCount
 }
 

@@ -230,7 +230,7 @@ func (scheduler *Scheduler) computeCriticalTime(job *jobRecord) seconds {
 // allows for a critical start to take the slot first and keep it until its first token.
 func (scheduler *Scheduler) getPauseHorizon() seconds {
 	horizon := scheduler.subtractMargin(scheduler.options.MaxPause)
-	return max(horizon/2, horizon-scheduler.prefill.duration.value-scheduler.getReleaseDelay())
+	return max(horizon/2, horizon-scheduler.getMinRoundDuration())
 }
 
 // getPauseTarget returns the duration after which a paused job enters stateDue.
