@@ -128,13 +128,15 @@ func (scheduler *Scheduler) canMeetMaxWait(job *jobRecord, added *demand) bool {
 	if scheduler.freeCount > precedingCount || max(minHorizon, scheduler.computeStartBound()) < horizon {
 		return true
 	}
-	if scheduler.prefill.estimateDuration(job.promptTokenCount)+scheduler.getTokenInterval()+progressLatency >= horizon {
+	prefill := scheduler.prefill.estimateDuration(job.promptTokenCount)
+	if prefill+scheduler.getTokenInterval()+progressLatency >= horizon {
 		return false
 	}
 	// A max_wait below one round shortens quanta instead of refusing every job.
 	roundCount := max(1, math.Floor(horizon/scheduler.getRoundDuration()))
 	preemptibleCount := float64(scheduler.getPreemptibleSlotCount() - added.pinnedCount - added.pinnableCount)
-	maxRoundCount := math.Floor(horizon / scheduler.getMinRoundDuration())
+	// The prefill of job exceeds the mean on a cold cell, and when prompts grow.
+	maxRoundCount := math.Floor(horizon / (scheduler.getMinRoundDuration() + max(0, prefill-scheduler.prefill.duration.value)))
 	return float64(precedingCount) < capacitySlack*max(preemptibleCount*roundCount, min(minQueueLength, preemptibleCount*maxRoundCount))
 }
 
