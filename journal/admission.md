@@ -32,6 +32,8 @@ With 30% of the requests not continuable, `overload` gave a p99 of 3.39–3.40, 
 - a prefill cost learned from an assumed token speed, and a speed learned from the last 20 ms of preempted attempts;
 - a stream of bounded requests on one slot that starved due resumptions.
 
+With `-seeds 3000`, no configuration misses `max_wait` or overfills a server. Seed 2322 still fails: a pause of 10.66 s against a bound of 10 s, with the oracle, a 2 s release, 48 KB prompts and 100 ms a token.
+
 Real processes found four more. With a `max_pause` of 3 s on slow servers, paused replies displaced each other after one or two tokens. Admission now counts the prefill of each round; protecting victims for longer as well missed `max_pause` in 3 of 1,000 configurations. Preempting before the first token faked a start. Replies that began a tool call kept slots that admission had counted on. A live change to `fcfs` did the same.
 
 ## Retry-After
