@@ -24,7 +24,8 @@ for the dead one, as documented. Outage rounds now remove only running replicas.
 | bug | found by | fix |
 | --- | --- | --- |
 | A leader committed a start and was cut off before it dispatched. Its successor took the request as started and applied `max_pause`: a wait of 15.9 s against a `max_wait` of 10 s. A dial timeout or a 500 had the same effect. | Promise 5 | A request keeps its start deadline until its first token. |
-| One server freed a slot late, and the cell applied the learned delay to all servers. Requests near their deadline then preempted requests that had no token yet, and each preemption blocked a slot. All 12 slots stayed blocked for 10 s; 7 requests failed and 26 waited too long, some for 28 s. The first guess, a partial partition in the same round, was wrong; `-log-cells` showed the cause. | Errors outside an outage | No preemption before the first token. Admission counts the release delay. |
+| One server freed a slot late, and the cell applied the learned delay to all servers. Requests near their deadline then preempted requests that had no token yet, and each preemption blocked a slot. All 12 slots stayed blocked for 10 s; 7 requests failed and 26 waited too long, some for 28 s. The first guess, a partial partition in the same round, was wrong; `-log-cells` showed the cause. | Errors outside an outage | No preemption before the first token. Admission counts the release delay, and a learned delay applies only to servers that released late. |
+| With a release delay of 1 s, requests near their deadline cut short replies right after their first token. Each cut blocked a slot for longer than the reply would have run. | Seed 34, 5 of 5 runs | A quantum is cut only after the job has generated for the release delay, and admission allows for that. |
 | A deposed leader answered a retry with a result that had been deleted. | Linearizability, 2 of about 150 seeds | A retry reads through a barrier. |
 | A stream stayed on a server that was ejected as slow, at 3 s per token, until the clients' 5-minute timeout. | A fault that never heals | The cell preempts such attempts. |
 | Log truncation right after a failed sync ended the process with a Pebble panic instead of an error message. | A failing disk | No flush follows a failed write. |
@@ -32,10 +33,14 @@ for the dead one, as documented. Outage rounds now remove only running replicas.
 | A keyless submission that its own repetition overtook skipped the duplicate check, so two jobs could run under one ID. | Code review | Commands from peers are always checked. |
 | A 429 could follow an unanswered copy of the same command, which the leader might still accept. | Code review, then a script | That case is a 503. |
 
-Before the first three fixes, 8 of 155 seeds failed. The scheduling fixes were measured only together.
+Before the fixes of the start deadline, the first collapse and the retry, 8 of 155 seeds failed. The scheduling fixes were measured only together.
 No seed lost an accepted request, corrupted a stream or started a second generation.
 
-## Remaining limit
+## Remaining limits
+
+Seed 73 failed in one run with 78 `start_timeout` errors outside an outage, and passed in a rerun. With five queued requests per slot, it loses
+one of four servers and cuts off the cell host. In the rerun about 7 of the remaining 12 slots stayed blocked for seconds, apparently as the deposed leader's.
+An untested guess: deadline preemptions end the trials that would prove them free (`postponeTrial` in `cell.vacateSlot`).
 
 The gateway cannot know whether an attempt without output ever had a slot. Such a request keeps the priority of its start deadline,
 but does not end in `start_timeout`, because that would also fail a long prefill whose server crashed. If no server is left, it waits for one.

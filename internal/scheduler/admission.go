@@ -156,7 +156,7 @@ func (scheduler *Scheduler) getRoundDuration() seconds {
 
 // getMinRoundDuration returns the time in which a slot can start a job, report its first token and be freed again.
 func (scheduler *Scheduler) getMinRoundDuration() seconds {
-	return durationSafetyFactor*(scheduler.prefill.duration.value+scheduler.getTokenInterval()+progressLatency) + scheduler.getReleaseDelay()
+	return max(durationSafetyFactor*(scheduler.prefill.duration.value+scheduler.getTokenInterval()+progressLatency), scheduler.prefill.duration.value+scheduler.getReleaseDelay()+progressLatency) + scheduler.getReleaseDelay()
 }
 
 // canMeetMaxPause reports whether the preemptible slots can give every job a quantum per pause if no job ever ends.

@@ -171,8 +171,20 @@ func (scheduler *Scheduler) selectVictim(headroom int) *jobRecord {
 		return scheduler.yieldingJobs.getFirst()
 	// A resumption spares attempts that are still in prefill, whose key is 0, or no job might ever progress.
 	case supply < scheduler.criticalStarts.Len(), supply < criticalCount && scheduler.protectedJobs.getFirstKey() < 0:
-		return scheduler.protectedJobs.getFirst()
+		return scheduler.selectProtectedVictim()
 	default:
 		return nil
 	}
+}
+
+// selectProtectedVictim spares a job that has generated for less than the release delay, because
+// it probably frees its slot sooner by finishing. See journal/cluster-simulation.md.
+func (scheduler *Scheduler) selectProtectedVictim() *jobRecord {
+	// An engine that frees slots promptly needs up to this many token intervals.
+	const normalReleaseTokenCount = 2
+	job := scheduler.protectedJobs.getFirst()
+	if job == nil || float64(job.tokenCount+normalReleaseTokenCount)*scheduler.getTokenInterval() < scheduler.getReleaseDelay() {
+		return nil
+	}
+	return job
 }
