@@ -2,6 +2,7 @@ package executor
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,7 +14,7 @@ const (
 	// clusterUrgentRate is the number of immediate proposals per second that the
 	// replicas share. Every replica processes every proposal, so above this rate
 	// urgent records are batched too. See journal/token-commit.md.
-	clusterUrgentRate = 3000
+	clusterUrgentRate = 1000
 	urgentBurst       = 8
 )
 
@@ -22,6 +23,8 @@ const (
 type pacer struct {
 	flushAll      func()
 	urgentLimiter *rate.Limiter
+	// sweepCount is the number of sweeps in progress. A flush follows each.
+	sweepCount atomic.Int32
 
 	mutex         sync.Mutex
 	timer         *time.Timer
@@ -47,7 +50,7 @@ func (pacer *pacer) requestUrgentFlush() bool {
 	if pacer.urgentLimiter.Allow() {
 		return true
 	}
-	pacer.scheduleFlush(time.Duration(float64(time.Second) / float64(pacer.urgentLimiter.Limit())))
+	pacer.scheduleFlush(min(batchInterval, time.Duration(float64(time.Second)/float64(pacer.urgentLimiter.Limit()))))
 	return false
 }
 
@@ -56,7 +59,9 @@ func (pacer *pacer) flushAfter(sweep func()) {
 	pacer.mutex.Lock()
 	pacer.lastFlushTime = time.Now()
 	pacer.mutex.Unlock()
+	pacer.sweepCount.Add(1)
 	sweep()
+	pacer.sweepCount.Add(-1)
 	pacer.flush()
 }
 

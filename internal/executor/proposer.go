@@ -62,7 +62,8 @@ func (proposer *proposer) addRecord(record *request.Record, reader string) <-cha
 	batch.records = append(batch.records, record)
 	batch.byteCount += record.SizeVT()
 	batch.addReader(reader)
-	proposer.requestFlush(true)
+	// A result that a sweep has just read shares that sweep's proposal.
+	proposer.requestFlush(record.GetFinish() == nil || proposer.pacer.sweepCount.Load() == 0)
 	return applied
 }
 

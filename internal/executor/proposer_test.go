@@ -85,7 +85,7 @@ func TestProposalRateIsBoundedAndOrderIsKept(t *testing.T) {
 		if !slices.Equal(recorder.listSerials(), expected) {
 			t.Error("expected the records in call order")
 		}
-		if actual, limit := len(recorder.listEntries()), 2*(clusterUrgentRate/20+urgentBurst); actual > limit {
+		if actual, limit := len(recorder.listEntries()), clusterUrgentRate/20+urgentBurst+int(time.Second/batchInterval); actual > limit {
 			t.Errorf("expected at most %d proposals in one second, actual %d", limit, actual)
 		}
 	})
