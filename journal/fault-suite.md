@@ -46,6 +46,13 @@ once each, on a busy machine (`-servers 4 -faults data-empty -fault-duration 40s
 The iterator only moves the threshold, and dropping duplicates removes the feedback. With both, the failing command
 passes its 61 faults, and the slowest recovery takes 6.4 s.
 
+## Finding: old failures extended the first-token timeout
+
+In a passing run one report had a gap of 190 s, of which 163 s on a hung server while other servers were idle. It showed
+only as a slow drain, so the suite now prints the longest gap of any reply. The timeout before an attempt's first token
+rose to the silence limit after two failures, to allow for a long prefill, but the count covered the request's whole
+life. Failures that output followed no longer count. The last permitted attempt still waits for the silence limit.
+
 ## Other observations
 
 - A replica that is cut off from all servers stalled its streams for 2.7 and 3.1 s in two runs. It waits for three
@@ -53,4 +60,8 @@ passes its 61 faults, and the slowest recovery takes 6.4 s.
 - The never-healing fault stalled a stream for up to 3.6 s. It silences replicas and hangs servers at the same moment,
   so one stream can wait for an election and then for a stall timeout.
 - After a burst of reports, the loss of a quarter of the servers made admission refuse up to 78% of all arrivals, short
-  ones included, for `max_slowdown`. The limit on long jobs falls at once, and their number cannot.
+  ones included, for `max_slowdown`. The limit on long jobs falls at once, and their number cannot. With admission
+  changed to keep short-looking requests, `server-kill` refused 0 of 491 instead of 202 of 496
+  (`-seed 6 -faults 'server-|partition-from|preemption' -min-faults 33`).
+- In that second run, with the pool saturated by repeated bursts, interrupted short replies waited 2.2 to 5.2 s for
+  their next attempt. The cause is not established.

@@ -15,6 +15,9 @@ var errPreempted = errors.New("preempted")
 // runAttempt runs the committed open attempt, and commits the result or the attempt's end.
 func (job *job) runAttempt() error {
 	outcome := job.generate()
+	if job.GetTokenCount() > job.view.TokenCount {
+		job.recoveredFailureCount = int(job.view.FailureCount)
+	}
 	job.promptTokenCount = cmp.Or(job.promptTokenCount, outcome.PromptTokenCount)
 	if outcome.Interrupted { // The server frees the slot as late as after a preemption.
 		return job.finish(outcome.Result, request.StopReason_PREEMPTED)
@@ -61,17 +64,18 @@ func (job *job) generate() upstream.Outcome {
 		remainingWait = job.getMaxWait() - job.leader.proposer.measureSince(view.AcceptClock)
 	}
 	return job.pool.Upstream.Generate(ctx, upstream.Attempt{
-		ID:               job.id,
-		Number:           int(view.AttemptCount),
-		Server:           view.GetLastAttempt().Server,
-		Spec:             view.Spec,
-		Output:           view.Output,
-		TokenCount:       view.TokenCount,
-		FailureCount:     int(view.FailureCount),
-		IsLast:           int(view.FailureCount)+1 >= job.pool.MaxAttempts,
-		RemainingWait:    remainingWait,
-		RelocationCount:  job.relocationCount,
-		PromptTokenCount: job.promptTokenCount,
+		ID:                    job.id,
+		Number:                int(view.AttemptCount),
+		Server:                view.GetLastAttempt().Server,
+		Spec:                  view.Spec,
+		Output:                view.Output,
+		TokenCount:            view.TokenCount,
+		FailureCount:          int(view.FailureCount),
+		RecoveredFailureCount: job.recoveredFailureCount,
+		IsLast:                int(view.FailureCount)+1 >= job.pool.MaxAttempts,
+		RemainingWait:         remainingWait,
+		RelocationCount:       job.relocationCount,
+		PromptTokenCount:      job.promptTokenCount,
 	}, &attemptSink{job: job, serial: view.Serial, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0})
 }
 

@@ -41,6 +41,8 @@ type job struct {
 	// view is the committed state as of the job's last record. Only the job's goroutine uses these fields.
 	view         request.View
 	subscription *store.Subscription
+	// recoveredFailureCount counts the failures before the last attempt that produced output.
+	recoveredFailureCount int
 	// attemptError explains why the last attempt ended.
 	attemptError    error
 	relocationCount int
@@ -63,6 +65,9 @@ func (leader *leader) newJob(view request.View, pool *Pool, reader string) *job 
 		isAbandonable: view.IsAbandonable(),
 		done:          make(chan struct{}),
 		attemptError:  errLeadershipLost,
+	}
+	if view.TokenCount > 0 {
+		created.recoveredFailureCount = int(view.FailureCount)
 	}
 	created.tokenCount.Store(int64(view.TokenCount))
 	created.isPinned.Store(view.Pinned || !view.Spec.Continuable)

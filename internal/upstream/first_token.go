@@ -36,14 +36,14 @@ func (watchdog *watchdog) detectFirstTokenStall(stream *streamProgress) error {
 			return fmt.Errorf("%w: no token for %s, and %w", ErrStalled, stream.silence, ErrRelocated)
 		}
 		return nil
-	case watchdog.firstTokenTimeout == 0 && stream.silence > limit && stream.failureCount >= stream.alternativeCount:
+	case watchdog.firstTokenTimeout == 0 && stream.silence > limit && stream.recentFailureCount >= stream.alternativeCount:
 		return fmt.Errorf("%w: no token for %s, so %w", ErrStalled, stream.silence, ErrUnresponsive)
 	default:
 		return fmt.Errorf("%w: no first token for %s", ErrStalled, stream.silence)
 	}
 }
 
-// computeFirstTokenTimeout reaches limit by the third failure, so that a long prefill is repeated at most twice.
+// computeFirstTokenTimeout reaches limit by the third consecutive failure, so that a long prefill is repeated at most twice.
 func (watchdog *watchdog) computeFirstTokenTimeout(stream *streamProgress, limit time.Duration) time.Duration {
 	adaptive := watchdog.speed.computeFirstTokenTimeout(stream.promptTokenCount)
 	switch {
@@ -51,9 +51,9 @@ func (watchdog *watchdog) computeFirstTokenTimeout(stream *streamProgress, limit
 		return watchdog.firstTokenTimeout
 	case stream.isLastAttempt:
 		return limit
-	case stream.alternativeCount > 0 && stream.failureCount < 2:
-		return adaptive << stream.failureCount
-	case stream.failureCount == 0 && watchdog.speed.typicalPrefill > 0: // A retry on the only server helps only if this connection hangs.
+	case stream.alternativeCount > 0 && stream.recentFailureCount < 2:
+		return adaptive << stream.recentFailureCount
+	case stream.recentFailureCount == 0 && watchdog.speed.typicalPrefill > 0: // A retry on the only server helps only if this connection hangs.
 		return max(adaptive, computeInitialTimeout(stream.promptTokenCount))
 	default:
 		return limit

@@ -29,6 +29,8 @@ type Attempt struct {
 	// FailureCount is the number of earlier attempts that ended with SERVER_FAILED.
 	// It extends the timeouts, so that a slow request does not exhaust its attempts.
 	FailureCount int
+	// RecoveredFailureCount is the number of those after which the request produced output again.
+	RecoveredFailureCount int
 	// IsLast is set if a failure would end the request.
 	IsLast bool
 	// RemainingWait is the time left until the start deadline of a request without output.
@@ -111,11 +113,12 @@ func (pool *Pool) runGuardedAttempt(ctx context.Context, attempt Attempt, sink S
 
 func (pool *Pool) newStreamProgress(attempt Attempt, abort context.CancelCauseFunc) *streamProgress {
 	progress := &streamProgress{
-		abort:            abort,
-		promptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
-		failureCount:     attempt.FailureCount,
-		isLastAttempt:    attempt.IsLast,
-		alternativeCount: max(0, len(*pool.servers.Load())-1),
+		abort:              abort,
+		promptTokenCount:   int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
+		failureCount:       attempt.FailureCount,
+		recentFailureCount: attempt.FailureCount - attempt.RecoveredFailureCount,
+		isLastAttempt:      attempt.IsLast,
+		alternativeCount:   max(0, len(*pool.servers.Load())-1),
 	}
 	if attempt.RelocationCount < min(progress.alternativeCount, maxRelocationCount) {
 		progress.remainingWait = attempt.RemainingWait

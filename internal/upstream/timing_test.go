@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lengthwise/internal/memnet"
+	"lengthwise/internal/request"
 )
 
 const virtualServer = "http://server:80"
@@ -142,6 +143,17 @@ func TestSlownessIsNotMistakenForStall(t *testing.T) {
 				state.Spec.PromptTokenCount, state.FailureCount = testCase.promptTokenCount, testCase.failureCount
 				requireSuccess(t, runAtPace(state, testCase.pace))
 			})
+		})
+	}
+}
+
+func TestRecoveredFailuresDoNotExtendFirstTokenTimeout(t *testing.T) {
+	for recoveredCount, expectedReason := range map[int]request.StopReason{0: request.StopReason_FINISHED, 2: request.StopReason_SERVER_FAILED} {
+		synctest.Test(t, func(t *testing.T) {
+			_, runAtPace := startPacedPool(t, Options{}, true)
+			state := newChatRequest(t, "")
+			state.FailureCount, state.RecoveredFailureCount = 2, recoveredCount
+			assertEqual(t, "reason", expectedReason, runAtPace(state, pace{tokenCount: 3, prefill: 15 * time.Second}).Reason)
 		})
 	}
 }

@@ -32,6 +32,8 @@ type streamProgress struct {
 	promptTokenCount int
 	failureCount     int
 	isLastAttempt    bool
+	// recentFailureCount excludes failures that output followed, since they do not suggest a long prefill.
+	recentFailureCount int
 	// alternativeCount is the number of the pool's other servers.
 	alternativeCount int
 	// remainingWait is the time from the attempt's start to the start deadline, or 0 if the stream cannot be relocated.

@@ -52,12 +52,16 @@ func (h *harness) checkHistories() {
 	h.requireNoError(err)
 	v := newVerdict(h)
 	var acceptedCount, continuationCount, retryCount, violationCount int
+	var longestGap checker.Maximum
 	for _, path := range paths {
 		v.Checker = checker.New(&attempts, checker.Options{FaultsInjected: true, Outages: v.outages})
 		h.requireNoError(history.ReadFiles([]string{path}, v))
 		result := v.BuildResult()
 		if result.CountViolations()+result.UnloggedCount > 0 {
 			h.t.Errorf("%s, started at %s:\n%s", filepath.Base(path), v.runStartTime.Format(time.StampMilli), result)
+		}
+		if result.LongestGap.Duration > longestGap.Duration {
+			longestGap = result.LongestGap
 		}
 		acceptedCount += result.AcceptedCount
 		continuationCount += result.ContinuationCount
@@ -66,6 +70,7 @@ func (h *harness) checkHistories() {
 	}
 	h.t.Logf("%d faults, %d accepted requests, %d continuations, %d retries, %d broken promises, %d errors outside an outage\n%s",
 		len(h.injections), acceptedCount, continuationCount, retryCount, violationCount, v.unexpectedErrorCount, v.formatTable())
+	h.t.Logf("longest gap in any reply, pauses included: %s", longestGap)
 	for message, count := range v.refusalCounts {
 		h.t.Logf("%d refusals: %s", count, message)
 	}
