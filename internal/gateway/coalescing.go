@@ -7,13 +7,10 @@ import (
 	"time"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/transport"
 	"lengthwise/internal/upstream"
 )
 
 const (
-	kindCPUPressure transport.Kind = 128
-
 	// coalescingInterval leaves room for the commit within 250 ms between a long stream's chunks.
 	coalescingInterval = 200 * time.Millisecond
 	// coalescingHoldTime keeps coalescing on after a report, because it removes the pressure that caused it.

@@ -5,14 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
-	"lengthwise/internal/transport"
 	"lengthwise/internal/upstream"
-)
-
-const (
-	// The payload of kindVerdictRequest is a model name, and that of kindVerdict a verdictMessage.
-	kindVerdictRequest transport.Kind = 128 + iota
-	kindVerdict
 )
 
 const (

@@ -103,18 +103,25 @@ func (t *Transport) GetName() string { return t.name }
 // HandleMessage registers the handler of a message kind. It runs on the sender's
 // reader goroutine, must not block, and owns the payload. Messages without a handler are dropped.
 func (t *Transport) HandleMessage(kind Kind, handler func(from string, payload []byte)) {
-	t.messageHandlers[kind].Store(&handler)
+	registerHandler(&t.messageHandlers[kind], kind, handler)
 }
 
 // HandleCall registers the handler of a call kind. Each call runs on its own
 // goroutine; ctx ends when the caller abandons the call or disconnects.
 func (t *Transport) HandleCall(kind Kind, handler func(ctx context.Context, from string, payload []byte) ([]byte, error)) {
-	t.callHandlers[kind].Store(&handler)
+	registerHandler(&t.callHandlers[kind], kind, handler)
 }
 
 // HandleStream registers the handler of a stream kind. The stream is closed when the handler returns.
 func (t *Transport) HandleStream(kind Kind, handler func(from string, stream net.Conn)) {
-	t.streamHandlers[kind].Store(&handler)
+	registerHandler(&t.streamHandlers[kind], kind, handler)
+}
+
+// registerHandler panics on a second registration, which would take the messages of the first handler.
+func registerHandler[Handler any](slot *atomic.Pointer[Handler], kind Kind, handler Handler) {
+	if !slot.CompareAndSwap(nil, &handler) {
+		panic(fmt.Sprintf("transport: kind=%d already has a handler", kind))
+	}
 }
 
 // Start accepts connections and dials the peers.

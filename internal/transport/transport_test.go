@@ -271,3 +271,13 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestSecondHandlerOfOneKindPanics(t *testing.T) {
+	replica := startReplica(t, memnet.New(memnet.Options{}), "a", "")
+	defer func() {
+		if recover() == nil {
+			t.Errorf("second HandleCall with kind=%d: expected a panic, actual none", kindEcho)
+		}
+	}()
+	replica.HandleCall(kindEcho, echoPayload)
+}

@@ -1,0 +1,10 @@
+package gateway
+
+import "lengthwise/internal/transport"
+
+// The kinds of the messages between the gateways of two replicas.
+const (
+	kindVerdictRequest transport.Kind = 128 + iota // a model name
+	kindVerdict                                    // a verdictMessage
+	kindCPUPressure                                // no payload
+)
