@@ -178,7 +178,7 @@ func TestIsolation(t *testing.T) {
 			runCluster(t, clusterOptions{serverCount: 40, slotCount: 4}, func(t *testing.T, cluster *testCluster) {
 				affected := cluster.getCellShard(1)
 				testCase.injectFault(cluster, formatReplicaName(affected))
-				time.Sleep(3 * time.Second)
+				time.Sleep(2300 * time.Millisecond)
 				for index, replica := range cluster.replicas {
 					expectEqual(t, "IsIsolated of "+replica.GetName(), testCase.isIsolated && index == affected, replica.service.IsIsolated())
 				}

@@ -19,6 +19,8 @@ const (
 	sampleInterval = 500 * time.Millisecond
 	sampleTimeout  = 750 * time.Millisecond
 	sampleSize     = 16
+	// recheckTimeout applies to servers that a peer has just reached.
+	recheckTimeout = 250 * time.Millisecond
 )
 
 // isolationState holds the evidence that this replica, unlike its peers, is cut off.
@@ -63,7 +65,9 @@ func (service *Service) sampleServers() {
 	isCutOff := len(failing) > reachedCount && service.countServersReachedByPeer(failing) > reachedCount
 	if isCutOff && !wasCutOff {
 		// The servers may have started between the local check and the peer's.
-		isCutOff = 2*len(service.findFailingServers(service.ctx, failing)) > len(failing)
+		ctx, cancel := context.WithTimeout(service.ctx, recheckTimeout)
+		defer cancel()
+		isCutOff = 2*len(service.findFailingServers(ctx, failing)) > len(failing)
 	}
 	if service.isolation.isCutOffFromServers.Swap(isCutOff) != isCutOff {
 		service.options.Logger.Warn("reachability of generation servers changed", "isolated", isCutOff)
