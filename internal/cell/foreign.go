@@ -69,12 +69,28 @@ func (foreign *foreignSlots) limitSlotCount(maxCount int, now time.Time) {
 	}
 }
 
-func (foreign *foreignSlots) advanceTimers(now time.Time) {
+// advanceTimers expires slots and starts a due trial. With isUrgent, the backoff is at most minSlotTrialDelay.
+func (foreign *foreignSlots) advanceTimers(now time.Time, isUrgent bool) {
+	if isUrgent && foreign.trialDelay > minSlotTrialDelay {
+		foreign.trialTime, foreign.trialDelay = foreign.trialTime.Add(minSlotTrialDelay-foreign.trialDelay), minSlotTrialDelay
+	}
 	foreign.slots = slices.DeleteFunc(foreign.slots, func(slot foreignSlot) bool { return !now.Before(slot.expireTime) })
 	if len(foreign.slots) == 0 {
 		foreign.trialSlotCount = 0
 	} else if !now.Before(foreign.trialTime) {
 		foreign.trialSlotCount = max(1, foreign.trialSlotCount)
+	}
+}
+
+// updateSlotTrial handles the end of job's attempt on an overcommitted server, which leaves the trial without proof.
+// Behind a standing queue, attempts are too short to overlap, so no trial would ever pass. The same
+// turnover bounds the wait of a request that the server queues, so the trial widens instead.
+func (cell *cell) updateSlotTrial(job *job, reason request.StopReason) {
+	foreign := &job.server.foreign
+	if !job.progressTime.IsZero() && reason != request.StopReason_LEADER_CHANGED && cell.scheduler.HasStandingQueue() {
+		foreign.trialSlotCount = min(foreign.trialSlotCount+1, len(foreign.slots))
+	} else {
+		foreign.postponeTrial(cell.now)
 	}
 }
 

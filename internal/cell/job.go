@@ -109,15 +109,23 @@ func (cell *cell) applyTicketUpdate(job *job, update *TicketUpdate) {
 	case TicketUpdate_PIN:
 		cell.pinJob(job)
 	case TicketUpdate_REQUEUE:
-		if reason == request.StopReason_SERVER_FAILED && job.ticket.HasFailed && job.progressTime.IsZero() {
-			cell.delayedRetries = append(cell.delayedRetries, delayedRetry{job.id, cell.now.Add(retryDelay)})
-		} else {
-			cell.scheduler.Requeue(job.id, reason, cell.now)
-		}
-		cell.vacateSlot(job, reason)
+		cell.requeueJob(job, reason)
 	case TicketUpdate_RELEASE:
 		cell.removeJob(job, reason)
 	}
+}
+
+func (cell *cell) requeueJob(job *job, reason request.StopReason) {
+	switch {
+	case reason == request.StopReason_SERVER_FAILED && job.ticket.HasFailed && job.progressTime.IsZero():
+		cell.delayedRetries = append(cell.delayedRetries, delayedRetry{job.id, cell.now.Add(retryDelay)})
+	case reason == request.StopReason_SERVER_BUSY && job.server != nil && job.server.isOvercommitted():
+		// SERVER_BUSY would make the scheduler attribute the refused trial to a late release.
+		cell.scheduler.Requeue(job.id, request.StopReason_SERVER_FAILED, cell.now)
+	default:
+		cell.scheduler.Requeue(job.id, reason, cell.now)
+	}
+	cell.vacateSlot(job, reason)
 }
 
 func (cell *cell) pinJob(job *job) {
@@ -157,9 +165,9 @@ func (cell *cell) vacateSlot(job *job, reason request.StopReason) {
 	if server == nil {
 		return
 	}
-	isOvercommitted := server.foreign.trialSlotCount > 0 && server.getFreeSlotCount() < 0
+	isOvercommitted := server.isOvercommitted()
 	if isOvercommitted {
-		server.foreign.postponeTrial(cell.now)
+		cell.updateSlotTrial(job, reason)
 	}
 	// A job that got no token from an overcommitted server says nothing about the server's health.
 	if server.isOwned && (!isOvercommitted || !job.progressTime.IsZero() || server.trialJob == job) {

@@ -71,6 +71,11 @@ func (server *server) getFreeSlotCount() int {
 	return server.Slots - server.runningCount - len(server.foreign.slots)
 }
 
+// isOvercommitted reports whether a trial of foreign slots is running.
+func (server *server) isOvercommitted() bool {
+	return server.foreign.trialSlotCount > 0 && server.getFreeSlotCount() < 0
+}
+
 func (server *server) computeCapacity(now time.Time) capacity {
 	foreignCount := server.foreign.getBlockedCount()
 	slotCount := 0
@@ -119,8 +124,9 @@ func (cell *cell) countServers(matches func(*server) bool) int {
 // checkServers runs the timers of all servers.
 func (cell *cell) checkServers() {
 	cell.trialCandidates = cell.trialCandidates[:0]
+	isUrgent := cell.scheduler.HasStandingQueue()
 	for url, server := range cell.servers {
-		server.foreign.advanceTimers(cell.now)
+		server.foreign.advanceTimers(cell.now, isUrgent)
 		if server.isOwned {
 			cell.advanceHealth(server)
 			cell.startDueCheck(server)

@@ -17,6 +17,9 @@ const (
 	burstAllowance = 0.45
 	// capacitySlack is the fraction of the slots that admission counts on; the rest allows for a failure.
 	capacitySlack = 0.9
+	// queueSlack replaces capacitySlack for a queue of several rounds. That queue must still start in time
+	// if a quarter of the servers fail and a replica's failover takes a third of max_wait.
+	queueSlack = 0.5
 	// minRoundCount is the least number of resumptions per slot and max_pause that admission counts on:
 	// a short max_pause shortens the quantum instead of ruling out preemption.
 	minRoundCount = 2
@@ -137,7 +140,9 @@ func (scheduler *Scheduler) canMeetMaxWait(job *jobRecord, added *demand) bool {
 	preemptibleCount := float64(scheduler.getPreemptibleSlotCount() - added.pinnedCount - added.pinnableCount)
 	// The prefill of job exceeds the mean on a cold cell, and when prompts grow.
 	maxRoundCount := math.Floor(horizon / (scheduler.getMinRoundDuration() + max(0, prefill-scheduler.prefill.duration.value)))
-	return float64(precedingCount) < capacitySlack*max(preemptibleCount*roundCount, min(minQueueLength, preemptibleCount*maxRoundCount))
+	forecastLimit := capacitySlack * max(preemptibleCount*roundCount, min(minQueueLength, preemptibleCount*maxRoundCount))
+	failureLimit := preemptibleCount * max(capacitySlack, queueSlack*maxRoundCount)
+	return float64(precedingCount) < min(forecastLimit, failureLimit)
 }
 
 func (scheduler *Scheduler) getPreemptibleSlotCount() int {

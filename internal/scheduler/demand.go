@@ -51,6 +51,10 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 	if job.state == statePaused {
 		result.pausedWork = min(work, horizon, scheduler.getPauseHorizon()/minRoundCount)
 	} else {
+		if job.server == nil {
+			// A low token limit must not admit a queue that leaves no slack for a failure.
+			work = max(work, min(work+progressLatency, scheduler.getMinRoundDuration())*capacitySlack/queueSlack)
+		}
 		result.committedWork = min(work, horizon)
 	}
 	policy := scheduler.options.Policy

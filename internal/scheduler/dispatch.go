@@ -149,11 +149,11 @@ func (scheduler *Scheduler) selectWaitingJob(headroom int) *jobRecord {
 	}
 }
 
-// hasStandingQueue reports whether arrivals alone keep the slots busy. Long jobs then keep their whole quanta, so that they progress.
-func (scheduler *Scheduler) hasStandingQueue() bool {
+// HasStandingQueue reports whether arrivals alone keep the slots busy. Long jobs then keep their whole quanta, so that they progress.
+func (scheduler *Scheduler) HasStandingQueue() bool {
 	const standingWait seconds = 1
 	oldest := scheduler.queuedByDeadline.getFirst()
-	return oldest != nil && scheduler.now-oldest.waitStartTime > standingWait
+	return scheduler.criticalStarts.Len() > 0 || oldest != nil && scheduler.now-oldest.waitStartTime > standingWait
 }
 
 // selectVictim returns the next job to preempt, or nil if enough slots are free or about to be.
@@ -167,7 +167,7 @@ func (scheduler *Scheduler) selectVictim(headroom int) *jobRecord {
 	switch {
 	case scheduler.victims.Len() > 0 && supply < criticalCount+queuedCount+scheduler.dueJobs.Len()+headroom:
 		return scheduler.victims.getFirst()
-	case scheduler.yieldingJobs.Len() > 0 && (supply < criticalCount || supply < criticalCount+queuedCount && !scheduler.hasStandingQueue()):
+	case scheduler.yieldingJobs.Len() > 0 && (supply < criticalCount || supply < criticalCount+queuedCount && !scheduler.HasStandingQueue()):
 		return scheduler.yieldingJobs.getFirst()
 	// A resumption spares attempts that are still in prefill, whose key is 0, or no job might ever progress.
 	case supply < scheduler.criticalStarts.Len(), supply < criticalCount && scheduler.protectedJobs.getFirstKey() < 0:

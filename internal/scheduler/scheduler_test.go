@@ -287,9 +287,10 @@ func TestQueueAdmittedAfterFastRepliesStartsInTimeWhenAllAreLong(t *testing.T) {
 	f.Schedule(f.now)
 	f.generateTokens(5, 100)
 	f.Finish(100, request.StopReason_FINISHED, f.now)
-	for id := range JobID(30) {
+	for id := range JobID(28) {
 		f.admitJobs(10, id)
 	}
+	f.checkAdmission(buildJob(28, 10), ReasonMaxWait)
 	var running []JobID
 	for deadline := f.now.Add(DefaultMaxWait); f.now.Before(deadline); f.generateTokens(8, running...) {
 		decisions := f.Schedule(f.now)
