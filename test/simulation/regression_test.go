@@ -3,7 +3,6 @@ package simulation
 import (
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"lengthwise/internal/descriptor"
@@ -11,13 +10,7 @@ import (
 
 // runScript calls script on an idle cluster of three replicas and one shard.
 func runScript(t *testing.T, script func(c *cluster, leader, follower *replica)) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, settings{
-			Seed: 1, ReplicaCount: 3, ShardCount: 1, ServerCount: 4, SlotCount: 4,
-			TimeScale: 1, Engine: "plain", NetworkLatency: time.Millisecond,
-		}, &operationLog{})
-		defer c.stopAll()
-		c.startAll()
+	runConfiguredScript(t, 4, func(c *cluster) { c.SlotCount = 4; c.config = c.buildConfig() }, func(c *cluster) {
 		random := newRandom(c.Seed)
 		leader := c.claimReplica(c.findTarget(shardLeader, random), random)
 		script(c, leader, c.claimReplica(nil, random))

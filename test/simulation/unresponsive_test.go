@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,8 @@ import (
 
 // runConfiguredScript calls configure before, and script after, the start of three replicas and serverCount servers.
 func runConfiguredScript(t *testing.T, serverCount int, configure, script func(c *cluster)) {
+	// With several threads, the race detector of Go 1.26 can crash on the timers of a synctest bubble.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, settings{
 			Seed: 1, ReplicaCount: 3, ShardCount: 1, ServerCount: serverCount, SlotCount: 2,
