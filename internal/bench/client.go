@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/history"
+	"lengthwise/internal/timing"
 )
 
 const (
@@ -41,7 +42,7 @@ type client struct {
 }
 
 func (client *client) run(ctx context.Context) {
-	for sleepUntil(ctx, client.sendTime.Add(-preparationTime)) {
+	for timing.SleepUntil(ctx, client.sendTime.Add(-preparationTime)) {
 		if client.getTarget().hasFailedRecently() {
 			client.switchTarget()
 		}
@@ -128,7 +129,7 @@ func (client *client) handleStream(ctx context.Context, exchange *history.Exchan
 		client.requestID = cmp.Or(client.requestID, exchange.RequestId)
 	}
 	if client.stopReadingDuration > 0 {
-		sleepUntil(ctx, time.Now().Add(client.stopReadingDuration))
+		timing.Sleep(ctx, client.stopReadingDuration)
 		client.stopReadingDuration, response.connection.socket.lastReadTime = 0, time.Now()
 	}
 	previousEventID := client.stream.lastEventID

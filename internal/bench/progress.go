@@ -9,6 +9,7 @@ import (
 
 	"lengthwise/internal/history"
 	"lengthwise/internal/report"
+	"lengthwise/internal/timing"
 	"lengthwise/internal/workload"
 )
 
@@ -96,7 +97,7 @@ func (runner *runner) findPhaseName(elapsed time.Duration) string {
 
 func (runner *runner) reportProgress(ctx context.Context) {
 	interval := runner.options.ProgressInterval
-	for elapsed := interval; sleepUntil(ctx, runner.startTime.Add(elapsed)); elapsed += interval {
+	for elapsed := interval; timing.SleepUntil(ctx, runner.startTime.Add(elapsed)); elapsed += interval {
 		snapshot := runner.progress.takeSnapshot(interval)
 		snapshot.Elapsed, snapshot.ArrivalDuration = elapsed, runner.generator.GetDuration()
 		snapshot.Phase = runner.findPhaseName(elapsed)

@@ -9,6 +9,7 @@ import (
 
 	"lengthwise/internal/history"
 	"lengthwise/internal/simserver"
+	"lengthwise/internal/timing"
 	"lengthwise/internal/workload"
 )
 
@@ -108,7 +109,7 @@ func (runner *runner) sendArrivals(ctx context.Context, abort context.CancelCaus
 		if arrival.Index%runner.options.PartitionCount != runner.options.PartitionIndex {
 			continue
 		}
-		if !sleepUntil(ctx, runner.startTime.Add(arrival.Offset-preparationTime)) {
+		if !timing.SleepUntil(ctx, runner.startTime.Add(arrival.Offset-preparationTime)) {
 			return
 		}
 		runner.progress.countArrival()
@@ -135,19 +136,8 @@ func (runner *runner) recordRequest(request *history.Request) error {
 // waitForSendTime sleeps until sendTime, precisely unless the clock may be virtual.
 func (runner *runner) waitForSendTime(ctx context.Context, sendTime time.Time) {
 	const preciseInterval = 5 * time.Millisecond
-	if runner.options.Dial == nil && sleepUntil(ctx, sendTime.Add(-preciseInterval)) {
+	if runner.options.Dial == nil && timing.SleepUntil(ctx, sendTime.Add(-preciseInterval)) {
 		sleepPrecisely(sendTime)
 	}
-	sleepUntil(ctx, sendTime)
-}
-
-// sleepUntil returns false if ctx has ended.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	if duration := time.Until(deadline); duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	timing.SleepUntil(ctx, sendTime)
 }

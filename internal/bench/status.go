@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/history"
+	"lengthwise/internal/timing"
 )
 
 // CheckReachable returns an error unless at least one URL answers a request for its models and accepts the API key.
@@ -43,7 +44,7 @@ func CheckReachable(ctx context.Context, options Options) error {
 // readStatus reads the stored result from a replica other than the one that served the stream.
 func (client *client) readStatus(ctx context.Context, requestID string) *history.StatusRead {
 	client.resetRetries()
-	for client.scheduleRetry() && sleepUntil(ctx, client.sendTime) {
+	for client.scheduleRetry() && timing.SleepUntil(ctx, client.sendTime) {
 		statusCode, body, err := client.getTarget().fetchResource(ctx, requestsPath+url.PathEscape(requestID), client.runner.options.SilenceTimeout)
 		if err != nil || statusCode >= http.StatusInternalServerError {
 			client.getTarget().recordFailure()

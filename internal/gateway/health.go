@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/admin"
+	"lengthwise/internal/timing"
 )
 
 const (
@@ -43,7 +44,7 @@ func (replica *replica) startMonitors() error {
 // monitorHealth keeps leadership and new work away from a replica that cannot serve them.
 func (replica *replica) monitorHealth(ctx context.Context) {
 	wasDiskFull := false
-	repeatUntilDone(ctx, healthInterval, func() {
+	timing.RunNowAndPeriodically(ctx, healthInterval, func() {
 		isDiskFull := replica.GetDiskStatus().IsFull
 		if isDiskFull != wasDiskFull {
 			replica.options.Logger.Warn("free disk space crossed limits.min_free_disk", "refusing_requests", isDiskFull)
@@ -59,7 +60,7 @@ func (replica *replica) monitorHealth(ctx context.Context) {
 
 func (replica *replica) logReadinessChanges(ctx context.Context) {
 	wasReady := false
-	repeatUntilDone(ctx, time.Second, func() {
+	timing.RunNowAndPeriodically(ctx, time.Second, func() {
 		err := replica.CheckReady()
 		switch {
 		case err == nil && !wasReady:
@@ -79,16 +80,4 @@ func (replica *replica) GetDiskStatus() admin.DiskStatus {
 	}
 	minFreeBytes := cmp.Or(uint64(replica.config.Limits.MinFreeDisk), min(defaultMinFreeDisk, usage.TotalBytes/4))
 	return admin.DiskStatus{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, IsFull: usage.AvailBytes < minFreeBytes}
-}
-
-// repeatUntilDone calls step now and after each interval until ctx ends.
-func repeatUntilDone(ctx context.Context, interval time.Duration, step func()) {
-	for ticks := time.Tick(interval); ; {
-		step()
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
 	"lengthwise/internal/settings"
+	"lengthwise/internal/timing"
 )
 
 const (
@@ -52,12 +53,12 @@ func (replica *replica) configureTopology() {
 
 func (replica *replica) startTopologyMonitors() {
 	replica.startWorker(func(ctx context.Context) {
-		repeatUntilDone(ctx, settingsInterval, func() { replica.updateTopology(replica.loadSettings) })
+		timing.RunNowAndPeriodically(ctx, settingsInterval, func() { replica.updateTopology(replica.loadSettings) })
 	})
 	for index, pool := range replica.config.Pools {
 		if pool.HasDiscovery() {
 			replica.startWorker(func(ctx context.Context) {
-				repeatUntilDone(ctx, discoveryInterval, func() { replica.refreshServers(ctx, index) })
+				timing.RunNowAndPeriodically(ctx, discoveryInterval, func() { replica.refreshServers(ctx, index) })
 			})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"lengthwise/internal/timing"
 	"lengthwise/internal/upstream"
 )
 
@@ -26,7 +27,7 @@ func (replica *replica) startVerdictExchange() {
 	replica.startWorker(func(ctx context.Context) {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		repeatUntilDone(ctx, verdictInterval, func() {
+		timing.RunNowAndPeriodically(ctx, verdictInterval, func() {
 			if replica.requestVerdicts(); !replica.pools.isProbing() {
 				stop()
 			}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"lengthwise/internal/timing"
 )
 
 // A handshake has four steps. Both ends send a plaintext preamble (magic, version,
@@ -79,7 +81,7 @@ func (t *Transport) acceptConnections() {
 			return
 		default:
 			t.logger.Warn("cannot accept peer connection", "error", err)
-			sleep(t.ctx, maxRedialDelay)
+			timing.Sleep(t.ctx, maxRedialDelay)
 		}
 	}
 }

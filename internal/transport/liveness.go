@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"lengthwise/internal/timing"
 )
 
 // Silence is counted in ticks that the local process has executed, not in elapsed
@@ -90,7 +92,7 @@ func (t *Transport) monitorPeers() {
 		for _, p := range *t.peers.Load() {
 			p.checkLiveness()
 		}
-		sleep(t.ctx, tickInterval)
+		timing.Sleep(t.ctx, tickInterval)
 	}
 }
 

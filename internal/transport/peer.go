@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"lengthwise/internal/timing"
+
 	"golang.org/x/time/rate"
 )
 
@@ -79,7 +81,7 @@ func (p *peer) send(message frame) bool {
 // maintainConnection dials whenever the peer has no usable connection.
 func (p *peer) maintainConnection() {
 	if p.transport.name > p.name {
-		sleep(p.ctx, secondaryDialDelay)
+		timing.Sleep(p.ctx, secondaryDialDelay)
 	}
 	for p.ctx.Err() == nil {
 		for delay := minRedialDelay; p.needsConnection(); delay = min(2*delay, maxRedialDelay) {
@@ -87,7 +89,7 @@ func (p *peer) maintainConnection() {
 			if p.needsConnection() {
 				p.waitForRedial(time.After(delay))
 			} else {
-				sleep(p.ctx, minRedialDelay)
+				timing.Sleep(p.ctx, minRedialDelay)
 			}
 		}
 		p.waitForRedial(nil)
@@ -187,11 +189,4 @@ func (p *peer) publishStateLocked(state PeerState) {
 	}
 	p.transport.logger.Info("peer state changed", "peer", p.name, "state", state.String())
 	p.transport.notifier.publish(p.name, state)
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }
