@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lengthwise/internal/replication/schema"
+	"lengthwise/internal/transport"
 )
 
 func (n *Node) setIdentity(identity *schema.Identity) {
@@ -34,7 +35,7 @@ func (n *Node) foundClusterIfAgreed() {
 	n.adoptIdentity(&schema.Identity{ClusterId: generateID(), Founders: founders})
 	n.options.Logger.Info("founded cluster", "members", listNames(founders))
 	for _, member := range founders.Members[1:] {
-		n.sendControlMessage(n.getPeer(member.Name), kindReport, mustMarshal(n.buildReport()))
+		n.sendControlMessage(n.getPeer(member.Name), kindReport, transport.MustMarshal(n.buildReport()))
 	}
 }
 

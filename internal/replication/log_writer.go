@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lengthwise/internal/replication/schema"
+	"lengthwise/internal/transport"
 )
 
 // logWrite is the output of one event loop iteration: records, and the
@@ -23,17 +24,6 @@ type logWrite struct {
 // recordWriter syncs records. Tests wrap the diskLog to delay or fail writes.
 type recordWriter interface{ writeRecords([]record) error }
 
-type marshaler interface{ MarshalVT() ([]byte, error) }
-
-// mustMarshal encodes a schema message. The generated encoders have no failure path.
-func mustMarshal(message marshaler) []byte {
-	encoded, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return encoded
-}
-
 // queueRecord adds a record to this iteration's atomic write and returns its sequence.
 func (n *Node) queueRecord(header, body []byte) uint64 {
 	n.lastSequence++
@@ -43,13 +33,13 @@ func (n *Node) queueRecord(header, body []byte) uint64 {
 }
 
 func (n *Node) queueReplicaRecord() {
-	n.queueRecord([]byte{formatVersion, recordReplica}, mustMarshal(&schema.ReplicaRecord{
+	n.queueRecord([]byte{formatVersion, recordReplica}, transport.MustMarshal(&schema.ReplicaRecord{
 		Name: n.options.Name, ShardCount: uint32(len(n.shards)), Identity: n.identity, ForcedMembers: n.options.ForceMembers,
 	}))
 }
 
 func (s *shard) queueShardRecord() {
-	s.node.queueRecord([]byte{formatVersion, recordShard}, mustMarshal(&schema.ShardRecord{
+	s.node.queueRecord([]byte{formatVersion, recordShard}, transport.MustMarshal(&schema.ShardRecord{
 		Shard: uint32(s.number), Term: s.log.term, Vote: s.log.vote, Commit: min(s.log.commit, s.log.getLastIndex()),
 		Base: s.log.base, Initialized: s.log.initialized, DiscardsEntries: len(s.log.locations) == 0,
 	}))

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"lengthwise/internal/replication/schema"
+	"lengthwise/internal/transport"
 )
 
 // reservedRaftID belongs to no replica.
@@ -74,7 +75,7 @@ func buildConfState(membership *schema.Membership) *raftpb.ConfState {
 // encodeMembershipEntry stores the complete membership. The entry type makes
 // Raft allow only one unapplied change at a time.
 func encodeMembershipEntry(membership *schema.Membership) *raftpb.Entry {
-	entryType, data, err := raftpb.MarshalConfChange(&raftpb.ConfChange{Context: mustMarshal(membership)})
+	entryType, data, err := raftpb.MarshalConfChange(&raftpb.ConfChange{Context: transport.MustMarshal(membership)})
 	if err != nil {
 		panic(err) // ConfChange has no required fields.
 	}

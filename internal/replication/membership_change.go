@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lengthwise/internal/replication/schema"
+	"lengthwise/internal/transport"
 )
 
 // A membership change is decided in shard 0. The leader of every other shard
@@ -78,7 +79,7 @@ func (n *Node) requestChange(change *schema.MembershipChange) error {
 		return nil
 	}
 	if p := n.peers[n.shards[0].leaderID]; p != nil {
-		n.sendControlMessage(p, kindMembershipChange, mustMarshal(change))
+		n.sendControlMessage(p, kindMembershipChange, transport.MustMarshal(change))
 	} else {
 		n.proposeChange(change)
 	}

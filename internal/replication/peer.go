@@ -90,7 +90,7 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 	n.recordEnvelope(p, header)
 	switch {
 	case kind == kindPoll:
-		n.sendControlMessage(p, kindReport, mustMarshal(n.buildReport()))
+		n.sendControlMessage(p, kindReport, transport.MustMarshal(n.buildReport()))
 	case header.echoIncarnation != n.incarnation:
 		// The sender still assumes the log that this replica had before its start.
 		n.scheduleBatch(p)

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lengthwise/internal/replication/schema"
+	"lengthwise/internal/transport"
 )
 
 const (
@@ -122,7 +123,7 @@ func (s *shard) sendSnapshot(ctx context.Context, recipient string, term uint64)
 }
 
 func writeSnapshot(chunks *chunkWriter, header *schema.SnapshotHeader, snapshot Snapshot) error {
-	if err := chunks.writeChunk(mustMarshal(header)); err != nil {
+	if err := chunks.writeChunk(transport.MustMarshal(header)); err != nil {
 		return err
 	}
 	buffered := bufio.NewWriterSize(chunks, maxChunkBytes)
