@@ -120,9 +120,6 @@ type Options struct {
 	ForceMembers []string
 }
 
-// DefaultShardCount is the shard count of a cluster that configures none.
-const DefaultShardCount = 20
-
 // Status is a snapshot of a node's state and counters.
 type Status struct {
 	// ClusterID is empty until the replica has founded or joined a cluster.
@@ -141,7 +138,6 @@ type Status struct {
 	SentMessageCount      uint64
 	SentBatchCount        uint64
 	LeaderChangeCount     uint64
-	SentSnapshotCount     uint64
 	ReceivedSnapshotCount uint64
 }
 

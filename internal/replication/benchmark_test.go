@@ -40,7 +40,7 @@ type benchmarkCluster struct {
 	nodes     []*Node
 	startTime time.Time
 	latencies chan time.Duration
-	leaders   [DefaultShardCount]*Node
+	leaders   [productionShardCount]*Node
 }
 
 func (*benchmarkCluster) OnLeadershipAcquired(int, uint64) {}
@@ -75,7 +75,7 @@ func (c *benchmarkCluster) startNode(b *testing.B, options Options, listener net
 	requireSuccess(b, err)
 	b.Cleanup(options.Transport.Close)
 	options.LogRetentionBytes = 256 << 20 // so that a short run includes truncation
-	for range DefaultShardCount {
+	for range productionShardCount {
 		options.StateMachines = append(options.StateMachines, &latencyRecorder{startTime: c.startTime})
 	}
 	node, err := Open(options)
@@ -180,8 +180,8 @@ func measureLoad(b *testing.B, replicaCount, size int) {
 	}
 	initialTotals, startTime, count := c.readTotals(b), time.Now(), 0
 	for ; b.Loop(); count++ {
-		time.Sleep(time.Duration(count)*10*time.Millisecond/DefaultShardCount - time.Since(startTime))
-		c.proposeEntry(count%DefaultShardCount, size, nil)
+		time.Sleep(time.Duration(count)*10*time.Millisecond/productionShardCount - time.Since(startTime))
+		c.proposeEntry(count%productionShardCount, size, nil)
 	}
 	var latencies []time.Duration
 	for timeout := time.After(time.Minute); len(latencies) < count; {

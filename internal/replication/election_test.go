@@ -10,6 +10,9 @@ import (
 	"lengthwise/internal/memnet"
 )
 
+// productionShardCount is the default of the configuration key shards.
+const productionShardCount = 20
+
 func (c *testCluster) requireWithin(description string, actual, limit time.Duration) {
 	c.t.Helper()
 	c.t.Logf("%s took %s of virtual time", description, actual)
@@ -21,7 +24,7 @@ func (c *testCluster) requireWithin(description string, actual, limit time.Durat
 func TestFoundingSpreadsLeadersEvenly(t *testing.T) {
 	for _, replicaCount := range []int{1, 2, 5, 20} {
 		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
-			runWithStoppedCluster(t, clusterOptions{replicaCount: replicaCount, shardCount: DefaultShardCount}, func(c *testCluster) {
+			runWithStoppedCluster(t, clusterOptions{replicaCount: replicaCount, shardCount: productionShardCount}, func(c *testCluster) {
 				startReplicas(c.replicas...)
 				c.requireWithin("founding", c.waitUntilBalanced(), time.Second)
 				c.requireProgress(c.replicas...)

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lengthwise/internal/replication/schema"
+	"lengthwise/internal/timing"
 	"lengthwise/internal/transport"
 )
 
@@ -37,10 +38,7 @@ func (s *shard) startSnapshotTransfer(id, term uint64) {
 		if err := s.sendSnapshot(ctx, p.name, term); err != nil {
 			status = raft.SnapshotFailure
 			s.logger.Info("snapshot transfer failed", "peer", p.name, "error", err)
-			select {
-			case <-time.After(snapshotRetryDelay):
-			case <-ctx.Done():
-			}
+			timing.Sleep(ctx, snapshotRetryDelay)
 		}
 		n.postFunction(func() {
 			delete(s.snapshotRecipients, id)
@@ -115,11 +113,7 @@ func (s *shard) sendSnapshot(ctx context.Context, recipient string, term uint64)
 	if err := writeSnapshot(newChunkWriter(ctx, connection), header, snapshot); err != nil {
 		return err
 	}
-	if err := readConfirmation(connection); err != nil {
-		return err
-	}
-	n.counters.sentSnapshots.Add(1)
-	return nil
+	return readConfirmation(connection)
 }
 
 func writeSnapshot(chunks *chunkWriter, header *schema.SnapshotHeader, snapshot Snapshot) error {

@@ -20,11 +20,11 @@ type publishedState struct {
 }
 
 type counters struct {
-	logBytes, syncDuration           atomic.Int64
-	syncs, writtenBytes              atomic.Uint64
-	sentMessages, sentBatches        atomic.Uint64
-	leaderChanges                    atomic.Uint64
-	sentSnapshots, receivedSnapshots atomic.Uint64
+	logBytes, syncDuration    atomic.Int64
+	syncs, writtenBytes       atomic.Uint64
+	sentMessages, sentBatches atomic.Uint64
+	leaderChanges             atomic.Uint64
+	receivedSnapshots         atomic.Uint64
 }
 
 func (c *counters) addSync(records []record, duration time.Duration) {
@@ -49,7 +49,6 @@ func (n *Node) GetStatus() Status {
 		SentMessageCount:      n.counters.sentMessages.Load(),
 		SentBatchCount:        n.counters.sentBatches.Load(),
 		LeaderChangeCount:     n.counters.leaderChanges.Load(),
-		SentSnapshotCount:     n.counters.sentSnapshots.Load(),
 		ReceivedSnapshotCount: n.counters.receivedSnapshots.Load(),
 	}
 	if clusterID := n.clusterID.Load(); clusterID != 0 {

@@ -21,8 +21,6 @@ type Options struct {
 	WarmUp time.Duration
 	// End is the offset at which the measured period ends. The default is the end of the run.
 	End time.Duration
-	// SeriesInterval is the width of one Point. The default is 5 s.
-	SeriesInterval time.Duration
 	// MaxPause and MaxSlowdown are the gateway's configured bounds. The defaults are 60 s and 3.
 	MaxPause    time.Duration
 	MaxSlowdown float64
@@ -58,10 +56,14 @@ type intervalValues struct {
 // NewCollector returns an empty collector.
 func NewCollector(options Options) *Collector {
 	options.TimeScale = cmp.Or(options.TimeScale, 1)
-	options.SeriesInterval = cmp.Or(options.SeriesInterval, time.Duration(float64(5*time.Second)/options.TimeScale))
 	options.MaxPause = cmp.Or(options.MaxPause, time.Duration(float64(time.Minute)/options.TimeScale))
 	options.MaxSlowdown = cmp.Or(options.MaxSlowdown, 3)
 	return &Collector{options: options}
+}
+
+// getSeriesInterval returns the width of one Point.
+func (options *Options) getSeriesInterval() time.Duration {
+	return time.Duration(float64(5*time.Second) / options.TimeScale)
 }
 
 func (options *Options) isOverload() bool {
@@ -108,7 +110,7 @@ func (collector *Collector) Add(sample Sample) {
 }
 
 func (collector *Collector) getInterval(offset time.Duration) *intervalValues {
-	index := int(max(0, offset) / collector.options.SeriesInterval)
+	index := int(max(0, offset) / collector.options.getSeriesInterval())
 	for len(collector.intervals) <= index {
 		collector.intervals = append(collector.intervals, intervalValues{})
 	}
@@ -152,7 +154,7 @@ func (collector *Collector) BuildReport(evidence Evidence) *Report {
 		figures.Slowdown = SummarizeValues(values.slowdowns)
 		figures.LongestPause = SummarizeValues(values.pauses)
 	}
-	seconds := options.SeriesInterval.Seconds()
+	seconds := options.getSeriesInterval().Seconds()
 	for index, interval := range collector.intervals {
 		counts := interval.outcomeCounts
 		report.Series = append(report.Series, Point{

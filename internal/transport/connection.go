@@ -54,7 +54,6 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	size, err := c.socket.Read(buffer)
 	if size > 0 {
 		c.received.Store(true)
-		c.peer.receivedByteCount.Add(uint64(size))
 	}
 	return size, err
 }

@@ -40,10 +40,10 @@ func (state PeerState) String() string { return [...]string{"silent", "connected
 
 // PeerStatus holds the state and cumulative counters of one peer.
 type PeerStatus struct {
-	Name, Address                    string
-	State                            PeerState
-	SentByteCount, ReceivedByteCount uint64
-	WriteCount, DroppedMessageCount  uint64
+	Name                            string
+	State                           PeerState
+	SentByteCount                   uint64
+	WriteCount, DroppedMessageCount uint64
 }
 
 // GetPeerState returns the state of a peer: Connected for the local name, Silent for an unknown one.
@@ -62,9 +62,9 @@ func (t *Transport) GetStatus() []PeerStatus {
 	var statuses []PeerStatus
 	for name, p := range *t.peers.Load() {
 		statuses = append(statuses, PeerStatus{
-			Name: name, Address: p.getAddress(), State: p.getState(),
-			SentByteCount: p.sentByteCount.Load(), ReceivedByteCount: p.receivedByteCount.Load(),
-			WriteCount: p.writeCount.Load(), DroppedMessageCount: p.droppedMessageCount.Load(),
+			Name: name, State: p.getState(),
+			SentByteCount: p.sentByteCount.Load(),
+			WriteCount:    p.writeCount.Load(), DroppedMessageCount: p.droppedMessageCount.Load(),
 		})
 	}
 	slices.SortFunc(statuses, func(left, right PeerStatus) int { return cmp.Compare(left.Name, right.Name) })

@@ -31,7 +31,7 @@ type peer struct {
 	redial       chan struct{}
 	rejectionLog rate.Sometimes
 
-	sentByteCount, receivedByteCount, writeCount, droppedMessageCount atomic.Uint64
+	sentByteCount, writeCount, droppedMessageCount atomic.Uint64
 
 	mutex      sync.Mutex // Guards the following fields. The atomic ones may be read without it.
 	connection atomic.Pointer[connection]
