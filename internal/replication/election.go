@@ -36,7 +36,7 @@ func orderVoters(voters []uint64, shard int) []uint64 {
 
 func (n *Node) computeFlags() uint64 {
 	flags := uint64(flagEligible | flagCurrent)
-	if n.mustTransferLeadership() || n.diskMonitor.checkSlow(n.now) || n.isRecovering() {
+	if n.mustTransferLeadership() || n.diskMonitor.isSlow(n.now) || n.isRecovering() {
 		flags &^= flagEligible
 	}
 	if slices.ContainsFunc(n.shards, func(s *shard) bool { return !s.published.current.Load() }) {
