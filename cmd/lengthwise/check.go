@@ -1,15 +1,14 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"lengthwise/internal/checker"
+	"lengthwise/internal/report"
 )
 
 func init() { rootCommand.AddCommand(newCheckCommand()) }
@@ -64,10 +63,7 @@ func runCheck(command *cobra.Command, paths []string, values checkFlags) error {
 	}
 	fmt.Fprintln(command.OutOrStdout(), result)
 	err = errors.Join(result.Report.WriteTable(command.OutOrStdout()), result.Report.WriteFiles("", values.htmlPath), result.Err())
-	if values.jsonPath != "" {
-		encoded, encodeErr := json.MarshalIndent(result, "", "  ")
-		err = errors.Join(err, encodeErr, os.WriteFile(values.jsonPath, append(encoded, '\n'), 0o644))
-	}
+	err = errors.Join(err, report.WriteJSONFile(values.jsonPath, result))
 	if values.requireGuards && !result.Report.MeetsGuards() {
 		err = errors.Join(err, errors.New("a guard failed"))
 	}

@@ -1,8 +1,6 @@
 package report
 
 import (
-	"encoding/json"
-	"io"
 	"slices"
 )
 
@@ -72,11 +70,4 @@ func (report *Report) GetClass(class Class) *ClassFigures {
 // MeetsGuards reports whether every evaluated guard holds.
 func (report *Report) MeetsGuards() bool {
 	return !slices.ContainsFunc(report.Guards, func(guard Guard) bool { return !guard.Passed })
-}
-
-// WriteJSON writes the report as indented JSON.
-func (report *Report) WriteJSON(writer io.Writer) error {
-	encoder := json.NewEncoder(writer)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(report)
 }

@@ -96,7 +96,7 @@ func TestEachGuardFails(t *testing.T) {
 
 func TestInfiniteWaitSurvivesJSONAndTable(t *testing.T) {
 	var encoded, table bytes.Buffer
-	if err := buildReport(Options{}, Evidence{}, Sample{Outcome: Failed}).WriteJSON(&encoded); err != nil {
+	if err := json.NewEncoder(&encoded).Encode(buildReport(Options{}, Evidence{}, Sample{Outcome: Failed})); err != nil {
 		t.Fatal(err)
 	}
 	var decoded Report
