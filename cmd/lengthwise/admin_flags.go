@@ -53,10 +53,3 @@ func addOperatorAction(command *cobra.Command, timeout time.Duration, action fun
 	}
 	return command
 }
-
-// newCommandGroup returns a parent that, unlike cobra's default, fails on an unknown subcommand.
-func newCommandGroup(name, description string, children ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(group *cobra.Command, _ []string) error { return group.Help() }}
-	group.AddCommand(children...)
-	return group
-}

@@ -9,9 +9,7 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{Use: "config", Short: "Work with the configuration file"}
-	command.AddCommand(newConfigValidateCommand())
-	rootCommand.AddCommand(command)
+	rootCommand.AddCommand(newCommandGroup("config", "Work with the configuration file", newConfigValidateCommand()))
 }
 
 func newConfigValidateCommand() *cobra.Command {

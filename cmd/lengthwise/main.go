@@ -28,3 +28,10 @@ func main() {
 		os.Exit(1)
 	}
 }
+
+// newCommandGroup returns a parent that, unlike cobra's default, fails on an unknown subcommand.
+func newCommandGroup(name, description string, children ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(group *cobra.Command, _ []string) error { return group.Help() }}
+	group.AddCommand(children...)
+	return group
+}
