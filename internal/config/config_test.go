@@ -118,6 +118,7 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		{minimalFile + "    scheduler: {predictor: x}", "8: pools[0].scheduler.predictor: unknown value"},
 		{minimalFile + "limits: {max_body_bytes: 8 parsecs}", "8: limits.max_body_bytes: expected a positive size"},
 		{minimalFile + "limits: {max_body_bytes: 1e30}", "8: limits.max_body_bytes: expected a positive size"},
+		{minimalFile + "limits: {max_body_bytes: 64MiB}", "8: limits.max_body_bytes: expected at most 32MiB, found 64MiB"},
 		{minimalFile + "shards: 1\nshards: 2", "9: shards: key is already set on line 8"},
 		{minimalFile + "    scheduler: {load_view_delay: 1s}", "8: pools[0].scheduler.load_view_delay: applies to all pools"},
 		{minimalFile + "shards: 1000", "8: shards: expected 1 to 256"},

@@ -10,6 +10,8 @@ import (
 const (
 	maxShardCount = 256
 	maxSlotCount  = 65536
+	// maxBodySize keeps a request within one log entry (replication.MaxProposalBytes).
+	maxBodySize ByteSize = 32 << 20
 )
 
 var (
@@ -22,6 +24,9 @@ func (d *document) validateConfig(config *Config) {
 	d.validateReplicas(config.Replicas)
 	if config.ShardCount > maxShardCount {
 		d.reportError("shards", "expected 1 to %d, found %d", maxShardCount, config.ShardCount)
+	}
+	if size := config.Limits.MaxBodyBytes; size > maxBodySize {
+		d.reportError("limits.max_body_bytes", "expected at most %s, found %s", maxBodySize, size)
 	}
 	d.validateScheduler("scheduler", &config.Scheduler)
 	d.validateKeyPair("tls", config.TLS.CertFile, config.TLS.KeyFile)
