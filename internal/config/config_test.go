@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lengthwise/internal/testutil"
 )
 
 const minimalFile = `replicas:
@@ -30,13 +32,6 @@ func parseValidText(t *testing.T, text string) *Config {
 
 func editMinimalFile(old, replacement string) string {
 	return strings.ReplaceAll(minimalFile, old, replacement)
-}
-
-func checkErrorContains(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("expected an error containing %q, actual %v", expected, err)
-	}
 }
 
 func checkEqual[T any](t *testing.T, name string, expected, actual T) {
@@ -142,7 +137,7 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		_, err := Parse("test.yaml", []byte(testCase.text))
-		checkErrorContains(t, err, "test.yaml:"+testCase.expected)
+		testutil.ExpectErrorContains(t, err, "test.yaml:"+testCase.expected)
 	}
 }
 
@@ -157,7 +152,7 @@ func TestLoadResolvesPathsAgainstFileDirectory(t *testing.T) {
 
 func TestLoadRefusesOversizedFile(t *testing.T) {
 	_, err := Load(writeTestFile(t, "large.yaml", strings.Repeat(" ", int(maxFileSize)+1)))
-	checkErrorContains(t, err, "exceeds the size limit of 16MiB")
+	testutil.ExpectErrorContains(t, err, "exceeds the size limit of 16MiB")
 }
 
 func TestCheckFilesNamesInvalidFile(t *testing.T) {
@@ -167,7 +162,7 @@ func TestCheckFilesNamesInvalidFile(t *testing.T) {
 		"scheduler: {predictor_model: PATH}",
 	} {
 		config := parseValidText(t, minimalFile+strings.ReplaceAll(section, "PATH", path))
-		checkErrorContains(t, config.CheckFiles(), path)
+		testutil.ExpectErrorContains(t, config.CheckFiles(), path)
 	}
 }
 

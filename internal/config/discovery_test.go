@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"testing"
+
+	"lengthwise/internal/testutil"
 )
 
 func TestNormalizeServerURL(t *testing.T) {
@@ -51,6 +53,6 @@ func TestDiscoverServersFailsIfAnySourceFails(t *testing.T) {
 		_, err := pool.DiscoverServers(t.Context(), func(context.Context, string) ([]string, error) {
 			return nil, errors.New("no such host")
 		})
-		checkErrorContains(t, err, expected)
+		testutil.ExpectErrorContains(t, err, expected)
 	}
 }

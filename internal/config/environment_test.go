@@ -3,6 +3,8 @@ package config
 import (
 	"strings"
 	"testing"
+
+	"lengthwise/internal/testutil"
 )
 
 func TestLoadSecretsParsesAPIKeys(t *testing.T) {
@@ -42,7 +44,7 @@ func TestSecretsAreRequiredOffLoopback(t *testing.T) {
 		if err = testCase.secrets.CheckListeners(replica); testCase.expectedVariable == "" {
 			checkEqual(t, "CheckListeners error for "+replica.Listen, nil, err)
 		} else {
-			checkErrorContains(t, err, testCase.expectedVariable)
+			testutil.ExpectErrorContains(t, err, testCase.expectedVariable)
 		}
 	}
 }
@@ -50,9 +52,9 @@ func TestSecretsAreRequiredOffLoopback(t *testing.T) {
 func TestStartupErrorsNameTheCause(t *testing.T) {
 	config := parseValidText(t, minimalFile+"    api_key_env: ENGINE_KEY\n")
 	_, err := config.FindReplica("gw9")
-	checkErrorContains(t, err, "expected one of gw1, gw2")
+	testutil.ExpectErrorContains(t, err, "expected one of gw1, gw2")
 	_, err = config.Replicas[0].BindAddresses("127.0.0.1:80")
-	checkErrorContains(t, err, "without a port")
+	testutil.ExpectErrorContains(t, err, "without a port")
 	_, err = config.Pools[0].LoadAPIKey(func(string) string { return "" })
-	checkErrorContains(t, err, "ENGINE_KEY is unset")
+	testutil.ExpectErrorContains(t, err, "ENGINE_KEY is unset")
 }

@@ -9,23 +9,18 @@ import (
 	"os"
 	"testing"
 	"time"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"lengthwise/internal/testutil"
+)
 
 func connectPair(t *testing.T) (local, remote net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	local, err = net.Dial("tcp", listener.Addr().String())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	remote, err = listener.Accept()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _, _ = local.Close(), remote.Close() })
 	return local, remote
 }
@@ -48,15 +43,15 @@ func TestTryReadSeesDataWhileWakeupsAreSuppressed(t *testing.T) {
 		t.Errorf("without data: expected os.ErrDeadlineExceeded, actual %v", err)
 	}
 	_, err := io.WriteString(remote, "token")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if text, err := pollUntilResult(conn); text != "token" {
 		t.Errorf(`expected "token", actual %q and %v`, text, err)
 	}
-	requireNoError(t, remote.Close())
+	testutil.RequireNoError(t, remote.Close())
 	if _, err := pollUntilResult(conn); !errors.Is(err, io.EOF) {
 		t.Errorf("after the peer closed: expected io.EOF, actual %v", err)
 	}
-	requireNoError(t, local.Close())
+	testutil.RequireNoError(t, local.Close())
 	if _, err := pollUntilResult(conn); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("after Close: expected net.ErrClosed, actual %v", err)
 	}
@@ -68,7 +63,7 @@ func TestDeferredWritesKeepTheirOrder(t *testing.T) {
 	var expected bytes.Buffer
 	writeBlock := func() {
 		_, err := io.CopyN(io.MultiWriter(conn, &expected), random, 9973)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	// Nobody reads yet, so a blocking write would never return.
 	for conn.StartDeferring(); !conn.HasBacklog(); {
@@ -82,9 +77,9 @@ func TestDeferredWritesKeepTheirOrder(t *testing.T) {
 	for range 100 {
 		writeBlock()
 	}
-	requireNoError(t, conn.StopDeferring())
+	testutil.RequireNoError(t, conn.StopDeferring())
 	writeBlock()
-	requireNoError(t, conn.CloseWrite())
+	testutil.RequireNoError(t, conn.CloseWrite())
 	if actual := <-received; !bytes.Equal(actual, expected.Bytes()) {
 		t.Errorf("expected the %d written bytes in order, actual %d other bytes", expected.Len(), len(actual))
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"lengthwise/internal/testutil"
 )
 
 // observeReply reports a reply as the gateway does.
@@ -40,8 +42,8 @@ func TestLearningFollowsDrift(t *testing.T) {
 			observeReply(predictor, drifting, drawLength(random, reportShare))
 			observeReply(predictor, stable, drawLength(random, 0))
 		}
-		checkInRange(t, "drifting prompt", predictor.Predict(drifting).ComputeSurvival(1000), reportShare-0.2, reportShare+0.2)
-		checkInRange(t, "stable prompt", predictor.Predict(stable).ComputeSurvival(1000), 0, 0.02)
+		testutil.ExpectInRange(t, "drifting prompt", reportShare-0.2, reportShare+0.2, predictor.Predict(drifting).ComputeSurvival(1000))
+		testutil.ExpectInRange(t, "stable prompt", 0, 0.02, predictor.Predict(stable).ComputeSurvival(1000))
 	}
 }
 
@@ -60,7 +62,7 @@ func TestRunningRepliesCountBeforeAnyFinishes(t *testing.T) {
 	for _, observation := range slices.Concat(observationsByTime...) {
 		predictor.Observe(input, observation)
 	}
-	checkInRange(t, "survival at 1,000 tokens", predictor.Predict(input).ComputeSurvival(1000), 0.15, 0.45)
+	testutil.ExpectInRange(t, "survival at 1,000 tokens", 0.15, 0.45, predictor.Predict(input).ComputeSurvival(1000))
 }
 
 func TestCutRepliesDoNotShortenPredictions(t *testing.T) {
@@ -72,7 +74,7 @@ func TestCutRepliesDoNotShortenPredictions(t *testing.T) {
 			predictor.Observe(input, cancelled)
 		}
 	}
-	checkInRange(t, "survival at 1,000 tokens", predictor.Predict(input).ComputeSurvival(1000), 0.95, 1)
+	testutil.ExpectInRange(t, "survival at 1,000 tokens", 0.95, 1, predictor.Predict(input).ComputeSurvival(1000))
 }
 
 func TestContextSeparatesIdenticalPrompts(t *testing.T) {
@@ -88,8 +90,8 @@ func TestContextSeparatesIdenticalPrompts(t *testing.T) {
 			index := random.IntN(2)
 			observeReply(predictor, inputs[index], drawLength(random, float64(index)))
 		}
-		checkInRange(t, name+" with short replies", predictor.Predict(inputs[0]).ComputeSurvival(1000), 0, 0.05)
-		checkInRange(t, name+" with reports", predictor.Predict(inputs[1]).ComputeSurvival(1000), 0.7, 1)
+		testutil.ExpectInRange(t, name+" with short replies", 0, 0.05, predictor.Predict(inputs[0]).ComputeSurvival(1000))
+		testutil.ExpectInRange(t, name+" with reports", 0.7, 1, predictor.Predict(inputs[1]).ComputeSurvival(1000))
 	}
 }
 
@@ -101,7 +103,7 @@ func TestMostlyRefusedClassIsRelearnedFromItsAdmittedShare(t *testing.T) {
 			observeReply(predictor, input, drawLength(random, 0))
 		}
 	}
-	checkInRange(t, "survival at 1,000 tokens", predictor.Predict(input).ComputeSurvival(1000), 0, 0.05)
+	testutil.ExpectInRange(t, "survival at 1,000 tokens", 0, 0.05, predictor.Predict(input).ComputeSurvival(1000))
 }
 
 func TestUnobservedNGramsDecay(t *testing.T) {
@@ -111,14 +113,14 @@ func TestUnobservedNGramsDecay(t *testing.T) {
 	for range 200 {
 		model.learnOnline(&features{}, exposure{})
 	}
-	checkInRange(t, "weight after the rotation has passed its row", float64(weight.load()), 0.89, 0.91)
+	testutil.ExpectInRange(t, "weight after the rotation has passed its row", 0.89, 0.91, float64(weight.load()))
 }
 
 func TestCollidingUserDoesNotInheritHistory(t *testing.T) {
 	users := new(userTable)
 	users.recordObservation(&Input{UserKey: 1}, Observation{TokenCount: 5000, Finished: true})
-	checkInRange(t, "own reply count", float64(users.getHistory(1).replyCount), 1, 1)
-	checkInRange(t, "colliding user's reply count", float64(users.getHistory(1+userSlotCount).replyCount), 0, 0)
+	testutil.ExpectInRange(t, "own reply count", 1, 1, float64(users.getHistory(1).replyCount))
+	testutil.ExpectInRange(t, "colliding user's reply count", 0, 0, float64(users.getHistory(1+userSlotCount).replyCount))
 }
 
 func TestObservationsCoverEachIntervalOnce(t *testing.T) {

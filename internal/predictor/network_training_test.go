@@ -3,6 +3,8 @@ package predictor
 import (
 	"slices"
 	"testing"
+
+	"lengthwise/internal/testutil"
 )
 
 // A model may ignore a stated size. No weights can fit such a reply through anchorScore, so
@@ -13,5 +15,5 @@ func TestTrainingConvergesWhenRepliesIgnoreStatedSize(t *testing.T) {
 		{Input: Input{Prompt: shortPrompt}, TokenCount: 20, Finished: true},
 	}, 500)
 	trained := trainNetwork(t.Context(), buildNetworkSamples(examples), nil, 1)
-	checkInRange(t, "largest embedding weight", float64(trained.EmbeddingScale*127), 0, 5)
+	testutil.ExpectInRange(t, "largest embedding weight", 0, 5, float64(trained.EmbeddingScale*127))
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -23,14 +25,6 @@ func newTestPredictor(t testing.TB, options Options) *Predictor {
 	return predictor
 }
 
-func checkInRange(t *testing.T, name string, actual, minimum, maximum float64) {
-	t.Helper()
-	t.Logf("%s: %.4g", name, actual)
-	if math.IsNaN(actual) || actual < minimum || actual > maximum {
-		t.Errorf("%s: expected %g to %g, actual %g", name, minimum, maximum, actual)
-	}
-}
-
 func TestVariantsOrderShortRepliesAndReports(t *testing.T) {
 	testCases := []struct {
 		variant, prompt  string
@@ -45,7 +39,7 @@ func TestVariantsOrderShortRepliesAndReports(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		median := newTestPredictor(t, Options{Variant: testCase.variant}).Predict(Input{Prompt: testCase.prompt}).ComputeMedian()
-		checkInRange(t, testCase.variant+" median of "+testCase.prompt, median, testCase.minimum, testCase.maximum)
+		testutil.ExpectInRange(t, testCase.variant+" median of "+testCase.prompt, testCase.minimum, testCase.maximum, median)
 	}
 }
 
@@ -58,7 +52,7 @@ func TestEmbeddedModelRanksPromptsWithoutStatedSize(t *testing.T) {
 		"Write a detailed step-by-step guide on how to plan and start a vegetable garden.",
 	} {
 		median := predictor.Predict(Input{Prompt: prompt}).ComputeMedian()
-		checkInRange(t, "median of "+prompt, median, 1.5*previous, 1000)
+		testutil.ExpectInRange(t, "median of "+prompt, 1.5*previous, 1000, median)
 		previous = median
 	}
 }
@@ -71,22 +65,25 @@ func TestNewRefusesUnknownVariant(t *testing.T) {
 
 func TestTokenLimitTruncatesDistribution(t *testing.T) {
 	distribution := newTestPredictor(t, Options{}).Predict(Input{Prompt: reportPrompt, MaxTokenCount: 256})
-	checkInRange(t, "survival below the limit", distribution.ComputeSurvival(192), 0.9, 1)
-	checkInRange(t, "survival at the limit", distribution.ComputeSurvival(256), 0, 0)
+	testutil.ExpectInRange(t, "survival below the limit", 0.9, 1, distribution.ComputeSurvival(192))
+	testutil.ExpectInRange(t, "survival at the limit", 0, 0, distribution.ComputeSurvival(256))
 }
 
 func TestSizeStatedAfterLongDocumentIsFound(t *testing.T) {
 	input := Input{Prompt: strings.Repeat(usualPrompt+"\n\n", 500) + reportPrompt}
-	checkInRange(t, "median", newTestPredictor(t, Options{}).Predict(input).ComputeMedian(), 1000, 9000)
+	testutil.ExpectInRange(t, "median", 1000, 9000, newTestPredictor(t, Options{}).Predict(input).ComputeMedian())
 }
 
 func TestPredictAndObserveDoNotAllocate(t *testing.T) {
 	predictor := newTestPredictor(t, Options{})
 	input := Input{Prompt: usualPrompt, SystemPrompt: "Be brief.", PreviousReplyTokenCounts: []int{5}, UserKey: 1}
-	checkInRange(t, "allocations", testing.AllocsPerRun(100, func() {
-		predictor.Predict(input)
-		predictor.Observe(input, Observation{TokenCount: 50, Finished: true})
-	}), 0, 0)
+	testutil.ExpectInRange(t, "allocations",
+
+		0, 0, testing.AllocsPerRun(100, func() {
+			predictor.Predict(input)
+			predictor.Observe(input, Observation{TokenCount: 50, Finished: true})
+		}))
+
 }
 
 func TestNextObservationPoint(t *testing.T) {
@@ -99,12 +96,12 @@ func TestNextObservationPoint(t *testing.T) {
 
 func TestDistributionStatistics(t *testing.T) {
 	distribution := Distribution{1, 1, 1, 0.5} // Uniform from 32 to 64 tokens.
-	checkInRange(t, "median", distribution.ComputeMedian(), 48, 48)
-	checkInRange(t, "mean", distribution.ComputeMean(), 48, 48)
-	checkInRange(t, "quantile 0", distribution.ComputeQuantile(0), 32, 32)
-	checkInRange(t, "quantile 1", distribution.ComputeQuantile(1), 64, 64)
+	testutil.ExpectInRange(t, "median", 48, 48, distribution.ComputeMedian())
+	testutil.ExpectInRange(t, "mean", 48, 48, distribution.ComputeMean())
+	testutil.ExpectInRange(t, "quantile 0", 32, 32, distribution.ComputeQuantile(0))
+	testutil.ExpectInRange(t, "quantile 1", 64, 64, distribution.ComputeQuantile(1))
 	for tokenCount, expected := range map[int]float64{-1: 1, 40: 0.75, math.MaxInt: 0} {
-		checkInRange(t, "survival", distribution.ComputeSurvival(tokenCount), expected, expected)
+		testutil.ExpectInRange(t, "survival", expected, expected, distribution.ComputeSurvival(tokenCount))
 	}
 }
 

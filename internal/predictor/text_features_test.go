@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lengthwise/internal/testutil"
 )
 
 func extractTextFeatures(prompt string) *textFeatures {
@@ -39,7 +41,7 @@ func TestStatedSizes(t *testing.T) {
 		"Cut my 900 word essay to 100 words":        150,
 		"List 3000 cities. Use your own words.":     0,
 	} {
-		checkInRange(t, prompt, float64(extractTextFeatures(prompt).statedTokenCount), expected-0.5, expected+0.5)
+		testutil.ExpectInRange(t, prompt, expected-0.5, expected+0.5, float64(extractTextFeatures(prompt).statedTokenCount))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/testutil"
 	"lengthwise/internal/transport"
 )
 
@@ -52,7 +53,7 @@ func startBenchmarkCluster(b *testing.B, replicaCount int) *benchmarkCluster {
 	var listeners []net.Listener
 	for index := range replicaCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireSuccess(b, err)
+		testutil.RequireNoError(b, err)
 		listeners = append(listeners, listener)
 		members = append(members, Member{Name: fmt.Sprintf("replica%02d", index), PeerAddress: listener.Addr().String()})
 	}
@@ -72,15 +73,15 @@ func startBenchmarkCluster(b *testing.B, replicaCount int) *benchmarkCluster {
 func (c *benchmarkCluster) startNode(b *testing.B, options Options, listener net.Listener) {
 	var err error
 	options.Transport, err = transport.New(transport.Options{Name: options.Name, Listener: listener, Logger: options.Logger})
-	requireSuccess(b, err)
+	testutil.RequireNoError(b, err)
 	b.Cleanup(options.Transport.Close)
 	options.LogRetentionBytes = 256 << 20 // so that a short run includes truncation
 	for range productionShardCount {
 		options.StateMachines = append(options.StateMachines, &latencyRecorder{startTime: c.startTime})
 	}
 	node, err := Open(options)
-	requireSuccess(b, err)
-	b.Cleanup(func() { requireSuccess(b, node.Close()) })
+	testutil.RequireNoError(b, err)
+	b.Cleanup(func() { testutil.RequireNoError(b, node.Close()) })
 	node.Start(c)
 	options.Transport.Start()
 	c.nodes = append(c.nodes, node)
@@ -100,7 +101,7 @@ func (c *benchmarkCluster) proposeEntry(shard, size int, notify []string) {
 // readTotals returns cumulative costs by unit.
 func (c *benchmarkCluster) readTotals(b *testing.B) map[string]float64 {
 	var usage syscall.Rusage
-	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	totals := map[string]float64{"cpu-ms/s": float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e6, "allocations/s": float64(memory.Mallocs)}
@@ -128,8 +129,8 @@ func BenchmarkSync(b *testing.B) {
 			var disks []*diskLog
 			for range logCount {
 				disk, err := openDiskLog(Options{Directory: b.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler)})
-				requireSuccess(b, err)
-				b.Cleanup(func() { requireSuccess(b, disk.close()) })
+				testutil.RequireNoError(b, err)
+				b.Cleanup(func() { testutil.RequireNoError(b, disk.close()) })
 				disks = append(disks, disk)
 			}
 			var latencies []time.Duration
@@ -140,7 +141,7 @@ func BenchmarkSync(b *testing.B) {
 					go func() { results <- disk.writeRecords(records) }()
 				}
 				for index := range disks {
-					if requireSuccess(b, <-results); index == logCount/2 {
+					if testutil.RequireNoError(b, <-results); index == logCount/2 {
 						latencies = append(latencies, time.Since(startTime))
 					}
 				}

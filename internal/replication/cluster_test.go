@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lengthwise/internal/memnet"
+	"lengthwise/internal/testutil"
 	"lengthwise/internal/transport"
 )
 
@@ -109,13 +110,6 @@ func (c *testCluster) createDisk() testDisk {
 	return disk
 }
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func (r *testReplica) getMember() Member {
 	return Member{Name: r.name, ListenAddress: r.name + ":1", PeerAddress: r.name + ":2", AdminAddress: r.name + ":3"}
 }
@@ -124,9 +118,9 @@ func (r *testReplica) startNode() error {
 	c, options := r.cluster, r.cluster.options
 	options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("replica", r.name)
 	listener, err := c.network.Listen(r.getMember().PeerAddress)
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	r.transport, err = transport.New(transport.Options{Name: r.name, Listener: listener, Dial: c.network.NewDialer(r.name), Logger: options.Logger})
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	options.Name, options.Transport, options.FS = r.name, r.transport, r.disk.fs
 	for _, stateMachine := range r.disk.stateMachines {
 		options.StateMachines = append(options.StateMachines, stateMachine)
@@ -157,7 +151,7 @@ func (w delayedWriter) writeRecords(records []record) error {
 func startReplicas(replicas ...*testReplica) {
 	for _, r := range replicas {
 		if r.node == nil {
-			requireSuccess(r.cluster.t, r.startNode())
+			testutil.RequireNoError(r.cluster.t, r.startNode())
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"lengthwise/internal/testutil"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -19,7 +21,7 @@ func TestTruncationAfterFailedSyncReturnsError(t *testing.T) {
 		return nil
 	}))
 	disk, err := openDiskLog(Options{Directory: logDirectory, FS: fs, Logger: slog.New(slog.DiscardHandler)})
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	defer func() { _ = disk.close() }() // It repeats the sync error.
 	isFailing.Store(true)
 	if disk.writeRecords([]record{{sequence: 1, header: []byte{formatVersion}}}) == nil {

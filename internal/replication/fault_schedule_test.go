@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"lengthwise/internal/testutil"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -136,7 +138,7 @@ func TestFaultSchedules(t *testing.T) {
 				}
 				f.healAll()
 				time.Sleep(2 * acknowledgementLifetime)
-				requireSuccess(c.t, c.replicas[0].node.AddMember(c.createContext(waitTimeout), c.replicas[len(c.replicas)-1].getMember()))
+				testutil.RequireNoError(c.t, c.replicas[0].node.AddMember(c.createContext(waitTimeout), c.replicas[len(c.replicas)-1].getMember()))
 				c.requireMembers(c.replicas...)
 			})
 		})

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"lengthwise/internal/testutil"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -20,21 +22,21 @@ import (
 func (r *testReplica) damageFiles(pattern string, damage func([]byte) []byte) {
 	c, fs := r.cluster, r.disk.fs
 	names, err := fs.List(logDirectory)
-	requireSuccess(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	for _, name := range names {
 		if !strings.Contains(name, pattern) {
 			continue
 		}
 		path := fs.PathJoin(logDirectory, name)
 		file, err := fs.Open(path)
-		requireSuccess(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		content, err := io.ReadAll(file)
-		requireSuccess(c.t, errors.Join(err, file.Close(), fs.Remove(path)))
+		testutil.RequireNoError(c.t, errors.Join(err, file.Close(), fs.Remove(path)))
 		if content = damage(content); content != nil {
 			file, err = fs.Create(path, vfs.WriteCategoryUnspecified)
-			requireSuccess(c.t, err)
+			testutil.RequireNoError(c.t, err)
 			_, err = file.Write(content)
-			requireSuccess(c.t, errors.Join(err, file.Sync(), file.Close()))
+			testutil.RequireNoError(c.t, errors.Join(err, file.Sync(), file.Close()))
 		}
 	}
 }
@@ -79,7 +81,7 @@ func TestOpenRefusesMismatchedDirectory(t *testing.T) {
 		"later format": {func(r *testReplica) {
 			r.disk = r.cluster.createDisk()
 			disk := openTestDiskLog(r.cluster.t, r.disk.fs)
-			requireSuccess(r.cluster.t, errors.Join(disk.writeRecords([]record{{1, []byte{formatVersion + 1}, nil}}), disk.close()))
+			testutil.RequireNoError(r.cluster.t, errors.Join(disk.writeRecords([]record{{1, []byte{formatVersion + 1}, nil}}), disk.close()))
 		}, ErrIncompatible},
 	}
 	for name, testCase := range testCases {

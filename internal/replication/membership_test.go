@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lengthwise/internal/testutil"
 )
 
 func (c *testCluster) createContext(timeout time.Duration) context.Context {
@@ -49,14 +51,14 @@ func TestReplaceAllMembersUnderLoad(t *testing.T) {
 				added := c.configureReplica()
 				startReplicas(added)
 				for range 2 {
-					requireSuccess(c.t, c.replicas[index].node.AddMember(c.createContext(waitTimeout), added.getMember()))
+					testutil.RequireNoError(c.t, c.replicas[index].node.AddMember(c.createContext(waitTimeout), added.getMember()))
 				}
 				c.requireMembers(c.replicas...)
 			}
 			for index := range 3 {
 				removed := c.replicas[index]
-				requireSuccess(c.t, removed.node.RemoveMember(c.createContext(waitTimeout), removed.name))
-				requireSuccess(c.t, c.replicas[3].node.RemoveMember(c.createContext(waitTimeout), removed.name))
+				testutil.RequireNoError(c.t, removed.node.RemoveMember(c.createContext(waitTimeout), removed.name))
+				testutil.RequireNoError(c.t, c.replicas[3].node.RemoveMember(c.createContext(waitTimeout), removed.name))
 				c.requireMembers(c.replicas[index+1:]...)
 				c.waitUntil("the removed replica is not current", func() bool { return !removed.node.IsCurrent(0) })
 			}
@@ -103,8 +105,8 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 		crashReplicas(c.replicas[2])
 		c.requireProgress(c.replicas[:2]...)
 		c.requireError(ErrInvalidMembership, node.RemoveMember(ctx, c.replicas[1].name))
-		requireSuccess(c.t, node.RemoveMember(ctx, c.replicas[2].name))
-		requireSuccess(c.t, node.RemoveMember(ctx, c.replicas[1].name))
+		testutil.RequireNoError(c.t, node.RemoveMember(ctx, c.replicas[2].name))
+		testutil.RequireNoError(c.t, node.RemoveMember(ctx, c.replicas[1].name))
 		c.requireError(ErrInvalidMembership, node.RemoveMember(ctx, c.replicas[0].name))
 	})
 }
@@ -137,7 +139,7 @@ func TestForceMembersRecoversFromLostMajority(t *testing.T) {
 				c.options.ForceMembers = nil
 				returning := c.replicas[survivorCount]
 				c.wipeAndRestart(returning)
-				requireSuccess(c.t, survivors[0].node.AddMember(c.createContext(waitTimeout), returning.getMember()))
+				testutil.RequireNoError(c.t, survivors[0].node.AddMember(c.createContext(waitTimeout), returning.getMember()))
 				c.requireMembers(c.replicas[:survivorCount+1]...)
 			})
 		}
@@ -163,6 +165,6 @@ func (c *testCluster) addReplicas(count int) {
 	for range count {
 		added := c.configureReplica()
 		startReplicas(added)
-		requireSuccess(c.t, c.replicas[0].node.AddMember(c.createContext(waitTimeout), added.getMember()))
+		testutil.RequireNoError(c.t, c.replicas[0].node.AddMember(c.createContext(waitTimeout), added.getMember()))
 	}
 }

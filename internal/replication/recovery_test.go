@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"lengthwise/internal/testutil"
 )
 
 // restoreOldDiskOfOnlyReachableHolder commits entries on replicas 0 and 1 only,
@@ -101,7 +103,7 @@ func TestWipedReplicaRelearnsTermAndCastsNoVoteInIt(t *testing.T) {
 		r := c.replicas[2]
 		c.wipeAndRestart(r)
 		c.requireProgress(r)
-		requireSuccess(c.t, r.node.callOnLoop(func() error {
+		testutil.RequireNoError(c.t, r.node.callOnLoop(func() error {
 			if log := r.node.shards[0].log; log.term != 1 || log.vote != reservedRaftID {
 				c.t.Errorf("expected an abstention in term 1, actual vote=%d in term %d", log.vote, log.term)
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lengthwise/internal/replication/schema"
+	"lengthwise/internal/testutil"
 )
 
 type bufferConnection struct {
@@ -26,7 +27,7 @@ func TestSnapshotStreamEndsOnlyWhenCompleteAndIntact(t *testing.T) {
 	expected := bytes.Repeat([]byte("state"), maxChunkBytes/2)
 	connection := bufferConnection{buffer: &bytes.Buffer{}}
 	snapshot := &testSnapshot{Buffer: *bytes.NewBuffer(expected)}
-	requireSuccess(t, writeSnapshot(newChunkWriter(context.Background(), connection), &schema.SnapshotHeader{Shard: 1}, snapshot))
+	testutil.RequireNoError(t, writeSnapshot(newChunkWriter(context.Background(), connection), &schema.SnapshotHeader{Shard: 1}, snapshot))
 	stream := connection.buffer.Bytes()
 	damaged := slices.Clone(stream)
 	damaged[len(damaged)/2]++
@@ -35,7 +36,7 @@ func TestSnapshotStreamEndsOnlyWhenCompleteAndIntact(t *testing.T) {
 	} {
 		reader := &chunkReader{connection: bufferConnection{buffer: bytes.NewBuffer(input)}}
 		_, err := reader.readChunk()
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		actual, err := io.ReadAll(reader)
 		if (err == nil) != (name == "intact") || err == nil && !bytes.Equal(expected, actual) {
 			t.Errorf("%s stream: read %d of %d bytes with error %v", name, len(actual), len(expected), err)

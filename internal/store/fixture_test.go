@@ -10,6 +10,7 @@ import (
 
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -74,13 +75,6 @@ type testReplica struct {
 	fs *vfs.MemFS
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func buildTestOptions(fs vfs.FS) Options {
 	return Options{Directory: "/", FS: fs, ShardCount: 1, CheckpointInterval: time.Hour, MemoryBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler)}
 }
@@ -88,13 +82,13 @@ func buildTestOptions(fs vfs.FS) Options {
 func newTestReplica(t testing.TB) *testReplica {
 	replica := &testReplica{t: t, fs: vfs.NewCrashableMem()}
 	replica.open()
-	t.Cleanup(func() { requireNoError(t, replica.store.Close()) })
+	t.Cleanup(func() { testutil.RequireNoError(t, replica.store.Close()) })
 	return replica
 }
 
 func (replica *testReplica) open() {
 	opened, err := Open(buildTestOptions(replica.fs))
-	requireNoError(replica.t, err)
+	testutil.RequireNoError(replica.t, err)
 	replica.Shard = opened.GetShards()[0]
 }
 
@@ -102,7 +96,7 @@ func (replica *testReplica) open() {
 func (replica *testReplica) losePower() {
 	durableIndex := replica.GetDurableIndex()
 	replica.fs = replica.fs.CrashClone(vfs.CrashCloneCfg{})
-	requireNoError(replica.t, replica.store.Close())
+	testutil.RequireNoError(replica.t, replica.store.Close())
 	replica.open()
 	if replica.GetAppliedIndex() < durableIndex {
 		replica.t.Fatalf("expected applied index of at least %d after power loss, actual %d", durableIndex, replica.GetAppliedIndex())
@@ -111,12 +105,12 @@ func (replica *testReplica) losePower() {
 
 func (replica *testReplica) catchUp(log *testLog) {
 	for index := replica.GetAppliedIndex(); index < uint64(len(log.entries)); index++ {
-		requireNoError(replica.t, replica.Apply(index+1, 1, log.entries[index]))
+		testutil.RequireNoError(replica.t, replica.Apply(index+1, 1, log.entries[index]))
 	}
 }
 
 func (replica *testReplica) writeDurableCheckpoint() {
-	requireNoError(replica.t, replica.store.checkpointShards(func() {}))
+	testutil.RequireNoError(replica.t, replica.store.checkpointShards(func() {}))
 }
 
 func (replica *testReplica) readView(id request.ID) (request.View, error) {
@@ -131,7 +125,7 @@ func (replica *testReplica) readView(id request.ID) (request.View, error) {
 func (replica *testReplica) expectText(id request.ID, expected string) {
 	replica.t.Helper()
 	view, err := replica.readView(id)
-	requireNoError(replica.t, err)
+	testutil.RequireNoError(replica.t, err)
 	if actual := openai.ExtractText(view.Output); actual != expected {
 		replica.t.Errorf("expected text %q, actual %q", expected, actual)
 	}
@@ -146,14 +140,14 @@ func (replica *testReplica) expectError(id request.ID, expected error) {
 
 func (replica *testReplica) findKeyID(key string) (id request.ID) {
 	record, err := replica.FindKey(request.DigestKey(testCaller, key))
-	requireNoError(replica.t, err)
+	testutil.RequireNoError(replica.t, err)
 	copy(id[:], record.GetId())
 	return id
 }
 
 // listStoredValues returns every value in the database.
 func (replica *testReplica) listStoredValues() (values []string) {
-	requireNoError(replica.t, scanRange(replica.store.database, nil, nil, func(_, value []byte) error {
+	testutil.RequireNoError(replica.t, scanRange(replica.store.database, nil, nil, func(_, value []byte) error {
 		values = append(values, string(value))
 		return nil
 	}))

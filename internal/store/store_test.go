@@ -16,6 +16,7 @@ import (
 	"lengthwise/internal/database"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 func TestDuplicateKeyIsRejectedAtApply(t *testing.T) {
@@ -102,7 +103,7 @@ func TestUnknownFormatVersionIsNotCorruption(t *testing.T) {
 	replica := newTestReplica(t)
 	writer := newWriteBatch(replica.store.database)
 	writer.setBytes(versionKey, []byte{formatVersion + 1})
-	requireNoError(t, errors.Join(writer.commit(), replica.store.flush()))
+	testutil.RequireNoError(t, errors.Join(writer.commit(), replica.store.flush()))
 	_, err := Open(buildTestOptions(replica.fs.CrashClone(vfs.CrashCloneCfg{})))
 	if err == nil || errors.Is(err, database.ErrCorrupt) || !strings.Contains(err.Error(), "format version") {
 		t.Errorf("expected a format version error, actual %v", err)
@@ -111,10 +112,10 @@ func TestUnknownFormatVersionIsNotCorruption(t *testing.T) {
 
 func encodeSnapshot(t *testing.T, source *testReplica) (index uint64, encoded []byte) {
 	opened, err := source.OpenSnapshot()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var buffer bytes.Buffer
 	_, err = opened.WriteTo(&buffer)
-	requireNoError(t, errors.Join(err, opened.Close()))
+	testutil.RequireNoError(t, errors.Join(err, opened.Close()))
 	return opened.Index(), buffer.Bytes()
 }
 
@@ -125,7 +126,7 @@ func TestRestoreIsAtomic(t *testing.T) {
 	log.addText("one", 1)
 	target.catchUp(&log)
 	subscription, err := target.Subscribe(testCaller, id)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	log.addText(" two", 1)
 	source.catchUp(&log)
 	index, encoded := encodeSnapshot(t, source)
@@ -135,7 +136,7 @@ func TestRestoreIsAtomic(t *testing.T) {
 		}
 	}
 	target.expectText(id, "one")
-	requireNoError(t, target.Restore(index, bytes.NewReader(encoded)))
+	testutil.RequireNoError(t, target.Restore(index, bytes.NewReader(encoded)))
 	if _, err := subscription.Read(); !errors.Is(err, request.ErrUnavailable) {
 		t.Errorf("expected the old subscription to fail with ErrUnavailable, actual %v", err)
 	}
@@ -180,7 +181,7 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 				replica.catchUp(&log)
 			case 3:
 				index, encoded := encodeSnapshot(t, replica)
-				requireNoError(t, replicas[1-side].Restore(index, bytes.NewReader(encoded)))
+				testutil.RequireNoError(t, replicas[1-side].Restore(index, bytes.NewReader(encoded)))
 			}
 			if random.IntN(8) != 0 {
 				continue // Reading flushes the output buffers, which must also fill up.
@@ -215,7 +216,7 @@ func TestSubscribersSeeWholePrefixDuringEviction(t *testing.T) {
 		}
 	})
 	for index := uint64(1); index < uint64(len(log.entries)); index++ {
-		requireNoError(t, replica.Apply(index+1, 1, log.entries[index]))
+		testutil.RequireNoError(t, replica.Apply(index+1, 1, log.entries[index]))
 		view, err := replica.readView(id)
 		if text := openai.ExtractText(view.Output); err != nil || !strings.HasPrefix(expected.String(), text) || strings.Count(text, " ") != view.TokenCount {
 			t.Errorf("index %d: text of %d tokens is not a whole prefix (error %v)", index, view.TokenCount, err)
@@ -242,7 +243,7 @@ func BenchmarkApplyToken(b *testing.B) {
 		batches.addText(" word", serials[start:start+batchSize]...)
 	}
 	for index := 0; b.Loop(); index++ {
-		requireNoError(b, replica.Apply(uint64(len(log.entries)+index+1), 1, batches.entries[index%len(batches.entries)]))
+		testutil.RequireNoError(b, replica.Apply(uint64(len(log.entries)+index+1), 1, batches.entries[index%len(batches.entries)]))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/token")
 }

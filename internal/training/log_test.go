@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"lengthwise/internal/testutil"
+
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -30,13 +32,6 @@ func readValidLog(t *testing.T, content string) []Row {
 		t.Fatal(err)
 	}
 	return rows
-}
-
-func checkErrorContains(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("expected an error containing %q, actual %v", expected, err)
-	}
 }
 
 func compressText(t *testing.T, text string) string {
@@ -90,10 +85,10 @@ func TestLogErrorsNameLineAndCause(t *testing.T) {
 		strings.Repeat("x", maxLineBytes+1):    "exceeds the limit",
 	} {
 		_, err := ReadLog(t.Context(), writeLog(t, validLine+line))
-		checkErrorContains(t, err, "log.jsonl:2: ")
-		checkErrorContains(t, err, expected)
+		testutil.ExpectErrorContains(t, err, "log.jsonl:2: ")
+		testutil.ExpectErrorContains(t, err, expected)
 	}
 	compressed := compressText(t, validLine)
 	_, err := ReadLog(t.Context(), writeLog(t, compressed[:len(compressed)-4]))
-	checkErrorContains(t, err, "unexpected EOF")
+	testutil.ExpectErrorContains(t, err, "unexpected EOF")
 }

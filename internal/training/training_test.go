@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"lengthwise/internal/predictor"
+	"lengthwise/internal/testutil"
 )
 
 var meanLengthByVerb = []struct {
@@ -114,17 +115,17 @@ func TestSavedModelEvaluatesIdentically(t *testing.T) {
 
 func TestRunRefusesUnusableInput(t *testing.T) {
 	_, _, err := Run(t.Context(), nil, Options{})
-	checkErrorContains(t, err, "none of the 0 rows")
+	testutil.ExpectErrorContains(t, err, "none of the 0 rows")
 	_, _, err = Run(t.Context(), generateRows(t, 19), Options{})
-	checkErrorContains(t, err, "expected at least 20")
+	testutil.ExpectErrorContains(t, err, "expected at least 20")
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, _, err = Run(ctx, generateRows(t, 100), Options{})
-	checkErrorContains(t, err, context.Canceled.Error())
+	testutil.ExpectErrorContains(t, err, context.Canceled.Error())
 }
 
 func TestCheckOutputPath(t *testing.T) {
 	path := writeLog(t, "")
-	checkErrorContains(t, CheckOutputPath(path, "", path), "would overwrite the input")
-	checkErrorContains(t, CheckOutputPath(path+".missing/model", path), "output directory")
+	testutil.ExpectErrorContains(t, CheckOutputPath(path, "", path), "would overwrite the input")
+	testutil.ExpectErrorContains(t, CheckOutputPath(path+".missing/model", path), "output directory")
 }

@@ -21,6 +21,7 @@ import (
 	"lengthwise/internal/devcluster/devclustertest"
 	"lengthwise/internal/simserver"
 	"lengthwise/internal/simtext"
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -52,7 +53,7 @@ func startFixture(t *testing.T, options devcluster.Options) fixture {
 // tryCommand runs lengthwise against the first gateway. Its error holds the standard error stream.
 func (f fixture) tryCommand(arguments ...string) (string, error) {
 	binary, err := devcluster.FindBinary()
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	command := exec.CommandContext(f.t.Context(), binary, arguments...)
 	command.Env = append(os.Environ(), "LENGTHWISE_ADMIN="+f.Gateways[0].AdminURL, config.ClusterSecretVariable+"="+clusterSecret)
 	var errorOutput bytes.Buffer
@@ -68,7 +69,7 @@ func (f fixture) runCommand(arguments ...string) string {
 	f.t.Helper()
 	output, err := f.tryCommand(arguments...)
 	f.t.Logf("lengthwise %s\n%s", strings.Join(arguments, " "), output)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return output
 }
 
@@ -80,14 +81,14 @@ func (f fixture) expectCommandError(expected string, arguments ...string) {
 
 func (f fixture) newAdminClient(gateway *devcluster.Gateway) *admin.Client {
 	client, err := admin.NewClient(gateway.AdminURL, clusterSecret, nil)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return client
 }
 
 func (f fixture) getStatus(gateway *devcluster.Gateway) *admin.ClusterStatus {
 	f.t.Helper()
 	status, err := f.newAdminClient(gateway).GetStatus(f.t.Context())
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return status
 }
 
@@ -95,13 +96,13 @@ func (f fixture) getStatus(gateway *devcluster.Gateway) *admin.ClusterStatus {
 func (f fixture) waitForPool(description string, condition func(admin.PoolStatus) bool) {
 	f.t.Helper()
 	for _, gateway := range f.Gateways {
-		waitUntil(f.t, gateway.Name+" reports that "+description, func() bool { return !gateway.IsRunning() || condition(f.getStatus(gateway).Pools[0]) })
+		testutil.WaitUntil(f.t, gateway.Name+" reports that "+description, func() bool { return !gateway.IsRunning() || condition(f.getStatus(gateway).Pools[0]) })
 	}
 }
 
 func (f fixture) waitUntilHealthy() {
 	f.t.Helper()
-	waitUntil(f.t, "status --check passes", func() bool {
+	testutil.WaitUntil(f.t, "status --check passes", func() bool {
 		_, err := f.tryCommand("status", "--check")
 		return err == nil
 	})
@@ -110,7 +111,7 @@ func (f fixture) waitUntilHealthy() {
 func (f fixture) getServerStatus(server *devcluster.Server) simserver.Status {
 	f.t.Helper()
 	status, err := server.GetStatus(f.t.Context())
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return status
 }
 
@@ -119,7 +120,7 @@ func (f fixture) readLogs() string {
 	var logs strings.Builder
 	for _, gateway := range f.Gateways {
 		data, err := os.ReadFile(gateway.LogPath)
-		requireNoError(f.t, err)
+		testutil.RequireNoError(f.t, err)
 		logs.Write(data)
 	}
 	return logs.String()
@@ -183,24 +184,6 @@ func (f fixture) requireStatus(expected int, actual response) response {
 		f.t.Fatalf("expected status %d, actual %d: %s", expected, actual.status, actual.Raw)
 	}
 	return actual
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.After(testTimeout); !condition(); {
-		select {
-		case <-deadline:
-			t.Fatalf("timeout of %s while waiting until %s", testTimeout, description)
-		case <-time.After(100 * time.Millisecond):
-		}
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // expectText ignores the width of white space, so that expected can be a table row.

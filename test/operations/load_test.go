@@ -8,6 +8,7 @@ import (
 	"lengthwise/internal/bench"
 	"lengthwise/internal/checker"
 	"lengthwise/internal/history"
+	"lengthwise/internal/testutil"
 	"lengthwise/internal/workload"
 )
 
@@ -62,7 +63,7 @@ func (f fixture) runWorkload(urls []string, options workload.Options) *history.H
 func (f fixture) checkHistory(recorded *history.History) *checker.Result {
 	f.t.Helper()
 	attempts, err := f.ReadAttempts()
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	result := checker.Check(recorded, attempts, checker.Options{FaultsInjected: true})
 	if result.Err() != nil || result.CompletedCount+result.RefusedCount != result.RequestCount {
 		f.t.Errorf("expected only completed or refused requests and no broken promise, actual:\n%s", result)

@@ -16,6 +16,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/devcluster"
+	"lengthwise/internal/testutil"
 )
 
 const monitoringDirectory = "../../deploy/monitoring"
@@ -27,7 +28,7 @@ var (
 
 func readMonitoringFile(t *testing.T, name string) string {
 	data, err := os.ReadFile(filepath.Join(monitoringDirectory, name))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return string(data)
 }
 
@@ -51,14 +52,14 @@ func (f fixture) startPrometheus() (countSeries func(query string) int) {
 	}
 	rules := holdTimePattern.ReplaceAllString(readMonitoringFile(f.t, "alerts.yml"), "for: 1s")
 	for name, content := range map[string]string{"prometheus.yml": configuration, "alerts.yml": rules, "cluster-secret": clusterSecret} {
-		requireNoError(f.t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+		testutil.RequireNoError(f.t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(f.t, err)
-	requireNoError(f.t, listener.Close())
+	testutil.RequireNoError(f.t, err)
+	testutil.RequireNoError(f.t, listener.Close())
 	command := exec.CommandContext(f.t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+listener.Addr().String(), "--log.level=warn")
 	command.Dir, command.Stderr = directory, f.t.Output()
-	requireNoError(f.t, command.Start())
+	testutil.RequireNoError(f.t, command.Start())
 	f.t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
 	return func(query string) int {
 		return int(f.sendRequest(http.MethodGet, "http://"+listener.Addr().String()+"/api/v1/query?query="+url.QueryEscape(query), "", "", nil).Get("data.result.#").Int())
@@ -79,7 +80,7 @@ func TestPrometheusEvaluatesDashboardAndAlerts(t *testing.T) {
 		queries = append(queries, variables.Replace(query.String()))
 	}
 	for _, query := range queries {
-		waitUntil(t, query+" has data", func() bool { return countSeries("("+query+") >= 0") > 0 })
+		testutil.WaitUntil(t, query+" has data", func() bool { return countSeries("("+query+") >= 0") > 0 })
 	}
 	runPromtool(t, f.sendRequest(http.MethodGet, f.Gateways[0].AdminURL+"/metrics", clusterSecret, "", nil).Raw, "check", "metrics")
 	stopAndCheck()
@@ -91,8 +92,8 @@ func TestPrometheusEvaluatesDashboardAndAlerts(t *testing.T) {
 		process *devcluster.Process
 		alert   string
 	}{{f.Servers[0].Process, "ServersUnavailable"}, {f.Gateways[1].Process, "ReplicaUnavailable"}, {f.Gateways[2].Process, "MajorityLost"}} {
-		waitUntil(t, fault.alert+" is inactive", func() bool { return countFiring(fault.alert) == 0 })
+		testutil.WaitUntil(t, fault.alert+" is inactive", func() bool { return countFiring(fault.alert) == 0 })
 		fault.process.Kill()
-		waitUntil(t, fault.alert+" fires", func() bool { return countFiring(fault.alert) == 1 })
+		testutil.WaitUntil(t, fault.alert+" fires", func() bool { return countFiring(fault.alert) == 1 })
 	}
 }

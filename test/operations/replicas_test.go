@@ -9,6 +9,7 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simserver"
+	"lengthwise/internal/testutil"
 )
 
 func TestReplicaCommandsUnderLoad(t *testing.T) {
@@ -17,17 +18,17 @@ func TestReplicaCommandsUnderLoad(t *testing.T) {
 	f.expectCommandError(`replica "gw9" is not a member`, "replica", "remove", "gw9")
 
 	added, err := f.AddGateway()
-	requireNoError(t, err)
-	requireNoError(t, added.Start())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, added.Start())
 	expectText(t, added.Name, f.runCommand("replica", "add", added.Name, "--config", f.ConfigPath))
 	f.waitUntilHealthy()
 	f.requireStatus(http.StatusOK, f.sendCall(added, clientCall{}))
 
 	running, lost := f.Gateways[1], f.Gateways[2]
 	f.runCommand("replica", "remove", "GW2", "--admin", running.AdminURL)
-	requireNoError(t, running.Terminate(testTimeout))
-	requireNoError(t, lost.WipeData())
-	waitUntil(t, "the lost replica is down", func() bool { return f.getStatus(f.Gateways[0]).Replicas[1].State == admin.ReplicaDown })
+	testutil.RequireNoError(t, running.Terminate(testTimeout))
+	testutil.RequireNoError(t, lost.WipeData())
+	testutil.WaitUntil(t, "the lost replica is down", func() bool { return f.getStatus(f.Gateways[0]).Replicas[1].State == admin.ReplicaDown })
 	expectText(t, "down: the peer address refuses connections", f.runCommand("replica", "list"))
 	f.expectCommandError("degraded", "status", "--check")
 	f.expectCommandError("no majority of the voters is reachable", "replica", "remove", added.Name)
@@ -45,20 +46,20 @@ func TestLostMajorityRunbook(t *testing.T) {
 	original := f.requireStatus(http.StatusOK, f.sendCall(survivor, keyed))
 	f.runCommand("settings", "set", "max_wait=7s")
 	for _, lost := range f.Gateways[1:] {
-		requireNoError(t, lost.WipeData())
+		testutil.RequireNoError(t, lost.WipeData())
 	}
 	f.expectCommandError("no majority", "settings", "set", "max_wait=8s")
 	expectText(t, "degraded", f.runCommand("status"))
 
-	requireNoError(t, survivor.Terminate(testTimeout))
-	requireNoError(t, survivor.StartWith([]string{"--force-members", survivor.Name}, nil))
+	testutil.RequireNoError(t, survivor.Terminate(testTimeout))
+	testutil.RequireNoError(t, survivor.StartWith([]string{"--force-members", survivor.Name}, nil))
 	f.waitUntilHealthy()
 	f.requireStatus(http.StatusOK, f.sendCall(survivor, clientCall{}))
-	requireNoError(t, survivor.Terminate(testTimeout))
-	requireNoError(t, survivor.Start())
+	testutil.RequireNoError(t, survivor.Terminate(testTimeout))
+	testutil.RequireNoError(t, survivor.Start())
 	f.waitUntilHealthy()
 	for _, replacement := range f.Gateways[1:] {
-		requireNoError(t, replacement.Start())
+		testutil.RequireNoError(t, replacement.Start())
 		f.runCommand("replica", "add", replacement.Name, "--config", f.ConfigPath, "--timeout", testTimeout.String())
 	}
 	f.waitUntilHealthy()
@@ -72,20 +73,20 @@ func TestLostMajorityRunbook(t *testing.T) {
 func TestShutdownCompletesCallsThatCannotMove(t *testing.T) {
 	f := startFixture(t, devcluster.Options{GatewayCount: 1, ServerCount: 1, EditConfig: func(generated *config.Config) { generated.ShutdownGrace = 2 * testTimeout }})
 	gateway, server := f.Gateways[0], f.Servers[0]
-	requireNoError(t, server.SetFaults(t.Context(), throttled))
+	testutil.RequireNoError(t, server.SetFaults(t.Context(), throttled))
 	const severalChoices = `"n":2,`
 	plain, pinned := f.startCall(gateway, clientCall{tokenCount: 2000}), f.startCall(gateway, clientCall{tokenCount: 1000, fields: severalChoices})
-	waitUntil(t, "both requests run", func() bool { return f.getServerStatus(server).RunningCount >= 2 })
+	testutil.WaitUntil(t, "both requests run", func() bool { return f.getServerStatus(server).RunningCount >= 2 })
 
 	gateway.SendSignal(syscall.SIGTERM)
-	waitUntil(t, "new work that cannot move is refused", func() bool {
+	testutil.WaitUntil(t, "new work that cannot move is refused", func() bool {
 		return f.sendCall(gateway, clientCall{tokenCount: 1, fields: severalChoices}).status == http.StatusTooManyRequests
 	})
 	f.requireStatus(http.StatusServiceUnavailable, f.sendRequest(http.MethodGet, gateway.URL+"/readyz", "", "", nil))
 	f.requireStatus(http.StatusOK, f.sendCall(gateway, clientCall{tokenCount: 1}))
-	requireNoError(t, server.SetFaults(t.Context(), simserver.Faults{}))
+	testutil.RequireNoError(t, server.SetFaults(t.Context(), simserver.Faults{}))
 	f.requireStatus(http.StatusOK, <-plain)
 	f.requireStatus(http.StatusOK, <-pinned)
-	waitUntil(t, "the replica exits", func() bool { return !gateway.IsRunning() })
-	requireNoError(t, gateway.Terminate(testTimeout))
+	testutil.WaitUntil(t, "the replica exits", func() bool { return !gateway.IsRunning() })
+	testutil.RequireNoError(t, gateway.Terminate(testTimeout))
 }

@@ -10,6 +10,7 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/history"
+	"lengthwise/internal/testutil"
 	"lengthwise/internal/workload"
 )
 
@@ -41,6 +42,6 @@ func TestRollingRestartUnderBurst(t *testing.T) {
 		}
 		result := f.checkHistory(<-finished)
 		t.Logf("%d restarts so far\n%s", restartCount, result)
-		requireNoError(t, result.Report.WriteTable(t.Output()))
+		testutil.RequireNoError(t, result.Report.WriteTable(t.Output()))
 	}
 }

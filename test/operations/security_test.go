@@ -16,15 +16,16 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simserver"
+	"lengthwise/internal/testutil"
 )
 
 func (f fixture) restartGateway(gateway *devcluster.Gateway, environment ...string) {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.t.Context(), testTimeout)
 	defer cancel()
-	requireNoError(f.t, gateway.Terminate(testTimeout))
-	requireNoError(f.t, gateway.StartWith(nil, environment))
-	requireNoError(f.t, gateway.WaitUntilReady(ctx))
+	testutil.RequireNoError(f.t, gateway.Terminate(testTimeout))
+	testutil.RequireNoError(f.t, gateway.StartWith(nil, environment))
+	testutil.RequireNoError(f.t, gateway.WaitUntilReady(ctx))
 }
 
 func (f fixture) deployAPIKeys(keys string) {
@@ -37,17 +38,17 @@ func (f fixture) deployAPIKeys(keys string) {
 func TestSecretRotationKeepsRunningRequest(t *testing.T) {
 	f := startFixture(t, devcluster.Options{ServerCount: 1})
 	server, keyed := f.Servers[0], clientCall{tokenCount: 1000, headers: map[string]string{"Idempotency-Key": "report"}}
-	requireNoError(t, server.SetFaults(t.Context(), throttled))
+	testutil.RequireNoError(t, server.SetFaults(t.Context(), throttled))
 	f.startCall(f.Gateways[0], keyed)
-	waitUntil(t, "the request runs", func() bool { return f.getServerStatus(server).RunningCount == 1 })
+	testutil.WaitUntil(t, "the request runs", func() bool { return f.getServerStatus(server).RunningCount == 1 })
 	for _, gateway := range f.Gateways {
 		gateway.Kill()
-		requireNoError(t, gateway.StartWith(nil, []string{config.ClusterSecretVariable + "=new-" + clusterSecret}))
+		testutil.RequireNoError(t, gateway.StartWith(nil, []string{config.ClusterSecretVariable + "=new-" + clusterSecret}))
 	}
-	requireNoError(t, server.SetFaults(t.Context(), simserver.Faults{}))
-	requireNoError(t, f.StartGateways(t.Context()))
+	testutil.RequireNoError(t, server.SetFaults(t.Context(), simserver.Faults{}))
+	testutil.RequireNoError(t, f.StartGateways(t.Context()))
 	attempts, err := server.ReadAttempts()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	expectText(t, attempts[0].RequestID, f.requireStatus(http.StatusOK, f.sendCall(f.Gateways[1], keyed)).Raw)
 	f.expectCommandError("expected the cluster secret", "status")
 }
@@ -72,18 +73,18 @@ func TestDataIsPrivateInsideSharedDirectory(t *testing.T) {
 	gateway := f.Gateways[0]
 	expectPrivate := func(path string) {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s: expected access only for the owner, actual mode %s", path, info.Mode())
 		}
 	}
 	expectPrivate(gateway.DataDirectory)
 
-	requireNoError(t, gateway.WipeData())
-	requireNoError(t, os.Mkdir(gateway.DataDirectory, 0o755))
-	requireNoError(t, f.StartGateways(t.Context()))
+	testutil.RequireNoError(t, gateway.WipeData())
+	testutil.RequireNoError(t, os.Mkdir(gateway.DataDirectory, 0o755))
+	testutil.RequireNoError(t, f.StartGateways(t.Context()))
 	f.requireStatus(http.StatusOK, f.sendCall(gateway, clientCall{}))
-	requireNoError(t, gateway.Terminate(testTimeout))
+	testutil.RequireNoError(t, gateway.Terminate(testTimeout))
 	paths, err := filepath.Glob(filepath.Join(gateway.DataDirectory, "*"))
 	if len(paths) == 0 {
 		t.Fatalf("expected entries in the data directory, actual none (error: %v)", err)
@@ -117,16 +118,16 @@ func TestLogsAndAdminAPIHoldNoPromptOrSecret(t *testing.T) {
 	}})
 	gateway := f.Gateways[0]
 	gateway.Kill()
-	requireNoError(t, gateway.StartWith([]string{"--log-level", "debug"}, nil))
+	testutil.RequireNoError(t, gateway.StartWith([]string{"--log-level", "debug"}, nil))
 	f.waitUntilHealthy()
 
 	completed := f.requireStatus(http.StatusOK, f.sendCall(gateway, clientCall{headers: map[string]string{"Idempotency-Key": "private-order-key"}}))
 	f.requireStatus(http.StatusUnauthorized, f.sendCall(gateway, clientCall{key: "mistyped-key"}))
 	for _, expected := range []int{http.StatusBadRequest, http.StatusBadGateway} {
-		waitUntil(t, "the quoting server answers", func() bool { return f.sendCall(gateway, clientCall{model: "quoting"}).status == expected })
+		testutil.WaitUntil(t, "the quoting server answers", func() bool { return f.sendCall(gateway, clientCall{model: "quoting"}).status == expected })
 		errorStatus.Store(http.StatusInternalServerError)
 	}
-	waitUntil(t, "the failure is logged", func() bool { return strings.Contains(f.readLogs(), `"code":"attempts_exhausted"`) })
+	testutil.WaitUntil(t, "the failure is logged", func() bool { return strings.Contains(f.readLogs(), `"code":"attempts_exhausted"`) })
 	_, failedID, _ := strings.Cut(f.readLogs(), `"request_id":"`)
 	failedID, _, _ = strings.Cut(failedID, `"`)
 
@@ -138,7 +139,7 @@ func TestLogsAndAdminAPIHoldNoPromptOrSecret(t *testing.T) {
 		f.requireStatus(http.StatusUnauthorized, f.sendRequest(http.MethodGet, gateway.AdminURL+path, apiKey, "", nil))
 		output += f.requireStatus(http.StatusOK, f.sendRequest(http.MethodGet, gateway.AdminURL+path, clusterSecret, "", nil)).Raw
 	}
-	requireNoError(t, gateway.Terminate(testTimeout))
+	testutil.RequireNoError(t, gateway.Terminate(testTimeout))
 	for line := range strings.Lines(f.readLogs()) {
 		if output += line; !json.Valid([]byte(line)) {
 			t.Errorf("expected a JSON log line, actual %q", line)

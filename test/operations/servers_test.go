@@ -11,12 +11,13 @@ import (
 	"lengthwise/internal/admin"
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
+	"lengthwise/internal/testutil"
 )
 
 func (f fixture) waitForNewAttempts(server *devcluster.Server) {
 	f.t.Helper()
 	initialCount := f.getServerStatus(server).StartedCount
-	waitUntil(f.t, server.Name+" starts attempts", func() bool { return f.getServerStatus(server).StartedCount >= initialCount+5 })
+	testutil.WaitUntil(f.t, server.Name+" starts attempts", func() bool { return f.getServerStatus(server).StartedCount >= initialCount+5 })
 }
 
 // expectNoNewAttempts requires that idle starts nothing while active works.
@@ -53,7 +54,7 @@ func TestServerCommandsUnderLoad(t *testing.T) {
 
 func TestServersFileIsReloadedUnderLoad(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "servers.yaml")
-	writeServers := func(content string) { requireNoError(t, os.WriteFile(path, []byte(content), 0o600)) }
+	writeServers := func(content string) { testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600)) }
 	f := startFixture(t, devcluster.Options{EditConfig: func(generated *config.Config) {
 		pool := &generated.Pools[0]
 		writeServers("- " + pool.Servers[0].URL)
@@ -62,7 +63,7 @@ func TestServersFileIsReloadedUnderLoad(t *testing.T) {
 	stopAndCheck := f.startLoad(f.GetURLs())
 
 	writeServers("- [unterminated")
-	waitUntil(t, "every replica logs the invalid file", func() bool { return strings.Count(f.readLogs(), "server discovery failed") == len(f.Gateways) })
+	testutil.WaitUntil(t, "every replica logs the invalid file", func() bool { return strings.Count(f.readLogs(), "server discovery failed") == len(f.Gateways) })
 	f.waitForNewAttempts(f.Servers[0])
 
 	writeServers(fmt.Sprintf("\ufeff- %s/\r\n", f.Servers[1].URL))

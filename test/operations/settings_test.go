@@ -9,6 +9,7 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simserver"
+	"lengthwise/internal/testutil"
 )
 
 func TestSettingsApplyUnderLoadAndSurviveRestarts(t *testing.T) {
@@ -29,8 +30,8 @@ func TestSettingsApplyUnderLoadAndSurviveRestarts(t *testing.T) {
 	for _, gateway := range f.Gateways {
 		gateway.Kill()
 	}
-	requireNoError(t, f.Gateways[0].WipeData())
-	requireNoError(t, f.StartGateways(t.Context()))
+	testutil.RequireNoError(t, f.Gateways[0].WipeData())
+	testutil.RequireNoError(t, f.StartGateways(t.Context()))
 	f.waitForPool("the changes apply after the restart", hasChanges)
 
 	expectText(t, "sim max_wait 10s file sim policy feedback live", f.runCommand("settings", "reset", "max_wait"))
@@ -41,9 +42,9 @@ func TestSettingsApplyUnderLoadAndSurviveRestarts(t *testing.T) {
 // startQueuedRequest fills a pool of one slot with a long reply and returns a request that waits behind it.
 func startQueuedRequest(t *testing.T, scheduler config.Scheduler) (fixture, clientCall, <-chan response) {
 	f := startFixture(t, devcluster.Options{GatewayCount: 1, ServerCount: 1, SlotCount: 1, EditConfig: func(generated *config.Config) { generated.Scheduler = scheduler }})
-	requireNoError(t, f.Servers[0].SetFaults(t.Context(), throttled))
+	testutil.RequireNoError(t, f.Servers[0].SetFaults(t.Context(), throttled))
 	f.startCall(f.Gateways[0], clientCall{tokenCount: 3000, headers: map[string]string{"Idempotency-Key": "running"}})
-	waitUntil(t, "the slot is busy", func() bool { return f.getServerStatus(f.Servers[0]).RunningCount == 1 })
+	testutil.WaitUntil(t, "the slot is busy", func() bool { return f.getServerStatus(f.Servers[0]).RunningCount == 1 })
 	queued := clientCall{headers: map[string]string{"Idempotency-Key": "queued"}}
 	result := f.startCall(f.Gateways[0], queued)
 	f.waitForPool("one request is queued", func(pool admin.PoolStatus) bool { return pool.QueuedCount == 1 })
@@ -58,8 +59,8 @@ func TestAcceptedRequestsSurviveSettingsChange(t *testing.T) {
 		f.requireStatus(http.StatusTooManyRequests, f.sendCall(f.Gateways[0], clientCall{}))
 		time.Sleep(200 * time.Millisecond)
 		f.Gateways[0].Kill()
-		requireNoError(t, f.StartGateways(t.Context()))
-		requireNoError(t, f.Servers[0].SetFaults(t.Context(), simserver.Faults{}))
+		testutil.RequireNoError(t, f.StartGateways(t.Context()))
+		testutil.RequireNoError(t, f.Servers[0].SetFaults(t.Context(), simserver.Faults{}))
 		f.requireStatus(http.StatusOK, f.sendCall(f.Gateways[0], queued))
 	})
 	t.Run("policy without preemption", func(t *testing.T) {
@@ -78,14 +79,14 @@ func TestPoolsHaveOwnBounds(t *testing.T) {
 		})
 	}})
 	gateway := f.Gateways[0]
-	requireNoError(t, f.Servers[0].SetFaults(t.Context(), throttled))
+	testutil.RequireNoError(t, f.Servers[0].SetFaults(t.Context(), throttled))
 	for range 2 {
 		f.startCall(gateway, clientCall{model: "batch", tokenCount: 8000})
 	}
-	waitUntil(t, "the batch pool queues", func() bool { return f.getStatus(gateway).Pools[1].QueuedCount == 1 })
+	testutil.WaitUntil(t, "the batch pool queues", func() bool { return f.getStatus(gateway).Pools[1].QueuedCount == 1 })
 	f.requireStatus(http.StatusOK, f.sendCall(gateway, clientCall{}))
 	f.startCall(gateway, clientCall{tokenCount: 8000})
-	waitUntil(t, "the first pool is full", func() bool { return f.getServerStatus(f.Servers[0]).StartedCount == 2 })
+	testutil.WaitUntil(t, "the first pool is full", func() bool { return f.getServerStatus(f.Servers[0]).StartedCount == 2 })
 	f.requireStatus(http.StatusTooManyRequests, f.sendCall(gateway, clientCall{}))
 
 	f.expectCommandError("requires a model", "server", "add", f.Servers[0].URL)

@@ -14,12 +14,13 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simserver"
+	"lengthwise/internal/testutil"
 )
 
 // startServer runs a simulated server in this process, which passes each request to observe first.
 func startServer(t *testing.T, options simserver.Options, observe func(*http.Request)) string {
 	simulated, err := simserver.New(options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		observe(request)
 		simulated.ServeHTTP(writer, request)
@@ -36,7 +37,7 @@ func (f fixture) sumSeries(prefix string) (sum float64) {
 		for line := range strings.Lines(metrics.Raw) {
 			if fields := strings.Fields(line); strings.HasPrefix(line, prefix) {
 				value, err := strconv.ParseFloat(fields[len(fields)-1], 64)
-				requireNoError(f.t, err)
+				testutil.RequireNoError(f.t, err)
 				sum += value
 			}
 		}
@@ -99,7 +100,7 @@ func TestTraceReachesServerAndCollector(t *testing.T) {
 		EditConfig: func(generated *config.Config) { generated.Pools[0].Servers = []config.Server{{URL: url}} },
 	})
 	f.requireStatus(http.StatusOK, f.sendCall(f.Gateways[0], clientCall{headers: map[string]string{"Traceparent": "00-" + traceID + "-" + clientSpanID + "-01"}}))
-	waitUntil(t, "the collector has the span that the server got as its parent", func() bool {
+	testutil.WaitUntil(t, "the collector has the span that the server got as its parent", func() bool {
 		mutex.Lock()
 		defer mutex.Unlock()
 		fields := strings.Split(serverTraceparent, "-")

@@ -15,6 +15,7 @@ import (
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/request"
 	"lengthwise/internal/simtext"
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -22,26 +23,12 @@ const (
 	testTimeout = 3 * time.Minute
 )
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func assertEqual[T comparable](t *testing.T, subject string, expected, actual T) {
-	t.Helper()
-	if expected != actual {
-		t.Errorf("%s: expected %v, actual %v", subject, expected, actual)
-	}
-}
-
 func startCluster(t *testing.T) (context.Context, *devcluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	cluster, err := devcluster.Start(ctx, devcluster.Options{ServerCount: 2, TimeScale: 4, APIKeys: "tester:" + apiKey})
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, cluster.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, cluster.Close()) })
 	return ctx, cluster
 }
 
@@ -60,26 +47,26 @@ func verifyExample(t *testing.T, arguments ...string) {
 	ctx, cluster := startCluster(t)
 	command := buildClientCommand(ctx, t, cluster, append(arguments, "Write 250 words about tides.")...)
 	pipe, err := command.StdoutPipe()
-	requireSuccess(t, err)
-	requireSuccess(t, command.Start())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, command.Start())
 	reader := bufio.NewReader(pipe)
 	_, err = reader.Peek(40)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	cluster.Gateways[0].Kill()
 	output, err := io.ReadAll(reader)
-	requireSuccess(t, err)
-	requireSuccess(t, command.Wait())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, command.Wait())
 
 	attempts, err := cluster.ReadAttempts()
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	repliesByID := map[request.ID]simtext.Reply{}
 	for _, attempt := range attempts {
 		if id, _ := request.ParseID(attempt.RequestID); id != (request.ID{}) { // Continuation probes have no ID.
 			repliesByID[id] = simtext.Reply{Nonce: attempt.Nonce, TokenCount: attempt.ReplyTokenCount}
 		}
 	}
-	assertEqual(t, "generated request count", 1, len(repliesByID))
+	testutil.ExpectEqual(t, "generated request count", 1, len(repliesByID))
 	for _, reply := range repliesByID {
-		requireSuccess(t, simtext.VerifyText(reply, strings.TrimSuffix(string(output), "\n")))
+		testutil.RequireNoError(t, simtext.VerifyText(reply, strings.TrimSuffix(string(output), "\n")))
 	}
 }

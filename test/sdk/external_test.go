@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lengthwise/internal/simtext"
+	"lengthwise/internal/testutil"
 )
 
 func getSDKDirectory(t *testing.T) string {
@@ -24,9 +25,9 @@ func getPythonPath(t *testing.T) string { return filepath.Join(getSDKDirectory(t
 // installNodeScript copies a script next to node_modules, because ES modules ignore NODE_PATH.
 func installNodeScript(t *testing.T, sourcePath string) string {
 	source, err := os.ReadFile(sourcePath)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	installedPath := filepath.Join(getSDKDirectory(t), filepath.Base(sourcePath))
-	requireSuccess(t, os.WriteFile(installedPath, source, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(installedPath, source, 0o600))
 	return installedPath
 }
 
@@ -36,13 +37,13 @@ func verifyConformance(t *testing.T, arguments ...string) {
 	outputPath := filepath.Join(t.TempDir(), "texts.json")
 	command := buildClientCommand(ctx, t, cluster, arguments...)
 	command.Env, command.Stdout = append(command.Env, "RESUMED_TEXTS_PATH="+outputPath), command.Stderr
-	requireSuccess(t, command.Run())
+	testutil.RequireNoError(t, command.Run())
 	output, err := os.ReadFile(outputPath)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	var texts [2]string
-	requireSuccess(t, json.Unmarshal(output, &texts))
+	testutil.RequireNoError(t, json.Unmarshal(output, &texts))
 	for _, text := range texts {
-		requireSuccess(t, simtext.VerifyText(longReply, text))
+		testutil.RequireNoError(t, simtext.VerifyText(longReply, text))
 	}
 }
 

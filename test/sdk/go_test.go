@@ -17,6 +17,7 @@ import (
 
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simtext"
+	"lengthwise/internal/testutil"
 )
 
 var (
@@ -67,22 +68,22 @@ func assertStatus(t *testing.T, expected int, err error) {
 
 func (s suite) testLegacyEndpoints(t *testing.T) {
 	models, err := s.first.Models.List(s.ctx)
-	requireSuccess(t, err)
-	assertEqual(t, "model", "sim", models.Data[0].ID)
+	testutil.RequireNoError(t, err)
+	testutil.ExpectEqual(t, "model", "sim", models.Data[0].ID)
 	params := openai.CompletionNewParams{Model: "sim", Prompt: openai.CompletionNewParamsPromptUnion{OfString: openai.String("Hi")}}
 	completion, err := s.first.Completions.New(s.ctx, params, withShortReply)
-	requireSuccess(t, err)
-	requireSuccess(t, simtext.VerifyText(shortReply, completion.Choices[0].Text))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, simtext.VerifyText(shortReply, completion.Choices[0].Text))
 }
 
 func (s suite) testIdempotency(t *testing.T) {
 	result, err := s.first.Chat.Completions.New(s.ctx, chatParams, withShortReply, option.WithHeader("Idempotency-Key", "k"))
-	requireSuccess(t, err)
-	requireSuccess(t, simtext.VerifyText(shortReply, result.Choices[0].Message.Content))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, simtext.VerifyText(shortReply, result.Choices[0].Message.Content))
 	for _, key := range []string{"k", result.ID} {
 		retried, err := s.second.Chat.Completions.New(s.ctx, chatParams, withShortReply, option.WithHeader("Idempotency-Key", key))
-		requireSuccess(t, err)
-		assertEqual(t, "result of retry with key "+key, result.RawJSON(), retried.RawJSON())
+		testutil.RequireNoError(t, err)
+		testutil.ExpectEqual(t, "result of retry with key "+key, result.RawJSON(), retried.RawJSON())
 		_, err = s.second.Chat.Completions.New(s.ctx, chatParams, withLongReply, option.WithHeader("Idempotency-Key", key))
 		assertStatus(t, 422, err)
 	}
@@ -107,16 +108,16 @@ func (s suite) testChoices(t *testing.T) {
 	params := chatParams
 	params.N, params.Logprobs, params.StreamOptions.IncludeUsage = openai.Int(2), openai.Bool(true), openai.Bool(true)
 	var reader chatReader
-	requireSuccess(t, reader.readChunks(s.first.Chat.Completions.NewStreaming(s.ctx, params, withShortReply), -1))
+	testutil.RequireNoError(t, reader.readChunks(s.first.Chat.Completions.NewStreaming(s.ctx, params, withShortReply), -1))
 	var status struct{ Result openai.ChatCompletion }
-	requireSuccess(t, s.second.Get(s.ctx, "requests/"+reader.ID, nil, &status))
+	testutil.RequireNoError(t, s.second.Get(s.ctx, "requests/"+reader.ID, nil, &status))
 	for _, completion := range []openai.ChatCompletion{reader.ChatCompletion, status.Result} {
-		assertEqual(t, "choice count", 2, len(completion.Choices))
-		assertEqual(t, "completion tokens", int64(2*shortReply.TokenCount), completion.Usage.CompletionTokens)
+		testutil.ExpectEqual(t, "choice count", 2, len(completion.Choices))
+		testutil.ExpectEqual(t, "completion tokens", int64(2*shortReply.TokenCount), completion.Usage.CompletionTokens)
 		for _, choice := range completion.Choices {
-			requireSuccess(t, simtext.VerifyText(shortReply, choice.Message.Content))
-			assertEqual(t, "logprob count", shortReply.TokenCount, len(choice.Logprobs.Content))
-			assertEqual(t, "finish reason", "stop", choice.FinishReason)
+			testutil.RequireNoError(t, simtext.VerifyText(shortReply, choice.Message.Content))
+			testutil.ExpectEqual(t, "logprob count", shortReply.TokenCount, len(choice.Logprobs.Content))
+			testutil.ExpectEqual(t, "finish reason", "stop", choice.FinishReason)
 		}
 	}
 }
@@ -125,28 +126,28 @@ func (s suite) testToolCalls(t *testing.T) {
 	params, withRequiredTool := chatParams, option.WithJSONSet("tool_choice", "required")
 	params.Tools = []openai.ChatCompletionToolUnionParam{openai.ChatCompletionFunctionTool(openai.FunctionDefinitionParam{Name: "save"})}
 	var reader chatReader
-	requireSuccess(t, reader.readChunks(s.first.Chat.Completions.NewStreaming(s.ctx, params, withShortReply, withRequiredTool), -1))
+	testutil.RequireNoError(t, reader.readChunks(s.first.Chat.Completions.NewStreaming(s.ctx, params, withShortReply, withRequiredTool), -1))
 	function := reader.Choices[0].Message.ToolCalls[0].Function
-	assertEqual(t, "chat function name", "save", function.Name)
-	requireSuccess(t, simtext.VerifyText(shortReply, gjson.Get(function.Arguments, "text").Str))
+	testutil.ExpectEqual(t, "chat function name", "save", function.Name)
+	testutil.RequireNoError(t, simtext.VerifyText(shortReply, gjson.Get(function.Arguments, "text").Str))
 
 	toolParams := responseParams
 	toolParams.Tools = []responses.ToolUnionParam{{OfFunction: &responses.FunctionToolParam{Name: "save"}}}
 	response, err := s.first.Responses.New(s.ctx, toolParams, withShortReply, withRequiredTool)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	call := response.Output[0].AsFunctionCall()
-	assertEqual(t, "Responses function name", "save", call.Name)
-	requireSuccess(t, simtext.VerifyText(shortReply, gjson.Get(call.Arguments, "text").Str))
+	testutil.ExpectEqual(t, "Responses function name", "save", call.Name)
+	testutil.RequireNoError(t, simtext.VerifyText(shortReply, gjson.Get(call.Arguments, "text").Str))
 }
 
 func (s suite) testBackgroundResponse(t *testing.T) {
 	withReport := option.WithJSONSet(simtext.FieldName, simtext.Reply{TokenCount: 8000})
 	response, err := s.first.Responses.New(s.ctx, responseParams, withReport, option.WithJSONSet("background", true))
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	cancelled, err := s.second.Responses.Cancel(s.ctx, response.ID)
-	requireSuccess(t, err)
-	assertEqual(t, "status", responses.ResponseStatusCancelled, cancelled.Status)
-	requireSuccess(t, s.second.Responses.Delete(s.ctx, response.ID))
+	testutil.RequireNoError(t, err)
+	testutil.ExpectEqual(t, "status", responses.ResponseStatusCancelled, cancelled.Status)
+	testutil.RequireNoError(t, s.second.Responses.Delete(s.ctx, response.ID))
 	_, err = s.first.Responses.Get(s.ctx, response.ID, responses.ResponseGetParams{})
 	assertStatus(t, 410, err)
 }
@@ -171,18 +172,18 @@ func (s suite) testGatewayCrash(t *testing.T) {
 	var response responseReader
 	chatStream := s.first.Chat.Completions.NewStreaming(s.ctx, chatParams, withLongReply, withKey)
 	responseStream := s.first.Responses.NewStreaming(s.ctx, responseParams, withLongReply, option.WithJSONSet("background", true))
-	requireSuccess(t, errors.Join(chat.readChunks(chatStream, 10), response.readEvents(responseStream, 10)))
+	testutil.RequireNoError(t, errors.Join(chat.readChunks(chatStream, 10), response.readEvents(responseStream, 10)))
 	s.cluster.Gateways[0].Kill()
 	if chat.readChunks(chatStream, -1) == nil || response.readEvents(responseStream, -1) == nil {
 		t.Fatal("expected both streams to report the crash")
 	}
 
 	chatStream = s.second.Chat.Completions.NewStreaming(s.ctx, chatParams, withLongReply, withKey, option.WithHeader("Last-Event-ID", strconv.Itoa(chat.chunkCount)))
-	requireSuccess(t, chat.readChunks(chatStream, -1))
-	requireSuccess(t, simtext.VerifyText(longReply, chat.Choices[0].Message.Content))
+	testutil.RequireNoError(t, chat.readChunks(chatStream, -1))
+	testutil.RequireNoError(t, simtext.VerifyText(longReply, chat.Choices[0].Message.Content))
 
 	resume := responses.ResponseGetParams{StartingAfter: openai.Int(response.events[len(response.events)-1].SequenceNumber)}
-	requireSuccess(t, response.readEvents(s.second.Responses.GetStreaming(s.ctx, response.events[0].Response.ID, resume), -1))
-	requireSuccess(t, simtext.VerifyText(longReply, response.text.String()))
-	assertEqual(t, "final output", response.text.String(), response.events[len(response.events)-1].Response.OutputText())
+	testutil.RequireNoError(t, response.readEvents(s.second.Responses.GetStreaming(s.ctx, response.events[0].Response.ID, resume), -1))
+	testutil.RequireNoError(t, simtext.VerifyText(longReply, response.text.String()))
+	testutil.ExpectEqual(t, "final output", response.text.String(), response.events[len(response.events)-1].Response.OutputText())
 }
