@@ -67,7 +67,7 @@ type Options struct {
 	StopReadingDuration time.Duration
 	// StatusReadShare is the share of accepted requests whose stored result is read from another replica at the end.
 	StatusReadShare float64
-	// RefusalRetryCount is the number of times that a client obeys the Retry-After of a 429 before it gives up.
+	// RefusalRetryCount is the number of times that a client obeys the Retry-After of a 429 before it ends as refused.
 	RefusalRetryCount int
 
 	// SilenceTimeout ends a connection that delivers no byte for that long. It must
@@ -94,7 +94,7 @@ type Options struct {
 
 func (options Options) applyDefaults() Options {
 	options.Workload.ReplicaCount = len(options.URLs)
-	options.Model = cmp.Or(options.Model, "sim")
+	options.Model = cmp.Or(options.Model, simserver.DefaultModel)
 	options.APIKey = strings.TrimSpace(options.APIKey)
 	options.Cost = cmp.Or(options.Cost, simserver.GetDefaultCostModel())
 	options.MaxDuplicateCount = max(1, cmp.Or(options.MaxDuplicateCount, 16))

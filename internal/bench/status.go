@@ -31,7 +31,7 @@ func CheckReachable(ctx context.Context, options Options) error {
 		statusCode, _, err := target.fetchResource(ctx, "/v1/models", responseTimeout)
 		target.closeIdleConnections(0)
 		if statusCode == http.StatusUnauthorized {
-			err = errors.New("HTTP 401: the API key is missing or wrong")
+			err = errors.New("HTTP 401: the API key is missing or invalid")
 		}
 		if err == nil {
 			return nil

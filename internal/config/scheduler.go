@@ -29,7 +29,7 @@ type Scheduler struct {
 	ReleaseDelay       time.Duration `yaml:"release_delay,omitempty" minimum:"0"`
 	DisableAffinity    bool          `yaml:"disable_affinity,omitempty"`
 	DisableCalibration bool          `yaml:"disable_calibration,omitempty"`
-	// LoadViewDelay makes the load figures that select a cell stale, to test for herding.
+	// LoadViewDelay makes the load figures that select a cell stale, to test for herding. See cell.Options.
 	LoadViewDelay time.Duration `yaml:"load_view_delay,omitempty" minimum:"0"`
 }
 

@@ -20,8 +20,8 @@ func observeReply(predictor *Predictor, input Input, tokenCount int) {
 func listObservations(tokenCount, tokenLimit int) []Observation {
 	var observations []Observation
 	from, end := 0, min(tokenCount, cmp.Or(tokenLimit, tokenCount))
-	for ; NextObservationPoint(from) < end; from = NextObservationPoint(from) {
-		observations = append(observations, Observation{from, NextObservationPoint(from), false})
+	for ; ComputeNextObservationPoint(from) < end; from = ComputeNextObservationPoint(from) {
+		observations = append(observations, Observation{from, ComputeNextObservationPoint(from), false})
 	}
 	return append(observations, Observation{from, end, end == tokenCount})
 }

@@ -54,10 +54,10 @@ type Observation struct {
 
 const firstObservationPoint = 256
 
-// NextObservationPoint returns the first of 256, 512, 1024, ... that is greater than tokenCount.
+// ComputeNextObservationPoint returns the first of 256, 512, 1024, ... that is greater than tokenCount.
 // A caller observes a running reply at each of these lengths. Observing only finished replies
 // would hide a wave of long ones for minutes.
-func NextObservationPoint(tokenCount int) int {
+func ComputeNextObservationPoint(tokenCount int) int {
 	return max(firstObservationPoint, 1<<bits.Len(uint(tokenCount)))
 }
 

@@ -88,8 +88,8 @@ func TestPredictAndObserveDoNotAllocate(t *testing.T) {
 
 func TestNextObservationPoint(t *testing.T) {
 	for tokenCount, expected := range map[int]int{0: 256, 255: 256, 256: 512, 700: 1024} {
-		if actual := NextObservationPoint(tokenCount); actual != expected {
-			t.Errorf("NextObservationPoint(%d): expected %d, actual %d", tokenCount, expected, actual)
+		if actual := ComputeNextObservationPoint(tokenCount); actual != expected {
+			t.Errorf("ComputeNextObservationPoint(%d): expected %d, actual %d", tokenCount, expected, actual)
 		}
 	}
 }

@@ -89,7 +89,7 @@ func (simulation *simulation) describeJob(job *job) scheduler.Job {
 
 // observeLength trains the predictor at the same points as a gateway does.
 func (simulation *simulation) observeLength(job *job, tokenCount int, isFinished bool) {
-	if isFinished || tokenCount >= predictor.NextObservationPoint(job.observedTokenCount) {
+	if isFinished || tokenCount >= predictor.ComputeNextObservationPoint(job.observedTokenCount) {
 		observation := predictor.Observation{FromTokenCount: job.observedTokenCount, TokenCount: tokenCount, Finished: isFinished}
 		simulation.predictor.Observe(simulation.generator.BuildPredictorInput(job.arrival), observation)
 		job.observedTokenCount = tokenCount

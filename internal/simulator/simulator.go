@@ -32,7 +32,7 @@ type Result struct {
 	LongestWaitSeconds float64 `json:"longest_wait_seconds"`
 	// PrefixCacheHitShare is the share of input tokens that needed no prefill.
 	PrefixCacheHitShare float64 `json:"prefix_cache_hit_share"`
-	// RetriedCount counts the requests that were refused and sent again, and RetryAdmittedCount those that then got in.
+	// RetriedCount counts the requests that were refused and sent again, and RetryAdmittedCount those then admitted.
 	RetriedCount       int `json:"retried_count"`
 	RetryAdmittedCount int `json:"retry_admitted_count"`
 }
