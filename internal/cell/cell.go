@@ -34,10 +34,11 @@ type cell struct {
 	scheduler *scheduler.Scheduler
 	wakeTimer *time.Timer
 	wakeTime  time.Time
-	// recoveryDeadline is zero once the cell grants slots. Until then, deferredJobs await admission.
+	// recoveryDeadline is zero once the cell grants slots.
 	recoveryDeadline time.Time
-	deferredJobs     []*job
-	idleTickCount    int
+	// deferredJobs await an admission decision, in arrival order.
+	deferredJobs  []*job
+	idleTickCount int
 
 	// links holds the link to the latest known session of each shard.
 	links           []*sessionLink
@@ -123,6 +124,7 @@ func (cell *cell) update(change func()) {
 		cell.checkRecovery()
 	}
 	if !cell.isRecovering() {
+		cell.decideAdmissions()
 		cell.runScheduler()
 	}
 	cell.flushLinks()
@@ -137,12 +139,6 @@ func (cell *cell) checkRecovery() {
 	}
 	cell.logger.Info("cell started", "job_count", len(cell.jobs), "all_shards_reported", !isIncomplete)
 	cell.recoveryDeadline = time.Time{}
-	for _, deferred := range cell.deferredJobs {
-		if cell.jobs[deferred.id] != nil {
-			cell.admitJob(deferred)
-		}
-	}
-	cell.deferredJobs = nil
 	cell.markAllLinks()
 }
 

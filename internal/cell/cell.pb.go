@@ -79,6 +79,8 @@ const (
 	Decision_REFUSE  Decision_Action = 1
 	Decision_GRANT   Decision_Action = 2
 	Decision_PREEMPT Decision_Action = 3
+	// ADMIT or REFUSE follows within two seconds.
+	Decision_DEFER Decision_Action = 4
 )
 
 // Enum value maps for Decision_Action.
@@ -88,12 +90,14 @@ var (
 		1: "REFUSE",
 		2: "GRANT",
 		3: "PREEMPT",
+		4: "DEFER",
 	}
 	Decision_Action_value = map[string]int32{
 		"ADMIT":   0,
 		"REFUSE":  1,
 		"GRANT":   2,
 		"PREEMPT": 3,
+		"DEFER":   4,
 	}
 )
 
@@ -1076,19 +1080,20 @@ const file_internal_cell_cell_proto_rawDesc = "" +
 	"recovering\x18\a \x01(\bR\n" +
 	"recovering\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\b \x01(\rR\tcellCount\"\x8c\x02\n" +
+	"cell_count\x18\b \x01(\rR\tcellCount\"\x97\x02\n" +
 	"\bDecision\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x128\n" +
 	"\x06action\x18\x02 \x01(\x0e2 .lengthwise.cell.Decision.ActionR\x06action\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12%\n" +
 	"\x0erefusal_reason\x18\x04 \x01(\tR\rrefusalReason\x126\n" +
-	"\x17retry_after_nanoseconds\x18\x05 \x01(\x03R\x15retryAfterNanoseconds\"7\n" +
+	"\x17retry_after_nanoseconds\x18\x05 \x01(\x03R\x15retryAfterNanoseconds\"B\n" +
 	"\x06Action\x12\t\n" +
 	"\x05ADMIT\x10\x00\x12\n" +
 	"\n" +
 	"\x06REFUSE\x10\x01\x12\t\n" +
 	"\x05GRANT\x10\x02\x12\v\n" +
-	"\aPREEMPT\x10\x03\"8\n" +
+	"\aPREEMPT\x10\x03\x12\t\n" +
+	"\x05DEFER\x10\x04\"8\n" +
 	"\fAnnouncement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x80\x01\n" +

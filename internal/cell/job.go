@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lengthwise/internal/request"
@@ -13,9 +14,10 @@ type job struct {
 	id   scheduler.JobID
 	link *sessionLink
 	// ticket is the state last reported in full. Its TokenCount, Continuable and HasFailed are kept current.
-	ticket        *TicketState
-	acceptTime    time.Time
-	evictionCount int
+	ticket              *TicketState
+	acceptTime          time.Time
+	evictionCount       int
+	isDeferralAnnounced bool
 
 	// server is nil while the job waits. The other fields describe the current attempt.
 	server          *server
@@ -48,16 +50,34 @@ func (cell *cell) applyTicketState(link *sessionLink, ticket *TicketState) {
 	cell.lastJobID++
 	added := &job{id: cell.lastJobID, link: link, ticket: ticket, acceptTime: cell.now.Add(-time.Duration(ticket.AgeNanoseconds))}
 	cell.jobs[added.id], link.jobs[ticket.Serial] = added, added
-	switch {
-	case !ticket.NeedsAdmission:
-		cell.adoptJob(added, ticket.Server)
-		if ticket.Server != "" {
-			cell.occupySlot(added, cell.ensureServer(ticket.Server))
-		}
-	case cell.isRecovering():
+	if ticket.NeedsAdmission {
 		cell.deferredJobs = append(cell.deferredJobs, added)
-	default:
-		cell.admitJob(added)
+		return
+	}
+	cell.adoptJob(added, ticket.Server)
+	if ticket.Server != "" {
+		cell.occupySlot(added, cell.ensureServer(ticket.Server))
+	}
+}
+
+// decideAdmissions admits or refuses jobs in arrival order, until the scheduler lacks the evidence for one.
+func (cell *cell) decideAdmissions() {
+	for ; len(cell.deferredJobs) > 0; cell.deferredJobs = cell.deferredJobs[1:] {
+		job := cell.deferredJobs[0]
+		if cell.jobs[job.id] == nil {
+			continue
+		}
+		if cell.scheduler.ShouldDefer(job.buildSchedulerJob(), job.acceptTime, cell.now) {
+			break
+		}
+		cell.admitJob(job)
+	}
+	for _, job := range slices.Backward(cell.deferredJobs) {
+		if job.isDeferralAnnounced {
+			break
+		}
+		job.isDeferralAnnounced = true
+		cell.addDecision(job, &Decision{Action: Decision_DEFER})
 	}
 }
 

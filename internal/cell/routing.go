@@ -87,6 +87,8 @@ func (pending *reservation) advance() (isAdmitted bool, refusal *request.Refused
 			return false, ticket.refusal
 		}
 		ticket.moveTo(link)
+	case ticket.deferredSerial == ticket.serial && ticket.link.isUsable():
+		// The cell has answered, and decides later.
 	case time.Since(ticket.attachTime) >= pending.timeout:
 		ticket.link.isResponsive = false
 		if link := ticket.pool.selectLink(ticket, nil); link != nil {

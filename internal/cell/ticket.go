@@ -57,6 +57,8 @@ type Ticket struct {
 	// refusal is the last refusal, and refusingLink its source.
 	refusal      *request.RefusedError
 	refusingLink *cellLink
+	// deferredSerial equals serial if the ticket's cell has deferred its admission.
+	deferredSerial uint64
 	// serial changes with the link, so that a decision made before a move matches no ticket.
 	serial                                uint64
 	server, previousServer                string
@@ -187,6 +189,8 @@ func (ticket *Ticket) encodeState() *TicketState {
 
 func (ticket *Ticket) applyDecision(decision *Decision) {
 	switch action := decision.Action; {
+	case action == Decision_DEFER:
+		ticket.deferredSerial = ticket.serial
 	case ticket.state == ticketReserving:
 		if action == Decision_ADMIT {
 			// The request is accepted only now, so time spent in Reserve does not count toward max_wait.

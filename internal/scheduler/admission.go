@@ -63,7 +63,6 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 		return nil
 	}
 	record := scheduler.newJobRecord(&job)
-	record.forecast = record.hazards.computeForecast(0, record.getTokenLimit())
 	scheduler.offeredSlotCount.addEvent(record.forecast.remainingMean, scheduler.tokenClock)
 	scheduler.arrivalRate.addEvent(1, scheduler.now)
 	if reason := scheduler.findRefusalReason(record); reason != "" {
@@ -127,22 +126,30 @@ func (scheduler *Scheduler) getQuantumDuration() seconds {
 // preemptible slot starts one job per round. The second is tighter for simultaneous arrivals.
 func (scheduler *Scheduler) canMeetMaxWait(job *jobRecord, added *demand) bool {
 	horizon := scheduler.subtractMargin(scheduler.options.MaxWait)
-	precedingCount := len(scheduler.jobs) - scheduler.runningCount - scheduler.pausedByRank.Len()
+	precedingCount := scheduler.countPrecedingJobs()
+	if !scheduler.hasProvenSlot() && scheduler.hasOverduePrefill() {
+		return false
+	}
 	if scheduler.freeCount > precedingCount || max(minHorizon, scheduler.computeStartBound()) < horizon {
 		return true
 	}
-	prefill := scheduler.prefill.estimateDuration(job.promptTokenCount)
+	prefill := scheduler.estimateStartPrefill(job)
 	if prefill+scheduler.getTokenInterval()+progressLatency >= horizon {
 		return false
 	}
 	// A max_wait below one round shortens quanta instead of refusing every job.
 	roundCount := max(1, math.Floor(horizon/scheduler.getRoundDuration()))
 	preemptibleCount := float64(scheduler.getPreemptibleSlotCount() - added.pinnedCount - added.pinnableCount)
-	// The prefill of job exceeds the mean on a cold cell, and when prompts grow.
+	// The prefill of job exceeds the mean on a cold cell, when prompts grow and when servers slow down.
 	maxRoundCount := math.Floor(horizon / (scheduler.getMinRoundDuration() + max(0, prefill-scheduler.prefill.duration.value)))
 	forecastLimit := capacitySlack * max(preemptibleCount*roundCount, min(minQueueLength, preemptibleCount*maxRoundCount))
 	failureLimit := preemptibleCount * max(capacitySlack, queueSlack*maxRoundCount)
 	return float64(precedingCount) < min(forecastLimit, failureLimit)
+}
+
+// countPrecedingJobs returns the number of waiting jobs that may get a slot before an arrival.
+func (scheduler *Scheduler) countPrecedingJobs() int {
+	return len(scheduler.jobs) - scheduler.runningCount - scheduler.pausedByRank.Len()
 }
 
 func (scheduler *Scheduler) getPreemptibleSlotCount() int {

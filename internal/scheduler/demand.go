@@ -81,7 +81,7 @@ func (scheduler *Scheduler) computeProtectedDuration(job *jobRecord) seconds {
 	}
 	duration := float64(tokenCount) * interval
 	if job.server == nil || !job.hasProgressed() {
-		duration += scheduler.prefill.estimateDuration(job.getInputTokenCount())
+		duration += scheduler.estimateStartPrefill(job)
 	}
 	if job.server == nil && job.isPreemptible() {
 		duration += scheduler.getReleaseDelay() // The horizon allows only for the releases of running jobs.

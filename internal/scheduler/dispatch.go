@@ -88,7 +88,7 @@ func (scheduler *Scheduler) computeCriticalLead(jobCount int) seconds {
 	if slotCount <= 0 || jobCount <= slotCount {
 		return 0
 	}
-	return float64((jobCount-1)/slotCount) * scheduler.getMinRoundDuration()
+	return float64((jobCount-1)/slotCount) * (scheduler.getMinRoundDuration() + scheduler.prefillExcess)
 }
 
 func (scheduler *Scheduler) computeWakeTime() seconds {
@@ -156,9 +156,14 @@ func (scheduler *Scheduler) HasStandingQueue() bool {
 	return scheduler.criticalStarts.Len() > 0 || oldest != nil && scheduler.now-oldest.waitStartTime > standingWait
 }
 
+// countAvailableSlots returns the number of slots that are free or about to be.
+func (scheduler *Scheduler) countAvailableSlots() int {
+	return scheduler.freeCount + scheduler.preemptingJobs.Len() + scheduler.releases.Len()
+}
+
 // selectVictim returns the next job to preempt, or nil if enough slots are free or about to be.
 func (scheduler *Scheduler) selectVictim(headroom int) *jobRecord {
-	supply := scheduler.freeCount + scheduler.preemptingJobs.Len() + scheduler.releases.Len()
+	supply := scheduler.countAvailableSlots()
 	criticalCount := scheduler.criticalStarts.Len() + scheduler.criticalResumptions.Len()
 	queuedCount := scheduler.demand.preemptorCount
 	if scheduler.computeDeadlineOrderTime() <= scheduler.now {

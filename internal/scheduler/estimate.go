@@ -83,6 +83,11 @@ func (scheduler *Scheduler) getTokenInterval() seconds {
 	return scheduler.speed.getInterval(scheduler.grossSpeed.getInterval(initialTokenInterval))
 }
 
+// estimateStartPrefill returns the prefill time of job that admission assumes.
+func (scheduler *Scheduler) estimateStartPrefill(job *jobRecord) seconds {
+	return scheduler.prefill.estimateDuration(job.getInputTokenCount()) + scheduler.prefillExcess
+}
+
 // learnTiming updates the speed and prefill estimates from a running job's new tokenCount.
 func (scheduler *Scheduler) learnTiming(job *jobRecord, tokenCount int) {
 	elapsed, addedCount := scheduler.now-job.progressTime, tokenCount-job.tokenCount
@@ -95,6 +100,9 @@ func (scheduler *Scheduler) learnTiming(job *jobRecord, tokenCount int) {
 		scheduler.speed.addSample(elapsed, addedCount, max(poolSampleWindow, scheduler.slotCount))
 		job.server.speed.addSample(elapsed, addedCount, serverSampleWindow)
 	default:
+		decoding := float64(addedCount) * scheduler.speed.getInterval(min(initialTokenInterval, scheduler.getTokenInterval()))
+		excess := elapsed - decoding - scheduler.prefill.estimateDuration(job.getInputTokenCount())
+		scheduler.prefillExcess = max(excess, scheduler.prefillExcess/2)
 		// Replies that end within one progress period yield no other sample.
 		if addedCount >= rankStepTokenCount/2 {
 			scheduler.grossSpeed.addSample(elapsed, addedCount, poolSampleWindow)

@@ -135,6 +135,7 @@ func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 		observations = &lifeTable{}
 	}
 	record.hazards = observations.calibratePrediction(distribution)
+	record.forecast = record.hazards.computeForecast(0, record.getTokenLimit())
 	return record
 }
 
@@ -198,7 +199,9 @@ func (scheduler *Scheduler) indexRunningJob(job *jobRecord) {
 		job.server.longCount++
 	}
 	switch {
-	case !job.isPreemptible() || job.tokenCount == 0:
+	case job.tokenCount == 0:
+		scheduler.prefillingJobs.setKey(&job.rankNode, job.grantTime)
+	case !job.isPreemptible():
 		job.rankNode.remove()
 	case !job.hasProgressed():
 		scheduler.protectedJobs.setKey(&job.rankNode, 0)

@@ -53,7 +53,7 @@ type Scheduler struct {
 	dueJobs                              priorityQueue[jobRecord]
 	criticalStarts, criticalResumptions  priorityQueue[jobRecord]
 	protectedJobs, yieldingJobs, victims priorityQueue[jobRecord]
-	preemptingJobs                       priorityQueue[jobRecord]
+	prefillingJobs, preemptingJobs       priorityQueue[jobRecord]
 	demand                               demand
 
 	servers                                          map[string]*serverRecord
@@ -66,6 +66,10 @@ type Scheduler struct {
 	// grossSpeed includes prefill. It applies until speed has a sample.
 	speed, grossSpeed speedEstimator
 	prefill           prefillEstimator
+	// prefillExcess is the time by which recent prefills exceeded their estimate. It rises at once and halves with each sample.
+	prefillExcess seconds
+	// firstTokenTime is the last time at which a job reported its first token.
+	firstTokenTime seconds
 	// pinExpiryTime is the time until which every job is treated as if it had Job.MayPin.
 	pinExpiryTime                             seconds
 	firstQuantumDuration, confirmationLatency movingAverage
@@ -165,6 +169,9 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 	isFirstProgress, wasProtected := !job.hasProgressed(), job.tokenCount < job.quantumEnd
 	if tokenCount >= job.quantumEnd {
 		scheduler.learnFirstQuantum(job)
+	}
+	if job.tokenCount == 0 {
+		scheduler.firstTokenTime = scheduler.now
 	}
 	job.lifeTable.recordProgress(job.tokenCount, tokenCount)
 	job.tokenCount, job.hasStarted = tokenCount, true
