@@ -137,6 +137,9 @@ func (scheduler *Scheduler) canMeetMaxWait(job *jobRecord, added *demand) bool {
 	if prefill+scheduler.getTokenInterval()+progressLatency >= horizon {
 		return false
 	}
+	if scheduler.canPreemptAtOnce(job) {
+		return true
+	}
 	// A max_wait below one round shortens quanta instead of refusing every job.
 	roundCount := max(1, math.Floor(horizon/scheduler.getRoundDuration()))
 	preemptibleCount := float64(scheduler.getPreemptibleSlotCount() - added.pinnedCount - added.pinnableCount)
@@ -145,6 +148,15 @@ func (scheduler *Scheduler) canMeetMaxWait(job *jobRecord, added *demand) bool {
 	forecastLimit := capacitySlack * max(preemptibleCount*roundCount, min(minQueueLength, preemptibleCount*maxRoundCount))
 	failureLimit := preemptibleCount * max(capacitySlack, queueSlack*maxRoundCount)
 	return float64(precedingCount) < min(forecastLimit, failureLimit)
+}
+
+// canPreemptAtOnce reports whether the next Schedule step frees a slot for job, which leaves its victim no time to pin.
+func (scheduler *Scheduler) canPreemptAtOnce(job *jobRecord) bool {
+	supply := scheduler.countAvailableSlots() + scheduler.victims.Len() + scheduler.yieldingJobs.Len()
+	if scheduler.canCutQuantum(job) {
+		supply++
+	}
+	return scheduler.options.Policy.isSpeculative() && !scheduler.HasStandingQueue() && supply > scheduler.countPrecedingJobs()
 }
 
 // countPrecedingJobs returns the number of waiting jobs that may get a slot before an arrival.

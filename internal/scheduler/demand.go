@@ -18,6 +18,8 @@ type demand struct {
 	preemptorCount int
 	// unstartedCount counts jobs that wait for their first start.
 	unstartedCount int
+	// earlyPauseCount counts jobs that are stopped, or being stopped, within their first quantum.
+	earlyPauseCount int
 }
 
 func (total *demand) addScaled(term *demand, factor int) {
@@ -29,6 +31,7 @@ func (total *demand) addScaled(term *demand, factor int) {
 	total.pinnableCount += factor * term.pinnableCount
 	total.pinnedCount += factor * term.pinnedCount
 	total.preemptorCount += factor * term.preemptorCount
+	total.earlyPauseCount += factor * term.earlyPauseCount
 	total.unstartedCount += factor * term.unstartedCount
 }
 
@@ -63,6 +66,9 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 	}
 	if job.server == nil && !job.hasStarted {
 		result.unstartedCount = 1
+	}
+	if (job.server == nil || job.state == statePreempting) && job.tokenCount > 0 && job.tokenCount < scheduler.options.QuantumTokenCount && !job.isLikelyLong() {
+		result.earlyPauseCount = 1
 	}
 	return result
 }

@@ -20,6 +20,9 @@ const (
 // preemptionTimeout is the time after which an unconfirmed preemption is replaced by another.
 const preemptionTimeout seconds = 0.5
 
+// minQuantumDuration trades the start of short jobs in a small pool against their pauses. See journal/preemption.md.
+const minQuantumDuration seconds = 0.5
+
 // Grant assigns a slot of Server to Job.
 type Grant struct {
 	Job    JobID
@@ -151,7 +154,8 @@ func (scheduler *Scheduler) selectWaitingJob(headroom int) *jobRecord {
 
 // HasStandingQueue reports whether arrivals alone keep the slots busy. Long jobs then keep their whole quanta, so that they progress.
 func (scheduler *Scheduler) HasStandingQueue() bool {
-	const standingWait seconds = 1
+	// An arrival may wait this long for a job that has just started.
+	standingWait := scheduler.prefill.duration.value + scheduler.getMinQuantumDuration() + 2*progressLatency
 	oldest := scheduler.queuedByDeadline.getFirst()
 	return scheduler.criticalStarts.Len() > 0 || oldest != nil && scheduler.now-oldest.waitStartTime > standingWait
 }
@@ -177,9 +181,24 @@ func (scheduler *Scheduler) selectVictim(headroom int) *jobRecord {
 	// A resumption spares attempts that are still in prefill, whose key is 0, or no job might ever progress.
 	case supply < scheduler.criticalStarts.Len(), supply < criticalCount && scheduler.protectedJobs.getFirstKey() < 0:
 		return scheduler.selectProtectedVictim()
+	case supply < criticalCount+scheduler.demand.preemptorCount && scheduler.queuedByRank.Len() > 0 && scheduler.canCutQuantum(scheduler.queuedByRank.getFirst()):
+		return scheduler.protectedJobs.getFirst()
 	default:
 		return nil
 	}
+}
+
+// canCutQuantum reports whether arrival may preempt the protected job with the most tokens. The limit on paused
+// jobs keeps an overload of short jobs in the queue, where max_wait applies and admission refuses the excess.
+func (scheduler *Scheduler) canCutQuantum(arrival *jobRecord) bool {
+	job := scheduler.protectedJobs.getFirst()
+	return job != nil && !arrival.isLikelyLong() && !scheduler.HasStandingQueue() && scheduler.demand.earlyPauseCount < scheduler.getCapacity() &&
+		job.hasProgressed() && float64(job.tokenCount)*scheduler.getTokenInterval() >= scheduler.getMinQuantumDuration()
+}
+
+// getMinQuantumDuration returns the decoding time before which only a deadline preempts a probably-short job.
+func (scheduler *Scheduler) getMinQuantumDuration() seconds {
+	return max(minQuantumDuration, durationSafetyFactor*(scheduler.prefill.duration.value+scheduler.getReleaseDelay()))
 }
 
 // selectProtectedVictim spares a job that has generated for less than the release delay, because

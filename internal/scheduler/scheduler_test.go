@@ -96,7 +96,7 @@ func newPreemptingFixture(t *testing.T, options Options) *fixture {
 	f.admitJobs(300, 1)
 	f.checkDecisions("grant 1 s0")
 	f.generateTokens(DefaultQuantumTokenCount-1, 1)
-	f.admitJobs(100, 2)
+	f.admitJobs(6000, 2)
 	f.checkDecisions("")
 	f.generateTokens(1, 1)
 	f.checkDecisions("preempt 1")
@@ -134,6 +134,34 @@ func TestLikelyLongJobYieldsWithinItsQuantum(t *testing.T) {
 	f.admitJobs(100, 2)
 	f.checkDecisions("")
 	f.generateTokens(1, 1)
+	f.checkDecisions("preempt 1")
+}
+
+func TestShortArrivalCutsQuantumAfterMinimumDuration(t *testing.T) {
+	f := newFixture(t, Options{}, 1)
+	f.admitJobs(100, 1)
+	f.checkDecisions("grant 1 s0")
+	f.admitJobs(100, 2)
+	f.generateTokens(16, 1)
+	f.checkDecisions("")
+	f.generateTokens(1, 1)
+	f.checkDecisions("preempt 1")
+	f.Requeue(1, request.StopReason_PREEMPTED, f.now)
+	f.checkDelayedDecisions("grant 2 s0")
+
+	// One paused short job per slot is the limit.
+	f.generateTokens(17, 2)
+	f.admitJobs(100, 3)
+	f.checkDecisions("")
+}
+
+func TestShortArrivalPreemptsJobThatMayPin(t *testing.T) {
+	f := newFixture(t, Options{}, 1)
+	f.checkAdmission(Job{ID: 1, Continuable: true, MayPin: true}, "")
+	f.checkDecisions("grant 1 s0")
+	f.generateTokens(20, 1)
+	f.admitJobs(100, 2)
+	f.checkAdmission(buildJob(3, 100), ReasonMaxWait)
 	f.checkDecisions("preempt 1")
 }
 
