@@ -59,7 +59,7 @@ type Options struct {
 	Scheduler scheduler.Options
 	Predictor predictor.Options
 	Servers   ServerOptions
-	// CellCount defaults to one cell per 200 servers.
+	// CellCount defaults to one cell per 200 servers, rounded as in a gateway.
 	CellCount int
 	Routing   string
 	// LoadViewDelay is the refresh period of the load figures that routing reads.
@@ -77,7 +77,7 @@ func (options Options) applyDefaults(resolved workload.Options) (Options, error)
 	servers.Count = cmp.Or(servers.Count, resolved.GetServerCount())
 	servers.SlotCount = cmp.Or(servers.SlotCount, workload.ReferenceSlotCount)
 	servers.Cost = cmp.Or(servers.Cost, simserver.GetDefaultCostModel())
-	options.CellCount = cmp.Or(options.CellCount, (servers.Count+serversPerCell-1)/serversPerCell)
+	options.CellCount = cmp.Or(options.CellCount, max(1, (servers.Count+serversPerCell/2)/serversPerCell))
 	options.Routing = cmp.Or(strings.ToLower(options.Routing), RoutingCells)
 	options.Scheduler.MaxWait = cmp.Or(options.Scheduler.MaxWait, scheduler.DefaultMaxWait)
 	if resolved.Name == workload.Herd {
