@@ -36,6 +36,22 @@ for the dead one, as documented. Outage rounds now remove only running replicas.
 Before the fixes of the start deadline, the first collapse and the retry, 8 of 155 seeds failed. The scheduling fixes were measured only together.
 No seed lost an accepted request, corrupted a stream or started a second generation.
 
+## Independent review of the harness changes
+
+Five tests were changed after they had failed. A model that wrote none of the changes judged each one. Experiments used commit de50af2.
+
+| change | Was the test wrong? | Is it as strict? | Is a product bug hidden? |
+| --- | --- | --- | --- |
+| Outage rounds remove only running replicas | Yes. With one of three replicas dead and a second restarted, the recovery rule must wait; `--assume-intact-log` is the documented step. | Every assertion remains, and other rounds still remove dead replicas. The exclusion is wider than necessary: it also covers rolling rounds and larger clusters. Without it, all 17 seeds up to 320 that remove a member in such a round passed. | No. |
+| Silently queueing engines get `release_delay` | No. It ran the default configuration against a supported engine, although the manual recommends the setting. | No: the default configuration lost its only coverage with such an engine. | Not any more. All 41 affected seeds up to 320 passed both with and without the setting, so the harness does not need it. |
+| Recovery waits send trial requests | Yes. Only a generation shows that an ejected server works, so an idle cluster cannot readmit it. | Yes. Every server must still return within 90 s, and all slots must be free. A trial's own error is reported only at that timeout; `checkServesAgain` requires success afterwards. | No. Such a server offers one slot until a request arrives. |
+| Slow and failing disks affect only the write-ahead log | Yes. The hang came from virtual time, and a failed manifest write ends the whole test process. | No. The state database has no write-ahead log, so its syncs are never slow or failing here. Torn writes and corruption still reach it, and `disk-slow`, `disk-stalled` and `disk-io-error` in `test/faults` intercept every sync. | One weakness, without data loss: see below. |
+| One-minute timeouts in `test/engine/generate_test.go` | Yes. It compared text but ended at the first stall, which a gateway retries. That was an implicit timing assertion. | Yes. No assertion changed, and `gateway_test.go` runs the same engine with adaptive timeouts, though with `max_attempts: 20`. | No. A starved engine costs an attempt, as designed. |
+
+If only the state database's table syncs fail, the store reports no failure. With EIO injected into those syncs on an in-memory file system, Pebble retried
+16,403 times in 3 s and the durable index stayed at 0; it advanced once the fault ended. The log is not truncated past that index, so nothing
+is lost, but the retries use CPU and the log grows. The only sign is the log line `database background operation failed`.
+
 ## Remaining limits
 
 Seed 73 failed in one run with 78 `start_timeout` errors outside an outage, and passed in a rerun. With five queued requests per slot, it loses
