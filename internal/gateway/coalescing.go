@@ -33,6 +33,7 @@ type coalescingState struct {
 	// pressureTime is the arrival time of the last report, or nil.
 	pressureTime   atomic.Pointer[time.Time]
 	lastReportTime time.Time
+	interval       time.Duration
 }
 
 func (state *coalescingState) handleReport(string, []byte) { state.pressureTime.Store(new(time.Now())) }
@@ -50,6 +51,11 @@ func (replica *replica) updateCoalescing() {
 		mode != config.CoalescingNever && pressureTime != nil && time.Since(*pressureTime) < coalescingHoldTime {
 		interval = coalescingInterval
 	}
+	if interval == state.interval {
+		return
+	}
+	state.interval = interval
+	replica.options.Logger.Info("coalescing of long streams changed", "interval", interval.String())
 	for _, pool := range replica.pools.byModel {
 		pool.upstream.SetCoalescing(interval)
 	}
