@@ -91,7 +91,7 @@ type writeBatch struct {
 }
 
 func newWriteBatch(database *pebble.DB) *writeBatch {
-	return &writeBatch{batch: database.NewBatch()}
+	return &writeBatch{batch: database.NewBatch(pebble.WithMaxRetainedSizeBytes(defaultMemoryBytes))}
 }
 
 func (writer *writeBatch) recordError(err error) {
@@ -120,9 +120,11 @@ func (writer *writeBatch) deleteRange(lower, upper []byte) {
 }
 
 // commit makes the batch visible, unless an error was recorded. It is durable after the next flush.
+// The writer and its memory can then be used again.
 func (writer *writeBatch) commit() error {
 	if writer.err == nil {
 		writer.err = writer.batch.Commit(pebble.NoSync)
 	}
-	return errors.Join(writer.err, writer.batch.Close())
+	writer.batch.Reset()
+	return writer.err
 }

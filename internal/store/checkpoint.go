@@ -29,12 +29,11 @@ type requestChange struct {
 // writeCheckpoint writes the shard's changes in one batch, then releases their
 // memory. It returns the applied index that the next flush makes durable.
 // The caller holds writePermit.
-func (shard *Shard) writeCheckpoint() (uint64, error) {
+func (shard *Shard) writeCheckpoint(writer *writeBatch) (uint64, error) {
 	captured, index, err := shard.captureChanges()
 	if captured == nil {
 		return index, err
 	}
-	writer := newWriteBatch(shard.store.database)
 	// Removals come first, so that a key that expired and was used again keeps its new record.
 	writer.recordError(removeExpired(shard.store.database, writer, captured.space, captured.checkpoint))
 	captured.writeRequests(writer)

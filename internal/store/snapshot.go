@@ -28,7 +28,7 @@ type snapshot struct {
 func (shard *Shard) OpenSnapshot() (replication.Snapshot, error) {
 	shard.writePermit <- struct{}{}
 	defer func() { <-shard.writePermit }()
-	index, err := shard.writeCheckpoint()
+	index, err := shard.writeCheckpoint(newWriteBatch(shard.store.database))
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,6 @@ func receiveSnapshot(database *pebble.DB, space keyspace, source io.Reader) (sha
 			if err := writer.commit(); err != nil {
 				return shardState{}, err
 			}
-			writer = newWriteBatch(database)
 		}
 		writer.setBytes(space.buildKey(item.Key), item.Value)
 	}

@@ -43,7 +43,12 @@ func (state *requestState) evict() {
 	if !state.isEvicted {
 		state.view.Summary = state.view.WithSpec(state.view.Spec.WithBody(nil))
 	}
-	state.view.Output = append(request.Output(nil), state.getUnstoredOutput()...)
+	var capacity int
+	if state.isEvicted && state.view.Status == request.Status_RUNNING {
+		// A long reply adds about as much in each checkpoint interval.
+		capacity = len(state.view.Output) * 9 / 8
+	}
+	state.view.Output = append(make(request.Output, 0, capacity), state.getUnstoredOutput()...)
 	state.isEvicted, state.evictedByteCount = true, state.storedByteCount
 }
 

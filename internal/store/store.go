@@ -214,11 +214,11 @@ func (store *Store) runCheckpoints() {
 // checkpointShards writes and flushes a checkpoint of every shard. It calls wait before each.
 func (store *Store) checkpointShards(wait func()) error {
 	writtenIndexes := make([]uint64, len(store.shards))
-	hasChanges := false
+	writer, hasChanges := newWriteBatch(store.database), false
 	for index, shard := range store.shards {
 		wait()
 		shard.writePermit <- struct{}{}
-		writtenIndex, err := shard.writeCheckpoint()
+		writtenIndex, err := shard.writeCheckpoint(writer)
 		<-shard.writePermit
 		if err != nil {
 			return err
