@@ -10,9 +10,6 @@ import (
 	"lengthwise/internal/request"
 )
 
-// maxUnappliedBytes is the replication backlog of one shard above which new requests are refused.
-const maxUnappliedBytes = 32 << 20
-
 var (
 	errDiskFull  = &request.RefusedError{Reason: "gateway disk is nearly full", RetryAfter: 30 * time.Second}
 	errDraining  = &request.RefusedError{Reason: "the replica that would run it is shutting down, and it cannot be continued on another", RetryAfter: 2 * time.Second}
@@ -148,7 +145,7 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 		return nil, fmt.Errorf("model %q is not configured on this replica", accept.Spec.Model)
 	case command.SenderDiskFull || disks.isLocalFull.Load() || disks.isMajorityFull.Load():
 		return nil, errDiskFull
-	case leader.proposer.getUnappliedByteCount() > maxUnappliedBytes:
+	case leader.proposer.isBacklogged():
 		return nil, errBacklog
 	case leader.service.options.Descriptors.IsNearlyExhausted():
 		return nil, errFileLimit

@@ -14,6 +14,14 @@ const (
 	// smallBatchFragmentCount is the number of fragments per batch whose readers are
 	// notified of the commit at once. A busier shard's next proposal tells them soon enough.
 	smallBatchFragmentCount = 2
+
+	// maxUnappliedBytes bounds the memory of one shard's uncommitted proposals.
+	maxUnappliedBytes = 32 << 20
+	// With over backlogBytes uncommitted, and over backlogProposalCount proposals older than backlogAge,
+	// the gateways themselves are overloaded. More requests would make accepted ones miss max_wait.
+	backlogBytes         = 256 << 10
+	backlogProposalCount = 4
+	backlogAge           = 150 * time.Millisecond
 )
 
 // proposer batches the records of one shard leader in one term. Records are
@@ -44,6 +52,7 @@ type batch struct {
 
 type proposal struct {
 	sequence  uint64
+	clock     int64
 	byteCount int
 	applied   chan struct{}
 }
@@ -114,10 +123,11 @@ func (proposer *proposer) flushLocked() {
 	}
 	proposer.batch = batch{}
 	proposer.lastSequence++
+	clock := proposer.readClock()
 	data := mustMarshal(&request.Entry{
 		Sequence: proposer.lastSequence,
 		WallTime: time.Now().UnixMicro(),
-		Clock:    proposer.readClock(),
+		Clock:    clock,
 		Records:  flushed.records,
 	})
 	for _, record := range flushed.records {
@@ -125,7 +135,7 @@ func (proposer *proposer) flushLocked() {
 			proposer.fragmentBuffer = fragments[:0]
 		}
 	}
-	proposer.unapplied = append(proposer.unapplied, proposal{sequence: proposer.lastSequence, byteCount: len(data), applied: flushed.applied})
+	proposer.unapplied = append(proposer.unapplied, proposal{sequence: proposer.lastSequence, clock: clock, byteCount: len(data), applied: flushed.applied})
 	proposer.unappliedByteCount += len(data)
 	proposer.propose(data, flushed.notify)
 }
@@ -152,10 +162,14 @@ func (proposer *proposer) markApplied(sequence uint64) {
 	}
 }
 
-func (proposer *proposer) getUnappliedByteCount() int {
+// isBacklogged reports whether replication is too far behind for new requests. A slow
+// commit alone, or one large prompt, is no backlog: many proposals must be waiting.
+func (proposer *proposer) isBacklogged() bool {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
-	return proposer.unappliedByteCount
+	return proposer.unappliedByteCount > maxUnappliedBytes ||
+		proposer.unappliedByteCount > backlogBytes && len(proposer.unapplied) > backlogProposalCount &&
+			proposer.measureSince(proposer.unapplied[backlogProposalCount].clock) > backlogAge
 }
 
 // mustMarshal encodes a generated message, which has no failure mode.

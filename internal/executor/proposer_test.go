@@ -104,10 +104,39 @@ func TestWaiterIsReleasedOnlyByItsOwnProposal(t *testing.T) {
 		}
 		recorder.markApplied(2)
 		<-second
-		if actual := recorder.getUnappliedByteCount(); actual != 0 {
+		if actual := recorder.unappliedByteCount; actual != 0 {
 			t.Errorf("expected no backlog, actual %d bytes", actual)
 		}
 	})
+}
+
+func TestOnlySlowCommitsUnderLoadAreABacklog(t *testing.T) {
+	testCases := []struct {
+		name          string
+		fragmentBytes int
+		commitDelay   time.Duration
+		expected      bool
+	}{
+		{"slow commits at low load", 10, 2 * time.Second, false},
+		{"fast commits at high load", 100_000, backlogAge, false},
+		{"slow commits at high load", 100_000, 2 * backlogAge, true},
+	}
+	for _, testCase := range testCases {
+		synctest.Test(t, func(t *testing.T) {
+			recorder := newRecordingProposer(t)
+			for range testCase.commitDelay / batchInterval {
+				recorder.addFragment(request.Fragment{Events: make([]byte, testCase.fragmentBytes)}, "", false)
+				time.Sleep(batchInterval)
+			}
+			proposalCount := len(recorder.listEntries())
+			if actual := recorder.isBacklogged(); actual != testCase.expected {
+				t.Errorf("%s: expected isBacklogged=%t, actual %t", testCase.name, testCase.expected, actual)
+			}
+			if recorder.markApplied(uint64(proposalCount)); recorder.isBacklogged() {
+				t.Errorf("%s: expected no backlog after the commit", testCase.name)
+			}
+		})
+	}
 }
 
 func TestClosedReaderIsReportedOnce(t *testing.T) {
