@@ -6,10 +6,10 @@ import (
 	"syscall"
 	"testing"
 
-	"lengthwise/internal/testutil"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"lengthwise/internal/testutil"
 )
 
 func TestTruncationAfterFailedSyncReturnsError(t *testing.T) {

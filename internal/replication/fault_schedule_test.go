@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/testutil"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lengthwise/internal/testutil"
 )
 
 var scheduleCount = flag.Int("schedules", 8, "number of seeded fault schedules")

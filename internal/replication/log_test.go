@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/testutil"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"lengthwise/internal/testutil"
 )
 
 // damageFiles rewrites the log files whose name contains pattern, or removes

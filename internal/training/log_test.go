@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"lengthwise/internal/testutil"
-
 	"golang.org/x/text/encoding/unicode"
+
+	"lengthwise/internal/testutil"
 )
 
 const validLine = `{"prompt": "Name a prime.", "output_tokens": 4}` + "\n"

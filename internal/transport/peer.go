@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"lengthwise/internal/timing"
-
 	"golang.org/x/time/rate"
+
+	"lengthwise/internal/timing"
 )
 
 const (
