@@ -9,6 +9,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"lengthwise/internal/timing"
 )
 
 const (
@@ -61,9 +63,7 @@ func (c *Cluster) waitUntilHealthy(ctx context.Context, process *Process, url st
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%s is not ready: %w; its output ends with:\n%s", process.Name, err, process.ReadLogTail())
 		}
 	}

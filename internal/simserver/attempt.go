@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"lengthwise/internal/timing"
 )
 
 // attempt serves one generation request on its handler's goroutine.
@@ -220,10 +222,7 @@ func (a *attempt) releaseSlot(outcome Outcome) {
 	a.record.ReleaseTime = a.record.EndTime + int64(delay)
 	a.logEnd(outcome)
 	if delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-s.ctx.Done():
-		}
+		timing.Sleep(s.ctx, delay)
 	}
 }
 

@@ -110,13 +110,6 @@ func (r result) joinField(path string) string {
 
 func (r result) joinContent() string { return r.joinField("choices.0.delta.content") }
 
-func expectEqual[Value comparable](t *testing.T, name string, expected, actual Value) {
-	t.Helper()
-	if expected != actual {
-		t.Errorf("%s: expected %+v, actual %+v", name, expected, actual)
-	}
-}
-
 func expectValidText(t *testing.T, text string) {
 	t.Helper()
 	if err := simtext.VerifyText(testReply, text); err != nil {

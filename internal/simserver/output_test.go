@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/testutil"
 )
 
 func TestEveryOutputFormatCarriesTheReply(t *testing.T) {
@@ -38,12 +40,12 @@ func TestStopAndMaxTokensEndGreedyReply(t *testing.T) {
 	runWithServer(t, Options{Quirks: Quirks{TokensPerChunk: 3}}, func(t *testing.T, f *fixture) {
 		text := f.postChat(buildChatBody("", `,"temperature":0`)).joinContent()
 		stopped := f.postChat(buildChatBody("", fmt.Sprintf(`,"temperature":0,"stop":%q`, text[50:70])))
-		expectEqual(t, "text before stop", text[:50], stopped.joinContent())
+		testutil.ExpectEqual(t, "text before stop", text[:50], stopped.joinContent())
 		limited := f.postChat(buildChatBody("",
 			`,"temperature":0,"max_tokens":5,"stream_options":{"include_usage":true,"continuous_usage_stats":true}`))
-		expectEqual(t, "limited text", strings.Join(strings.Fields(text)[:5], " "), limited.joinContent())
-		expectEqual(t, "finish reason", "length", limited.joinField("choices.0.finish_reason"))
-		expectEqual(t, "running token counts", "01455", limited.joinField("usage.completion_tokens"))
+		testutil.ExpectEqual(t, "limited text", strings.Join(strings.Fields(text)[:5], " "), limited.joinContent())
+		testutil.ExpectEqual(t, "finish reason", "length", limited.joinField("choices.0.finish_reason"))
+		testutil.ExpectEqual(t, "running token counts", "01455", limited.joinField("usage.completion_tokens"))
 	})
 }
 
@@ -51,7 +53,7 @@ func TestTrimmingTemplateRepeatsTrailingSpace(t *testing.T) {
 	runWithServer(t, Options{Quirks: Quirks{TrimPrefix: true, TrailingSpaces: true}}, func(t *testing.T, f *fixture) {
 		prefix := f.postChat(buildChatBody("", `,"max_tokens":5`)).joinContent()
 		before, after, found := strings.Cut(prefix+f.postChat(buildChatBody(prefix, "")).joinContent(), "  ")
-		expectEqual(t, "repeated space", true, found)
+		testutil.ExpectEqual(t, "repeated space", true, found)
 		expectValidText(t, before+" "+after)
 	})
 }
@@ -70,7 +72,7 @@ func TestDerivedLengthIsStableAcrossContinuations(t *testing.T) {
 				body := fmt.Sprintf(`{"max_tokens":%d,`+testCase.bodyFormat+`}`, maxTokenCount, text)
 				text += f.sendRequest(t.Context(), http.MethodPost, testCase.path, body).joinField(testCase.textPath)
 			}
-			expectEqual(t, name+": word count", 1200, len(strings.Fields(text)))
+			testutil.ExpectEqual(t, name+": word count", 1200, len(strings.Fields(text)))
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lengthwise/internal/simtext"
+	"lengthwise/internal/testutil"
 )
 
 // idleDuration is 100 ms + 10 prompt tokens of 0.05 ms + 60 tokens of 30 ms.
@@ -24,13 +25,13 @@ func TestStreamFollowsCostModelAndIsLogged(t *testing.T) {
 	runWithServer(t, Options{TimeScale: 10}, func(t *testing.T, f *fixture) {
 		actual := f.postChat(buildChatBody("", `,"stream_options":{"include_usage":true}`))
 		expectValidText(t, actual.joinContent())
-		expectEqual(t, "duration", idleDuration/10, actual.duration)
-		expectEqual(t, "usage", `{"prompt_tokens":10,"completion_tokens":60,"total_tokens":70}`, actual.joinField("usage"))
+		testutil.ExpectEqual(t, "duration", idleDuration/10, actual.duration)
+		testutil.ExpectEqual(t, "usage", `{"prompt_tokens":10,"completion_tokens":60,"total_tokens":70}`, actual.joinField("usage"))
 		start, end := f.readRecords(PhaseStart)[0], f.readRecords(PhaseEnd)[0]
-		expectEqual(t, "start record", fmt.Sprint("server:80", "req_1", 2, testReply.Nonce, end.AttemptID),
+		testutil.ExpectEqual(t, "start record", fmt.Sprint("server:80", "req_1", 2, testReply.Nonce, end.AttemptID),
 			fmt.Sprint(start.Server, start.RequestID, start.AttemptNumber, start.Nonce, start.AttemptID))
-		expectEqual(t, "outcome", OutcomeFinished, end.Outcome)
-		expectEqual(t, "first token time", GetDefaultCostModel().ComputeFirstTokenTime(10)/10, time.Duration(end.FirstTokenTime-end.StartTime))
+		testutil.ExpectEqual(t, "outcome", OutcomeFinished, end.Outcome)
+		testutil.ExpectEqual(t, "first token time", GetDefaultCostModel().ComputeFirstTokenTime(10)/10, time.Duration(end.FirstTokenTime-end.StartTime))
 	})
 }
 
@@ -50,10 +51,10 @@ func TestFullServerQueuesOrRefuses(t *testing.T) {
 			go f.postChat(buildChatBody("", ""))
 			synctest.Wait()
 			actual := f.postChat(buildChatBody("", ""))
-			expectEqual(t, name+": status", testCase.expectedStatus, actual.status)
-			expectEqual(t, name+": error code", testCase.expectedErrorCode, actual.joinField("error.code"))
-			expectEqual(t, name+": duration", testCase.expectedDuration, actual.duration)
-			expectEqual(t, name+": full count", 1, f.GetStatus().FullCount)
+			testutil.ExpectEqual(t, name+": status", testCase.expectedStatus, actual.status)
+			testutil.ExpectEqual(t, name+": error code", testCase.expectedErrorCode, actual.joinField("error.code"))
+			testutil.ExpectEqual(t, name+": duration", testCase.expectedDuration, actual.duration)
+			testutil.ExpectEqual(t, name+": full count", 1, f.GetStatus().FullCount)
 		})
 	}
 }
@@ -65,9 +66,9 @@ func TestSlotIsReleasedLateAfterDisconnect(t *testing.T) {
 			defer cancel()
 			f.sendRequest(ctx, http.MethodPost, chatPath, buildChatBody("", ""))
 			synctest.Wait()
-			expectEqual(t, "duration", expectedWait+idleDuration, f.postChat(buildChatBody("", "")).duration)
-			expectEqual(t, "awaited release", true, f.readRecords(PhaseEnd)[1].AwaitedRelease)
-			expectEqual(t, "status", Status{SlotCount: 1, StartedCount: 2}, f.GetStatus())
+			testutil.ExpectEqual(t, "duration", expectedWait+idleDuration, f.postChat(buildChatBody("", "")).duration)
+			testutil.ExpectEqual(t, "awaited release", true, f.readRecords(PhaseEnd)[1].AwaitedRelease)
+			testutil.ExpectEqual(t, "status", Status{SlotCount: 1, StartedCount: 2}, f.GetStatus())
 		})
 	}
 }
@@ -76,12 +77,12 @@ func TestCutStreamCanBeContinued(t *testing.T) {
 	for _, mode := range ListCutModes() {
 		runWithServer(t, Options{Faults: Faults{CutAfterTokenCount: 40, CutMode: mode}}, func(t *testing.T, f *fixture) {
 			first := f.postChat(buildChatBody("", ""))
-			expectEqual(t, string(mode)+": connection error", mode == CutClose || mode == CutReset, first.err != nil)
-			expectEqual(t, string(mode)+": error frame", mode == CutErrorFrame, first.joinField("error") != "")
-			expectEqual(t, string(mode)+": finish reason", mode == CutAbort, first.joinField("choices.0.finish_reason") != "")
+			testutil.ExpectEqual(t, string(mode)+": connection error", mode == CutClose || mode == CutReset, first.err != nil)
+			testutil.ExpectEqual(t, string(mode)+": error frame", mode == CutErrorFrame, first.joinField("error") != "")
+			testutil.ExpectEqual(t, string(mode)+": finish reason", mode == CutAbort, first.joinField("choices.0.finish_reason") != "")
 			second := f.postChat(buildChatBody(first.joinContent(), ""))
 			expectValidText(t, first.joinContent()+second.joinContent())
-			expectEqual(t, string(mode)+": duration", GetDefaultCostModel().ComputeTotalTime(50, 20), second.duration)
+			testutil.ExpectEqual(t, string(mode)+": duration", GetDefaultCostModel().ComputeTotalTime(50, 20), second.duration)
 		})
 	}
 }
@@ -89,18 +90,18 @@ func TestCutStreamCanBeContinued(t *testing.T) {
 func TestHangKeepsHealthyStatusAndResumes(t *testing.T) {
 	runWithServer(t, Options{Faults: Faults{Hang: true}}, func(t *testing.T, f *fixture) {
 		time.AfterFunc(time.Minute, func() {
-			expectEqual(t, "health", http.StatusOK, f.sendRequest(t.Context(), http.MethodGet, "/health", "").status)
+			testutil.ExpectEqual(t, "health", http.StatusOK, f.sendRequest(t.Context(), http.MethodGet, "/health", "").status)
 			f.sendRequest(t.Context(), http.MethodPut, FaultsPath, `{"slowdown_factor":10}`)
 		})
-		expectEqual(t, "duration", time.Minute+59*300*time.Millisecond, f.postChat(buildChatBody("", "")).duration)
+		testutil.ExpectEqual(t, "duration", time.Minute+59*300*time.Millisecond, f.postChat(buildChatBody("", "")).duration)
 	})
 }
 
 func TestCrashTextEndsOtherGenerations(t *testing.T) {
 	runWithServer(t, Options{Faults: Faults{CrashText: "crash"}}, func(t *testing.T, f *fixture) {
 		time.AfterFunc(time.Second, func() { f.postChat(`{"messages":[{"role":"user","content":"crash"}]}`) })
-		expectEqual(t, "other generation fails", true, f.postChat(buildChatBody("", "")).err != nil)
-		expectEqual(t, "health fails", true, f.sendRequest(t.Context(), http.MethodGet, "/health", "").err != nil)
+		testutil.ExpectEqual(t, "other generation fails", true, f.postChat(buildChatBody("", "")).err != nil)
+		testutil.ExpectEqual(t, "health fails", true, f.sendRequest(t.Context(), http.MethodGet, "/health", "").err != nil)
 		time.Sleep(defaultCrashDuration)
 		expectValidText(t, f.postChat(buildChatBody("", "")).joinContent())
 	})
@@ -110,8 +111,8 @@ func TestPrefixCacheShortensContinuation(t *testing.T) {
 	runWithServer(t, Options{PrefixCacheTokenCount: 1000}, func(t *testing.T, f *fixture) {
 		continued := f.postChat(buildChatBody(f.postChat(buildChatBody("", `,"max_tokens":50`)).joinContent(), ""))
 		cachedTokenCount := f.readRecords(PhaseEnd)[1].CachedTokenCount
-		expectEqual(t, "all but one block cached", true, cachedTokenCount >= 60-cacheBlockTokenCount)
-		expectEqual(t, "duration", GetDefaultCostModel().ComputeTotalTime(60-cachedTokenCount, 10), continued.duration)
+		testutil.ExpectEqual(t, "all but one block cached", true, cachedTokenCount >= 60-cacheBlockTokenCount)
+		testutil.ExpectEqual(t, "duration", GetDefaultCostModel().ComputeTotalTime(60-cachedTokenCount, 10), continued.duration)
 	})
 }
 
@@ -119,7 +120,7 @@ func TestPrefixCacheEvictsEndOfLeastRecentlyUsedText(t *testing.T) {
 	cache, first := newPrefixCache(4*cacheBlockTokenCount), strings.Repeat("a", 3*cacheBlockBytes)
 	cache.insertText(first)
 	cache.insertText(strings.Repeat("b", 2*cacheBlockBytes))
-	expectEqual(t, "cached bytes", 2*cacheBlockBytes, cache.insertText(first))
+	testutil.ExpectEqual(t, "cached bytes", 2*cacheBlockBytes, cache.insertText(first))
 }
 
 func TestBatchSlowdownGrowsWithRunningCount(t *testing.T) {
@@ -127,7 +128,7 @@ func TestBatchSlowdownGrowsWithRunningCount(t *testing.T) {
 		for _, expectedMilliseconds := range []int64{30, 45, 60} {
 			go f.postChat(buildChatBody("", ""))
 			synctest.Wait()
-			expectEqual(t, "token interval", expectedMilliseconds, f.computeTokenInterval().Milliseconds())
+			testutil.ExpectEqual(t, "token interval", expectedMilliseconds, f.computeTokenInterval().Milliseconds())
 		}
 	})
 }

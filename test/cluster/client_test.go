@@ -15,6 +15,7 @@ import (
 
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simtext"
+	"lengthwise/internal/testutil"
 )
 
 // chatRequest describes a streaming chat completion.
@@ -71,7 +72,7 @@ func sendRequest(t *testing.T, method, url, body string, headers map[string]stri
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
 	for name, value := range headers {
 		if value != "" {
@@ -79,7 +80,7 @@ func sendRequest(t *testing.T, method, url, body string, headers map[string]stri
 		}
 	}
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { response.Body.Close() })
 	return httpResponse{response.StatusCode, response.Header, response.Body}
 }
@@ -96,7 +97,7 @@ func postChat(t *testing.T, gateway *devcluster.Gateway, request chatRequest, la
 // retryUnavailable repeats send, which must be idempotent, while it gets status 503.
 func retryUnavailable(t *testing.T, send func() httpResponse) (response httpResponse) {
 	t.Helper()
-	waitUntil(t, "the status is not 503", func() bool {
+	testutil.WaitUntil(t, "the status is not 503", func() bool {
 		response = send()
 		return response.status != http.StatusServiceUnavailable
 	})
@@ -176,7 +177,7 @@ func (s *stream) applyEvent(eventID, data string) {
 	if s.errorObject = chunk.Get("error"); s.errorObject.Exists() {
 		return
 	}
-	expectEqual(s.t, "chunk ID", s.id, chunk.Get("id").Str)
+	testutil.ExpectEqual(s.t, "chunk ID", s.id, chunk.Get("id").Str)
 	s.textBuilder.WriteString(chunk.Get("choices.0.delta.content").Str)
 	s.text = s.textBuilder.String()
 	if chunk.Get("choices.0.delta.role").Exists() {
@@ -207,15 +208,15 @@ func (s *stream) requireFinish(expectedReason string) {
 	if !s.readUntil(s.isTerminal) || !s.done {
 		s.t.Fatalf("the stream ended without [DONE] after %d bytes of text, error %s", len(s.text), s.errorObject.Raw)
 	}
-	expectEqual(s.t, "role deltas", 1, s.roleCount)
-	expectEqual(s.t, "finish reasons", expectedReason, strings.Join(s.finishReasons, ","))
+	testutil.ExpectEqual(s.t, "role deltas", 1, s.roleCount)
+	testutil.ExpectEqual(s.t, "finish reasons", expectedReason, strings.Join(s.finishReasons, ","))
 }
 
 // requireIntactReply reads to the end and verifies the whole text.
 func (s *stream) requireIntactReply() {
 	s.t.Helper()
 	s.requireFinish("stop")
-	requireNoError(s.t, simtext.VerifyText(s.request.getReply(), s.text))
+	testutil.RequireNoError(s.t, simtext.VerifyText(s.request.getReply(), s.text))
 }
 
 // requireExplicitError reads to the end and requires an error event.

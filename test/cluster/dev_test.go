@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"lengthwise/internal/devcluster"
+	"lengthwise/internal/testutil"
 )
 
 var curlPattern = regexp.MustCompile(`^curl .*(http://([^/]+)\S+) .* -d '(.*)'$`)
@@ -19,12 +20,12 @@ var curlPattern = regexp.MustCompile(`^curl .*(http://([^/]+)\S+) .* -d '(.*)'$`
 // startDevCommand returns the process and the submatches of curlPattern in its output.
 func startDevCommand(t *testing.T) (*exec.Cmd, []string) {
 	binary, err := devcluster.FindBinary()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	command := exec.CommandContext(t.Context(), binary, "dev", "--servers", "2", "--time-scale", "30", "--random-ports")
 	command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+t.TempDir()), os.Stderr
 	output, err := command.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, command.Start())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, command.Start())
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		if match := curlPattern.FindStringSubmatch(lines.Text()); match != nil {
 			return command, match
@@ -44,11 +45,11 @@ func TestDevCommandServesItsCurlLineAndLeavesNoProcess(t *testing.T) {
 			s := &stream{t: t, lastEventID: -1}
 			s.attachResponse(sendRequest(t, http.MethodPost, url, body, nil))
 			s.requireFinish("stop")
-			expectEqual(t, "has at least 20 words", true, len(strings.Fields(s.text)) >= 20)
+			testutil.ExpectEqual(t, "has at least 20 words", true, len(strings.Fields(s.text)) >= 20)
 
-			requireNoError(t, command.Process.Signal(signal))
-			expectEqual(t, "exit status is 0", signal == syscall.SIGTERM, command.Wait() == nil)
-			waitUntil(t, "the gateway's port is closed", func() bool {
+			testutil.RequireNoError(t, command.Process.Signal(signal))
+			testutil.ExpectEqual(t, "exit status is 0", signal == syscall.SIGTERM, command.Wait() == nil)
+			testutil.WaitUntil(t, "the gateway's port is closed", func() bool {
 				connection, err := net.Dial("tcp", address)
 				return err != nil || connection.Close() != nil
 			})

@@ -12,6 +12,7 @@ import (
 	"lengthwise/internal/devcluster/devclustertest"
 	"lengthwise/internal/request"
 	"lengthwise/internal/simserver"
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -42,7 +43,7 @@ func (f fixture) setServerFaults(faults simserver.Faults) {
 	f.t.Helper()
 	for _, server := range f.Servers {
 		if server.IsRunning() {
-			requireNoError(f.t, server.SetFaults(f.t.Context(), faults))
+			testutil.RequireNoError(f.t, server.SetFaults(f.t.Context(), faults))
 		}
 	}
 }
@@ -51,7 +52,7 @@ func (f fixture) restartGateways() {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.t.Context(), testTimeout)
 	defer cancel()
-	requireNoError(f.t, f.StartGateways(ctx))
+	testutil.RequireNoError(f.t, f.StartGateways(ctx))
 }
 
 // startLongStream throttles the servers and returns a stream that has received some tokens from follower.
@@ -62,9 +63,9 @@ func (f fixture) startLongStream(extraFields string) (s *stream, leader, followe
 	s.readTokens(5)
 	s.body.Close()
 	id, _ := request.ParseID(s.id)
-	waitUntil(f.t, "the shard has a leader", func() bool {
+	testutil.WaitUntil(f.t, "the shard has a leader", func() bool {
 		status, err := f.Gateways[0].GetStatus(f.t.Context())
-		requireNoError(f.t, err)
+		testutil.RequireNoError(f.t, err)
 		leader = f.FindGateway(status.Shards[id.Shard()].Leader)
 		return leader != nil
 	})
@@ -78,7 +79,7 @@ func (f fixture) startLongStream(extraFields string) (s *stream, leader, followe
 func (f fixture) listAttempts(s *stream) []simserver.AttemptRecord {
 	f.t.Helper()
 	records, err := f.ReadAttempts()
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	records = slices.DeleteFunc(records, func(record simserver.AttemptRecord) bool {
 		return record.RequestID != s.id || record.Phase != simserver.PhaseStart
 	})
@@ -98,31 +99,8 @@ func (f fixture) countRunningAttempts() (attemptCount int) {
 	f.t.Helper()
 	for _, server := range f.Servers {
 		status, err := server.GetStatus(f.t.Context())
-		requireNoError(f.t, err)
+		testutil.RequireNoError(f.t, err)
 		attemptCount += status.RunningCount + status.QueuedCount
 	}
 	return attemptCount
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %s while waiting until %s", testTimeout, description)
-		}
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func expectEqual[Value comparable](t *testing.T, name string, expected, actual Value) {
-	t.Helper()
-	if expected != actual {
-		t.Errorf("%s: expected %v, actual %v", name, expected, actual)
-	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
+	"lengthwise/internal/testutil"
 )
 
 var updateFormatFixture = flag.Bool("update-format-fixture", false, "rewrite "+currentFormatFixture+" with the current binary")
@@ -67,13 +68,13 @@ func TestDataDirectoriesOfEveryFormatAreReadable(t *testing.T) {
 func verifyFormatFixture(t *testing.T, archivePath string) {
 	f := startFormatCluster(t)
 	for _, gateway := range f.Gateways {
-		requireNoError(t, gateway.WipeData())
+		testutil.RequireNoError(t, gateway.WipeData())
 	}
 	extractArchive(t, archivePath, f.Directory)
 	manifest, err := os.ReadFile(filepath.Join(f.Directory, manifestName))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var requests []storedRequest
-	requireNoError(t, json.Unmarshal(manifest, &requests))
+	testutil.RequireNoError(t, json.Unmarshal(manifest, &requests))
 	f.restartGateways()
 
 	for _, gateway := range f.Gateways {
@@ -82,7 +83,7 @@ func verifyFormatFixture(t *testing.T, archivePath string) {
 		}
 		// A replica that cannot read its data discards it, and would still answer correctly from its peers' copy.
 		_, err := os.Stat(filepath.Join(gateway.DataDirectory, "corrupt"))
-		expectEqual(t, gateway.Name+" kept its data", true, os.IsNotExist(err))
+		testutil.ExpectEqual(t, gateway.Name+" kept its data", true, os.IsNotExist(err))
 	}
 	if settings := f.runSettingsCommand("show"); !strings.Contains(settings, storedMaxWait) {
 		t.Errorf("expected max_wait=%s, actual settings:\n%s", storedMaxWait, settings)
@@ -95,9 +96,9 @@ func (f fixture) verifyStoredRequest(gateway *devcluster.Gateway, stored storedR
 	label := string(stored.State) + " request " + stored.ID + " on " + gateway.Name + ": "
 	retried := &stream{t: f.t, request: request, id: stored.ID}
 	if stored.State == storedDeleted {
-		expectEqual(f.t, label+"error code", "result_expired", retried.fetchStatus(gateway).Get("error.code").Str)
+		testutil.ExpectEqual(f.t, label+"error code", "result_expired", retried.fetchStatus(gateway).Get("error.code").Str)
 		response := retryUnavailable(f.t, func() httpResponse { return postChat(f.t, gateway, request, "") })
-		expectEqual(f.t, label+"status of a retry", http.StatusGone, response.status)
+		testutil.ExpectEqual(f.t, label+"status of a retry", http.StatusGone, response.status)
 		return
 	}
 	retried.resumeByKey(gateway)
@@ -110,15 +111,15 @@ func (f fixture) verifyStoredRequest(gateway *devcluster.Gateway, stored storedR
 		resumed := &stream{t: f.t, id: stored.ID, lastEventID: stored.LastEventID, roleCount: 1}
 		resumed.resumeByID(gateway)
 		resumed.requireFinish("stop")
-		expectEqual(f.t, label+"resumed text", retried.text, stored.Text+resumed.text)
+		testutil.ExpectEqual(f.t, label+"resumed text", retried.text, stored.Text+resumed.text)
 		return
 	}
-	expectEqual(f.t, label+"text", stored.Text, retried.text)
-	expectEqual(f.t, label+"last event ID", stored.LastEventID, retried.lastEventID)
-	expectEqual(f.t, label+"new attempts", 0, len(f.listAttempts(retried)))
+	testutil.ExpectEqual(f.t, label+"text", stored.Text, retried.text)
+	testutil.ExpectEqual(f.t, label+"last event ID", stored.LastEventID, retried.lastEventID)
+	testutil.ExpectEqual(f.t, label+"new attempts", 0, len(f.listAttempts(retried)))
 	status := retried.fetchStatus(gateway)
 	for name, expected := range gjson.ParseBytes(stored.Status).Map() {
-		expectEqual(f.t, label+name, expected.Raw, status.Get(name).Raw)
+		testutil.ExpectEqual(f.t, label+name, expected.Raw, status.Get(name).Raw)
 	}
 }
 
@@ -130,7 +131,7 @@ func writeFormatFixture(t *testing.T) {
 	f.setServerFaults(throttled)
 	requests := f.storeRequests("checkpoint-")
 	for _, gateway := range f.Gateways {
-		requireNoError(t, gateway.Terminate(testTimeout))
+		testutil.RequireNoError(t, gateway.Terminate(testTimeout))
 	}
 	f.restartGateways()
 	f.waitForCheckpoints()
@@ -147,20 +148,20 @@ func writeFormatFixture(t *testing.T) {
 		paths = append(paths, gateway.Name)
 	}
 	manifest, err := json.Marshal(requests)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(f.Directory, manifestName), manifest, 0o600))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.Directory, manifestName), manifest, 0o600))
 	archive := createArchive(t, f.Directory, paths)
 	if t.Failed() || len(archive) > maxFixtureBytes {
 		t.Fatalf("fixture not written: it has %d bytes, expected at most %d and no earlier failure", len(archive), maxFixtureBytes)
 	}
-	requireNoError(t, os.WriteFile(currentFormatFixture, archive, 0o644))
+	testutil.RequireNoError(t, os.WriteFile(currentFormatFixture, archive, 0o644))
 }
 
 // waitForCheckpoints waits until every replica's state database has flushed a new table.
 func (f fixture) waitForCheckpoints() {
 	listTables := func(gateway *devcluster.Gateway) []string {
 		paths, err := filepath.Glob(filepath.Join(gateway.DataDirectory, "replica", "state", "*.sst"))
-		requireNoError(f.t, err)
+		testutil.RequireNoError(f.t, err)
 		return paths
 	}
 	var previousTables [][]string
@@ -168,7 +169,7 @@ func (f fixture) waitForCheckpoints() {
 		previousTables = append(previousTables, listTables(gateway))
 	}
 	for index, gateway := range f.Gateways {
-		waitUntil(f.t, gateway.Name+" has a new checkpoint", func() bool { return !slices.Equal(previousTables[index], listTables(gateway)) })
+		testutil.WaitUntil(f.t, gateway.Name+" has a new checkpoint", func() bool { return !slices.Equal(previousTables[index], listTables(gateway)) })
 	}
 }
 
@@ -194,9 +195,9 @@ func (f fixture) storeRequest(state storedState, request chatRequest) storedRequ
 		s.requireIntactReply()
 	case storedDeleted:
 		s.requireIntactReply()
-		expectEqual(f.t, "delete status", http.StatusOK, sendRequest(f.t, http.MethodDelete, url, "", nil).status)
+		testutil.ExpectEqual(f.t, "delete status", http.StatusOK, sendRequest(f.t, http.MethodDelete, url, "", nil).status)
 	case storedCancelled:
-		expectEqual(f.t, "cancel status", http.StatusOK, sendRequest(f.t, http.MethodPost, url+"/cancel", "", nil).status)
+		testutil.ExpectEqual(f.t, "cancel status", http.StatusOK, sendRequest(f.t, http.MethodPost, url+"/cancel", "", nil).status)
 		s.requireExplicitError()
 	}
 	return storedRequest{
@@ -207,7 +208,7 @@ func (f fixture) storeRequest(state storedState, request chatRequest) storedRequ
 
 func (f fixture) runSettingsCommand(arguments ...string) string {
 	binary, err := devcluster.FindBinary()
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	arguments = slices.Concat([]string{"settings"}, arguments, []string{"--admin", f.Gateways[0].AdminURL})
 	output, err := exec.CommandContext(f.t.Context(), binary, arguments...).CombinedOutput()
 	if err != nil {

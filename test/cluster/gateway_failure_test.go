@@ -5,6 +5,7 @@ import (
 
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simserver"
+	"lengthwise/internal/testutil"
 )
 
 func TestStreamSurvivesKilledShardLeaderOnSameConnection(t *testing.T) {
@@ -13,7 +14,7 @@ func TestStreamSurvivesKilledShardLeaderOnSameConnection(t *testing.T) {
 	leader.Kill()
 	f.setServerFaults(simserver.Faults{})
 	s.requireIntactReply()
-	expectEqual(t, "stored text", s.text, s.fetchStatus(follower).Get("output_text").Str)
+	testutil.ExpectEqual(t, "stored text", s.text, s.fetchStatus(follower).Get("output_text").Str)
 	if attempts := f.listAttempts(s); attempts[len(attempts)-1].PrefixTokenCount < 10 {
 		t.Errorf("expected a continuation after at least 10 tokens, actual attempts %+v", attempts)
 	}
@@ -26,7 +27,7 @@ func TestStreamResumesAfterKilledClientReplica(t *testing.T) {
 			f := startFixture(t, devcluster.Options{})
 			s, leader, follower := f.startLongStream("")
 			follower.Kill()
-			expectEqual(t, "terminal event from the killed replica", false, s.readUntil(s.isTerminal))
+			testutil.ExpectEqual(t, "terminal event from the killed replica", false, s.readUntil(s.isTerminal))
 			f.setServerFaults(simserver.Faults{})
 			resumeStream(s, leader)
 			s.requireIntactReply()
@@ -38,8 +39,8 @@ func TestStreamResumesAfterTerminatedLeader(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	s, leader, follower := f.startLongStream("")
 	s.resumeByID(leader)
-	requireNoError(t, leader.Terminate(testTimeout))
-	expectEqual(t, "terminal event from the terminated replica", false, s.readUntil(s.isTerminal))
+	testutil.RequireNoError(t, leader.Terminate(testTimeout))
+	testutil.ExpectEqual(t, "terminal event from the terminated replica", false, s.readUntil(s.isTerminal))
 	f.setServerFaults(simserver.Faults{})
 	s.resumeByID(follower)
 	s.requireIntactReply()
@@ -60,7 +61,7 @@ func TestStreamResumesAfterWholeClusterIsKilled(t *testing.T) {
 func TestWipedLeaderCatchesUpAndServesStream(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	s, leader, _ := f.startLongStream("")
-	requireNoError(t, leader.WipeData())
+	testutil.RequireNoError(t, leader.WipeData())
 	f.setServerFaults(simserver.Faults{})
 	f.restartGateways()
 	s.resumeByID(leader)
@@ -72,6 +73,6 @@ func TestStructuredReplyFailsExplicitlyAfterKilledLeader(t *testing.T) {
 	s, leader, follower := f.startLongStream(jsonSchemaField)
 	leader.Kill()
 	s.requireExplicitError()
-	expectEqual(t, "stored status", "failed", s.fetchStatus(follower).Get("status").Str)
-	expectEqual(t, "attempts", 1, len(f.listAttempts(s)))
+	testutil.ExpectEqual(t, "stored status", "failed", s.fetchStatus(follower).Get("status").Str)
+	testutil.ExpectEqual(t, "attempts", 1, len(f.listAttempts(s)))
 }

@@ -10,6 +10,7 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simserver"
+	"lengthwise/internal/testutil"
 )
 
 func TestIdempotencyKeyStartsOneGeneration(t *testing.T) {
@@ -26,23 +27,23 @@ func TestIdempotencyKeyStartsOneGeneration(t *testing.T) {
 	streams[0].requireIntactReply()
 	for _, s := range append(streams[1:], openStream(t, f.Gateways[1], request)) {
 		s.requireIntactReply()
-		expectEqual(t, "ID and text", streams[0].id+streams[0].text, s.id+s.text)
+		testutil.ExpectEqual(t, "ID and text", streams[0].id+streams[0].text, s.id+s.text)
 	}
 	records, err := f.ReadAttempts()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, record := range records {
-		expectEqual(t, "request ID at the server", streams[0].id, record.RequestID)
+		testutil.ExpectEqual(t, "request ID at the server", streams[0].id, record.RequestID)
 	}
 
 	otherBody, otherCaller := request, request
 	otherBody.prompt, otherCaller.apiKey = "Goodbye", "bob-key"
-	expectEqual(t, "status with another body", http.StatusUnprocessableEntity, postChat(t, f.Gateways[2], otherBody, "").status)
+	testutil.ExpectEqual(t, "status with another body", http.StatusUnprocessableEntity, postChat(t, f.Gateways[2], otherBody, "").status)
 	separate := openStream(t, f.Gateways[0], otherCaller)
 	if separate.requireIntactReply(); separate.id == streams[0].id || separate.text == streams[0].text {
 		t.Errorf("expected a separate request for another caller, actual ID %s and text %q", separate.id, separate.text)
 	}
 	foreignRead := sendRequest(t, http.MethodGet, f.Gateways[0].URL+"/v1/requests/"+streams[0].id, "", map[string]string{"Authorization": "Bearer bob-key"})
-	expectEqual(t, "status of another caller's request", http.StatusNotFound, foreignRead.status)
+	testutil.ExpectEqual(t, "status of another caller's request", http.StatusNotFound, foreignRead.status)
 }
 
 func TestBodySizeLimitIsExact(t *testing.T) {
@@ -56,18 +57,18 @@ func TestBodySizeLimitIsExact(t *testing.T) {
 	openStream(t, f.Gateways[0], buildRequest(33<<10)).requireIntactReply()
 	openStream(t, f.Gateways[1], buildRequest(maxBodyBytes)).requireIntactReply()
 	response := postChat(t, f.Gateways[2], buildRequest(maxBodyBytes+1), "")
-	expectEqual(t, "status", http.StatusRequestEntityTooLarge, response.status)
-	expectEqual(t, "request ID", "", response.header.Get("X-Request-Id"))
-	expectEqual(t, "has error object", true, response.readJSON().Get("error.message").Exists())
+	testutil.ExpectEqual(t, "status", http.StatusRequestEntityTooLarge, response.status)
+	testutil.ExpectEqual(t, "request ID", "", response.header.Get("X-Request-Id"))
+	testutil.ExpectEqual(t, "has error object", true, response.readJSON().Get("error.message").Exists())
 }
 
 func TestCancelEndsStreamAndFreesSlot(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	s, _, follower := f.startLongStream("")
-	expectEqual(t, "cancel status", http.StatusOK, sendRequest(t, http.MethodPost, follower.URL+"/v1/requests/"+s.id+"/cancel", "", nil).status)
+	testutil.ExpectEqual(t, "cancel status", http.StatusOK, sendRequest(t, http.MethodPost, follower.URL+"/v1/requests/"+s.id+"/cancel", "", nil).status)
 	s.requireExplicitError()
-	expectEqual(t, "error code", "cancelled", s.errorObject.Get("code").Str)
-	waitUntil(t, "the slot is free", func() bool { return f.countRunningAttempts() == 0 })
+	testutil.ExpectEqual(t, "error code", "cancelled", s.errorObject.Get("code").Str)
+	testutil.WaitUntil(t, "the slot is free", func() bool { return f.countRunningAttempts() == 0 })
 }
 
 func TestAbandonedRequestsAreCancelledAndKeyedOnesResume(t *testing.T) {
@@ -80,8 +81,8 @@ func TestAbandonedRequestsAreCancelledAndKeyedOnesResume(t *testing.T) {
 	for _, s := range streams {
 		s.body.Close()
 	}
-	waitUntil(t, "only the keyed request runs", func() bool { return f.countRunningAttempts() <= 1 })
-	expectEqual(t, "status of an abandoned request", "failed", streams[1].fetchStatus(f.Gateways[1]).Get("status").Str)
+	testutil.WaitUntil(t, "only the keyed request runs", func() bool { return f.countRunningAttempts() <= 1 })
+	testutil.ExpectEqual(t, "status of an abandoned request", "failed", streams[1].fetchStatus(f.Gateways[1]).Get("status").Str)
 	f.setServerFaults(simserver.Faults{})
 	streams[0].resumeByKey(f.Gateways[2])
 	streams[0].requireIntactReply()

@@ -9,6 +9,7 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
 	"lengthwise/internal/simserver"
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -29,7 +30,7 @@ func TestStreamSurvivesHungServerWithHealthyStatus(t *testing.T) {
 	s, _, _ := f.startLongStream("")
 	hungServer := f.findServer(s)
 	for _, server := range f.Servers {
-		requireNoError(t, server.SetFaults(t.Context(), simserver.Faults{Hang: server == hungServer}))
+		testutil.RequireNoError(t, server.SetFaults(t.Context(), simserver.Faults{Hang: server == hungServer}))
 	}
 	s.requireIntactReply()
 }
@@ -38,7 +39,7 @@ func TestLongPrefillIsNotAStall(t *testing.T) {
 	f := startFixture(t, devcluster.Options{GatewayCount: 1, ServerArguments: []string{"--fixed-cost", "2m"}}) // 4 s after scaling.
 	s := openStream(t, f.Gateways[0], chatRequest{tokenCount: 60})
 	s.requireIntactReply()
-	expectEqual(t, "attempts", 1, len(f.listAttempts(s)))
+	testutil.ExpectEqual(t, "attempts", 1, len(f.listAttempts(s)))
 }
 
 func TestCutReplyContinuesAtNextToken(t *testing.T) {
@@ -66,7 +67,7 @@ func TestStopStringMatchesAcrossCut(t *testing.T) {
 	for stop, expectedText := range map[string]string{stop: reference.text[:cutOffset-8], stop + "!": reference.text} {
 		s := openStream(t, f.Gateways[1], chatRequest{tokenCount: 60, extraFields: fmt.Sprintf(`%s"stop":[%q],`, greedyField, stop)})
 		s.requireFinish("stop")
-		expectEqual(t, "text with stop="+stop, expectedText, s.text)
+		testutil.ExpectEqual(t, "text with stop="+stop, expectedText, s.text)
 	}
 }
 
@@ -77,7 +78,7 @@ func TestUsageAndTokenLimitSpanAttempts(t *testing.T) {
 		tokenCount: 200, prompt: strings.Repeat("four", 25), extraFields: `"max_tokens":60,"stream_options":{"include_usage":true},`,
 	})
 	s.requireFinish("length")
-	expectEqual(t, "tokens", 60, len(strings.Fields(s.text)))
+	testutil.ExpectEqual(t, "tokens", 60, len(strings.Fields(s.text)))
 	if len(s.usages) != 1 || s.usages[0].Get("[prompt_tokens,completion_tokens,total_tokens]").Raw != "[25,60,85]" {
 		t.Errorf("expected one usage chunk with 25 prompt and 60 completion tokens, actual %v", s.usages)
 	}
@@ -88,7 +89,7 @@ func TestCutStructuredReplyEndsInExplicitError(t *testing.T) {
 	s, _, _ := f.startLongStream(jsonSchemaField)
 	f.findServer(s).Kill()
 	s.requireExplicitError()
-	expectEqual(t, "opening braces", 1, strings.Count(s.text, "{"))
+	testutil.ExpectEqual(t, "opening braces", 1, strings.Count(s.text, "{"))
 }
 
 func TestProbeDecidesWhetherCrashedReplyContinues(t *testing.T) {
@@ -133,6 +134,6 @@ func TestPromptThatCrashesServersFailsAfterMaxAttempts(t *testing.T) {
 	f.setServerFaults(simserver.Faults{CrashText: "crash"})
 	s := openStream(t, f.Gateways[0], chatRequest{tokenCount: 20, prompt: "crash"})
 	s.requireExplicitError()
-	expectEqual(t, "attempts", 3, len(f.listAttempts(s)))
+	testutil.ExpectEqual(t, "attempts", 3, len(f.listAttempts(s)))
 	openStream(t, f.Gateways[0], chatRequest{tokenCount: 20}).requireIntactReply()
 }

@@ -13,6 +13,7 @@ import (
 
 	"lengthwise/internal/config"
 	"lengthwise/internal/devcluster"
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -130,9 +131,7 @@ func (h *harness) logEvent(format string, arguments ...any) {
 
 func (h *harness) requireNoError(err error) {
 	h.t.Helper()
-	if err != nil {
-		h.t.Fatal(err)
-	}
+	testutil.RequireNoError(h.t, err)
 }
 
 func (h *harness) waitUntil(description string, condition func() bool) {
