@@ -69,6 +69,9 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 		scheduler.refusalCount++
 		return &Refusal{Reason: reason, RetryAfter: scheduler.computeRetryAfter(reason, record)}
 	}
+	if scheduler.countPrecedingJobs() == 0 {
+		scheduler.queueFinishCount = 0
+	}
 	scheduler.admissionCount++
 	scheduler.jobs[job.ID] = record
 	scheduler.setState(record, stateQueued)
@@ -127,7 +130,7 @@ func (scheduler *Scheduler) getQuantumDuration() seconds {
 func (scheduler *Scheduler) canMeetMaxWait(job *jobRecord, added *demand) bool {
 	horizon := scheduler.subtractMargin(scheduler.options.MaxWait)
 	precedingCount := scheduler.countPrecedingJobs()
-	if !scheduler.hasProvenSlot() && scheduler.hasOverduePrefill() {
+	if !scheduler.hasProvenSlot() && (scheduler.hasOverduePrefill() || scheduler.needsTestedRelease()) {
 		return false
 	}
 	if scheduler.freeCount > precedingCount || max(minHorizon, scheduler.computeStartBound()) < horizon {

@@ -9,6 +9,8 @@ const (
 	coldDeferralFraction = 0.25
 	// overdueWaitFraction is the part of max_wait before which no first token is overdue.
 	overdueWaitFraction = 0.1
+	// untestedRoundDuration is the slot time of a start on an engine that frees slots two seconds late.
+	untestedRoundDuration seconds = 4
 )
 
 // ShouldDefer reports whether the call of Admit for job should wait for more evidence. It is true
@@ -26,7 +28,8 @@ func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) boo
 	case "":
 		return scheduler.prefillingJobs.getFirstKey() <= arrival || canRotate && scheduler.firstTokenTime <= max(0, arrival)
 	case ReasonMaxWait:
-		return canRotate && scheduler.firstQuantumDuration.sampleCount == 0 && waited < coldDeferralFraction*timeout
+		isCold := canRotate && scheduler.firstQuantumDuration.sampleCount == 0
+		return isCold && waited < coldDeferralFraction*timeout || scheduler.needsTestedRelease() && !scheduler.hasOverduePrefill()
 	default:
 		return false
 	}
@@ -50,4 +53,12 @@ func (scheduler *Scheduler) hasOverduePrefill() bool {
 	}
 	expected := durationSafetyFactor*(scheduler.estimateStartPrefill(job)+scheduler.getTokenInterval()) + progressLatency
 	return scheduler.now-job.grantTime > max(expected, scheduler.getDeferralTimeout()/2, overdueWaitFraction*scheduler.options.MaxWait.Seconds())
+}
+
+// needsTestedRelease reports whether a longer queue would count on preemptions although none has been seen
+// to free a slot. Each reply that has ended since the queue formed permits one more queued job.
+func (scheduler *Scheduler) needsTestedRelease() bool {
+	slotCount := scheduler.getPreemptibleSlotCount()
+	roundCount := max(1, int(scheduler.subtractMargin(scheduler.options.MaxWait)/untestedRoundDuration))
+	return !scheduler.hasTestedRelease && slotCount > 0 && scheduler.countPrecedingJobs() >= slotCount*roundCount+scheduler.queueFinishCount
 }

@@ -19,6 +19,8 @@ const (
 	rankStepTokenCount = 32
 	// minHorizon is the result of subtractMargin for a bound that leaves no time for a preemption.
 	minHorizon seconds = 0.001
+	// startTargetFraction is the part of max_wait by which a job should start. The rest allows for a failover.
+	startTargetFraction = 0.5
 	// pauseTargetFraction is the part of max_pause after which a paused job preempts another.
 	pauseTargetFraction = 0.65
 )
@@ -86,7 +88,7 @@ type jobRecord struct {
 	// quantumEnd is the token count at which the current attempt loses its protection.
 	quantumEnd                      int
 	isProgressTimeUnknown           bool
-	isCountedLong                   bool
+	isCountedLong, isTestingRelease bool
 	tokenCount, grantTokenCount     int
 	rankedTokenCount                int
 	grantTime, progressTime         seconds
@@ -226,7 +228,7 @@ func (scheduler *Scheduler) computeCriticalTime(job *jobRecord) seconds {
 	if job.hasStarted {
 		return job.waitStartTime + scheduler.getPauseHorizon()
 	}
-	return job.waitStartTime + scheduler.subtractMargin(job.maxWait)
+	return job.waitStartTime + min(startTargetFraction*job.maxWait.Seconds(), scheduler.subtractMargin(job.maxWait))
 }
 
 // getPauseHorizon returns the duration after which a paused job enters stateCritical. It

@@ -70,6 +70,10 @@ type Scheduler struct {
 	prefillExcess seconds
 	// firstTokenTime is the last time at which a job reported its first token.
 	firstTokenTime seconds
+	// hasTestedRelease is set once a job has produced a token in a slot that a disconnect had just freed.
+	hasTestedRelease bool
+	// queueFinishCount counts the replies that have ended since a job was admitted to an empty queue.
+	queueFinishCount int
 	// pinExpiryTime is the time until which every job is treated as if it had Job.MayPin.
 	pinExpiryTime                             seconds
 	firstQuantumDuration, confirmationLatency movingAverage
@@ -165,6 +169,7 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 	}
 	if job.server != nil {
 		scheduler.learnTiming(job, tokenCount)
+		scheduler.hasTestedRelease = scheduler.hasTestedRelease || job.isTestingRelease
 	}
 	isFirstProgress, wasProtected := !job.hasProgressed(), job.tokenCount < job.quantumEnd
 	if tokenCount >= job.quantumEnd {
@@ -234,6 +239,7 @@ func (scheduler *Scheduler) Finish(id JobID, reason request.StopReason, now time
 	}
 	if job.server != nil {
 		if reason == request.StopReason_FINISHED && job.tokenCount > 0 {
+			scheduler.queueFinishCount++
 			job.lifeTable.recordEnd(job.tokenCount)
 			scheduler.learnFirstQuantum(job)
 		}
@@ -266,6 +272,7 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord) {
 	server.runningCount++
 	scheduler.runningCount++
 	scheduler.indexServer(server)
+	job.isTestingRelease = server.freeCount == 0 && server.lastRelease != nil && scheduler.now-server.lastRelease.node.key < progressLatency
 	scheduler.affinity.storeValue(job.affinityKey, server.name, scheduler.slotCount)
 	scheduler.setState(job, stateRunning)
 }

@@ -226,9 +226,9 @@ func TestAttemptWithoutTokensIsNoStart(t *testing.T) {
 func TestAdoptedJobKeepsItsDeadline(t *testing.T) {
 	f := newFixture(t, Options{}, 1)
 	f.Adopt(buildJob(1, 100), History{RunningOn: "s0", TokenCount: 10}, f.now)
-	f.Adopt(buildJob(2, 100), History{Age: 8 * time.Second, Waited: 8 * time.Second}, f.now)
+	f.Adopt(buildJob(2, 100), History{Age: 4 * time.Second, Waited: 4 * time.Second}, f.now)
 	if delay := f.checkDelayedDecisions("preempt 1"); delay > 1500*time.Millisecond {
-		t.Errorf("expected a preemption well within the remaining 2s, actual delay %s", delay)
+		t.Errorf("expected a preemption at half of max_wait, after 1s, actual delay %s", delay)
 	}
 }
 
@@ -315,6 +315,7 @@ func TestQueueAdmittedAfterFastRepliesStartsInTimeWhenAllAreLong(t *testing.T) {
 	f.Schedule(f.now)
 	f.generateTokens(5, 100)
 	f.Finish(100, request.StopReason_FINISHED, f.now)
+	f.hasTestedRelease = true
 	for id := range JobID(28) {
 		f.admitJobs(10, id)
 	}

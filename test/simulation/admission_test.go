@@ -20,7 +20,8 @@ func (c *cluster) startBurst(requestCount, tokenCount int) *history.History {
 }
 
 func TestFullQueueSurvivesLossOfServerAndCellHost(t *testing.T) {
-	for _, shardCount := range []int{1, 5} {
+	// Short replies, above all after a tested slot release, make admission accept the longest queue.
+	for shardCount, warmUpTokenCounts := range map[int][]int{1: {20}, 5: {100, 10, 10, 10, 10}} {
 		t.Run(fmt.Sprint("shards=", shardCount), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t, settings{
@@ -29,8 +30,10 @@ func TestFullQueueSurvivesLossOfServerAndCellHost(t *testing.T) {
 				}, &operationLog{})
 				defer c.stopAll()
 				c.startAll()
-				c.startBurst(16, 20) // Short replies make admission accept the longest queue.
-				c.clients.Wait()
+				for _, tokenCount := range warmUpTokenCounts {
+					c.startBurst(20, tokenCount)
+					c.clients.Wait()
+				}
 				host := c.findTarget(cellHost, newRandom(c.Seed))
 				c.startBurst(250, 100)
 				time.Sleep(time.Second / 2)
@@ -40,6 +43,20 @@ func TestFullQueueSurvivesLossOfServerAndCellHost(t *testing.T) {
 				c.stopAll()
 				c.checkPromises()
 			})
+		})
+	}
+}
+
+func TestBurstStartsInTimeOnEngineWithUnknownReleaseDelay(t *testing.T) {
+	for _, refuseWhenFull := range []bool{false, true} {
+		configure := func(c *cluster) { c.quirks.ReleaseDelay, c.RefuseWhenFull = 2*time.Second, refuseWhenFull }
+		runConfiguredScript(t, 4, configure, func(c *cluster) {
+			c.startBurst(8, 20)
+			c.clients.Wait()
+			c.startBurst(80, 300)
+			c.clients.Wait()
+			c.stopAll()
+			c.checkPromises()
 		})
 	}
 }
