@@ -22,3 +22,20 @@ func TestRequestsBehindSilentAttemptsAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalAfterDisconnectBlocksSlotBriefly(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 1, slotCount: 4}, func(t *testing.T, cluster *testCluster) {
+		preempted := cluster.submitRequest(0, &testRequest{length: 10000})
+		time.Sleep(time.Second)
+		addHeldSlots := func(change int) {
+			cluster.runLocked(func() { cluster.getEngineLocked(formatServerURL(0)).activeCount += change })
+		}
+		addHeldSlots(4)
+		preempted.Preempt()
+		time.Sleep(time.Second)
+		expectEqual(t, "blocked slots after refusals", 4, cluster.sumSlots().Blocked)
+		addHeldSlots(-4)
+		time.Sleep(1500 * time.Millisecond)
+		expectEqual(t, "free slots", 3, cluster.sumSlots().Free)
+	})
+}

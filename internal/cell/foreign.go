@@ -11,6 +11,9 @@ const (
 	// deposedSlotLifetime and busySlotLifetime end a foreign slot that no trial has tested, as in an idle pool.
 	deposedSlotLifetime = 5 * time.Minute
 	busySlotLifetime    = 10 * time.Second
+	// A refusal within lateReleaseWindow of a disconnect is probably a late release, and blocks a slot for lateSlotLifetime.
+	lateReleaseWindow = 3 * time.Second
+	lateSlotLifetime  = time.Second
 	// disconnectDelay allows a server to notice a closed connection.
 	disconnectDelay = 50 * time.Millisecond
 
@@ -45,11 +48,11 @@ func (foreign *foreignSlots) addSlot(holder sessionKey, lifetime time.Duration, 
 }
 
 // addBusySlot counts a refused attempt as one lost slot. Such slots expire one by one after the last refusal.
-func (foreign *foreignSlots) addBusySlot(now time.Time) {
-	foreign.addSlot(sessionKey{}, busySlotLifetime, now)
+func (foreign *foreignSlots) addBusySlot(lifetime time.Duration, now time.Time) {
+	foreign.addSlot(sessionKey{}, lifetime, now)
 	for index, slot := range foreign.slots {
 		if slot.holder == (sessionKey{}) {
-			foreign.slots[index].expireTime = now.Add(busySlotLifetime - busySlotLifetime/2*time.Duration(index)/time.Duration(len(foreign.slots)))
+			foreign.slots[index].expireTime = now.Add(lifetime - lifetime/2*time.Duration(index)/time.Duration(len(foreign.slots)))
 		}
 	}
 }

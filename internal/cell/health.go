@@ -121,7 +121,13 @@ func (cell *cell) observeStop(server *server, job *job, reason request.StopReaso
 	case reason == request.StopReason_SERVER_BUSY && server.trialJob == job:
 		cell.ejectServer(server, server.ejectionLevel, "trial refused")
 	case reason == request.StopReason_SERVER_BUSY && len(server.foreign.slots) < server.Slots-1:
-		server.foreign.addBusySlot(cell.now)
+		lifetime := busySlotLifetime
+		if cell.now.Sub(server.disconnectTime) < lateReleaseWindow {
+			lifetime = lateSlotLifetime
+		}
+		server.foreign.addBusySlot(lifetime, cell.now)
+	case reason == request.StopReason_PREEMPTED:
+		server.disconnectTime = cell.now
 	case reason == request.StopReason_FINISHED && server.trialJob == job && !job.progressTime.IsZero():
 		cell.passTrial(server)
 	}

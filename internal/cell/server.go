@@ -35,6 +35,8 @@ type server struct {
 	runningCount, producingCount int
 	foreign                      foreignSlots
 	speed                        speedWindow
+	// disconnectTime is the time of the last preemption or cancellation.
+	disconnectTime time.Time
 	// tokenInterval is the result of the last complete speed window.
 	tokenInterval time.Duration
 	published     capacity
