@@ -64,7 +64,8 @@ func TestAcceptedRequestsSurviveSettingsChange(t *testing.T) {
 		f.requireStatus(http.StatusOK, f.sendCall(f.Gateways[0], queued))
 	})
 	t.Run("policy without preemption", func(t *testing.T) {
-		f, _, result := startQueuedRequest(t, config.Scheduler{MaxWait: 6 * time.Second, QuantumTokenCount: 128})
+		// The running reply keeps its slot for twice the release delay.
+		f, _, result := startQueuedRequest(t, config.Scheduler{MaxWait: 12 * time.Second, QuantumTokenCount: 128, ReleaseDelay: 2 * time.Second})
 		f.runCommand("settings", "set", "policy=fcfs")
 		f.requireStatus(http.StatusOK, <-result)
 	})
