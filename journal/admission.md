@@ -36,6 +36,49 @@ With `-seeds 3000`, no configuration misses `max_wait` or overfills a server. Se
 
 Real processes found four more. With a `max_pause` of 3 s on slow servers, paused replies displaced each other after one or two tokens. Admission now counts the prefill of each round; protecting victims for longer as well missed `max_pause` in 3 of 1,000 configurations. Preempting before the first token faked a start. Replies that began a tool call kept slots that admission had counted on. A live change to `fcfs` did the same.
 
+## Slack for failures
+
+Seed 73 of the cluster simulation lost a server and the cell host with 174 requests on 16 slots, and ended 78 in `start_timeout`.
+Admission had counted on 90% of the fastest rotation. Deadline preemptions also ended every trial of the deposed leader's slots.
+`go test ./test/simulation -run FullQueue -count 3`, as first committed, has six such cases:
+
+| change | failed cases |
+| --- | --: |
+| none | 4 |
+| only: the queue counts on half of the rotation | 1 |
+| only: a standing queue widens trials instead of ending them | 0 |
+| both (chosen) | 0 |
+
+The slack has a price: 2 slots with `max_wait: 2s` accept 4 of 8 simultaneous short requests instead of 6.
+
+A one-off variant was harsher: 200 requests at once on four servers, then one permanent fault of the cell host and one of a server, of random
+kinds and times. Each row adds to the previous ones, and is one run of 80 seeds:
+
+| change | seeds that missed `max_wait` |
+| --- | --: |
+| none | 10 |
+| both of the above, deferred decisions and the 0.5 s quantum floor | 10 |
+| starts are forced at half of `max_wait` instead of 90% | 8 |
+| a deep queue needs a tested slot release | 4 |
+| a 429 after a disconnect blocks a slot for 1 s instead of 10 s | 3 |
+
+Slack in the queue's length alone was the wrong guess: the scheduler spent it by starting requests at the last moment. Of the three that remain, one
+cuts the only shard's leader off from the servers, so that its connections apparently keep every slot. One has an engine that frees slots 2 s late, which each new cell learns again.
+In the third, with a hung server, one request started late and completed.
+
+## Deferred decisions
+
+Three bursts ended accepted requests without any failure. Each was admitted on estimates that no running request had confirmed.
+
+| burst | before | with deferral |
+| --- | --- | --- |
+| 4 reasoning replies on 2 slots | 2 `start_timeout` | 2 refused |
+| 16 requests on 4 slots as prefill grows from 20 ms to 1.5 s, `max_wait: 3s` | 7 or 8 `start_timeout` | 12 refused |
+| 80 long replies on 8 slots that are freed 2 s late (`-run UnknownRelease`) | 16 `start_timeout` | 15 more refused |
+| 30 short requests on 4 cold slots | 15 refused | none refused |
+
+Refusing at once would have lost the last row. The cost is an ID or a 429 that is up to 2 s late, only when waiting requests outnumber the proven slots.
+
 ## Retry-After
 
 `--workload overload --peak 4m --recovery 10m --retries 2`:

@@ -54,9 +54,7 @@ is lost, but the retries use CPU and the log grows. The only sign is the log lin
 
 ## Remaining limits
 
-Seed 73 failed in one run with 78 `start_timeout` errors outside an outage, and passed in a rerun. With five queued requests per slot, it loses
-one of four servers and cuts off the cell host. In the rerun about 7 of the remaining 12 slots stayed blocked for seconds, apparently as the deposed leader's.
-An untested guess: deadline preemptions end the trials that would prove them free (`postponeTrial` in `cell.vacateSlot`).
+Seed 73 failed intermittently, once with 78 `start_timeout` errors. [Admission](admission.md#slack-for-failures) has the fix and what remains.
 
 The gateway cannot know whether an attempt without output ever had a slot. Such a request keeps the priority of its start deadline,
 but does not end in `start_timeout`, because that would also fail a long prefill whose server crashed. If no server is left, it waits for one.

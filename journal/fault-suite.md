@@ -55,8 +55,8 @@ life. Failures that output followed no longer count. The last permitted attempt 
 
 ## Other observations
 
-- A replica that is cut off from all servers stalled its streams for 2.7 and 3.1 s in two runs. It waits for three
-  health checks of 750 ms in a row before it gives up its leadership.
+- A replica that is cut off from all servers stalled its streams for 2.7 and 3.1 s in two runs. It waited for three
+  health checks of 750 ms in a row before it gave up its leadership. With 250 ms for the last, the longest stall in six such faults was 2.6 s.
 - The never-healing fault stalled a stream for up to 3.6 s. It silences replicas and hangs servers at the same moment,
   so one stream can wait for an election and then for a stall timeout.
 - After a burst of reports, the loss of a quarter of the servers made admission refuse up to 78% of all arrivals, short

@@ -37,3 +37,14 @@ Figures are from `lengthwise simulate --prompts prompt_lengths.jsonl.gz --scale 
 | probably-long replies yield their quantum when there is no other victim (chosen) | 0.37–0.46 s |
 
 At first every finished short reply handed its slot to a report for 7.7 s. The last step has a price: 3 and 8 short replies were paused in five hours. Yielding stops while arrivals queue for over a second, or a flood of short requests would starve the reports.
+
+Long replies that look short still held their slots for a whole quantum. With four of them on four slots at 20 ms a token, short requests
+waited up to 4.3 s, and 9 of 30 were refused if the replies offered tools. A probably-short arrival now cuts a quantum after 0.5 s of generation:
+all 30 get their first token within 0.1 s. The floor is a time, because 32 tokens are 3.2 s on a slow server. On the simulated server, seeds 1 to 3:
+
+| floor | short p99 wait | short p99 slowdown | short replies paused in five hours |
+| --- | --: | --: | --: |
+| 256 tokens | 0.29–0.45 s | 1.13–1.19 | 3–7 |
+| 0.5 s (chosen) | 0.085 s | 1.23–1.28 | 64–78 |
+
+The start is faster and the completion slightly slower. At 80 servers there is always another victim, and the figures did not change.

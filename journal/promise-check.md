@@ -46,8 +46,8 @@ The defects were in scheduling and timeouts on small or cold pools. None was in 
 | Each resumption got a new protected quantum | 4 slots: short replies' median first token 3.4 s | 0.2 s; waits or refusals remain during the first quantum |
 | A burst of short requests was mostly refused | 8 of 30 accepted; the pool was idle 0.5 s later | 15 of 30 cold, then all |
 | Abandonment was late | 40 s instead of 30 s | Fixed: 31 s |
-| Requests are queued behind replies that then begin to reason | 2 of 4 end `start_timeout` | **Open** |
-| The first token slows from 20 ms to 1.5 s | 7 or 8 of 16 end `start_timeout` (`max_wait: 3s`) | **Open** |
+| Requests are queued behind replies that then begin to reason | 2 of 4 end `start_timeout` | Fixed: they are refused |
+| The first token slows from 20 ms to 1.5 s | 7 or 8 of 16 end `start_timeout` (`max_wait: 3s`) | Fixed: they are refused |
 | The only server hangs | No terminal result within 90 s (`max_wait: 3s`) | **Open** |
 | Thrashing at 200 ms a token, 0.5 s prefill and `max_pause: 3s`, new since admission was relaxed | Over 300 continuations; 14 s replies unfinished 70 s after the load stopped | **Open** |
 | A healthy server that is silent near the deadline loses the attempt | Two attempts from the bare prompt without a fault; the client's stream is right | **Open**; the cost of leaving hung servers early |
