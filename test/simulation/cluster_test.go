@@ -92,9 +92,6 @@ func formatLogTime(_ []string, attribute slog.Attr) slog.Attr {
 func (c *cluster) buildConfig() *config.Config {
 	pool := config.Pool{Model: simserver.DefaultModel, Slots: c.SlotCount, Continuation: "prefill"}
 	pool.Scheduler.QuantumTokenCount = c.QuantumTokenCount
-	if !c.RefuseWhenFull { // The gateway learns this delay only from refusals.
-		pool.Scheduler.ReleaseDelay = time.Duration(float64(c.quirks.ReleaseDelay) / c.TimeScale)
-	}
 	for _, s := range c.servers {
 		pool.Servers = append(pool.Servers, config.Server{URL: "http://" + s.getAddress()})
 	}
