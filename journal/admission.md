@@ -66,6 +66,9 @@ Slack in the queue's length alone was the wrong guess: the scheduler spent it by
 cuts the only shard's leader off from the servers, so that its connections apparently keep every slot. One has an engine that frees slots 2 s late, which each new cell learns again.
 In the third, with a hung server, one request started late and completed.
 
+After all this, seed 73 still failed 1 of 22 runs, with one start after 11.4 s. Each new cell took the dead server for healthy and gave its free slots
+to the most urgent requests. A cell now inherits the list of down servers (22 of 22 runs pass), and moves requests without a token off an unreachable one (66 of 66 with both).
+
 ## Deferred decisions
 
 Three bursts ended accepted requests without any failure. Each was admitted on estimates that no running request had confirmed.

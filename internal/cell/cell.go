@@ -53,6 +53,8 @@ type cell struct {
 	cellCounts, liveCellCounts []int
 	moveDeadline               time.Time
 	servers                    map[string]*server
+	// health is immutable, and replaced when it changes.
+	health *HealthReport
 	// trialCandidates lists servers that await a trial job.
 	trialCandidates                      []*server
 	usableSlotCount, configuredSlotCount int
@@ -139,6 +141,7 @@ func (cell *cell) checkRecovery() {
 	}
 	cell.logger.Info("cell started", "job_count", len(cell.jobs), "all_shards_reported", !isIncomplete)
 	cell.recoveryDeadline = time.Time{}
+	cell.inheritDownServers()
 	cell.markAllLinks()
 }
 
@@ -167,6 +170,7 @@ func (cell *cell) runTick() {
 	cell.checkDeposedSessions()
 	cell.refreshOwnership()
 	cell.checkServers()
+	cell.refreshHealthReport()
 	cell.requeueDueRetries()
 	if cell.idleTickCount++; cell.idleTickCount >= idleTickCount {
 		cell.cancel()
@@ -179,6 +183,9 @@ func (cell *cell) flushLinks() {
 			message := cell.buildLoadReport()
 			message.Header = newHeader(cell.cellKey, cell.epoch, link.key, link.generation, link.nextOutboundSequence)
 			message.Decisions = link.decisions
+			if !cell.isRecovering() && link.health != cell.health {
+				message.Health, link.health = cell.health, cell.health
+			}
 			link.nextOutboundSequence++
 			cell.service.send(link.replica, kindCellMessage, message)
 		}

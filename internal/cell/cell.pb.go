@@ -125,7 +125,7 @@ func (x Decision_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decision_Action.Descriptor instead.
 func (Decision_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cell_cell_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_cell_cell_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Header names a link and a message's position in it.
@@ -330,8 +330,10 @@ type Snapshot struct {
 	PredecessorReplica string   `protobuf:"bytes,2,opt,name=predecessor_replica,json=predecessorReplica,proto3" json:"predecessor_replica,omitempty"`
 	PredecessorTerm    uint64   `protobuf:"varint,3,opt,name=predecessor_term,json=predecessorTerm,proto3" json:"predecessor_term,omitempty"`
 	PredecessorServers []string `protobuf:"bytes,4,rep,name=predecessor_servers,json=predecessorServers,proto3" json:"predecessor_servers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last CellMessage.health that the link received.
+	Health        *HealthReport `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -388,6 +390,13 @@ func (x *Snapshot) GetPredecessorTerm() uint64 {
 func (x *Snapshot) GetPredecessorServers() []string {
 	if x != nil {
 		return x.PredecessorServers
+	}
+	return nil
+}
+
+func (x *Snapshot) GetHealth() *HealthReport {
+	if x != nil {
+		return x.Health
 	}
 	return nil
 }
@@ -645,7 +654,9 @@ type CellMessage struct {
 	// The cell is waiting for the sessions' snapshots.
 	Recovering bool `protobuf:"varint,7,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// Number of cells in the host's topology. Sessions adopt the value of cell 0.
-	CellCount     uint32 `protobuf:"varint,8,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	CellCount uint32 `protobuf:"varint,8,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	// Set in the first message of a generation and after a change.
+	Health        *HealthReport `protobuf:"bytes,9,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +747,58 @@ func (x *CellMessage) GetCellCount() uint32 {
 	return 0
 }
 
+func (x *CellMessage) GetHealth() *HealthReport {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// HealthReport passes a cell's knowledge of its servers to its successor.
+type HealthReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DownServers   []string               `protobuf:"bytes,1,rep,name=down_servers,json=downServers,proto3" json:"down_servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HealthReport) Reset() {
+	*x = HealthReport{}
+	mi := &file_internal_cell_cell_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthReport) ProtoMessage() {}
+
+func (x *HealthReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cell_cell_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
+func (*HealthReport) Descriptor() ([]byte, []int) {
+	return file_internal_cell_cell_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HealthReport) GetDownServers() []string {
+	if x != nil {
+		return x.DownServers
+	}
+	return nil
+}
+
 // Decision is a cell's verdict on one ticket.
 type Decision struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -750,7 +813,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_cell_cell_proto_msgTypes[6]
+	mi := &file_internal_cell_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +825,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cell_cell_proto_msgTypes[6]
+	mi := &file_internal_cell_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +838,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_cell_cell_proto_rawDescGZIP(), []int{6}
+	return file_internal_cell_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Decision) GetSerial() uint64 {
@@ -824,7 +887,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_cell_cell_proto_msgTypes[7]
+	mi := &file_internal_cell_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +899,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cell_cell_proto_msgTypes[7]
+	mi := &file_internal_cell_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +912,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_cell_cell_proto_rawDescGZIP(), []int{7}
+	return file_internal_cell_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Announcement) GetShard() uint32 {
@@ -876,7 +939,7 @@ type ServerSample struct {
 
 func (x *ServerSample) Reset() {
 	*x = ServerSample{}
-	mi := &file_internal_cell_cell_proto_msgTypes[8]
+	mi := &file_internal_cell_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +951,7 @@ func (x *ServerSample) String() string {
 func (*ServerSample) ProtoMessage() {}
 
 func (x *ServerSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cell_cell_proto_msgTypes[8]
+	mi := &file_internal_cell_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +964,7 @@ func (x *ServerSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerSample.ProtoReflect.Descriptor instead.
 func (*ServerSample) Descriptor() ([]byte, []int) {
-	return file_internal_cell_cell_proto_rawDescGZIP(), []int{8}
+	return file_internal_cell_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ServerSample) GetTargets() []*ServerSample_Target {
@@ -921,7 +984,7 @@ type CapacityProbe struct {
 
 func (x *CapacityProbe) Reset() {
 	*x = CapacityProbe{}
-	mi := &file_internal_cell_cell_proto_msgTypes[9]
+	mi := &file_internal_cell_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +996,7 @@ func (x *CapacityProbe) String() string {
 func (*CapacityProbe) ProtoMessage() {}
 
 func (x *CapacityProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cell_cell_proto_msgTypes[9]
+	mi := &file_internal_cell_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1009,7 @@ func (x *CapacityProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityProbe.ProtoReflect.Descriptor instead.
 func (*CapacityProbe) Descriptor() ([]byte, []int) {
-	return file_internal_cell_cell_proto_rawDescGZIP(), []int{9}
+	return file_internal_cell_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CapacityProbe) GetIsAnswer() bool {
@@ -966,7 +1029,7 @@ type ServerSample_Target struct {
 
 func (x *ServerSample_Target) Reset() {
 	*x = ServerSample_Target{}
-	mi := &file_internal_cell_cell_proto_msgTypes[10]
+	mi := &file_internal_cell_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1041,7 @@ func (x *ServerSample_Target) String() string {
 func (*ServerSample_Target) ProtoMessage() {}
 
 func (x *ServerSample_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cell_cell_proto_msgTypes[10]
+	mi := &file_internal_cell_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1054,7 @@ func (x *ServerSample_Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerSample_Target.ProtoReflect.Descriptor instead.
 func (*ServerSample_Target) Descriptor() ([]byte, []int) {
-	return file_internal_cell_cell_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_cell_cell_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *ServerSample_Target) GetModel() string {
@@ -1031,13 +1094,14 @@ const file_internal_cell_cell_proto_rawDesc = "" +
 	"\x06update\x18\x04 \x01(\v2\x1d.lengthwise.cell.TicketUpdateR\x06update\x12)\n" +
 	"\x10progress_serials\x18\x05 \x03(\x04R\x0fprogressSerials\x122\n" +
 	"\x15progress_token_counts\x18\x06 \x03(\rR\x13progressTokenCounts\x12\x16\n" +
-	"\x06closed\x18\a \x01(\bR\x06closed\"\xb6\x01\n" +
+	"\x06closed\x18\a \x01(\bR\x06closed\"\xed\x01\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\rR\tcellCount\x12/\n" +
 	"\x13predecessor_replica\x18\x02 \x01(\tR\x12predecessorReplica\x12)\n" +
 	"\x10predecessor_term\x18\x03 \x01(\x04R\x0fpredecessorTerm\x12/\n" +
-	"\x13predecessor_servers\x18\x04 \x03(\tR\x12predecessorServers\"\xbd\x04\n" +
+	"\x13predecessor_servers\x18\x04 \x03(\tR\x12predecessorServers\x125\n" +
+	"\x06health\x18\x05 \x01(\v2\x1d.lengthwise.cell.HealthReportR\x06health\"\xbd\x04\n" +
 	"\vTicketState\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12'\n" +
 	"\x0fneeds_admission\x18\x02 \x01(\bR\x0eneedsAdmission\x12\x1a\n" +
@@ -1068,7 +1132,7 @@ const file_internal_cell_cell_proto_rawDesc = "" +
 	"\tOperation\x12\v\n" +
 	"\aRELEASE\x10\x00\x12\v\n" +
 	"\aREQUEUE\x10\x01\x12\a\n" +
-	"\x03PIN\x10\x02\"\xb9\x02\n" +
+	"\x03PIN\x10\x02\"\xf0\x02\n" +
 	"\vCellMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x127\n" +
@@ -1080,7 +1144,10 @@ const file_internal_cell_cell_proto_rawDesc = "" +
 	"recovering\x18\a \x01(\bR\n" +
 	"recovering\x12\x1d\n" +
 	"\n" +
-	"cell_count\x18\b \x01(\rR\tcellCount\"\x97\x02\n" +
+	"cell_count\x18\b \x01(\rR\tcellCount\x125\n" +
+	"\x06health\x18\t \x01(\v2\x1d.lengthwise.cell.HealthReportR\x06health\"1\n" +
+	"\fHealthReport\x12!\n" +
+	"\fdown_servers\x18\x01 \x03(\tR\vdownServers\"\x97\x02\n" +
 	"\bDecision\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x128\n" +
 	"\x06action\x18\x02 \x01(\x0e2 .lengthwise.cell.Decision.ActionR\x06action\x12\x16\n" +
@@ -1118,7 +1185,7 @@ func file_internal_cell_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cell_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cell_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cell_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cell_cell_proto_goTypes = []any{
 	(TicketUpdate_Operation)(0), // 0: lengthwise.cell.TicketUpdate.Operation
 	(Decision_Action)(0),        // 1: lengthwise.cell.Decision.Action
@@ -1128,27 +1195,30 @@ var file_internal_cell_cell_proto_goTypes = []any{
 	(*TicketState)(nil),         // 5: lengthwise.cell.TicketState
 	(*TicketUpdate)(nil),        // 6: lengthwise.cell.TicketUpdate
 	(*CellMessage)(nil),         // 7: lengthwise.cell.CellMessage
-	(*Decision)(nil),            // 8: lengthwise.cell.Decision
-	(*Announcement)(nil),        // 9: lengthwise.cell.Announcement
-	(*ServerSample)(nil),        // 10: lengthwise.cell.ServerSample
-	(*CapacityProbe)(nil),       // 11: lengthwise.cell.CapacityProbe
-	(*ServerSample_Target)(nil), // 12: lengthwise.cell.ServerSample.Target
+	(*HealthReport)(nil),        // 8: lengthwise.cell.HealthReport
+	(*Decision)(nil),            // 9: lengthwise.cell.Decision
+	(*Announcement)(nil),        // 10: lengthwise.cell.Announcement
+	(*ServerSample)(nil),        // 11: lengthwise.cell.ServerSample
+	(*CapacityProbe)(nil),       // 12: lengthwise.cell.CapacityProbe
+	(*ServerSample_Target)(nil), // 13: lengthwise.cell.ServerSample.Target
 }
 var file_internal_cell_cell_proto_depIdxs = []int32{
 	2,  // 0: lengthwise.cell.SessionMessage.header:type_name -> lengthwise.cell.Header
 	4,  // 1: lengthwise.cell.SessionMessage.snapshot:type_name -> lengthwise.cell.Snapshot
 	5,  // 2: lengthwise.cell.SessionMessage.tickets:type_name -> lengthwise.cell.TicketState
 	6,  // 3: lengthwise.cell.SessionMessage.update:type_name -> lengthwise.cell.TicketUpdate
-	0,  // 4: lengthwise.cell.TicketUpdate.operation:type_name -> lengthwise.cell.TicketUpdate.Operation
-	2,  // 5: lengthwise.cell.CellMessage.header:type_name -> lengthwise.cell.Header
-	8,  // 6: lengthwise.cell.CellMessage.decisions:type_name -> lengthwise.cell.Decision
-	1,  // 7: lengthwise.cell.Decision.action:type_name -> lengthwise.cell.Decision.Action
-	12, // 8: lengthwise.cell.ServerSample.targets:type_name -> lengthwise.cell.ServerSample.Target
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 4: lengthwise.cell.Snapshot.health:type_name -> lengthwise.cell.HealthReport
+	0,  // 5: lengthwise.cell.TicketUpdate.operation:type_name -> lengthwise.cell.TicketUpdate.Operation
+	2,  // 6: lengthwise.cell.CellMessage.header:type_name -> lengthwise.cell.Header
+	9,  // 7: lengthwise.cell.CellMessage.decisions:type_name -> lengthwise.cell.Decision
+	8,  // 8: lengthwise.cell.CellMessage.health:type_name -> lengthwise.cell.HealthReport
+	1,  // 9: lengthwise.cell.Decision.action:type_name -> lengthwise.cell.Decision.Action
+	13, // 10: lengthwise.cell.ServerSample.targets:type_name -> lengthwise.cell.ServerSample.Target
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cell_cell_proto_init() }
@@ -1162,7 +1232,7 @@ func file_internal_cell_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cell_cell_proto_rawDesc), len(file_internal_cell_cell_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

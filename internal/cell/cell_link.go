@@ -23,6 +23,7 @@ type cellLink struct {
 	// isResponsive is cleared by a snapshot, a recovering cell or a late answer to Reserve.
 	isResponsive bool
 
+	health         *HealthReport
 	load           loadReport
 	pendingReports []loadReport
 }
@@ -65,6 +66,7 @@ func (link *cellLink) sendSnapshot() {
 	link.nextOutboundSequence, link.nextInboundSequence, link.isResponsive = 0, 0, false
 	message := &SessionMessage{Snapshot: &Snapshot{
 		CellCount: uint32(len(pool.links)), PredecessorReplica: session.predecessor.replica, PredecessorTerm: session.predecessor.term,
+		Health: link.health,
 	}}
 	if time.Since(session.recoveryTime) > deposedSlotLifetime {
 		pool.predecessorServers = nil
@@ -107,6 +109,9 @@ func (link *cellLink) handleMessage(message *CellMessage) {
 func (link *cellLink) applyMessage(message *CellMessage) {
 	if link.isResponsive = !message.Recovering; link.isResponsive {
 		link.silentTickCount = 0
+	}
+	if message.Health != nil {
+		link.health = message.Health
 	}
 	link.pendingReports = append(link.pendingReports, loadReport{time.Now(), message.Load, int(message.UsableSlotCount), message.Degraded})
 	link.applyLoadReports()

@@ -213,6 +213,7 @@ func (cell *cell) applyCheckResult(server *server, err error, isTimeout bool) {
 		isConfirmed := server.failedCheckCount >= downCheckCount || !server.isServing() || errors.Is(err, syscall.ECONNREFUSED)
 		if isConfirmed && server.state != ServerDown {
 			cell.setServerState(server, ServerDown, err.Error())
+			cell.relocateUnstartedJobs(server, err)
 		}
 	}
 	server.isCheckRunning, server.checkTime = false, cell.now.Add(interval*3/4+rand.N(interval/2))

@@ -201,3 +201,19 @@ func TestCutOffLeaderDoesNotEjectServersForOthers(t *testing.T) {
 		expectEqual(t, "healthy servers", 20, cluster.countServers(ServerHealthy))
 	})
 }
+
+func TestNewCellAvoidsServerThatWasDown(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 4, slotCount: 4}, func(t *testing.T, cluster *testCluster) {
+		cluster.setFault(1, faultDead)
+		time.Sleep(5 * time.Second)
+		// The new host's health checks time out, as they do on a server without power.
+		cluster.runLocked(func() { cluster.cutOffReplica = formatReplicaName(cluster.getCellShard(1)) })
+		cluster.transferLeadership(cluster.getCellShard(0), cluster.getCellShard(1))
+		for range 12 {
+			cluster.submitRequest(cluster.getCellShard(2), &testRequest{length: 100})
+		}
+		time.Sleep(time.Second)
+		cluster.expectAllStarted(time.Second)
+		expectEqual(t, "attempts on the dead server", 0, cluster.countAttempts(1))
+	})
+}

@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"errors"
+	"net"
 	"time"
 
 	"lengthwise/internal/request"
@@ -38,4 +40,18 @@ func (cell *cell) findRetryServer(job *job) *server {
 		}
 	}
 	return best
+}
+
+// relocateUnstartedJobs preempts the jobs without a token on server if checkError shows that it accepts no
+// connection. Their own timeouts grow with each failure, and could outlast max_wait.
+func (cell *cell) relocateUnstartedJobs(server *server, checkError error) {
+	var networkError *net.OpError
+	if !errors.As(checkError, &networkError) || networkError.Op != "dial" {
+		return
+	}
+	for _, job := range cell.jobs {
+		if job.server == server && job.ticket.TokenCount == 0 && job.ticket.Continuable {
+			cell.addDecision(job, &Decision{Action: Decision_PREEMPT})
+		}
+	}
 }

@@ -24,6 +24,8 @@ type sessionLink struct {
 	replica   string
 	state     linkState
 	cellCount int
+	// health is the report that the session has.
+	health *HealthReport
 	// jobs is keyed by ticket serial.
 	jobs map[uint64]*job
 
@@ -69,7 +71,7 @@ func (cell *cell) applySnapshot(from string, message *SessionMessage) {
 		link = &sessionLink{key: key, replica: from, jobs: map[uint64]*job{}}
 		cell.links[key.shard] = link
 	}
-	link.state, link.cellCount = linkSynchronized, int(message.Snapshot.CellCount)
+	link.state, link.cellCount, link.health = linkSynchronized, int(message.Snapshot.CellCount), message.Snapshot.Health
 	link.generation, link.nextInboundSequence, link.nextOutboundSequence = message.Header.Generation, 1, 0
 	servers := make(map[uint64]string, len(message.Tickets))
 	for _, ticket := range message.Tickets {

@@ -183,7 +183,7 @@ func (job *job) waitForSlot() error {
 		if startDeadline = time.After(remaining); remaining <= 0 {
 			grants = nil
 		}
-	} else if job.view.FirstTokenTime == 0 && (job.view.FailureCount > 0 || job.relocationCount > 0) {
+	} else if job.view.FirstTokenTime == 0 && (job.view.FailureCount > 0 || job.view.PreemptionCount > 0 || job.relocationCount > 0) {
 		startDeadline = time.After(maxWait + restartGracePeriod - job.leader.proposer.measureSince(job.view.WaitClock))
 	}
 	select {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/history"
+	"lengthwise/internal/simserver"
 	"lengthwise/internal/workload"
 )
 
@@ -59,4 +60,17 @@ func TestBurstStartsInTimeOnEngineWithUnknownReleaseDelay(t *testing.T) {
 			c.checkPromises()
 		})
 	}
+}
+
+func TestUnstartedRequestLeavesUnreachableServer(t *testing.T) {
+	runConfiguredScript(t, 2, func(c *cluster) { c.config.Pools[0].FirstTokenTimeout = time.Minute }, func(c *cluster) {
+		c.requireNoError(c.servers[0].process.SetFaults(simserver.Faults{Hang: true}))
+		ids := []string{c.submitAndDisconnect("a", 4, "a"), c.submitAndDisconnect("b", 4, "b")}
+		time.Sleep(pollInterval)
+		c.network.SetSilent(c.servers[0].name, true)
+		time.Sleep(9 * time.Second)
+		for _, id := range ids {
+			c.expectState(id, `["completed",1]`, `["completed",2]`)
+		}
+	})
 }
