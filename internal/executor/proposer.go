@@ -19,7 +19,7 @@ const (
 	maxUnappliedBytes = 32 << 20
 	// With over backlogBytes uncommitted, and over backlogProposalCount proposals older than backlogAge,
 	// the gateways themselves are overloaded. More requests would make accepted ones miss max_wait.
-	backlogBytes         = 256 << 10
+	backlogBytes         = 512 << 10
 	backlogProposalCount = 4
 	backlogAge           = 150 * time.Millisecond
 )
@@ -34,6 +34,7 @@ type proposer struct {
 	mutex        sync.Mutex
 	batch        batch
 	lastSequence uint64
+	codec        request.EntryCodec
 	// unapplied lists the proposed batches, oldest first.
 	unapplied          []proposal
 	unappliedByteCount int
@@ -124,19 +125,22 @@ func (proposer *proposer) flushLocked() {
 	proposer.batch = batch{}
 	proposer.lastSequence++
 	clock := proposer.readClock()
-	data := mustMarshal(&request.Entry{
+	data, err := proposer.codec.Encode(&request.Entry{
 		Sequence: proposer.lastSequence,
 		WallTime: time.Now().UnixMicro(),
 		Clock:    clock,
 		Records:  flushed.records,
 	})
+	if err != nil {
+		panic(err) // Encoding fails only for invalid compression options.
+	}
 	for _, record := range flushed.records {
 		if fragments := record.GetOutputs().GetFragments(); cap(fragments) > cap(proposer.fragmentBuffer) {
 			proposer.fragmentBuffer = fragments[:0]
 		}
 	}
-	proposer.unapplied = append(proposer.unapplied, proposal{sequence: proposer.lastSequence, clock: clock, byteCount: len(data), applied: flushed.applied})
-	proposer.unappliedByteCount += len(data)
+	proposer.unapplied = append(proposer.unapplied, proposal{sequence: proposer.lastSequence, clock: clock, byteCount: flushed.byteCount, applied: flushed.applied})
+	proposer.unappliedByteCount += flushed.byteCount
 	proposer.propose(data, flushed.notify)
 }
 

@@ -32,8 +32,10 @@ type Entry struct {
 	WallTime int64 `protobuf:"varint,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Shard clock in microseconds. Leaders advance it by monotonic elapsed time,
 	// so a wrong wall clock can neither expire a result nor miss a deadline.
-	Clock         int64     `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	Records       []*Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	Clock   int64     `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	Records []*Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	// If set, the only field: a Zstandard frame that holds the actual Entry.
+	Compressed    []byte `protobuf:"bytes,5,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *Entry) GetClock() int64 {
 func (x *Entry) GetRecords() []*Record {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *Entry) GetCompressed() []byte {
+	if x != nil {
+		return x.Compressed
 	}
 	return nil
 }
@@ -703,12 +712,15 @@ var File_internal_request_record_proto protoreflect.FileDescriptor
 
 const file_internal_request_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/request/record.proto\x12\x12lengthwise.request\x1a\x1einternal/request/request.proto\"\x8c\x01\n" +
+	"\x1dinternal/request/record.proto\x12\x12lengthwise.request\x1a\x1einternal/request/request.proto\"\xac\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x124\n" +
-	"\arecords\x18\x04 \x03(\v2\x1a.lengthwise.request.RecordR\arecords\"\x8f\x03\n" +
+	"\arecords\x18\x04 \x03(\v2\x1a.lengthwise.request.RecordR\arecords\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x05 \x01(\fR\n" +
+	"compressed\"\x8f\x03\n" +
 	"\x06Record\x124\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1a.lengthwise.request.AcceptH\x00R\x06accept\x121\n" +
 	"\x05start\x18\x02 \x01(\v2\x19.lengthwise.request.StartH\x00R\x05start\x127\n" +

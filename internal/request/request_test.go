@@ -48,6 +48,20 @@ func TestFragmentsRoundTrip(t *testing.T) {
 	}
 }
 
+func TestEntriesRoundTripAtEverySize(t *testing.T) {
+	var codec EntryCodec
+	for size, expectsCompression := range map[int]bool{0: false, 4000: false, 20_000: true, 200_000: true, 2_000_000: false} {
+		expected := &Entry{Sequence: 7, Records: []*Record{{Operation: &Record_Accept{Accept: &Accept{Spec: &Spec{Body: make([]byte, size)}}}}}}
+		data, err := codec.Encode(expected)
+		if err != nil || (len(data) < size) != expectsCompression {
+			t.Errorf("body of %d bytes: expected compression=%t, actual %d bytes and error %v", size, expectsCompression, len(data), err)
+		}
+		if actual, err := codec.Decode(data); err != nil || !proto.Equal(actual, expected) {
+			t.Errorf("body of %d bytes: decoded another entry, with error %v", size, err)
+		}
+	}
+}
+
 // fillExportedFields gives every exported field of the struct at pointer a non-zero value.
 func fillExportedFields[T any](pointer *T) *T {
 	for _, field := range reflect.ValueOf(pointer).Elem().Fields() {

@@ -13,10 +13,9 @@ const firstProgressTokenCount = 256
 
 // Apply applies the committed log entry at index. Empty data only advances the index.
 func (shard *Shard) Apply(index, term uint64, data []byte) error {
-	var entry request.Entry
-	err := entry.UnmarshalVT(data)
+	entry, err := shard.codec.Decode(data)
 	if err == nil {
-		err = shard.applyEntry(index, &entry)
+		err = shard.applyEntry(index, entry)
 	}
 	if err != nil {
 		return fmt.Errorf("apply entry %d of shard %d: %w", index, shard.index, err)

@@ -22,7 +22,8 @@ type Shard struct {
 	durableIndex atomic.Uint64
 	// writePermit admits one checkpoint or restore at a time.
 	writePermit chan struct{}
-	// pendingUpdates belongs to the goroutine that calls Apply.
+	// codec and pendingUpdates belong to the goroutine that calls Apply.
+	codec          request.EntryCodec
 	pendingUpdates []Subscription
 
 	// mutex guards the fields below. It is taken before any requestState.mutex.
