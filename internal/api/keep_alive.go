@@ -5,7 +5,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lengthwise/internal/timing"
 )
+
+// idlePartitionCount divides the streams, so that the keep-alives of paused ones are not sent in one burst.
+const idlePartitionCount = 16
 
 // activity tracks whether one stream needs a keep-alive.
 type activity struct {
@@ -13,42 +18,46 @@ type activity struct {
 	hasWritten atomic.Bool
 	// idleSignals receives a value after a scan interval without a write.
 	idleSignals chan struct{}
+	partition   int
 }
 
-// idleScanner finds idle streams with one periodic scan. A timer per stream would wake each active one too.
+// idleScanner finds idle streams with a periodic scan. A timer per stream would wake each active one too.
 type idleScanner struct {
 	mutex      sync.Mutex
-	activities map[*activity]struct{}
+	partitions [idlePartitionCount]map[*activity]struct{}
+	addedCount int
 }
 
 func (scanner *idleScanner) add(added *activity) {
-	added.idleSignals = make(chan struct{}, 1)
 	scanner.mutex.Lock()
 	defer scanner.mutex.Unlock()
-	scanner.activities[added] = struct{}{}
+	scanner.addedCount++
+	added.idleSignals, added.partition = make(chan struct{}, 1), scanner.addedCount%idlePartitionCount
+	if scanner.partitions[added.partition] == nil {
+		scanner.partitions[added.partition] = map[*activity]struct{}{}
+	}
+	scanner.partitions[added.partition][added] = struct{}{}
 }
 
 func (scanner *idleScanner) remove(removed *activity) {
 	scanner.mutex.Lock()
 	defer scanner.mutex.Unlock()
-	delete(scanner.activities, removed)
+	delete(scanner.partitions[removed.partition], removed)
 }
 
+// run scans every stream once per interval.
 func (scanner *idleScanner) run(ctx context.Context, interval time.Duration) {
-	for ticks := time.Tick(interval); ; {
-		select {
-		case <-ticks:
-			scanner.signalIdle()
-		case <-ctx.Done():
-			return
-		}
-	}
+	partition := 0
+	timing.RunPeriodically(ctx, max(interval/idlePartitionCount, time.Millisecond), func() {
+		scanner.signalIdle(partition)
+		partition = (partition + 1) % idlePartitionCount
+	})
 }
 
-func (scanner *idleScanner) signalIdle() {
+func (scanner *idleScanner) signalIdle(partition int) {
 	scanner.mutex.Lock()
 	defer scanner.mutex.Unlock()
-	for scanned := range scanner.activities {
+	for scanned := range scanner.partitions[partition] {
 		if scanned.hasWritten.Swap(false) {
 			continue
 		}

@@ -59,7 +59,6 @@ func NewServer(options Options) *Server {
 	server := &Server{options: options, authenticator: newAuthenticator(options.APIKeys), cancelCalls: cancel, uploadPacer: newUploadPacer()}
 	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
 	server.largeBodyParsers = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
-	server.idleScanner.activities = map[*activity]struct{}{}
 	server.goroutines.Go(func() { server.idleScanner.run(ctx, options.KeepAliveInterval/2) })
 	server.mux = server.buildMux()
 	server.httpServer = &http.Server{

@@ -55,6 +55,8 @@ func (poller *poller) run() (time.Duration, bool) {
 type scheduledPoller struct {
 	*poller
 	dueSweep int
+	// phase spreads delayed pollers over the sweeps, also when they all become delayed at once.
+	phase int
 }
 
 // sweeper is a goroutine that reads its streams in turn, once per
@@ -72,9 +74,10 @@ type sweeper struct {
 type sweeperGroup struct {
 	runSweep func(sweep func())
 
-	mutex    sync.Mutex
-	sweepers []*sweeper
-	isClosed bool
+	mutex      sync.Mutex
+	sweepers   []*sweeper
+	addedCount int
+	isClosed   bool
 }
 
 // pollUntilError calls poll, which must not block, in each sweep after the delay
@@ -104,7 +107,8 @@ func (group *sweeperGroup) addPoller(added *poller) {
 		group.sweepers = append(group.sweepers, selected)
 		go group.runSweeper(selected)
 	}
-	selected.added = append(selected.added, scheduledPoller{poller: added})
+	selected.added = append(selected.added, scheduledPoller{poller: added, phase: group.addedCount})
+	group.addedCount++
 	selected.streamCount++
 }
 
@@ -150,7 +154,8 @@ func pollDue(pollers []scheduledPoller, sweepNumber int) []scheduledPoller {
 			if !isRegistered {
 				continue
 			}
-			scheduled.dueSweep = sweepNumber + int(delay/SweepInterval)
+			period := max(1, int(delay/SweepInterval))
+			scheduled.dueSweep = sweepNumber + period - (sweepNumber+scheduled.phase)%period
 		}
 		remaining = append(remaining, scheduled)
 	}
