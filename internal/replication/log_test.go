@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -120,20 +121,24 @@ func TestFailedSyncIsReturnedAsError(t *testing.T) {
 }
 
 func TestDeletedRecordsFreeDiskSpace(t *testing.T) {
-	const recordCount, recordSize = 48, 1 << 20
-	disk := openTestDiskLog(t, vfs.NewMem())
-	var err error
-	for sequence := uint64(1); sequence <= recordCount; sequence++ {
-		err = errors.Join(err, disk.writeRecords([]record{{sequence: sequence, body: make([]byte, recordSize)}}))
-	}
-	err = errors.Join(err, disk.deleteRecordsBefore(context.Background(), recordCount))
-	metrics := disk.database.Metrics()
-	if err := errors.Join(err, disk.close()); err != nil {
-		t.Fatal(err)
-	}
-	if actual := metrics.Table.Local.LiveSize; actual > memTableBytes || metrics.Compact.Count != 0 {
-		t.Errorf("expected at most %d table bytes and no compaction, actual %d bytes and %d", memTableBytes, actual, metrics.Compact.Count)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount, recordSize = 48, 1 << 20
+		disk := openTestDiskLog(t, vfs.NewMem())
+		var err error
+		for sequence := uint64(1); sequence <= recordCount; sequence++ {
+			err = errors.Join(err, disk.writeRecords([]record{{sequence: sequence, body: make([]byte, recordSize)}}))
+			// A delayed flush would merge several memtables into the one table that the last record retains.
+			synctest.Wait()
+		}
+		err = errors.Join(err, disk.deleteRecordsBefore(context.Background(), recordCount))
+		metrics := disk.database.Metrics()
+		if err := errors.Join(err, disk.close()); err != nil {
+			t.Fatal(err)
+		}
+		if actual := metrics.Table.Local.LiveSize; actual > memTableBytes || metrics.Compact.Count != 0 {
+			t.Errorf("expected at most %d table bytes and no compaction, actual %d bytes and %d", memTableBytes, actual, metrics.Compact.Count)
+		}
+	})
 }
 
 func TestRetentionExpiresByAgeUpToRequiredSequence(t *testing.T) {
