@@ -67,7 +67,7 @@ func streamRequest(call *call) error {
 	if err != nil {
 		return err
 	}
-	return call.streamStored(resumeAfter, newRenderer)
+	return call.streamRetrieved(resumeAfter, newRenderer)
 }
 
 func cancelRequest(call *call) error {

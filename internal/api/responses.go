@@ -54,7 +54,7 @@ func getResponse(call *call) error {
 	if !stream {
 		return call.writeResponseObject(call.getView)
 	}
-	return call.streamStored(resumeAfter, func(id request.ID, spec *request.Spec) (eventstream.Renderer, error) {
+	return call.streamRetrieved(resumeAfter, func(id request.ID, spec *request.Spec) (eventstream.Renderer, error) {
 		if _, err := getResponseSettings(spec); err != nil {
 			return nil, err
 		}

@@ -20,6 +20,8 @@ type stream struct {
 	mutex sync.Mutex
 }
 
+type rendererBuilder func(request.ID, *request.Spec) (eventstream.Renderer, error)
+
 // streamAccepted answers a streaming POST. Unless it resumes, the headers and
 // the first events do not wait for the local replica to apply the request.
 func (call *call) streamAccepted(accepted acceptance) error {
@@ -42,8 +44,16 @@ func (call *call) streamAccepted(accepted acceptance) error {
 	return stream.followSubscription(subscription)
 }
 
+// streamRetrieved answers a streaming GET. The linearizable read keeps a lagging replica from sending a deleted result.
+func (call *call) streamRetrieved(resumeAfter int, buildRenderer rendererBuilder) error {
+	if _, err := call.getView(); err != nil {
+		return err
+	}
+	return call.streamStored(resumeAfter, buildRenderer)
+}
+
 // streamStored sends the events of an existing request whose numbers exceed resumeAfter.
-func (call *call) streamStored(resumeAfter int, buildRenderer func(request.ID, *request.Spec) (eventstream.Renderer, error)) error {
+func (call *call) streamStored(resumeAfter int, buildRenderer rendererBuilder) error {
 	call.observation.Stream, call.observation.Resumed = true, resumeAfter != eventstream.FromStart
 	subscription, err := call.openSubscription()
 	if err != nil {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -34,6 +35,18 @@ func TestCutOffReplicaDoesNotReturnDeletedResult(t *testing.T) {
 		c.requireStatus(httpCall{method: http.MethodDelete, address: leader.Listen, path: path}, http.StatusOK)
 		c.requireStatus(httpCall{method: http.MethodGet, address: follower.Listen, path: path}, http.StatusServiceUnavailable)
 	})
+}
+
+func TestCutOffReplicaDoesNotStreamDeletedResult(t *testing.T) {
+	for _, pathFormat := range []string{requestsPath + "%s/stream", "/v1/responses/%s?stream=true"} {
+		runScript(t, func(c *cluster, leader, follower *replica) {
+			body := `{"model":"sim","max_output_tokens":16,"input":"a"}`
+			id := c.requireStatus(httpCall{method: http.MethodPost, address: follower.Listen, path: "/v1/responses", body: body}, http.StatusOK).requestID
+			follower.disconnectFromPeers(nil)
+			c.requireStatus(httpCall{method: http.MethodDelete, address: leader.Listen, path: requestsPath + id}, http.StatusOK)
+			c.requireStatus(httpCall{method: http.MethodGet, address: follower.Listen, path: fmt.Sprintf(pathFormat, id)}, http.StatusServiceUnavailable)
+		})
+	}
 }
 
 func TestDeposedLeaderDoesNotReplayDeletedResult(t *testing.T) {
