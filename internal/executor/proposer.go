@@ -34,6 +34,7 @@ type proposer struct {
 	mutex        sync.Mutex
 	batch        batch
 	lastSequence uint64
+	lastClock    int64
 	codec        request.EntryCodec
 	// unapplied lists the proposed batches, oldest first.
 	unapplied          []proposal
@@ -114,17 +115,27 @@ func (proposer *proposer) requestFlush(isUrgent bool) {
 func (proposer *proposer) flush() {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
-	proposer.flushLocked()
+	if len(proposer.batch.records) > 0 {
+		proposer.flushLocked()
+	}
+}
+
+// advanceClock proposes the batch, even an empty one, if the last proposal is older than
+// maxAge. Results and keys expire by the applied shard clock, which only entries advance.
+func (proposer *proposer) advanceClock(maxAge time.Duration) {
+	proposer.mutex.Lock()
+	defer proposer.mutex.Unlock()
+	if proposer.measureSince(proposer.lastClock) > maxAge {
+		proposer.flushLocked()
+	}
 }
 
 func (proposer *proposer) flushLocked() {
 	flushed := proposer.batch
-	if len(flushed.records) == 0 {
-		return
-	}
 	proposer.batch = batch{}
 	proposer.lastSequence++
 	clock := proposer.readClock()
+	proposer.lastClock = clock
 	data, err := proposer.codec.Encode(&request.Entry{
 		Sequence: proposer.lastSequence,
 		WallTime: time.Now().UnixMicro(),

@@ -35,6 +35,9 @@ const (
 // monitorInterval bounds the time that a stream outlives its replica's contact with the shard.
 const monitorInterval = 100 * time.Millisecond
 
+// clockStepsPerRetention is the number of entries per ResultRetention with which an idle shard advances its clock.
+const clockStepsPerRetention = 60
+
 // Pool is what the executor needs to run one model's requests.
 type Pool struct {
 	Upstream *upstream.Pool
@@ -186,6 +189,7 @@ func (service *Service) runMonitor(ctx context.Context) {
 		select {
 		case <-monitorTicker.C:
 			service.abortStaleStreams()
+			service.advanceIdleClocks()
 			service.exchangeDiskReports()
 			service.pacer.setLeaderCount(min(len(service.options.Node.GetMembers()), len(service.shards)))
 		case <-reportTicker.C:
@@ -193,6 +197,12 @@ func (service *Service) runMonitor(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (service *Service) advanceIdleClocks() {
+	for leader := range service.listLeaders {
+		leader.proposer.advanceClock(max(service.options.ResultRetention/clockStepsPerRetention, time.Second))
 	}
 }
 

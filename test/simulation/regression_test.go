@@ -49,6 +49,29 @@ func TestCutOffReplicaDoesNotStreamDeletedResult(t *testing.T) {
 	}
 }
 
+func TestResultAndKeyExpireOnIdleShard(t *testing.T) {
+	configure := func(c *cluster) { c.config.Retention.Results, c.config.Retention.Keys = 20*time.Second, 40*time.Second }
+	runConfiguredScript(t, 2, configure, func(c *cluster) {
+		submission := c.replicas[0].buildShortRequest()
+		submission.idempotencyKey = "key"
+		id := c.requireStatus(submission, http.StatusOK).requestID
+		for _, step := range []struct {
+			delay  time.Duration
+			status int
+		}{{19 * time.Second, http.StatusOK}, {4 * time.Second, http.StatusGone}} {
+			time.Sleep(step.delay)
+			for _, r := range c.replicas {
+				c.requireStatus(httpCall{method: http.MethodGet, address: r.Listen, path: requestsPath + id}, step.status)
+			}
+			c.requireStatus(submission, step.status)
+		}
+		time.Sleep(20 * time.Second)
+		if c.requireStatus(submission, http.StatusOK).requestID == id {
+			c.t.Errorf("expired key: expected a new request, actual %s again", id)
+		}
+	})
+}
+
 func TestDeposedLeaderDoesNotReplayDeletedResult(t *testing.T) {
 	runScript(t, func(c *cluster, leader, follower *replica) {
 		submission := leader.buildShortRequest()
