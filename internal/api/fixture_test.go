@@ -47,6 +47,8 @@ type exchange struct {
 type countingListener struct {
 	net.Listener
 	acceptCount, writeCount, deadlineCount atomic.Int64
+	// discardsWrites makes every non-blocking write succeed, like a client that always keeps up.
+	discardsWrites atomic.Bool
 }
 
 type nonblockingAccess = nonblocking.Conn
@@ -73,6 +75,9 @@ func (connection countingConnection) Write(data []byte) (int, error) {
 
 func (connection countingConnection) TryWrite(data []byte) int {
 	connection.listener.writeCount.Add(1)
+	if connection.listener.discardsWrites.Load() {
+		return len(data)
+	}
 	return connection.nonblockingAccess.TryWrite(data)
 }
 

@@ -43,5 +43,5 @@ func (stream *stream) tryWriteUpdate(subscription request.Subscription) bool {
 		return false
 	}
 	stream.recordView(view)
-	return stream.renderView(view, func() error { return nil }) == nil && !socket.HasBacklog()
+	return stream.renderView(view, func(bool) error { return nil }) == nil && !socket.HasBacklog()
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -96,5 +97,22 @@ func TestReaderThatNeverReadsIsDisconnected(t *testing.T) {
 		assertEqual(f, "subscriptions before WriteTimeout", 1, stored.countSubscriptions())
 		time.Sleep(32 * time.Second)
 		assertEqual(f, "subscriptions after WriteTimeout", 0, stored.countSubscriptions())
+	})
+}
+
+func TestLongReplayYieldsBetweenBatches(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.sendRawBytes(formatRawPost("HTTP/1.1", len(streamingChatBody), streamingChatBody))
+		f.listener.discardsWrites.Store(true)
+		f.backend.getLatest().appendTokens(make([]string, 50_000)...)
+		const batchCount = 60
+		observedCounts := map[int64]struct{}{}
+		for ; f.listener.writeCount.Load() < batchCount; runtime.Gosched() {
+			observedCounts[f.listener.writeCount.Load()] = struct{}{}
+		}
+		if len(observedCounts) < batchCount/2 {
+			f.Errorf("yields in %d batches: expected at least %d, actual %d", batchCount, batchCount/2, len(observedCounts))
+		}
 	})
 }

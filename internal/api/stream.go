@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"runtime"
 	"sync"
 
 	"lengthwise/internal/api/eventstream"
@@ -159,17 +160,24 @@ func (stream *stream) writeUpdate(subscription request.Subscription) error {
 }
 
 func (stream *stream) writeView(view request.View) error {
-	return stream.renderView(view, stream.flushBacklog)
+	return stream.renderView(view, func(hasMore bool) error {
+		if hasMore {
+			// Hundreds of replays that each use a whole time slice would delay the
+			// heartbeats until the peers declare this replica silent. See journal/promise-check.md.
+			runtime.Gosched()
+		}
+		return stream.flushBacklog()
+	})
 }
 
 // renderView writes the events that view adds, and calls flush after each batch.
-func (stream *stream) renderView(view request.View, flush func() error) (err error) {
+func (stream *stream) renderView(view request.View, flush func(hasMore bool) error) (err error) {
 	stream.renderedByteCount = len(view.Output)
 	batch := stream.server.batchBuffers.Get().(*[]byte)
 	for hasMore := true; hasMore && err == nil; {
 		*batch, hasMore = stream.cursor.Advance((*batch)[:chunkHeaderBytes], view)
 		if err = stream.writeBatch(*batch); err == nil {
-			err = flush()
+			err = flush(hasMore)
 		}
 	}
 	if cap(*batch) <= 2*eventstream.MaxBatchBytes {
