@@ -84,6 +84,8 @@ type Options struct {
 	PartitionIndex, PartitionCount int
 	// StartTime is the wall-clock time of offset 0, common to all partitions. The default is at once.
 	StartTime time.Time
+	// AllowLateStart sends the overdue arrivals at once if StartTime has passed, instead of failing.
+	AllowLateStart bool
 
 	// Recorders receive the history. If there are any, Run does not keep the requests in memory.
 	Recorders []history.Recorder

@@ -76,7 +76,7 @@ func newRunner(options Options) (*runner, error) {
 	}
 	now, delay := time.Now(), preparationTime
 	if !options.StartTime.IsZero() {
-		if delay = options.StartTime.Sub(now); delay < 0 {
+		if delay = options.StartTime.Sub(now); delay < 0 && !options.AllowLateStart {
 			return nil, fmt.Errorf("start time %s passed %s ago", options.StartTime.Format(time.RFC3339), -delay.Round(time.Millisecond))
 		}
 	}

@@ -50,7 +50,7 @@ func (v *variant) getCrashTarget() *devcluster.Gateway {
 // sendLoad returns once every request has ended, and sets v.result.
 func (v *variant) sendLoad(ctx context.Context, arrivals workload.Options, startTime time.Time) error {
 	recorded, err := bench.Run(ctx, bench.Options{
-		Workload: arrivals, URLs: v.cluster.GetURLs(), Label: v.label, StartTime: startTime,
+		Workload: arrivals, URLs: v.cluster.GetURLs(), Label: v.label, StartTime: startTime, AllowLateStart: true,
 		ProgressInterval: progressInterval, OnProgress: func(progress bench.Progress) { v.progress.Store(&progress) },
 	})
 	v.progress.Store(nil)
