@@ -39,9 +39,9 @@ const (
 
 // storedRequest is what a client knew about a request when the fixture was written.
 type storedRequest struct {
-	State                    storedState
-	ID, IdempotencyKey, Text string
-	TokenCount, LastEventID  int
+	State                            storedState
+	ID, IdempotencyKey, Prompt, Text string
+	TokenCount, LastEventID          int
 	// Status is the body of GET /v1/requests/{id}.
 	Status json.RawMessage
 }
@@ -92,7 +92,7 @@ func verifyFormatFixture(t *testing.T, archivePath string) {
 }
 
 func (f fixture) verifyStoredRequest(gateway *devcluster.Gateway, stored storedRequest) {
-	request := chatRequest{tokenCount: stored.TokenCount, idempotencyKey: stored.IdempotencyKey}
+	request := chatRequest{tokenCount: stored.TokenCount, prompt: stored.Prompt, idempotencyKey: stored.IdempotencyKey}
 	label := string(stored.State) + " request " + stored.ID + " on " + gateway.Name + ": "
 	retried := &stream{t: f.t, request: request, id: stored.ID}
 	if stored.State == storedDeleted {
@@ -174,9 +174,12 @@ func (f fixture) waitForCheckpoints() {
 }
 
 func (f fixture) storeRequests(keyPrefix string) []storedRequest {
+	// The log entry of this 12 KiB prompt is compressed.
+	largePrompt := strings.Repeat("Hello ", 2048)
 	return []storedRequest{
 		f.storeRequest(storedCompleted, chatRequest{tokenCount: 10}),
 		f.storeRequest(storedCompleted, chatRequest{tokenCount: 20, idempotencyKey: keyPrefix + "completed"}),
+		f.storeRequest(storedCompleted, chatRequest{tokenCount: 20, prompt: largePrompt, idempotencyKey: keyPrefix + "compressed"}),
 		f.storeRequest(storedDeleted, chatRequest{tokenCount: 5, idempotencyKey: keyPrefix + "deleted"}),
 		f.storeRequest(storedCancelled, chatRequest{tokenCount: longTokenCount, idempotencyKey: keyPrefix + "cancelled"}),
 		f.storeRequest(storedLive, chatRequest{tokenCount: 2 * longTokenCount, idempotencyKey: keyPrefix + "live"}),
@@ -201,7 +204,7 @@ func (f fixture) storeRequest(state storedState, request chatRequest) storedRequ
 		s.requireExplicitError()
 	}
 	return storedRequest{
-		State: state, ID: s.id, IdempotencyKey: request.idempotencyKey, TokenCount: request.tokenCount,
+		State: state, ID: s.id, IdempotencyKey: request.idempotencyKey, Prompt: request.prompt, TokenCount: request.tokenCount,
 		Text: s.text, LastEventID: s.lastEventID, Status: json.RawMessage(s.fetchStatus(gateway).Raw),
 	}
 }
