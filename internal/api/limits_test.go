@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidwall/gjson"
 )
 
 func formatRawPost(protocol string, contentLength int, body string) string {
@@ -45,6 +47,15 @@ func TestBodySizeLimit(t *testing.T) {
 		}
 		f.sendPost(chatPath, padBody(limit)).readBody(http.StatusOK)
 		sendChunked(padBody(limit)).readBody(http.StatusOK)
+	})
+}
+
+func TestRequestLargerThanLogEntryIsRefused(t *testing.T) {
+	runWithFixture(t, Options{Limits: Limits{MaxBodyBytes: 16 << 20}}, func(f *fixture) {
+		f.backend.onSubmit = completeImmediately
+		tool := `{"type":"function","name":"f","description":"` + strings.Repeat("<", 9<<20) + `"}`
+		body := `{"model":` + gjson.Get(chatBody, "model").Raw + `,"input":"Hi","tools":[` + tool + `]}`
+		f.sendPost("/v1/responses", body).assertError(http.StatusRequestEntityTooLarge, "request_too_large")
 	})
 }
 

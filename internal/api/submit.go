@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"sync/atomic"
 
 	"lengthwise/internal/api/completion"
@@ -8,6 +9,10 @@ import (
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
+
+// maxSpecBytes keeps a request and the rest of its batch within one log entry (replication.MaxProposalBytes).
+// A spec can be several times larger than the body, because a Response repeats parameters in escaped form.
+const maxSpecBytes = 56 << 20
 
 // submission is a parsed request body of any endpoint.
 type submission struct {
@@ -67,6 +72,10 @@ func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acc
 	}
 	call.observation.Stream = submitted.parsed.Stream
 	spec := call.buildSpec(submitted)
+	if size := spec.SizeVT(); size > maxSpecBytes {
+		return acceptance{}, newError(http.StatusRequestEntityTooLarge, "request_too_large",
+			"The request takes %d bytes in stored form; expected at most %d.", size, maxSpecBytes)
+	}
 	var id request.ID
 	err = call.server.uploadPacer.runSubmission(call.request.Context(), len(spec.Body), func() (err error) {
 		id, err = call.backend.Submit(call.request.Context(), spec, key)
