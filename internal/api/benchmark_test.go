@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lengthwise/internal/nonblocking"
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -50,14 +51,14 @@ func (connection notifyingConnection) TryWrite(data []byte) int {
 
 func getCPUTimes(b *testing.B) (user, system time.Duration) {
 	var usage syscall.Rusage
-	requireSuccess(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())
 }
 
 func drainEvents(b *testing.B, connection net.Conn, buffer []byte, eventCount int) {
 	for eventCount > 0 {
 		byteCount, err := connection.Read(buffer)
-		requireSuccess(b, err)
+		testutil.RequireNoError(b, err)
 		eventCount -= bytes.Count(buffer[:byteCount], []byte("]")) // Each chunk has one.
 	}
 }
@@ -79,13 +80,13 @@ func measureStreamWrites(b *testing.B, serverConfig, clientConfig *tls.Config, t
 	clients, buffer := make([]net.Conn, benchmarkStreamCount), make([]byte, 64<<10)
 	for index := range clients {
 		client, err := net.Dial("tcp", listener.Addr().String())
-		requireSuccess(b, err)
+		testutil.RequireNoError(b, err)
 		b.Cleanup(func() { _ = client.Close() })
 		if clients[index] = client; clientConfig != nil {
 			clients[index] = tls.Client(client, clientConfig)
 		}
 		_, err = io.WriteString(clients[index], formatRawPost("HTTP/1.1", len(streamingChatBody), streamingChatBody))
-		requireSuccess(b, err)
+		testutil.RequireNoError(b, err)
 		drainEvents(b, clients[index], buffer, 1)
 	}
 	listener.isCounting.Store(true)
@@ -157,8 +158,8 @@ func postBody(b *testing.B, url, body string) {
 	}
 	defer response.Body.Close()
 	_, err = io.Copy(io.Discard, response.Body)
-	assertEqual(b, "read error", nil, err)
-	assertEqual(b, "status", http.StatusOK, response.StatusCode)
+	testutil.ExpectEqual(b, "read error", nil, err)
+	testutil.ExpectEqual(b, "status", http.StatusOK, response.StatusCode)
 }
 
 // BenchmarkSmallCallBesideLargeBodies reports the latency of a 100-byte call while 8 clients send 2 MB bodies.

@@ -16,6 +16,7 @@ import (
 	"lengthwise/internal/memnet"
 	"lengthwise/internal/nonblocking"
 	"lengthwise/internal/predictor"
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -86,23 +87,9 @@ func (connection countingConnection) SetWriteDeadline(deadline time.Time) error 
 	return connection.Conn.SetWriteDeadline(deadline)
 }
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func assertEqual[T comparable](t testing.TB, subject string, expected, actual T) {
-	t.Helper()
-	if expected != actual {
-		t.Errorf("%s: expected %v, actual %v", subject, expected, actual)
-	}
-}
-
 func listenOnLoopback(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	return listener
 }
 
@@ -114,9 +101,9 @@ func startServer(t testing.TB, listener net.Listener, backend Backend, options O
 	result := make(chan error)
 	go func() { result <- server.Serve(listener) }()
 	t.Cleanup(func() {
-		requireSuccess(t, server.Close())
-		requireSuccess(t, <-result)
-		assertEqual(t, "status after Close", Status{}, server.GetStatus())
+		testutil.RequireNoError(t, server.Close())
+		testutil.RequireNoError(t, <-result)
+		testutil.ExpectEqual(t, "status after Close", Status{}, server.GetStatus())
 	})
 	return server
 }
@@ -125,7 +112,7 @@ func runWithFixture(t *testing.T, options Options, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		network := memnet.New(memnet.Options{})
 		listener, err := network.Listen(gatewayAddress)
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		f := &fixture{
 			T: t, backend: newFakeBackend(), network: network, listener: &countingListener{Listener: listener},
 			client: &http.Client{Transport: &http.Transport{DialContext: network.NewDialer("client")}}, baseURL: "http://" + gatewayAddress,
@@ -140,13 +127,13 @@ func runWithFixture(t *testing.T, options Options, test func(*fixture)) {
 func (f *fixture) sendRequest(method, path, body string, headers ...string) exchange {
 	f.Helper()
 	httpRequest, err := http.NewRequestWithContext(f.Context(), method, f.baseURL+path, strings.NewReader(body))
-	requireSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
 		httpRequest.Header.Add(name, value)
 	}
 	response, err := f.client.Do(httpRequest)
-	requireSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	f.Cleanup(func() { _ = response.Body.Close() })
 	return exchange{f.T, response.StatusCode, response.Header, response.Body}
 }
@@ -161,10 +148,10 @@ func (f *fixture) sendGet(path string, headers ...string) exchange {
 
 func (f *fixture) sendRawBytes(text string) net.Conn {
 	connection, err := f.network.NewDialer("client")(f.Context(), "tcp", gatewayAddress)
-	requireSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	f.Cleanup(func() { _ = connection.Close() })
 	_, err = io.WriteString(connection, text)
-	requireSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	synctest.Wait()
 	return connection
 }
@@ -188,9 +175,9 @@ func (response exchange) assertError(expectedStatus int, expectedCode string) {
 // assertFields compares the JSON text at each gjson path.
 func assertFields(t testing.TB, document string, expectedByPath map[string]string) {
 	t.Helper()
-	assertEqual(t, "validity of "+document, true, gjson.Valid(document))
+	testutil.ExpectEqual(t, "validity of "+document, true, gjson.Valid(document))
 	for path, expected := range expectedByPath {
-		assertEqual(t, path+" of "+document, expected, gjson.Get(document, path).Raw)
+		testutil.ExpectEqual(t, path+" of "+document, expected, gjson.Get(document, path).Raw)
 	}
 }
 

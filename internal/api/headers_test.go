@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/testutil"
 )
 
 func FuzzParseHeaders(f *testing.F) {
@@ -25,7 +26,7 @@ func FuzzParseHeaders(f *testing.F) {
 		}
 		header.Set(idempotencyKeyHeader, `"`+strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(key)+`"`)
 		requoted, err := parseIdempotencyKey(header)
-		requireSuccess(t, err)
-		assertEqual(t, "key after quoting", key, requoted)
+		testutil.RequireNoError(t, err)
+		testutil.ExpectEqual(t, "key after quoting", key, requoted)
 	})
 }

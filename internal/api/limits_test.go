@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/testutil"
 )
 
 func formatRawPost(protocol string, contentLength int, body string) string {
@@ -21,7 +23,7 @@ func formatRawPost(protocol string, contentLength int, body string) string {
 
 func (f *fixture) readResponse(connection net.Conn) exchange {
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	requireSuccess(f, err)
+	testutil.RequireNoError(f, err)
 	f.Cleanup(func() { _ = response.Body.Close() })
 	return exchange{f.T, response.StatusCode, response.Header, response.Body}
 }
@@ -43,7 +45,7 @@ func TestBodySizeLimit(t *testing.T) {
 			f.readResponse(f.sendRawBytes(formatRawPost("HTTP/1.1", 16*limit, padBody(16*limit)))),
 		} {
 			response.assertError(http.StatusRequestEntityTooLarge, "request_too_large")
-			assertEqual(f, "X-Request-Id", "", response.header.Get("X-Request-Id"))
+			testutil.ExpectEqual(f, "X-Request-Id", "", response.header.Get("X-Request-Id"))
 		}
 		f.sendPost(chatPath, padBody(limit)).readBody(http.StatusOK)
 		sendChunked(padBody(limit)).readBody(http.StatusOK)
@@ -77,8 +79,8 @@ func TestHeaderLimits(t *testing.T) {
 		f.sendGet("/v1/models", "X-Padding: "+strings.Repeat("x", 40<<10)).readBody(http.StatusRequestHeaderFieldsTooLarge)
 		startTime := time.Now()
 		_, err := io.ReadAll(f.sendRawBytes("GET /v1/models HTTP/1.1\r\n"))
-		requireSuccess(f, err)
-		assertEqual(f, "virtual time until incomplete headers are dropped", 10*time.Second, time.Since(startTime))
+		testutil.RequireNoError(f, err)
+		testutil.ExpectEqual(f, "virtual time until incomplete headers are dropped", 10*time.Second, time.Since(startTime))
 	})
 }
 
@@ -87,10 +89,10 @@ func TestConnectionLimit(t *testing.T) {
 		first := f.sendPost(chatPath, streamingChatBody)
 		refused := f.sendPost(chatPath, chatBody)
 		refused.assertError(http.StatusTooManyRequests, "too_many_connections")
-		assertEqual(f, "Retry-After", "1", refused.header.Get("Retry-After"))
+		testutil.ExpectEqual(f, "Retry-After", "1", refused.header.Get("Retry-After"))
 		f.sendGet("/readyz").assertError(http.StatusServiceUnavailable, "too_many_connections")
 		f.sendGet("/healthz").readBody(http.StatusOK)
-		requireSuccess(f, first.body.Close())
+		testutil.RequireNoError(f, first.body.Close())
 		time.Sleep(time.Second)
 		f.sendGet("/readyz").readBody(http.StatusOK)
 	})
@@ -103,11 +105,11 @@ func TestReaderThatNeverReadsIsDisconnected(t *testing.T) {
 		stored.appendTokens(make([]string, 50_000)...)
 		stored.setSuccess()
 		f.sendGet(f.getRequestPath() + "/stream").readBody(http.StatusOK)
-		assertEqual(f, "virtual time of another reader", 0, time.Since(startTime))
+		testutil.ExpectEqual(f, "virtual time of another reader", 0, time.Since(startTime))
 		synctest.Wait()
-		assertEqual(f, "subscriptions before WriteTimeout", 1, stored.countSubscriptions())
+		testutil.ExpectEqual(f, "subscriptions before WriteTimeout", 1, stored.countSubscriptions())
 		time.Sleep(32 * time.Second)
-		assertEqual(f, "subscriptions after WriteTimeout", 0, stored.countSubscriptions())
+		testutil.ExpectEqual(f, "subscriptions after WriteTimeout", 0, stored.countSubscriptions())
 	})
 }
 

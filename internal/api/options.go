@@ -118,7 +118,6 @@ type Observation struct {
 
 // Status is a snapshot of a Server's resource use.
 type Status struct {
-	ConnectionCount   int64
-	StreamCount       int64
-	BufferedBodyBytes int64
+	ConnectionCount int64
+	StreamCount     int64
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 func TestBackgroundResponseLifecycle(t *testing.T) {
@@ -13,12 +14,12 @@ func TestBackgroundResponseLifecycle(t *testing.T) {
 		created := f.sendPost("/v1/responses", `{"model":"sim","input":"Hi","background":true,"metadata":{"job":"7"}}`).readBody(http.StatusOK)
 		assertFields(f, created, map[string]string{"status": `"queued"`, "background": "true", "metadata.job": `"7"`, "output": "[]"})
 		stored := f.backend.getLatest()
-		assertEqual(f, "Spec.Background", true, stored.spec.Background)
+		testutil.ExpectEqual(f, "Spec.Background", true, stored.spec.Background)
 		stored.appendTokens("Hello")
 		path := "/v1/responses/" + stored.id.String()
 		cancelled := f.sendPost(path+"/cancel", "").readBody(http.StatusOK)
 		assertFields(f, cancelled, map[string]string{"status": `"cancelled"`, "output.0.content.0.text": `"Hello"`, "output.0.status": `"incomplete"`})
-		assertEqual(f, "retrieved response", cancelled, f.sendGet(path).readBody(http.StatusOK))
+		testutil.ExpectEqual(f, "retrieved response", cancelled, f.sendGet(path).readBody(http.StatusOK))
 		assertFields(f, f.sendRequest(http.MethodDelete, path, "").readBody(http.StatusOK), map[string]string{"object": `"response"`, "deleted": "true"})
 		f.sendGet(path).assertError(http.StatusGone, "result_expired")
 	})
@@ -36,7 +37,7 @@ func TestResponseResumesAfterSequenceNumber(t *testing.T) {
 			"body":   f.sendRequest(http.MethodGet, path+"?starting_after=4", `{"stream":true}`),
 			"header": f.sendGet(path+"?stream=True&starting_after=1", "Last-Event-ID: 4"),
 		} {
-			assertEqual(f, "resume by "+name, strings.Join(events[5:], ""), response.readBody(http.StatusOK))
+			testutil.ExpectEqual(f, "resume by "+name, strings.Join(events[5:], ""), response.readBody(http.StatusOK))
 		}
 		f.sendGet(path+"?stream=maybe").assertError(http.StatusBadRequest, "invalid_value")
 	})
@@ -60,7 +61,7 @@ func TestResponseRetryWithReorderedKeysHasIdenticalBytes(t *testing.T) {
 		createStream := func(metadata string) string {
 			return f.sendPost("/v1/responses", `{"model":"sim","input":"Hi","stream":true,"metadata":`+metadata+`}`, "Idempotency-Key: k").readBody(http.StatusOK)
 		}
-		assertEqual(f, "retry", createStream(`{"a":"1","b":"2"}`), createStream(`{"b":"2","a":"1"}`))
+		testutil.ExpectEqual(f, "retry", createStream(`{"a":"1","b":"2"}`), createStream(`{"b":"2","a":"1"}`))
 	})
 }
 
@@ -71,6 +72,6 @@ func TestAcceptedRequestKeepsIDWhenReplicaFails(t *testing.T) {
 		assertFields(f, created, map[string]string{"id": `"` + f.backend.getLatest().id.String() + `"`})
 		interrupted := f.sendPost("/v1/responses", `{"model":"sim","input":"Hi"}`)
 		interrupted.assertError(http.StatusServiceUnavailable, "unavailable")
-		assertEqual(f, "X-Request-Id", f.backend.getLatest().id.String(), interrupted.header.Get("X-Request-Id"))
+		testutil.ExpectEqual(f, "X-Request-Id", f.backend.getLatest().id.String(), interrupted.header.Get("X-Request-Id"))
 	})
 }

@@ -108,9 +108,8 @@ func (server *Server) Close() error {
 // GetStatus returns the current resource use.
 func (server *Server) GetStatus() Status {
 	return Status{
-		ConnectionCount:   server.connectionCount.Load(),
-		StreamCount:       server.streamCount.Load(),
-		BufferedBodyBytes: server.bufferedBodyBytes.Load(),
+		ConnectionCount: server.connectionCount.Load(),
+		StreamCount:     server.streamCount.Load(),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 func TestNonStreamingCallsReturnResult(t *testing.T) {
@@ -32,8 +33,8 @@ func TestTerminalFailureDisablesSDKRetry(t *testing.T) {
 			f.backend.onSubmit = func(stored *fakeRequest) { stored.setFailure(storedStatus, "server_lost") }
 			response := f.sendPost(chatPath, chatBody)
 			response.assertError(expectedStatus, "server_lost")
-			assertEqual(f, "X-Should-Retry", "false", response.header.Get("X-Should-Retry"))
-			assertEqual(f, "X-Request-Id", f.backend.getLatest().id.String(), response.header.Get("X-Request-Id"))
+			testutil.ExpectEqual(f, "X-Should-Retry", "false", response.header.Get("X-Should-Retry"))
+			testutil.ExpectEqual(f, "X-Request-Id", f.backend.getLatest().id.String(), response.header.Get("X-Request-Id"))
 		})
 	}
 }
@@ -55,8 +56,8 @@ func TestBackendErrorsMapToStatuses(t *testing.T) {
 			f.backend.err = fmt.Errorf("submit: %w", testCase.err)
 			response := f.sendPost(chatPath, streamingChatBody)
 			response.assertError(testCase.expectedStatus, testCase.expectedCode)
-			assertEqual(f, "Retry-After", testCase.expectedRetryAfter, response.header.Get("Retry-After"))
-			assertEqual(f, "X-Request-Id", "", response.header.Get("X-Request-Id"))
+			testutil.ExpectEqual(f, "Retry-After", testCase.expectedRetryAfter, response.header.Get("Retry-After"))
+			testutil.ExpectEqual(f, "X-Request-Id", "", response.header.Get("X-Request-Id"))
 			f.sendGet("/readyz").assertError(http.StatusServiceUnavailable, "not_ready")
 			f.sendGet("/healthz").readBody(http.StatusOK)
 		})
@@ -80,7 +81,7 @@ func TestInvalidCallsNeverReachBackend(t *testing.T) {
 		f.sendPost("/chat/completions", chatBody).assertError(404, "unknown_url")
 		f.sendGet(chatPath).assertError(405, "method_not_allowed")
 		f.sendGet("/v1/requests/unknown").assertError(404, "request_not_found")
-		assertEqual(f, "submitted request", nil, f.backend.getLatest())
+		testutil.ExpectEqual(f, "submitted request", nil, f.backend.getLatest())
 	})
 }
 
@@ -89,7 +90,7 @@ func TestIdempotencyKeyComparesBodyMeaning(t *testing.T) {
 		f.backend.onSubmit = completeImmediately
 		expected := f.sendPost(chatPath, chatBody, `Idempotency-Key: a"b`).readBody(http.StatusOK)
 		reformatted := "{\n \"messages\": [ {\"content\": \"H\\u0069\", \"role\": \"user\"} ], \"model\": \"sim\" }"
-		assertEqual(f, "retry", expected, f.sendPost(chatPath, reformatted, `Idempotency-Key: "a\"b"`).readBody(http.StatusOK))
+		testutil.ExpectEqual(f, "retry", expected, f.sendPost(chatPath, reformatted, `Idempotency-Key: "a\"b"`).readBody(http.StatusOK))
 		f.sendPost(chatPath, strings.Replace(chatBody, "Hi", "Ho", 1), `Idempotency-Key: a"b`).assertError(422, "idempotency_key_conflict")
 	})
 }
@@ -127,7 +128,7 @@ func TestAPIKeysSelectCaller(t *testing.T) {
 		f.sendGet("/v1/models", "Authorization: Bearer ol").assertError(http.StatusUnauthorized, "invalid_api_key")
 		f.sendGet("/readyz").readBody(http.StatusOK)
 		f.sendPost(chatPath, streamingChatBody, "Authorization: Bearer old")
-		assertEqual(f, "caller", "search", f.backend.getLatest().spec.Caller)
+		testutil.ExpectEqual(f, "caller", "search", f.backend.getLatest().spec.Caller)
 		f.sendGet(f.getRequestPath(), "Authorization: bearer  new").readBody(http.StatusOK)
 		f.sendGet(f.getRequestPath(), "Authorization: Bearer other").assertError(http.StatusNotFound, "request_not_found")
 	})
@@ -146,12 +147,12 @@ func TestObserverReceivesCallMetrics(t *testing.T) {
 		}
 		stored.setSuccess()
 		synctest.Wait()
-		assertEqual(f, "observation", Observation{
+		testutil.ExpectEqual(f, "observation", Observation{
 			Route: "POST " + chatPath, Status: 200, Stream: true, Caller: AnonymousCaller, Model: "sim", ID: stored.id, Traceparent: traceparent,
 			StartTime: startTime, TimeToFirstToken: 100 * time.Millisecond, Duration: 200 * time.Millisecond, TokenCount: 2, Summary: stored.committed.Summary,
 		}, actual)
-		assertEqual(f, "Spec.Traceparent", traceparent, stored.spec.Traceparent)
-		assertEqual(f, "Spec.Survival[0]", 0.5, stored.spec.Survival[0])
+		testutil.ExpectEqual(f, "Spec.Traceparent", traceparent, stored.spec.Traceparent)
+		testutil.ExpectEqual(f, "Spec.Survival[0]", 0.5, stored.spec.Survival[0])
 	})
 }
 
@@ -172,8 +173,8 @@ func TestStreamOverTLS(t *testing.T) {
 		f.listener.writeCount.Store(0)
 		f.backend.getLatest().appendTokens(make([]string, 20)...)
 		synctest.Wait()
-		assertEqual(f, "writes for 20 tokens", 1, f.listener.writeCount.Load())
+		testutil.ExpectEqual(f, "writes for 20 tokens", 1, f.listener.writeCount.Load())
 		f.backend.getLatest().setSuccess()
-		assertEqual(f, "event count", 23, len(splitEvents(response.readBody(http.StatusOK))))
+		testutil.ExpectEqual(f, "event count", 23, len(splitEvents(response.readBody(http.StatusOK))))
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 var streamingBodies = map[string]string{
@@ -45,8 +46,8 @@ id: 6
 data: [DONE]
 
 `, `{"id":"`+response.header.Get("X-Request-Id")+`","object":"chat.completion.chunk","created":946684800,"model":"sim","choices":`)
-		assertEqual(f, "stream", expected, response.readBody(http.StatusOK))
-		assertEqual(f, "Content-Type", "text/event-stream", response.header.Get("Content-Type"))
+		testutil.ExpectEqual(f, "stream", expected, response.readBody(http.StatusOK))
+		testutil.ExpectEqual(f, "Content-Type", "text/event-stream", response.header.Get("Content-Type"))
 	})
 }
 
@@ -60,16 +61,16 @@ func TestResumeAfterEveryEventYieldsExactSuffix(t *testing.T) {
 			}
 			f.backend.getLatest().setSuccess()
 			stream := live.readBody(http.StatusOK)
-			assertEqual(f, "replay of "+path, stream, f.sendPost(path, body, `Idempotency-Key: "k"`).readBody(http.StatusOK))
+			testutil.ExpectEqual(f, "replay of "+path, stream, f.sendPost(path, body, `Idempotency-Key: "k"`).readBody(http.StatusOK))
 			events := splitEvents(stream)
 			for index, event := range events {
 				header := "Last-Event-ID: " + strings.Fields(event)[1]
 				expected := strings.Join(events[index+1:], "")
-				assertEqual(f, "POST with "+header, expected, f.sendPost(path, body, "Idempotency-Key: k", header).readBody(http.StatusOK))
-				assertEqual(f, "GET with "+header, expected, f.sendGet(f.getRequestPath()+"/stream", header).readBody(http.StatusOK))
+				testutil.ExpectEqual(f, "POST with "+header, expected, f.sendPost(path, body, "Idempotency-Key: k", header).readBody(http.StatusOK))
+				testutil.ExpectEqual(f, "GET with "+header, expected, f.sendGet(f.getRequestPath()+"/stream", header).readBody(http.StatusOK))
 			}
 			f.sendGet(f.getRequestPath()+"/stream", "Last-Event-ID: 99").assertError(http.StatusBadRequest, "invalid_event_id")
-			assertEqual(f, "connections used", 1, f.listener.acceptCount.Load())
+			testutil.ExpectEqual(f, "connections used", 1, f.listener.acceptCount.Load())
 		})
 	}
 }
@@ -85,7 +86,7 @@ func TestResumeAheadOfLaggingReplica(t *testing.T) {
 		synctest.Wait()
 		stored.applyChange(func() { stored.isLagging = false })
 		completeImmediately(stored)
-		assertEqual(f, "resumed stream", strings.Join(splitEvents(live.readBody(http.StatusOK))[3:], ""), resumed.readBody(http.StatusOK))
+		testutil.ExpectEqual(f, "resumed stream", strings.Join(splitEvents(live.readBody(http.StatusOK))[3:], ""), resumed.readBody(http.StatusOK))
 	})
 }
 
@@ -94,10 +95,10 @@ func TestRoleChunkDoesNotWaitForSubscription(t *testing.T) {
 		f.backend.subscribeDelay = time.Second
 		startTime, buffer := time.Now(), make([]byte, 1024)
 		byteCount, err := f.sendPost(chatPath, streamingChatBody).body.Read(buffer)
-		requireSuccess(f, err)
+		testutil.RequireNoError(f, err)
 		assertFields(f, getEventData(string(buffer[:byteCount])), map[string]string{"choices.0.delta.role": `"assistant"`})
-		assertEqual(f, "virtual time to the role chunk", 0, time.Since(startTime))
-		assertEqual(f, "write count", 1, f.listener.writeCount.Load())
+		testutil.ExpectEqual(f, "virtual time to the role chunk", 0, time.Since(startTime))
+		testutil.ExpectEqual(f, "write count", 1, f.listener.writeCount.Load())
 	})
 }
 
@@ -110,8 +111,8 @@ func TestEachUpdateTakesOneWriteAndNoDeadlineCall(t *testing.T) {
 			f.listener.deadlineCount.Store(0)
 			f.backend.getLatest().appendTokens(strings.Split(strings.Repeat("x", tokenCount), "")...)
 			synctest.Wait()
-			assertEqual(f, fmt.Sprintf("writes for %d tokens", tokenCount), 1, f.listener.writeCount.Load())
-			assertEqual(f, fmt.Sprintf("deadline calls for %d tokens", tokenCount), 0, f.listener.deadlineCount.Load())
+			testutil.ExpectEqual(f, fmt.Sprintf("writes for %d tokens", tokenCount), 1, f.listener.writeCount.Load())
+			testutil.ExpectEqual(f, fmt.Sprintf("deadline calls for %d tokens", tokenCount), 0, f.listener.deadlineCount.Load())
 		}
 	})
 }
@@ -128,7 +129,7 @@ func TestIdleStreamReceivesKeepAlives(t *testing.T) {
 			}
 		}
 		completeImmediately(f.backend.getLatest())
-		assertEqual(f, "event count", 4, len(splitEvents(response.readBody(http.StatusOK))))
+		testutil.ExpectEqual(f, "event count", 4, len(splitEvents(response.readBody(http.StatusOK))))
 	})
 }
 
@@ -137,7 +138,7 @@ func TestStreamAbortsWithoutEnding(t *testing.T) {
 		"subscription fails": func(_ *fixture, stored *fakeRequest) {
 			stored.applyChange(func() { stored.readError = request.ErrUnavailable })
 		},
-		"server closes": func(f *fixture, _ *fakeRequest) { requireSuccess(f, f.server.Close()) },
+		"server closes": func(f *fixture, _ *fakeRequest) { testutil.RequireNoError(f, f.server.Close()) },
 	}
 	for name, injectFault := range faults {
 		runWithFixture(t, Options{}, func(f *fixture) {
@@ -159,7 +160,7 @@ func TestFailureEndsStreamWithOneErrorEvent(t *testing.T) {
 		status := f.sendPost(f.getRequestPath()+"/cancel", "").readBody(http.StatusOK)
 		assertFields(f, status, map[string]string{"status": `"failed"`, "error.code": `"cancelled"`, "result": "null"})
 		events := splitEvents(response.readBody(http.StatusOK))
-		assertEqual(f, "event count", 2, len(events))
+		testutil.ExpectEqual(f, "event count", 2, len(events))
 		assertFields(f, getEventData(events[1]), map[string]string{"error.code": `"cancelled"`})
 	})
 }
@@ -168,10 +169,10 @@ func TestDisconnectReleasesSubscription(t *testing.T) {
 	for _, body := range []string{chatBody, streamingChatBody} {
 		runWithFixture(t, Options{}, func(f *fixture) {
 			connection := f.sendRawBytes(formatRawPost("HTTP/1.1", len(body), body))
-			assertEqual(f, "subscriptions while connected", 1, f.backend.getLatest().countSubscriptions())
-			requireSuccess(f, connection.Close())
+			testutil.ExpectEqual(f, "subscriptions while connected", 1, f.backend.getLatest().countSubscriptions())
+			testutil.RequireNoError(f, connection.Close())
 			synctest.Wait()
-			assertEqual(f, "subscriptions after disconnect", 0, f.backend.getLatest().countSubscriptions())
+			testutil.ExpectEqual(f, "subscriptions after disconnect", 0, f.backend.getLatest().countSubscriptions())
 		})
 	}
 }
@@ -182,7 +183,7 @@ func TestHTTP10StreamHasNoChunkFraming(t *testing.T) {
 		f.backend.getLatest().appendTokens("a")
 		synctest.Wait()
 		f.backend.getLatest().setSuccess()
-		assertEqual(f, "stream", f.sendGet(f.getRequestPath()+"/stream").readBody(http.StatusOK), f.readResponse(connection).readBody(http.StatusOK))
+		testutil.ExpectEqual(f, "stream", f.sendGet(f.getRequestPath()+"/stream").readBody(http.StatusOK), f.readResponse(connection).readBody(http.StatusOK))
 	})
 }
 
@@ -190,13 +191,13 @@ func TestHTTP10AbortResetsConnection(t *testing.T) {
 	listener := listenOnLoopback(t)
 	server := startServer(t, listener, newFakeBackend(), Options{})
 	connection, err := net.Dial("tcp", listener.Addr().String())
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	defer connection.Close()
 	_, err = io.WriteString(connection, formatRawPost("HTTP/1.0", len(streamingChatBody), streamingChatBody))
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = connection.Read(make([]byte, 1))
-	requireSuccess(t, err)
-	requireSuccess(t, server.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, server.Close())
 	if _, err := io.ReadAll(connection); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("expected a connection reset, actual %v", err)
 	}
@@ -210,7 +211,7 @@ func TestLongReplayIsComplete(t *testing.T) {
 			stored.setSuccess()
 		}
 		events := splitEvents(f.sendPost(chatPath, streamingChatBody).readBody(http.StatusOK))
-		assertEqual(f, "event count", tokenCount+3, len(events))
-		assertEqual(f, "replay", strings.Join(events[1000:], ""), f.sendGet(f.getRequestPath()+"/stream", "Last-Event-ID: 1000").readBody(http.StatusOK))
+		testutil.ExpectEqual(f, "event count", tokenCount+3, len(events))
+		testutil.ExpectEqual(f, "replay", strings.Join(events[1000:], ""), f.sendGet(f.getRequestPath()+"/stream", "Last-Event-ID: 1000").readBody(http.StatusOK))
 	})
 }

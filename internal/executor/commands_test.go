@@ -9,6 +9,7 @@ import (
 
 	"lengthwise/internal/request"
 	"lengthwise/internal/store"
+	"lengthwise/internal/transport"
 )
 
 // Each peer call has its own goroutine, so a command can run after its own repetition.
@@ -22,7 +23,7 @@ func TestFindDuplicateRecognizesOvertakenCommand(t *testing.T) {
 	accept := &request.Accept{Id: id[:], Spec: &request.Spec{}}
 	shardLeader := &leader{service: &Service{name: "local"}, state: opened.GetShards()[0]}
 	entry := &request.Entry{Records: []*request.Record{{Operation: &request.Record_Accept{Accept: accept}}}}
-	if err := shardLeader.state.Apply(1, 1, mustMarshal(entry)); err != nil {
+	if err := shardLeader.state.Apply(1, 1, transport.MustMarshal(entry)); err != nil {
 		t.Fatal(err)
 	}
 	actual, err := shardLeader.findDuplicate("peer", &Command{Operation: &Command_Submit{Submit: accept}})

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
@@ -14,7 +15,7 @@ type abortError struct{ failure *request.Failure }
 func (err *abortError) Error() string { return err.failure.Message }
 
 func newCancelledFailure() *request.Failure {
-	return &request.Failure{HttpStatus: http.StatusConflict, Type: "invalid_request_error", Code: "cancelled", Message: "The request was cancelled."}
+	return &request.Failure{HttpStatus: http.StatusConflict, Type: openai.TypeInvalidRequest, Code: "cancelled", Message: "The request was cancelled."}
 }
 
 func newAbandonedFailure(gracePeriod time.Duration) *request.Failure {
@@ -24,7 +25,7 @@ func newAbandonedFailure(gracePeriod time.Duration) *request.Failure {
 }
 
 func newServerFailure(status uint32, code, message string) *request.Failure {
-	return &request.Failure{HttpStatus: status, Type: "server_error", Code: code, Message: message}
+	return &request.Failure{HttpStatus: status, Type: openai.TypeServer, Code: code, Message: message}
 }
 
 func newStartTimeoutFailure(model string, maxWait time.Duration) *request.Failure {

@@ -186,12 +186,3 @@ func (proposer *proposer) isBacklogged() bool {
 		proposer.unappliedByteCount > backlogBytes && len(proposer.unapplied) > backlogProposalCount &&
 			proposer.measureSince(proposer.unapplied[backlogProposalCount].clock) > backlogAge
 }
-
-// mustMarshal encodes a generated message, which has no failure mode.
-func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return data
-}

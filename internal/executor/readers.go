@@ -5,6 +5,7 @@ import (
 
 	"lengthwise/internal/request"
 	"lengthwise/internal/store"
+	"lengthwise/internal/transport"
 )
 
 // reportsPerGracePeriod is the number of reader reports that a request must miss to be abandoned.
@@ -71,7 +72,7 @@ func (readers *readerSet) collectReports() map[int]*ReaderReport {
 func (service *Service) exchangeReaderReports() {
 	for shard, report := range service.readers.collectReports() {
 		if name, _ := service.options.Node.GetLeader(shard); name != "" {
-			service.options.Transport.Send(name, kindReaderReport, mustMarshal(report))
+			service.options.Transport.Send(name, kindReaderReport, transport.MustMarshal(report))
 		}
 	}
 	for leader := range service.listLeaders {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/timing"
 	"lengthwise/internal/transport"
 )
 
@@ -43,9 +44,7 @@ func (service *Service) runCommand(ctx context.Context, command *Command) (*Repl
 		case ReplyStatus_INDETERMINATE:
 			command.Repeated, indeterminateTerm = true, command.Term
 		}
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, retryInterval) {
 			return nil, wrapUnavailable(ctx.Err())
 		}
 	}
@@ -62,7 +61,7 @@ func (service *Service) sendCommand(ctx context.Context, command *Command) *Repl
 		return &Reply{Status: ReplyStatus_NOT_LEADER}
 	}
 	var reply Reply
-	payload, err := service.options.Transport.Call(ctx, name, kindCommand, mustMarshal(command))
+	payload, err := service.options.Transport.Call(ctx, name, kindCommand, transport.MustMarshal(command))
 	if err != nil || reply.UnmarshalVT(payload) != nil {
 		return &Reply{Status: ReplyStatus_INDETERMINATE}
 	}

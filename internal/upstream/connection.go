@@ -54,7 +54,7 @@ type connectionPool struct {
 	apiKey       string
 	maxIdleCount int
 
-	dialCount, reuseCount atomic.Uint64
+	dialCount atomic.Uint64
 
 	mutex        sync.Mutex
 	idleByServer map[string][]*connection
@@ -124,7 +124,6 @@ func (pool *connectionPool) takeIdle(server string) *connection {
 		connection := pool.removeIdleLocked(idle[len(idle)-1])
 		pool.mutex.Unlock()
 		if !connection.socket.isStale() {
-			pool.reuseCount.Add(1)
 			return connection
 		}
 		connection.close()
@@ -183,5 +182,5 @@ func (pool *connectionPool) closeAll() {
 func (pool *connectionPool) fillStatus(status *Status) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	status.IdleConnectionCount, status.DialCount, status.ReuseCount = pool.idleByAge.Len(), pool.dialCount.Load(), pool.reuseCount.Load()
+	status.IdleConnectionCount, status.DialCount = pool.idleByAge.Len(), pool.dialCount.Load()
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 func TestRejectedRequestsShareOneConnection(t *testing.T) {
@@ -27,11 +28,11 @@ func TestRejectedRequestsShareOneConnection(t *testing.T) {
 	}}, 50)
 	server, pool := startScriptedServer(t, append(handlers, sendStream(encodeTokens("a")+ending))...), newTestPool(t, Options{})
 	for range handlers {
-		assertEqual(t, "message", "invalid", newChatRequest(t, "").runAttempt(t, pool, server.URL).Result.GetFailure().GetMessage())
+		testutil.ExpectEqual(t, "message", "invalid", newChatRequest(t, "").runAttempt(t, pool, server.URL).Result.GetFailure().GetMessage())
 	}
 	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
-	assertEqual(t, "server requests", 51, len(server.getBodies()))
-	assertEqual(t, "dial count", 1, pool.GetStatus().DialCount)
+	testutil.ExpectEqual(t, "server requests", 51, len(server.getBodies()))
+	testutil.ExpectEqual(t, "dial count", 1, pool.GetStatus().DialCount)
 }
 
 // sendWholeStream writes a reply and the end of its body at once, so that the connection is always reusable.
@@ -46,21 +47,21 @@ func TestStaleConnectionIsNotServerFailure(t *testing.T) {
 	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
 	server.CloseClientConnections()
 	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
-	assertEqual(t, "dial count", 3, pool.GetStatus().DialCount)
+	testutil.ExpectEqual(t, "dial count", 3, pool.GetStatus().DialCount)
 }
 
 func TestRefusedDialIsUnreached(t *testing.T) {
 	pool := newTestPool(t, Options{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }})
 	outcome := newChatRequest(t, "").runAttempt(t, pool, "http://server:1")
 	requireReason(t, request.StopReason_SERVER_FAILED, outcome)
-	assertEqual(t, "unreached", true, outcome.Unreached)
-	assertEqual(t, "health error is ECONNREFUSED", true, errors.Is(pool.CheckHealth(t.Context(), "http://server:1"), syscall.ECONNREFUSED))
+	testutil.ExpectEqual(t, "unreached", true, outcome.Unreached)
+	testutil.ExpectEqual(t, "health error is ECONNREFUSED", true, errors.Is(pool.CheckHealth(t.Context(), "http://server:1"), syscall.ECONNREFUSED))
 }
 
 func TestCheckHealthRequiresStatus200(t *testing.T) {
 	server, pool := startScriptedServer(t, respondWith(http.StatusOK, "ok"), respondWith(http.StatusServiceUnavailable, "")), newTestPool(t, Options{})
-	assertEqual(t, "error with status 200", nil, pool.CheckHealth(t.Context(), server.URL))
-	assertEqual(t, "fails with status 503", true, pool.CheckHealth(t.Context(), server.URL) != nil)
+	testutil.ExpectEqual(t, "error with status 200", nil, pool.CheckHealth(t.Context(), server.URL))
+	testutil.ExpectEqual(t, "fails with status 503", true, pool.CheckHealth(t.Context(), server.URL) != nil)
 }
 
 // startTLSServer returns a server's URL and a client configuration that trusts it.
@@ -78,18 +79,18 @@ func TestRequestOverTLSCarriesKeyAndIdentity(t *testing.T) {
 	state := newChatRequest(t, `,"padding":"`+strings.Repeat("x", 2<<20)+`"`)
 	url, config := startTLSServer(t, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		byteCount, _ := io.Copy(io.Discard, httpRequest.Body)
-		assertEqual(t, "body exceeds 2 MiB", true, byteCount > 2<<20)
-		assertEqual(t, "path", "/base/v1/chat/completions", httpRequest.URL.Path)
-		assertEqual(t, "Authorization", "Bearer secret", httpRequest.Header.Get("Authorization"))
-		assertEqual(t, "X-Request-Id", state.ID.String(), httpRequest.Header.Get("X-Request-Id"))
-		assertEqual(t, "X-Lengthwise-Attempt", "1", httpRequest.Header.Get("X-Lengthwise-Attempt"))
+		testutil.ExpectEqual(t, "body exceeds 2 MiB", true, byteCount > 2<<20)
+		testutil.ExpectEqual(t, "path", "/base/v1/chat/completions", httpRequest.URL.Path)
+		testutil.ExpectEqual(t, "Authorization", "Bearer secret", httpRequest.Header.Get("Authorization"))
+		testutil.ExpectEqual(t, "X-Request-Id", state.ID.String(), httpRequest.Header.Get("X-Request-Id"))
+		testutil.ExpectEqual(t, "X-Lengthwise-Attempt", "1", httpRequest.Header.Get("X-Lengthwise-Attempt"))
 		sendWholeStream(writer, httpRequest)
 	})
 	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{APIKey: "secret\r\n", TLS: config}), url+"/base/v1/"))
 
 	untrusted := state.runAttempt(t, newTestPool(t, Options{APIKey: "secret"}), url)
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](untrusted.Err)
-	assertEqual(t, "untrusted certificate is refused", true, isCertificateError && untrusted.Unreached)
+	testutil.ExpectEqual(t, "untrusted certificate is refused", true, isCertificateError && untrusted.Unreached)
 }
 
 func TestOversizedResponseHeaderFails(t *testing.T) {
@@ -110,13 +111,13 @@ func TestIdleConnectionsAreBoundedAndExpire(t *testing.T) {
 		for range 2 * maxIdleCountPerServer {
 			addIdle("one")
 		}
-		assertEqual(t, "idle connections to one server", maxIdleCountPerServer, pool.GetStatus().IdleConnectionCount)
+		testutil.ExpectEqual(t, "idle connections to one server", maxIdleCountPerServer, pool.GetStatus().IdleConnectionCount)
 		for index := range maxIdleCount {
 			addIdle(fmt.Sprint(index))
 		}
-		assertEqual(t, "idle connections to many servers", maxIdleCount, pool.GetStatus().IdleConnectionCount)
+		testutil.ExpectEqual(t, "idle connections to many servers", maxIdleCount, pool.GetStatus().IdleConnectionCount)
 		time.Sleep(idleTimeout + time.Second)
-		assertEqual(t, "idle connections after idleTimeout", 0, pool.GetStatus().IdleConnectionCount)
+		testutil.ExpectEqual(t, "idle connections after idleTimeout", 0, pool.GetStatus().IdleConnectionCount)
 	})
 }
 
@@ -137,6 +138,6 @@ func TestCoalescedSocketWakesAfterSilence(t *testing.T) {
 	for _, url := range slices.Repeat([]string{startScriptedServer(t, handler).URL, tlsURL}, 2) {
 		state := newChatRequest(t, "")
 		requireSuccess(t, state.runAttempt(t, pool, url))
-		assertEqual(t, "text", strings.Repeat("a", CoalescingThreshold+50)+"z", state.getText())
+		testutil.ExpectEqual(t, "text", strings.Repeat("a", CoalescingThreshold+50)+"z", state.getText())
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 func TestInterruptedStreamContinuesAtNextToken(t *testing.T) {
@@ -40,13 +41,13 @@ func TestInterruptedStreamContinuesAtNextToken(t *testing.T) {
 			requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 			result := requireSuccess(t, state.runAttempt(t, pool, server.URL))
 
-			assertEqual(t, "events", strings.Join(tokens, "|"), state.formatEvents())
+			testutil.ExpectEqual(t, "events", strings.Join(tokens, "|"), state.formatEvents())
 			continuation := gjson.Parse(server.getBodies()[1])
-			assertEqual(t, "prefix", strings.Join(tokens[:40], ""), continuation.Get("messages.1.content").Str)
-			assertEqual(t, "max_tokens", 60, continuation.Get("max_tokens").Int())
-			assertEqual(t, "prompt tokens", 7, result.Usage.PromptTokenCount)
-			assertEqual(t, "completion tokens", 60, result.Usage.CompletionTokenCount)
-			assertEqual(t, "usage details", "", string(result.Usage.Details))
+			testutil.ExpectEqual(t, "prefix", strings.Join(tokens[:40], ""), continuation.Get("messages.1.content").Str)
+			testutil.ExpectEqual(t, "max_tokens", 60, continuation.Get("max_tokens").Int())
+			testutil.ExpectEqual(t, "prompt tokens", 7, result.Usage.PromptTokenCount)
+			testutil.ExpectEqual(t, "completion tokens", 60, result.Usage.CompletionTokenCount)
+			testutil.ExpectEqual(t, "usage details", "", string(result.Usage.Details))
 		})
 	}
 }
@@ -74,9 +75,9 @@ func TestCutNearWhitespaceOrStopString(t *testing.T) {
 			server := startScriptedServer(t, sendAndDisconnect(encodeTokens(testCase.first...)), sendStream(encodeTokens(testCase.second...)+ending))
 			pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"stop":["END"]`)
 			requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
-			assertEqual(t, "committed text", testCase.expectedPrefix, state.getText())
-			assertEqual(t, "finish reason", "stop", requireSuccess(t, state.runAttempt(t, pool, server.URL)).FinishReason)
-			assertEqual(t, "text", testCase.expectedText, state.getText())
+			testutil.ExpectEqual(t, "committed text", testCase.expectedPrefix, state.getText())
+			testutil.ExpectEqual(t, "finish reason", "stop", requireSuccess(t, state.runAttempt(t, pool, server.URL)).FinishReason)
+			testutil.ExpectEqual(t, "text", testCase.expectedText, state.getText())
 		})
 	}
 }
@@ -149,7 +150,7 @@ func TestBuildRequestBodyContinuesPrefix(t *testing.T) {
 			state := newRequest(t, testCase.endpoint, `{"model":"sim",`+testCase.fields+`}`)
 			state.Append(request.Output{}.Append(request.TextEvent, []byte(`a"b`)), 2, false)
 			actual := buildRequestBody(state.Attempt, true, testCase.isLlamaCpp)
-			assertEqual(t, "body", `{"model":"sim",`+testCase.expected+`}`, string(actual.data))
+			testutil.ExpectEqual(t, "body", `{"model":"sim",`+testCase.expected+`}`, string(actual.data))
 		})
 	}
 }
@@ -160,15 +161,15 @@ func TestRunningCountEndsContinuationLocally(t *testing.T) {
 	pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"max_tokens":10`)
 	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 	result := requireSuccess(t, state.runAttempt(t, pool, server.URL))
-	assertEqual(t, "finish reason", "length", result.FinishReason)
-	assertEqual(t, "completion tokens", 10, result.Usage.CompletionTokenCount)
-	assertEqual(t, "server requests", 1, len(server.getBodies()))
+	testutil.ExpectEqual(t, "finish reason", "length", result.FinishReason)
+	testutil.ExpectEqual(t, "completion tokens", 10, result.Usage.CompletionTokenCount)
+	testutil.ExpectEqual(t, "server requests", 1, len(server.getBodies()))
 }
 
 func TestStructuredReplyIsNeverContinued(t *testing.T) {
 	server := startScriptedServer(t, sendAndDisconnect(encodeTokens(`{"name":`, `"Al`)))
 	pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"response_format":{"type":"json_schema"}`)
 	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
-	assertEqual(t, "error code", "continuation_unsupported", state.runAttempt(t, pool, server.URL).Result.GetFailure().GetCode())
-	assertEqual(t, "text", `{"name":"Al`, state.getText())
+	testutil.ExpectEqual(t, "error code", "continuation_unsupported", state.runAttempt(t, pool, server.URL).Result.GetFailure().GetCode())
+	testutil.ExpectEqual(t, "text", `{"name":"Al`, state.getText())
 }

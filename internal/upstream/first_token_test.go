@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lengthwise/internal/testutil"
 )
 
 func TestRoleChunkPreventsRelocation(t *testing.T) {
@@ -24,7 +26,7 @@ func TestUnexpectedlyLongPrefillCompletesByThirdAttempt(t *testing.T) {
 		requireSuccess(t, runAtPace(cached, referencePace))
 		slowPace := pace{tokenCount: 3, prefill: 2 * time.Minute}
 		for range 2 {
-			assertEqual(t, "is terminal", false, errors.Is(runAtPace(uncached, slowPace).Err, ErrUnresponsive))
+			testutil.ExpectEqual(t, "is terminal", false, errors.Is(runAtPace(uncached, slowPace).Err, ErrUnresponsive))
 		}
 		requireSuccess(t, runAtPace(uncached, slowPace))
 	})

@@ -12,6 +12,7 @@ import (
 
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 // engineChunkFormats take a token and the running token count.
@@ -37,8 +38,8 @@ func TestPlainTextPathDoesNotAllocate(t *testing.T) {
 			}
 			fragments = fragments[1:]
 		})
-		assertEqual(t, engine+" allocations per chunk", 0, allocationCount)
-		assertEqual(t, engine+" token count", 2*(runCount+1), sink.tokenCount.Load())
+		testutil.ExpectEqual(t, engine+" allocations per chunk", 0, allocationCount)
+		testutil.ExpectEqual(t, engine+" token count", 2*(runCount+1), sink.tokenCount.Load())
 	}
 }
 
@@ -60,10 +61,10 @@ func FuzzChunkParser(f *testing.F) {
 		if err != nil && !json.Valid(second) { // The template accepts counters with leading zeros.
 			return
 		}
-		assertEqual(t, "text", string(expected.text), string(actual.text))
-		assertEqual(t, "chunk", string(expected.chunk), string(actual.chunk))
-		assertEqual(t, "token count", full.reportedTokenCount, fast.reportedTokenCount)
-		assertEqual(t, "text is UTF-8", true, utf8.Valid(actual.text))
+		testutil.ExpectEqual(t, "text", string(expected.text), string(actual.text))
+		testutil.ExpectEqual(t, "chunk", string(expected.chunk), string(actual.chunk))
+		testutil.ExpectEqual(t, "token count", full.reportedTokenCount, fast.reportedTokenCount)
+		testutil.ExpectEqual(t, "text is UTF-8", true, utf8.Valid(actual.text))
 		for _, chunk := range [][]byte{actual.chunk, fast.buildFinalChunk()} {
 			if chunk != nil && (!json.Valid(chunk) || !bytes.HasPrefix(chunk, []byte(`{"choices":[`)) || bytes.Contains(chunk, []byte("\n"))) {
 				t.Errorf("expected one line of JSON that starts with choices, actual %q", chunk)
@@ -89,8 +90,8 @@ func FuzzBodyDecoder(f *testing.F) {
 			}
 		}
 		if expected, referenceError := io.ReadAll(httputil.NewChunkedReader(bytes.NewReader(body))); referenceError == nil {
-			assertEqual(t, "error", nil, err)
-			assertEqual(t, "body", string(expected), string(actual))
+			testutil.ExpectEqual(t, "error", nil, err)
+			testutil.ExpectEqual(t, "body", string(expected), string(actual))
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 func TestServerErrorsAreClassified(t *testing.T) {
@@ -38,9 +39,9 @@ func TestServerErrorsAreClassified(t *testing.T) {
 			server := startScriptedServer(t, respondWith(testCase.status, testCase.body))
 			outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL)
 			requireReason(t, testCase.expectedReason, outcome)
-			assertEqual(t, "unreached", false, outcome.Unreached)
-			assertEqual(t, "status", testCase.expectedStatus, outcome.Result.GetFailure().GetHttpStatus())
-			assertEqual(t, "message", testCase.expectedMessage, outcome.Result.GetFailure().GetMessage())
+			testutil.ExpectEqual(t, "unreached", false, outcome.Unreached)
+			testutil.ExpectEqual(t, "status", testCase.expectedStatus, outcome.Result.GetFailure().GetHttpStatus())
+			testutil.ExpectEqual(t, "message", testCase.expectedMessage, outcome.Result.GetFailure().GetMessage())
 		})
 	}
 }
@@ -100,9 +101,9 @@ func TestChunksAreStoredInDocumentedForm(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			server, state := startScriptedServer(t, sendStream(encodeEvents(testCase.chunks...)+doneEvent)), newChatRequest(t, "")
 			result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{}), server.URL))
-			assertEqual(t, "events", testCase.expectedEvents, state.formatEvents())
-			assertEqual(t, "final chunk", testCase.expectedFinal, string(result.FinalChunk))
-			assertEqual(t, "pinned", testCase.expectedPinned, state.pinned)
+			testutil.ExpectEqual(t, "events", testCase.expectedEvents, state.formatEvents())
+			testutil.ExpectEqual(t, "final chunk", testCase.expectedFinal, string(result.FinalChunk))
+			testutil.ExpectEqual(t, "pinned", testCase.expectedPinned, state.pinned)
 		})
 	}
 }
@@ -110,7 +111,7 @@ func TestChunksAreStoredInDocumentedForm(t *testing.T) {
 func TestCutAfterFinishReason(t *testing.T) {
 	server, pool := startScriptedServer(t, sendAndDisconnect(encodeTokens("a", "b")+stopEvent)), newTestPool(t, Options{})
 	result := requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
-	assertEqual(t, "completion tokens", 2, result.Usage.CompletionTokenCount)
+	testutil.ExpectEqual(t, "completion tokens", 2, result.Usage.CompletionTokenCount)
 	// The second choice has not even started.
 	requireReason(t, request.StopReason_SERVER_FAILED, newChatRequest(t, `,"n":2`).runAttempt(t, pool, server.URL))
 }
@@ -122,8 +123,8 @@ func TestSizeLimitsEndInExplicitErrors(t *testing.T) {
 		"event_too_large":  {MaxEventBytes: 1000},
 	} {
 		outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, options), server.URL)
-		assertEqual(t, "error code", expectedCode, outcome.Result.GetFailure().GetCode())
-		assertEqual(t, "interrupted", true, outcome.Interrupted)
+		testutil.ExpectEqual(t, "error code", expectedCode, outcome.Result.GetFailure().GetCode())
+		testutil.ExpectEqual(t, "interrupted", true, outcome.Interrupted)
 	}
 }
 
@@ -153,7 +154,7 @@ func TestPreemptionClosesConnection(t *testing.T) {
 func TestDescriptorExhaustionIsNoServerFailure(t *testing.T) {
 	pool := newTestPool(t, Options{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EMFILE }})
 	requireReason(t, request.StopReason_PREEMPTED, newChatRequest(t, "").runAttempt(t, pool, virtualServer))
-	assertEqual(t, "health check error", nil, pool.CheckHealth(t.Context(), virtualServer))
+	testutil.ExpectEqual(t, "health check error", nil, pool.CheckHealth(t.Context(), virtualServer))
 }
 
 func TestLocalLengthFinishReportsServerPromptCount(t *testing.T) {
@@ -161,6 +162,6 @@ func TestLocalLengthFinishReportsServerPromptCount(t *testing.T) {
 		server := startScriptedServer(t, sendAndDisconnect(encodeEvents(`{"choices":[{"delta":{"content":"a"}}],`+counter+`}`)))
 		pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"max_tokens":1`)
 		state.PromptTokenCount = state.runAttempt(t, pool, server.URL).PromptTokenCount
-		assertEqual(t, "prompt tokens", 77, requireSuccess(t, state.runAttempt(t, pool, server.URL)).Usage.PromptTokenCount)
+		testutil.ExpectEqual(t, "prompt tokens", 77, requireSuccess(t, state.runAttempt(t, pool, server.URL)).Usage.PromptTokenCount)
 	}
 }

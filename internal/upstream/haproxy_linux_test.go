@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"lengthwise/internal/testutil"
 )
 
 const haproxyConfiguration = `global
@@ -45,9 +47,9 @@ func BenchmarkHAProxy(b *testing.B) {
 	startChild(b, command)
 	getCPUTime := func() time.Duration {
 		process, err := procfs.NewProc(command.Process.Pid)
-		assertEqual(b, "NewProc error", nil, err)
+		testutil.ExpectEqual(b, "NewProc error", nil, err)
 		status, err := process.Stat()
-		assertEqual(b, "Stat error", nil, err)
+		testutil.ExpectEqual(b, "Stat error", nil, err)
 		return time.Duration(status.CPUTime() * float64(time.Second))
 	}
 	measureStreams(b, getCPUTime, func(ctx context.Context, sink *countingSink) {

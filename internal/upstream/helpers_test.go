@@ -35,13 +35,6 @@ func encodeTokens(tokens ...string) string {
 	return string(stream)
 }
 
-func assertEqual[Value comparable](t testing.TB, name string, expected, actual Value) {
-	t.Helper()
-	if actual != expected {
-		t.Errorf("%s: expected %#v, actual %#v", name, expected, actual)
-	}
-}
-
 func requireReason(t testing.TB, expected request.StopReason, outcome Outcome) {
 	t.Helper()
 	if outcome.Reason != expected {

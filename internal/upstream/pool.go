@@ -22,6 +22,7 @@ import (
 	"lengthwise/internal/descriptor"
 	"lengthwise/internal/request"
 	"lengthwise/internal/sse"
+	"lengthwise/internal/timing"
 )
 
 // Values of Options.Continuation.
@@ -72,7 +73,6 @@ type Status struct {
 	StreamCount         int
 	IdleConnectionCount int
 	DialCount           uint64
-	ReuseCount          uint64
 	StallCount          uint64
 	// TokenInterval is the observed mean time per token, or 0 before the first observation.
 	TokenInterval      time.Duration
@@ -118,23 +118,14 @@ func NewPool(options Options) *Pool {
 	pool.servers.Store(new([]string))
 	probeContext, stopProbe := context.WithCancel(ctx)
 	pool.prober = newProber(pool, stopProbe)
-	pool.goroutines.Go(func() { pool.runMaintenance(ctx) })
+	pool.goroutines.Go(func() { timing.RunPeriodically(ctx, watchdogInterval, pool.runMaintenance) })
 	pool.goroutines.Go(func() { pool.prober.runInitialProbe(probeContext) })
 	return pool
 }
 
-func (pool *Pool) runMaintenance(ctx context.Context) {
-	ticker := time.NewTicker(watchdogInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			pool.watchdog.checkStreams()
-			pool.connections.closeExpired()
-		}
-	}
+func (pool *Pool) runMaintenance() {
+	pool.watchdog.checkStreams()
+	pool.connections.closeExpired()
 }
 
 // SetServers sets the base URLs of the pool's servers. Generate and CheckHealth accept other URLs too.

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 // wordEngine is a server that generates one word per token.
@@ -90,12 +91,12 @@ func TestProbeClassifiesEngines(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				pool := startVirtualPool(t, Options{Continuation: ContinuationAuto}, testCase.engine)
-				assertEqual(t, "IsProbing at the start", true, pool.IsProbing())
+				testutil.ExpectEqual(t, "IsProbing at the start", true, pool.IsProbing())
 				pool.SetServers([]string{"http://down:80", virtualServer})
 				time.Sleep(time.Minute)
-				assertEqual(t, "continuation", testCase.expected, pool.GetStatus().Continuation)
-				assertEqual(t, "CanContinue", testCase.expected != ContinuationNone, pool.CanContinue())
-				assertEqual(t, "IsProbing at the end", false, pool.IsProbing())
+				testutil.ExpectEqual(t, "continuation", testCase.expected, pool.GetStatus().Continuation)
+				testutil.ExpectEqual(t, "CanContinue", testCase.expected != ContinuationNone, pool.CanContinue())
+				testutil.ExpectEqual(t, "IsProbing at the end", false, pool.IsProbing())
 			})
 		})
 	}
@@ -109,9 +110,9 @@ func TestContinuationProbesFirstWhileInconclusive(t *testing.T) {
 			state.Append(request.Output{}.Append(request.TextEvent, []byte(" a")), 1, false)
 			code := state.runAttempt(t, pool, virtualServer).Result.GetFailure().GetCode()
 			if startsNewTurn {
-				assertEqual(t, "text and error code", " a/continuation_unsupported", state.getText()+"/"+code)
+				testutil.ExpectEqual(t, "text and error code", " a/continuation_unsupported", state.getText()+"/"+code)
 			} else {
-				assertEqual(t, "text and error code", " a b c/", state.getText()+"/"+code)
+				testutil.ExpectEqual(t, "text and error code", " a b c/", state.getText()+"/"+code)
 			}
 		})
 	}
@@ -155,9 +156,9 @@ func TestUnansweredProbeNeitherFailsNorRepeatsReplies(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				pool := startVirtualPool(t, Options{Continuation: ContinuationAuto}, interceptProbe(answerProbe, engine))
 				pool.SetServers([]string{virtualServer})
-				assertEqual(t, name+": has a verdict", true, pool.WaitForVerdict(t.Context(), 11*time.Second))
-				assertEqual(t, name+": text and error code", expected, continueAfterTwoTokens(t, pool, engine))
-				assertEqual(t, name+": CanContinue", !engine.startsNewTurn, pool.CanContinue())
+				testutil.ExpectEqual(t, name+": has a verdict", true, pool.WaitForVerdict(t.Context(), 11*time.Second))
+				testutil.ExpectEqual(t, name+": text and error code", expected, continueAfterTwoTokens(t, pool, engine))
+				testutil.ExpectEqual(t, name+": CanContinue", !engine.startsNewTurn, pool.CanContinue())
 			})
 		}
 	}
@@ -169,11 +170,11 @@ func TestAdoptedVerdictReplacesProbeUntilItExpires(t *testing.T) {
 			engine := &wordEngine{selectWord: selectLetterWord}
 			pool := startVirtualPool(t, Options{Continuation: ContinuationAuto, DefersProbe: true}, engine)
 			pool.SetServers([]string{virtualServer})
-			assertEqual(t, "has a verdict before adoption", false, pool.WaitForVerdict(t.Context(), time.Minute))
+			testutil.ExpectEqual(t, "has a verdict before adoption", false, pool.WaitForVerdict(t.Context(), time.Minute))
 			pool.AdoptVerdict(Verdict{Continuation: ContinuationNone, Age: age}, "peer")
 			time.Sleep(time.Minute)
 			verdict, _ := pool.GetVerdict()
-			assertEqual(t, "verdict", expected, fmt.Sprintf("%s after %d requests", verdict.Continuation, engine.requestCount.Load()))
+			testutil.ExpectEqual(t, "verdict", expected, fmt.Sprintf("%s after %d requests", verdict.Continuation, engine.requestCount.Load()))
 		})
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"go.uber.org/goleak"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 const (
@@ -210,7 +211,7 @@ func measureRelay(b *testing.B, writes bool, coalescedPercent int64) {
 			defer client.Close()
 			sink.client = client
 		}
-		assertEqual(b, "error", nil, pool.Generate(ctx, attempt, sink).Err)
+		testutil.ExpectEqual(b, "error", nil, pool.Generate(ctx, attempt, sink).Err)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"lengthwise/internal/simserver"
 	"lengthwise/internal/simtext"
+	"lengthwise/internal/testutil"
 )
 
 func newSimulatedServer(t *testing.T, options simserver.Options) *simserver.Server {
@@ -39,9 +40,9 @@ func (state *testRequest) completeAndVerify(t *testing.T, pool *Pool, server str
 		outcome = state.runAttempt(t, pool, server)
 	}
 	verifier := simtext.NewVerifier(reply)
-	assertEqual(t, "verification error", nil, verifier.AppendString(state.getText()))
-	assertEqual(t, "verified tokens", reply.TokenCount, verifier.GetTokenCount())
-	assertEqual(t, "completion tokens", reply.TokenCount, int(outcome.Result.GetUsage().GetCompletionTokenCount()))
+	testutil.ExpectEqual(t, "verification error", nil, verifier.AppendString(state.getText()))
+	testutil.ExpectEqual(t, "verified tokens", reply.TokenCount, verifier.GetTokenCount())
+	testutil.ExpectEqual(t, "completion tokens", reply.TokenCount, int(outcome.Result.GetUsage().GetCompletionTokenCount()))
 }
 
 func TestNonDeterministicReplySurvivesEveryCut(t *testing.T) {
@@ -57,7 +58,7 @@ func TestNonDeterministicReplySurvivesEveryCut(t *testing.T) {
 				reply := simtext.Reply{Nonce: 1, TokenCount: 60}
 				state := newSimulatedRequest(t, reply)
 				state.completeAndVerify(t, newTestPool(t, Options{}), server, reply)
-				assertEqual(t, "at least 3 failed attempts", true, state.FailureCount >= 3)
+				testutil.ExpectEqual(t, "at least 3 failed attempts", true, state.FailureCount >= 3)
 			})
 		}
 	}
@@ -96,7 +97,7 @@ func TestProbeClassifiesSimulatedServers(t *testing.T) {
 			pool := startVirtualPool(t, Options{Continuation: ContinuationAuto}, server)
 			pool.SetServers([]string{virtualServer})
 			time.Sleep(500 * time.Millisecond)
-			assertEqual(t, "continuation with mode "+string(mode), expected, pool.GetStatus().Continuation)
+			testutil.ExpectEqual(t, "continuation with mode "+string(mode), expected, pool.GetStatus().Continuation)
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"lengthwise/internal/memnet"
 	"lengthwise/internal/request"
+	"lengthwise/internal/testutil"
 )
 
 const virtualServer = "http://server:80"
@@ -114,7 +115,7 @@ func TestStallIsDetectedInTime(t *testing.T) {
 					t.Errorf("expected ErrStalled within %s, actual %v after %s", testCase.limit, outcome.Err, elapsed)
 				}
 				t.Logf("after %s: %v", time.Since(startTime), outcome.Err)
-				assertEqual(t, "stall count", 1, pool.GetStatus().StallCount)
+				testutil.ExpectEqual(t, "stall count", 1, pool.GetStatus().StallCount)
 			})
 		})
 	}
@@ -153,7 +154,7 @@ func TestRecoveredFailuresDoNotExtendFirstTokenTimeout(t *testing.T) {
 			_, runAtPace := startPacedPool(t, Options{}, true)
 			state := newChatRequest(t, "")
 			state.FailureCount, state.RecoveredFailureCount = 2, recoveredCount
-			assertEqual(t, "reason", expectedReason, runAtPace(state, pace{tokenCount: 3, prefill: 15 * time.Second}).Reason)
+			testutil.ExpectEqual(t, "reason", expectedReason, runAtPace(state, pace{tokenCount: 3, prefill: 15 * time.Second}).Reason)
 		})
 	}
 }
@@ -167,7 +168,7 @@ func TestProcessPauseCountsAsOneTick(t *testing.T) {
 		watchdog.checkStreams()
 		time.Sleep(time.Minute)
 		watchdog.checkStreams()
-		assertEqual(t, "silence", watchdogInterval, progress.silence)
+		testutil.ExpectEqual(t, "silence", watchdogInterval, progress.silence)
 	})
 }
 
@@ -179,10 +180,10 @@ func TestCoalescingDelaysOnlyLongReplies(t *testing.T) {
 		state, pace, startTime := newChatRequest(t, ""), referencePace, time.Now()
 		pace.tokenCount = CoalescingThreshold + 600
 		requireSuccess(t, runAtPace(state, pace))
-		assertEqual(t, "token count", pace.tokenCount, state.TokenCount)
+		testutil.ExpectEqual(t, "token count", pace.tokenCount, state.TokenCount)
 		for index, appendTime := range state.appendTimes {
 			if index < CoalescingThreshold {
-				assertEqual(t, "arrival time", pace.prefill+time.Duration(index)*pace.interval, appendTime.Sub(startTime))
+				testutil.ExpectEqual(t, "arrival time", pace.prefill+time.Duration(index)*pace.interval, appendTime.Sub(startTime))
 			} else if gap := appendTime.Sub(state.appendTimes[index-1]); gap > interval {
 				t.Errorf("gap before read %d: expected at most %s, actual %s", index, interval, gap)
 			}
