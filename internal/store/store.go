@@ -32,6 +32,9 @@ const (
 	// formatVersion identifies the keys and values of the database and of snapshots.
 	formatVersion = 1
 
+	// flushTimeout stops a replica whose tables cannot be written. Pebble would retry for ever, while the log grows.
+	flushTimeout = 2 * time.Minute
+
 	defaultCheckpointInterval = 5 * time.Second
 	defaultMemoryBytes        = 128 << 20
 )
@@ -247,6 +250,8 @@ func (store *Store) flush() error {
 	select {
 	case <-flushed:
 		return nil
+	case <-time.After(flushTimeout):
+		return fmt.Errorf("flush state database in %s: not complete after %s", store.options.Directory, flushTimeout)
 	case <-store.Failed():
 		return store.Err()
 	}
