@@ -69,6 +69,10 @@ In the third, with a hung server, one request started late and completed.
 After all this, seed 73 still failed 1 of 22 runs, with one start after 11.4 s. Each new cell took the dead server for healthy and gave its free slots
 to the most urgent requests. A cell now inherits the list of down servers (22 of 22 runs pass), and moves requests without a token off an unreachable one (66 of 66 with both).
 
+Seed 25 failed 1 of 60 runs, with one start after 11.2 s. A trial had offered a slot that the lost leader's connection still held, and the engine
+queued the request. The scheduler counted it as running, so nothing preempted for it. The cell now does that at half of `max_wait`.
+`go test ./test/simulation -run OnTrialSlot` isolates the case: 5 of 5 runs failed before, and 0 of 10 after.
+
 ## Deferred decisions
 
 Three bursts ended accepted requests without any failure. Each was admitted on estimates that no running request had confirmed.

@@ -24,6 +24,8 @@ type job struct {
 	grantTokenCount uint32
 	// progressTime is the time of the last report of new tokens, or zero before the first.
 	progressTime time.Time
+	// queueCheckTime is the time of the grant, or of the last preemption on behalf of this attempt.
+	queueCheckTime time.Time
 }
 
 func (job *job) buildSchedulerJob() scheduler.Job {
@@ -116,6 +118,7 @@ func (cell *cell) sendGrant(job *job) {
 
 func (cell *cell) occupySlot(job *job, server *server) {
 	job.server, job.grantTokenCount, job.progressTime = server, job.ticket.TokenCount, time.Time{}
+	job.queueCheckTime = cell.now
 	server.runningCount++
 	if server.state == ServerOnTrial && server.trialJob == nil {
 		server.trialJob = job

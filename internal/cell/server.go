@@ -137,6 +137,7 @@ func (cell *cell) checkServers() {
 			delete(cell.servers, url)
 		}
 	}
+	cell.preemptForQueuedAttempts()
 	if cell.now.Sub(cell.speedWindowStart) >= speedWindowDuration {
 		cell.ejectSlowServers()
 	}

@@ -231,6 +231,12 @@ func (scheduler *Scheduler) computeCriticalTime(job *jobRecord) seconds {
 	return job.waitStartTime + min(startTargetFraction*job.maxWait.Seconds(), scheduler.subtractMargin(job.maxWait))
 }
 
+// IsStartOverdue reports whether the job has no token yet, and would be critical if it were still queued.
+func (scheduler *Scheduler) IsStartOverdue(id JobID, now time.Time) bool {
+	job := scheduler.findJob(id, now)
+	return job != nil && job.tokenCount == 0 && scheduler.now-job.acceptTime >= startTargetFraction*job.maxWait.Seconds()
+}
+
 // getPauseHorizon returns the duration after which a paused job enters stateCritical. It
 // allows for a critical start to take the slot first and keep it until its first token.
 func (scheduler *Scheduler) getPauseHorizon() seconds {

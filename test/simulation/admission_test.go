@@ -74,3 +74,19 @@ func TestUnstartedRequestLeavesUnreachableServer(t *testing.T) {
 		}
 	})
 }
+
+// The lost leader's connection holds one of the two slots, and the resumed reply holds the other.
+func TestRequestOnTrialSlotStartsInTimeOnQueueingEngine(t *testing.T) {
+	runConfiguredScript(t, 1, func(*cluster) {}, func(c *cluster) {
+		random := newRandom(c.Seed)
+		c.startTrace(c.Seed, []workload.TraceRow{
+			{InputTokenCount: 10, OutputTokenCount: 1000},
+			{Offset: 5 * time.Second, InputTokenCount: 10, OutputTokenCount: 10},
+		})
+		time.Sleep(time.Second)
+		c.findTarget(shardLeader, random).cutPower(random)
+		c.clients.Wait()
+		c.stopAll()
+		c.checkPromises()
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lengthwise/internal/cell"
@@ -143,6 +144,7 @@ func (c *cluster) checkPromises() {
 		result := checker.Check(recorded, records, checker.Options{FaultsInjected: true, Outages: c.outages, SlotCount: c.SlotCount})
 		if result.CountViolations()+result.UnloggedCount > 0 {
 			c.checkNoError(fmt.Errorf("load that started at %s broke a promise:\n%s", formatTime(time.Unix(0, recorded.Header.StartUnixNanos)), result))
+			c.logAttempts(records, result.String())
 		}
 		total.AcceptedCount += result.AcceptedCount
 		total.CompletedCount += result.CompletedCount
@@ -152,4 +154,13 @@ func (c *cluster) checkPromises() {
 	c.t.Logf("summary: faults=%d accepted=%d completed=%d refused=%d continuations=%d contended_operations=%d virtual_time=%s",
 		c.faultCount.Load(), total.AcceptedCount, total.CompletedCount, total.RefusedCount, total.ContinuationCount,
 		c.operations.countOperations(), formatTime(time.Now()))
+}
+
+// logAttempts logs the server records of every request whose ID occurs in report.
+func (c *cluster) logAttempts(records []simserver.AttemptRecord, report string) {
+	for _, record := range records {
+		if record.RequestID != "" && strings.Contains(report, record.RequestID) {
+			c.t.Logf("%+v", record)
+		}
+	}
 }
