@@ -2,23 +2,27 @@
 
 The repository's tests share their authors' assumptions: its simulated server, its checker, and mostly pools of many slots. A model that
 wrote none of the code therefore checked the built binary as a black box. No person reviewed the results.
+The three defects under [Request path](#request-path) were fixed by the model that found them, so the check of those fixes is not independent.
 [guarantees.md](../docs/guarantees.md) states the outcome for users.
 
 ## Method
 
 A separate Python client, mock server and record checker, kept out of the repository, ran 3 or 5 real replica processes on loopback.
-Each scenario started a cold cluster with the minimal configuration, once with `continuation: auto` and once with `prefill`.
+Each scenario started a cold cluster with `GOMAXPROCS=2`, once with `continuation: auto` and once with `prefill`.
 
-- **Servers:** 1 to 4, with 1 to 4 slots; 0.1 ms to 2.5 s a token; queueing or 429 when full; with and without usage. Each token holds
+- **Servers:** 1 to 4, with 1 to 230 slots; 0.1 ms to 2.5 s a token; queueing or 429 when full; with and without usage. Each token holds
   its index and a random value per attempt, so a gap, a duplicate or a rerun shows in the text.
 - **Faults under load:** SIGKILL, SIGTERM and SIGSTOP; all replicas killed; wiped and restored directories, also as part of a stale
   majority; two-way, one-way and single-link partitions; servers that die, freeze, hang, or end a stream in five wrong ways.
 - **Clients:** with and without keys, concurrent copies of a key, random disconnects, tools, schemas, retries past the connection and
   buffer limits, and one that never reads.
+- **From da108c5 on:** 75 long streams with `coalescing: always` under those faults; TLS to clients and servers; prompts of 48 KiB and at
+  both size limits of log compression; 200 clients that never read and 4 that pause; 400 concurrent replays; 1,000 clients that drop, of which 20
+  return; expiry of results and keys; deletion with a lagging replica; replacement of all three replicas under load.
 - **Checks:** one terminal result, equal on every replica and in a replay; contiguous events and tokens; each attempt's prefix equals
   the delivered text; a refused request never reaches a server; the start, **as the server saw it**, within `max_wait` plus 0.3 s.
 
-Not covered: power loss (directories were on tmpfs), retention expiry, membership changes, TLS, several cells and real engines.
+Not covered: power loss (directories were on tmpfs), several cells and real engines.
 `max_wait` was not asserted in scenarios that lose the majority. The 32-core machine had a load average of 40 to 400, so latencies are high.
 
 ## Counts
@@ -28,34 +32,69 @@ Not covered: power loss (directories were on tmpfs), retention expiry, membershi
 | 59f0167 | 132 | 15 | 10,400 | 5,938 | 4,441 | 437,110 | 1,923 | 182 |
 | da3e86c | 132 | 10 | 10,201 | 5,753 | 4,416 | 423,305 | 1,970 | 193 |
 | 28ef692 | 134 | 10 | 10,144 | 5,764 | 4,348 | 418,432 | 1,695 | 186 |
+| da108c5 | 162 | 5 | 15,755 | 11,350 | 4,458 | 1,679,139 | 4,384 | 272 |
+| 387a68f | 162 | 5 | 15,443 | 11,001 | 4,439 | 1,606,170 | 4,195 | 271 |
+| cba6c4a | 162 | 4 | 16,006 | 11,579 | 4,455 | 1,705,803 | 4,989 | 283 |
 
-No run lost a stored request, skipped or repeated a token, started a generation for a retry, or ran a refused request. At 28ef692 all 20
-runs of repeated faults under load passed, with 2,889 accepted requests. Of 58 keyless requests that got 503, one ran.
+No run lost a stored request, skipped or repeated a token, started a generation for a retry, or ran a refused request. At cba6c4a all 34
+runs of repeated faults under load passed, with 6,469 accepted requests. Of 64 keyless requests that got 503, one ran.
+Four violating runs in each of the last three rows are the two open findings below, in both modes. [Harness errors](#harness-errors) covers the fifth.
 
 ## Findings
 
-The defects were in scheduling and timeouts on small or cold pools. None was in replication.
+No defect was in replication.
 
-| Finding | Evidence | At 28ef692 |
+### Scheduling and timeouts on small or cold pools
+
+| Finding | Evidence | At cba6c4a |
 | --- | --- | --- |
 | False starts: near the deadline, queued requests preempted each other before reaching a server | Status reported a wait of 2.4 s; the server first saw them after up to 8.6 s (`max_wait: 3s`) | Fixed |
 | A hung or queueing server held a request while another was idle | Start after 9 to 10 s (`max_wait: 3s`) | Fixed: 2 s |
 | An inconclusive probe counted as the request's failure | Preempted replies ended `attempts_exhausted` without a fault | Fixed |
 | Probes took slots that the scheduler did not count | Start after 12 to 15 s at 2.5 s a token | Fixed |
 | Requests were queued behind replies that then began a tool call | 2 of 4 ended `start_timeout` | Fixed |
-| Each resumption got a new protected quantum | 4 slots: short replies' median first token 3.4 s | 0.2 s; waits or refusals remain during the first quantum |
-| A burst of short requests was mostly refused | 8 of 30 accepted; the pool was idle 0.5 s later | 15 of 30 cold, then all |
+| Each resumption got a new protected quantum | 4 slots: short replies' median first token 3.4 s | Fixed: 0.1 s |
+| A burst of short requests was mostly refused | 8 of 30 accepted; the pool was idle 0.5 s later | Fixed: all 30 |
 | Abandonment was late | 40 s instead of 30 s | Fixed: 31 s |
 | Requests are queued behind replies that then begin to reason | 2 of 4 end `start_timeout` | Fixed: they are refused |
 | The first token slows from 20 ms to 1.5 s | 7 or 8 of 16 end `start_timeout` (`max_wait: 3s`) | Fixed: they are refused |
-| The only server hangs | No terminal result within 90 s (`max_wait: 3s`) | **Open** |
-| Thrashing at 200 ms a token, 0.5 s prefill and `max_pause: 3s`, new since admission was relaxed | Over 300 continuations; 14 s replies unfinished 70 s after the load stopped | **Open** |
+| The only server hangs | No terminal result within 90 s (`max_wait: 3s`) | **Open**: `start_timeout` after 31 s, or 120 s if the pool never produced a token (a separate, longer run) |
+| Thrashing at 200 ms a token, 0.5 s prefill and `max_pause: 3s`, new since admission was relaxed | Over 300 continuations; 14 s replies unfinished 70 s after the load stopped | Fixed: 24 continuations, and all complete |
 | A healthy server that is silent near the deadline loses the attempt | Two attempts from the bare prompt without a fault; the client's stream is right | **Open**; the cost of leaving hung servers early |
 | 429 with free slots just after a replica pauses | Up to 2 of 40 requests | Intermittent; not seen in the last run |
 
-Three apparent violations were the harness's own errors, and were corrected without relaxing a check. A frozen mock recorded an
+### Request path
+
+Reading the sweeper, the inline writes, the output buffers, the checkpoints, the entry compression and the proposal pacing found no way to
+lose, repeat or reorder a token. The added scenarios found three other defects at a78f59b. Each has a regression test that fails without its fix.
+
+| Finding | Evidence | Fix |
+| --- | --- | --- |
+| A lagging replica streamed a deleted result | After `DELETE`, both streaming GETs gave 200 where the status read gave 503 | A read barrier, which adds a round trip to a resumption by GET |
+| Nothing expired on an idle shard, because only entries advance its clock | With `retention.results: 4s`, every replica still gave 200 after 15 s | An idle leader proposes an empty entry every sixtieth of the retention |
+| Concurrent replays starved a replica | With 200 clients catching up on a 9 MB stream, peers declared it silent and it lost its leadership | A replay yields after each 64 KiB batch |
+
+The last first looked like a TLS defect, since a slow TLS client lost its connection. The logs showed the late heartbeats: a replay
+makes raw, non-blocking writes, so it ran for a whole Go time slice. With 400 replays and the two builds side by side, four runs each:
+
+| Build | Largest gap in another stream | Runs with a silent peer |
+| --- | --- | --: |
+| Without the yield | 0.56 to 0.99 s | 2 |
+| With it | 0.06 to 0.20 s | 0 |
+
+In the six runs within the full checks, on a busier machine, the gap was 0.25 to 0.88 s and no peer was silent.
+
+## Harness errors
+
+In the first three checks, three apparent violations were the harness's own errors, and were corrected without relaxing a check. A frozen mock recorded an
 abandoned attempt's arrival when it resumed. The checker expected tool calls and reasoning in `output_text`. At da3e86c the checker
 blocked its own peer proxy for over a second, which silenced all links and caused 503s in one run.
+
+- At da108c5 the slot leak check expected 920 concurrent replies of 12 s, but its client took 17 s to send them. Each started within 2 s.
+  The client now sends ten at a time, and the assertion is unchanged.
+- At 387a68f, 200 unread TLS streams were still open when sampled. The mock had needed 28 s instead of about 10 s for the reply, so their
+  sockets, which buffer 4 MB, had probably not been full for 30 s. Measured alone, such connections close after 31 s, with and without TLS.
+  The scenario is unchanged.
 
 ## Two corrected tests in `internal/cell`
 
