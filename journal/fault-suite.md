@@ -65,3 +65,10 @@ life. Failures that output followed no longer count. The last permitted attempt 
   (`-seed 6 -faults 'server-|partition-from|preemption' -min-faults 33`).
 - In that second run, with the pool saturated by repeated bursts, interrupted short replies waited 2.2 to 5.2 s for
   their next attempt. The cause is not established.
+
+## Long runs
+
+Seven seeds ran on separate 8-core VMs; [docs/benchmarks.md](../docs/benchmarks.md#faults-and-soak) has the totals. One ended after 17
+faults, because a replica's `fdatasync` returned ENOSYS and the replica exited, as it should after a failed sync. Seccomp returns that once
+its listener is closed, and the suite's interceptor closed it on any poll result without POLLIN. It now closes only on POLLHUP. We infer that
+a signal caused POLLERR; the failure was not reproduced.

@@ -70,8 +70,11 @@ func (interceptor *syncInterceptor) serveNotifications(listener uintptr) {
 		if _, err := unix.Poll(descriptors, -1); errors.Is(err, unix.EINTR) {
 			continue
 		}
-		if descriptors[0].Revents&unix.POLLIN == 0 {
+		if descriptors[0].Revents&(unix.POLLHUP|unix.POLLNVAL) != 0 {
 			return
+		}
+		if descriptors[0].Revents&unix.POLLIN == 0 {
+			continue // A signal during the poll appears as POLLERR. Closing the listener would fail every later sync.
 		}
 		// Both ioctls fail only if the calling thread was interrupted or killed, and it then needs no response.
 		var notification seccompNotification
