@@ -1,6 +1,6 @@
 # The baseline, and the gain over it
 
-The baseline is commit `7351dd73337c6004f9f0d0fd3652046c8244ee31`. This entry compares it with `44e0370` on `burst`
+The tag `baseline` is commit `7351dd73337c6004f9f0d0fd3652046c8244ee31`. This entry compares it with `44e0370` on `burst`
 at scale 0.1, with 5 replicas, the default configuration and real time.
 
 CPU per token fell to 0.42 of the baseline's, and the median wait by 0.4 ms. A gain in the p99 wait was not shown:
@@ -53,3 +53,10 @@ About 1,500 measured reports were still running when each run ended. Their slowd
 unmeasured, and two guards fail in all six runs: abandoned requests, and slots busy while work waits (48 to 49% for
 both builds). The second follows from the first, because the checker counts no slot time for an attempt without an
 end record. These runs compare two builds; a headline figure needs the full workload with every guard passing.
+
+## The baseline on the whole workload
+
+On 8-core VMs, which the baseline saturates, three seeds of the whole `burst` completed every request with no refusal. The short p99 wait was
+113, 145 and 97 ms, and the report slowdown 1.42 to 1.44 on average and 2.20 to 2.32 at p99. With 20 replicas on one such VM it also completed
+every request, with a p99 of 758 ms. HAProxy waited 130 s there. The `fcfs` policy waited 115 s, in a later build: the baseline's script left it
+`max_slowdown: 3`, and it refused 6,921 requests instead of queueing them.

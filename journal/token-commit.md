@@ -20,7 +20,8 @@ cluster-wide budget. Past it, an urgent record waits for the next batch, 10 ms a
 
 ## The budget
 
-20 replicas on separate 4-core VMs at the reference load (steady mix, 45 s measured, one run each, on the same VMs):
+20 replicas on separate 4-core VMs at the reference load (steady mix, 45 s measured, one run each, on the same VMs). Coalescing
+was off in both, by the bug described in [scale.md](scale.md), so the network was more loaded than it is now:
 
 | Variant | Cores on three replicas | Loaded round trip p50 | Short added wait p50 / p99 |
 | --- | --- | --- | --- |

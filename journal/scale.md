@@ -1,0 +1,61 @@
+# From one machine to ten times the peak
+
+All machines were virtual, with traffic through user-space tunnels that use their cores. The idle round trip was 2 to 4 ms, and CPU steal
+reached 1.7 cores on an 8-core VM. A process could open 20,000 descriptors, and the limit could not be raised. Each row below is one
+run of 80 s, replaying the steady mix. Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+
+## The network is the first limit
+
+| Scale 1, 20 replicas | Loaded round trip p50 | Short added wait p50 / p99 |
+| --- | --- | --- |
+| A packet per token in both directions | not measured | 125 ms / 2.2 to 3.3 s |
+| Long streams coalesced toward clients | not measured | 59 ms / 134 to 145 ms |
+| Those, fewer immediate proposals, and servers that send 16 tokens per chunk | 3.8 ms | 32 ms / 59 ms |
+
+The gateways used 1.4 to 2.3 of their 8 cores throughout. The wait follows the loaded round trip, of which a first token needs six.
+
+With each of the 800 servers on its own VM, the same packet rate was far more costly. The tunnel process on a replica used 0.8 to 0.9 cores, and the
+round trip between replicas reached 71 ms at p50 and 539 ms at p99. We had expected more machines to relieve the network.
+
+## A silent collision
+
+The first three-seed matrix and the 20-machine fault run used 80 to 100 µs per token on one machine, hardly better than the baseline.
+We blamed the VMs for a quarter of an hour. Counting system calls showed one write per token: `coalescing: auto` never turned on, because
+its peer message had the same kind number as the probe's, and the later handler replaced the earlier. A duplicate kind now panics, the
+switch is logged, and a test covers it. The matrix was repeated, except for `overload` and the soak.
+
+## Scale 10
+
+8,000 servers on 20 machines, 20 replicas of 8 cores, clients spread evenly over the replicas. The tunnels could not carry a packet per
+token, so servers sent 16 or 32 tokens per chunk. That keeps the log's volume and lowers the socket work.
+
+| Design, cumulative | Tokens per chunk | Tokens a second | Refused | Errors | Short wait p50 | Promises |
+| --- | --: | --: | --: | --: | --: | --- |
+| As built | 16 | 2.3 M, falling to under 1 M | 1.5% | 7,907 | 5.6 s | 4, 5 and one more broken |
+| Refuse when commits fall behind; less checkpoint garbage | 32 | about 2.5 M | 24% | 0 | 1.5 s | 20 late starts |
+| Compress entries with Zstandard | 32 | 3.3 M | 4.4% | 0 | 221 ms | all kept |
+
+The first run's third failed verdict was not recorded. It left 307,126 requests unanswered, so it was probably promise 1.
+
+Wrong guess: that a 32 MiB bound on uncommitted bytes was overload protection. It is 12 s of one shard's log, so the gateways accepted
+until requests missed `max_wait`, and the clients' retries then took the remaining CPU. The second row also changed the chunk size, so its
+gain is not that of the refusals alone.
+
+In the second row the replicas used only 4 of 8 cores, yet each saw about 90 leader changes. That pointed at bytes, not cycles. With
+compression each logged 2.1 GB for the run, where three times the peak had taken 1.1 GB, and there were 6 leader changes.
+
+The last profile of one replica, 4.7 cores in all: applying entries and writing to clients 25%, checkpoints, flushes and compactions 21%,
+reading servers 12%, client calls 11%, peer connections 7%, garbage collection 6%, the Raft loop 3%. The tunnel and the kernel took 1.5 more
+cores, and the loaded round trip was 15 ms at p50 and 52 ms at p99. Six of those already exceed the target of 100 ms.
+
+## What limits 100 times the peak
+
+Every replica receives, syncs, applies and stores everything, so adding replicas adds no capacity for that part. At 100 times the peak it is
+about 270 MB/s of compressed log, 500 MB/s of state before compaction, 20 cores and over a million live requests per replica. Each would also
+hold 100,000 sockets. Relaying divides among more replicas, but then every commit has more voters. The way out is to store a request on a
+subset: several independent clusters behind a hash of the idempotency key.
+
+## Not tried
+
+Slots leased to shard leaders would save the round trip to the cell, and followers that acknowledge to the reader's replica half of
+another. Together that is a quarter of the first-token path.
