@@ -5,7 +5,35 @@ run:
   build-tags: [external, faults]
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, gocritic, misspell, nolintlint, unconvert, usestdlibvars]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, unconvert, usestdlibvars]
+  settings:
+    depguard:
+      rules:
+        product:
+          files: ["**/internal/**", "!**/internal/tools/**", "!**/internal/testing/**", "!$test"]
+          deny:
+            - {pkg: lengthwise/internal/tools, desc: only cmd and tests import tools}
+            - {pkg: lengthwise/internal/testing, desc: only tests import test helpers}
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          allow: [lengthwise/internal/base]
+          deny:
+            - {pkg: lengthwise/internal, desc: base depends on no other group}
+        cluster:
+          files: ["**/internal/cluster/**", "!$test"]
+          list-mode: lax
+          allow: [lengthwise/internal/base, lengthwise/internal/cluster, lengthwise/internal/request]
+          deny:
+            - {pkg: lengthwise/internal, desc: cluster depends only on base and request}
+        pure:
+          files:
+            - "**/internal/request/*.go"
+            - "**/internal/scheduling/{scheduler,capacity,latency,predictor}/*.go"
+            - "!$test"
+          deny:
+            - {pkg: net, desc: a pure package performs no I/O}
+            - {pkg: lengthwise/internal/cluster, desc: a pure package performs no I/O}
   exclusions:
     generated: strict
     presets: [std-error-handling]

@@ -31,7 +31,7 @@ LOG_LENGTH_CENTER = 4.7
 
 
 def is_held_out(prompt):
-    """Mirrors the split of internal/training/log.go for rows without a group field."""
+    """Mirrors the split of internal/tools/training/log.go for rows without a group field."""
     group = prompt.split("[Requirements]")[0].split("\nAssistant:")[0].strip()
     return zlib.crc32(group.encode()) % 5 == 0
 

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"lengthwise/internal/admin"
+	"lengthwise/internal/admin/adminclient"
 	"lengthwise/internal/config"
-	"lengthwise/internal/operator"
 )
 
 const (
@@ -23,11 +23,11 @@ const (
 )
 
 // addOperatorAction gives command the flags that reach the admin API, and makes it call action.
-func addOperatorAction(command *cobra.Command, timeout time.Duration, action func(context.Context, operator.Console, []string) error) *cobra.Command {
+func addOperatorAction(command *cobra.Command, timeout time.Duration, action func(context.Context, adminclient.Console, []string) error) *cobra.Command {
 	var (
 		address string
 		trust   config.UpstreamTLS
-		console operator.Console
+		console adminclient.Console
 	)
 	flags := command.Flags()
 	flags.StringVar(&address, "admin", cmp.Or(os.Getenv(adminAddressVariable), defaultAdminAddress),

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lengthwise/internal/bench"
 	"lengthwise/internal/config"
-	"lengthwise/internal/history"
-	"lengthwise/internal/simserver"
+	"lengthwise/internal/tools/bench"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/simserver"
 )
 
 func init() { rootCommand.AddCommand(newBenchCommand()) }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lengthwise/internal/checker"
-	"lengthwise/internal/report"
+	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/report"
 )
 
 func init() { rootCommand.AddCommand(newCheckCommand()) }

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/demo"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/simserver"
+	"lengthwise/internal/tools/demo"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 )
 
 func init() { rootCommand.AddCommand(newDevCommand()) }

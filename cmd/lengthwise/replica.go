@@ -6,19 +6,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"lengthwise/internal/admin"
+	"lengthwise/internal/admin/adminclient"
 	"lengthwise/internal/config"
-	"lengthwise/internal/operator"
 )
 
 func init() { rootCommand.AddCommand(newReplicaCommand()) }
 
 func newReplicaCommand() *cobra.Command {
 	list := addOperatorAction(&cobra.Command{Use: "list", Short: "Show the members and their health", Args: cobra.NoArgs},
-		callTimeout, func(ctx context.Context, console operator.Console, _ []string) error {
+		callTimeout, func(ctx context.Context, console adminclient.Console, _ []string) error {
 			return console.ListReplicas(ctx)
 		})
 	remove := addOperatorAction(&cobra.Command{Use: "remove NAME", Short: "Remove a running or lost replica", Args: cobra.ExactArgs(1)},
-		waitTimeout, func(ctx context.Context, console operator.Console, arguments []string) error {
+		waitTimeout, func(ctx context.Context, console adminclient.Console, arguments []string) error {
 			return console.RemoveReplica(ctx, arguments[0])
 		})
 	return newCommandGroup("replica", "List, add and remove the replicas of a running cluster", list, newReplicaAddCommand(), remove)
@@ -33,7 +33,7 @@ func newReplicaAddCommand() *cobra.Command {
 	}
 	configPath := command.Flags().String("config", "", "configuration `file` that has the new replica's addresses")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
-	return addOperatorAction(command, waitTimeout, func(ctx context.Context, console operator.Console, arguments []string) error {
+	return addOperatorAction(command, waitTimeout, func(ctx context.Context, console adminclient.Console, arguments []string) error {
 		loaded, err := config.Load(*configPath)
 		if err != nil {
 			return err

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lengthwise/internal/admin/adminclient"
 	"lengthwise/internal/config"
-	"lengthwise/internal/operator"
-	"lengthwise/internal/settings"
+	"lengthwise/internal/config/settings"
 )
 
 func init() { rootCommand.AddCommand(newSettingsCommand()) }
@@ -16,7 +16,7 @@ func init() { rootCommand.AddCommand(newSettingsCommand()) }
 func newSettingsCommand() *cobra.Command {
 	var model string
 	show := addOperatorAction(&cobra.Command{Use: "show", Short: "Show the effective settings and their source", Args: cobra.NoArgs},
-		callTimeout, func(ctx context.Context, console operator.Console, _ []string) error {
+		callTimeout, func(ctx context.Context, console adminclient.Console, _ []string) error {
 			return console.PrintSettings(ctx)
 		})
 	set := addOperatorAction(&cobra.Command{
@@ -27,7 +27,7 @@ func newSettingsCommand() *cobra.Command {
 		Example:           "  lengthwise settings set max_wait=5s max_slowdown=2.5",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: completeAssignment,
-	}, callTimeout, func(ctx context.Context, console operator.Console, assignments []string) error {
+	}, callTimeout, func(ctx context.Context, console adminclient.Console, assignments []string) error {
 		return console.SetSettings(ctx, model, assignments)
 	})
 	reset := addOperatorAction(&cobra.Command{
@@ -35,7 +35,7 @@ func newSettingsCommand() *cobra.Command {
 		Short:     "Return to the configuration file's values",
 		Args:      cobra.MinimumNArgs(1),
 		ValidArgs: append(config.ListLiveSchedulerKeys(), settings.ResetScheduler, settings.ResetServers),
-	}, callTimeout, func(ctx context.Context, console operator.Console, keys []string) error {
+	}, callTimeout, func(ctx context.Context, console adminclient.Console, keys []string) error {
 		return console.ResetSettings(ctx, model, keys)
 	})
 	for _, command := range []*cobra.Command{set, reset} {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lengthwise/internal/simserver"
+	"lengthwise/internal/tools/simserver"
 )
 
 func init() { rootCommand.AddCommand(newSimServerCommand()) }

@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"lengthwise/internal/predictor"
-	"lengthwise/internal/report"
-	"lengthwise/internal/scheduler"
-	"lengthwise/internal/simulator"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/scheduling/predictor"
+	"lengthwise/internal/scheduling/scheduler"
+	"lengthwise/internal/tools/report"
+	"lengthwise/internal/tools/simulator"
+	"lengthwise/internal/tools/workload"
 )
 
 func init() { rootCommand.AddCommand(newSimulateCommand()) }

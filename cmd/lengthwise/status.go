@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lengthwise/internal/operator"
+	"lengthwise/internal/admin/adminclient"
 )
 
 func init() { rootCommand.AddCommand(newStatusCommand()) }
@@ -17,7 +17,7 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.MaximumNArgs(1),
 	}
 	requireHealthy := command.Flags().Bool("check", false, "exit with status 1 unless every replica, shard and server is available")
-	return addOperatorAction(command, callTimeout, func(ctx context.Context, console operator.Console, arguments []string) error {
+	return addOperatorAction(command, callTimeout, func(ctx context.Context, console adminclient.Console, arguments []string) error {
 		if len(arguments) == 1 {
 			return console.PrintTimeline(ctx, arguments[0])
 		}

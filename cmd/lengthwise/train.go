@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/training"
+	"lengthwise/internal/tools/training"
 )
 
 func init() { rootCommand.AddCommand(newTrainCommand()) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lengthwise/internal/version"
+	"lengthwise/internal/base/version"
 )
 
 func init() {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 // workloadFlags holds the flags that select a workload.

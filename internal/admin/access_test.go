@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lengthwise/internal/settings"
+	"lengthwise/internal/config/settings"
 )
 
 func serveTestCall(secret string, call *http.Request) *httptest.ResponseRecorder {

@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"time"
 
+	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/config"
-	"lengthwise/internal/replication"
+	"lengthwise/internal/config/settings"
 	"lengthwise/internal/request"
-	"lengthwise/internal/settings"
 )
 
 const (

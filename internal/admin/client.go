@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"lengthwise/internal/settings"
+	"lengthwise/internal/config/settings"
 )
 
 // pollInterval separates the calls of a Client that waits for a change to complete.

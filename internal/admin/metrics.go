@@ -6,9 +6,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"lengthwise/internal/cell"
-	"lengthwise/internal/transport"
-	"lengthwise/internal/upstream"
+	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/engine"
+	"lengthwise/internal/scheduling/cell"
 )
 
 func (server *Server) registerCollectors() {
@@ -113,7 +113,7 @@ func (writer metricWriter) writePeers(peers []transport.PeerStatus) {
 func (writer metricWriter) writePool(pool Pool) {
 	writer.writeGauge("max_wait_seconds", "The pool's max_wait.", pool.Scheduler.MaxWait.Seconds())
 	writer.writeGauge("discovery_failing", "1 if servers_file or servers_dns cannot be read.", convertToNumber(pool.IsDiscoveryFailing))
-	writer.writeGauge("continuation_enabled", "0 if the pool can neither preempt nor continue a reply.", convertToNumber(pool.Upstream.Continuation != upstream.ContinuationNone))
+	writer.writeGauge("continuation_enabled", "0 if the pool can neither preempt nor continue a reply.", convertToNumber(pool.Upstream.Continuation != engine.ContinuationNone))
 	writer.writeGauge("upstream_streams", "Attempts that this replica runs.", float64(pool.Upstream.StreamCount))
 	writer.writeGauge("upstream_token_interval_seconds", "Observed mean time per token.", pool.Upstream.TokenInterval.Seconds())
 	writer.writeCounter("upstream_dials_total", "Connections opened to servers.", float64(pool.Upstream.DialCount))

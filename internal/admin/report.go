@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/telemetry"
-	"lengthwise/internal/transport"
 )
 
 const (

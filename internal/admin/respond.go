@@ -8,9 +8,9 @@ import (
 	"io"
 	"net/http"
 
-	"lengthwise/internal/replication"
+	"lengthwise/internal/cluster/replication"
+	"lengthwise/internal/config/settings"
 	"lengthwise/internal/request"
-	"lengthwise/internal/settings"
 )
 
 // Error is a failed call. It is sent as {"error": {"message": ...}}.

@@ -16,14 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"lengthwise/internal/api"
-	"lengthwise/internal/cell"
+	"lengthwise/internal/cluster/replication"
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/config/settings"
+	"lengthwise/internal/engine"
 	"lengthwise/internal/executor"
-	"lengthwise/internal/replication"
-	"lengthwise/internal/settings"
-	"lengthwise/internal/store"
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/telemetry"
-	"lengthwise/internal/transport"
-	"lengthwise/internal/upstream"
 )
 
 const (
@@ -75,7 +75,7 @@ type Pool struct {
 	cell.Pool
 	// Source is the pool without the live settings.
 	Source             settings.Pool
-	Upstream           upstream.Status
+	Upstream           engine.Status
 	IsDiscoveryFailing bool
 }
 

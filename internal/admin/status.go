@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"lengthwise/internal/cell"
-	"lengthwise/internal/scheduler"
+	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/scheduler"
 	"lengthwise/internal/telemetry"
 )
 

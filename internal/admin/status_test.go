@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lengthwise/internal/cell"
-	"lengthwise/internal/transport"
+	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/scheduling/cell"
 )
 
 func newMemberReport(name string, shards []ShardStatus, cells ...cell.CellStatus) memberReport {

@@ -1,7 +1,7 @@
 package admin
 
 import (
-	"lengthwise/internal/cell"
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/telemetry"
 )
 

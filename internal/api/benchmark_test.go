@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/nonblocking"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/base/nonblocking"
+	"lengthwise/internal/testing/testutil"
 )
 
 const (

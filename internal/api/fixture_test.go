@@ -13,10 +13,10 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/memnet"
-	"lengthwise/internal/nonblocking"
-	"lengthwise/internal/predictor"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/base/nonblocking"
+	"lengthwise/internal/scheduling/predictor"
+	"lengthwise/internal/testing/memnet"
+	"lengthwise/internal/testing/testutil"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lengthwise/internal/api/eventstream"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
 )
 
 func FuzzParseHeaders(f *testing.F) {

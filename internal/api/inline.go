@@ -4,7 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 
-	"lengthwise/internal/nonblocking"
+	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/request"
 )
 

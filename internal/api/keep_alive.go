@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lengthwise/internal/timing"
+	"lengthwise/internal/base/timing"
 )
 
 // idlePartitionCount divides the streams, so that the keep-alives of paused ones are not sent in one burst.

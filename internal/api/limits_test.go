@@ -14,7 +14,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
 )
 
 func formatRawPost(protocol string, contentLength int, body string) string {

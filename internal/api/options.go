@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"time"
 
-	"lengthwise/internal/descriptor"
-	"lengthwise/internal/predictor"
+	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/predictor"
 )
 
 // Backend stores and runs requests. Its errors are those of package request;

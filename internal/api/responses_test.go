@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lengthwise/internal/request"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
 )
 
 func TestBackgroundResponseLifecycle(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"lengthwise/internal/nonblocking"
+	"lengthwise/internal/base/nonblocking"
 )
 
 // Server is one replica's client API.

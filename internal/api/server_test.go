@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"lengthwise/internal/request"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
 )
 
 func TestNonStreamingCallsReturnResult(t *testing.T) {

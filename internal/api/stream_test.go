@@ -14,7 +14,7 @@ import (
 
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/request"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
 )
 
 var streamingBodies = map[string]string{

@@ -41,72 +41,13 @@ type Replica struct {
 	Admin  string `yaml:"admin"`
 }
 
-// Pool is the set of generation servers of one model.
-type Pool struct {
-	Model string `yaml:"model"`
-	// Slots is the number of concurrent generations of each server that does not set its own.
-	Slots int `yaml:"slots,omitempty"`
-	// Continuation is auto, prefill or none.
-	Continuation string   `yaml:"continuation,omitempty"`
-	Servers      []Server `yaml:"servers,omitempty"`
-	// ServersFile names a file that lists more servers. See DiscoverServers.
-	ServersFile string `yaml:"servers_file,omitempty"`
-	// ServersDNS is a URL whose host name resolves to more servers. See DiscoverServers.
-	ServersDNS string `yaml:"servers_dns,omitempty"`
-	// APIKeyEnv names the environment variable that holds the servers' bearer key.
-	APIKeyEnv         string        `yaml:"api_key_env,omitempty"`
-	TLS               UpstreamTLS   `yaml:"tls,omitempty"`
-	FirstTokenTimeout time.Duration `yaml:"first_token_timeout,omitempty"`
-	StallTimeout      time.Duration `yaml:"stall_timeout,omitempty"`
-	MaxAttempts       int           `yaml:"max_attempts,omitempty"`
-	// Scheduler overrides the top-level section. After parsing it holds the pool's effective settings.
-	Scheduler Scheduler `yaml:"scheduler,omitempty"`
-}
-
-// Server is a generation server, written as a URL or as {url, slots}.
-// After parsing, URL is normalized and Slots is positive.
-type Server struct {
-	URL   string `yaml:"url"`
-	Slots int    `yaml:"slots,omitempty"`
-}
-
-// Retention sets how long a request is remembered after it ends.
-type Retention struct {
-	Results time.Duration `yaml:"results,omitempty"`
-	Keys    time.Duration `yaml:"keys,omitempty"`
-}
-
-// Streams configures token delivery to clients.
-type Streams struct {
-	KeepAlive    time.Duration `yaml:"keep_alive,omitempty"`
-	AbandonAfter time.Duration `yaml:"abandon_after,omitempty"`
-	// Coalescing is CoalescingAuto, CoalescingAlways or CoalescingNever.
-	Coalescing string `yaml:"coalescing,omitempty"`
-}
-
-// Values of Streams.Coalescing.
-const (
-	CoalescingAuto   = "auto"
-	CoalescingAlways = "always"
-	CoalescingNever  = "never"
-)
-
-// Limits bounds the resources of one replica.
-type Limits struct {
-	MaxBodyBytes     ByteSize `yaml:"max_body_bytes,omitempty"`
-	MaxOutputBytes   ByteSize `yaml:"max_output_bytes,omitempty"`
-	MaxConnections   int      `yaml:"max_connections,omitempty"`
-	MaxBufferedBytes ByteSize `yaml:"max_buffered_bytes,omitempty"`
-	MinFreeDisk      ByteSize `yaml:"min_free_disk,omitempty"`
-}
-
 func newDefaultConfig() *Config {
 	return &Config{
 		ShardCount:    20,
 		Scheduler:     newDefaultScheduler(),
-		Retention:     Retention{Results: time.Hour, Keys: 24 * time.Hour},
-		Streams:       Streams{AbandonAfter: 30 * time.Second, Coalescing: CoalescingAuto},
-		Limits:        Limits{MaxBodyBytes: 8 << 20},
+		Retention:     newDefaultRetention(),
+		Streams:       newDefaultStreams(),
+		Limits:        newDefaultLimits(),
 		ShutdownGrace: 5 * time.Second,
 	}
 }

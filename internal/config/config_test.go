@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
 )
 
 const minimalFile = `replicas:

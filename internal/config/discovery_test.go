@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
 )
 
 func TestNormalizeServerURL(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
 )
 
 func TestLoadSecretsParsesAPIKeys(t *testing.T) {

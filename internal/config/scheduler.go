@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"lengthwise/internal/predictor"
-	"lengthwise/internal/scheduler"
+	"lengthwise/internal/scheduling/predictor"
+	"lengthwise/internal/scheduling/scheduler"
 )
 
 // Scheduler selects a pool's scheduling policy, length predictor and bounds.

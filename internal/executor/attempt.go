@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
-	"lengthwise/internal/upstream"
 )
 
 var errPreempted = errors.New("preempted")
@@ -28,7 +28,7 @@ func (job *job) runAttempt() error {
 	if job.ctx.Err() != nil {
 		return nil
 	}
-	if errors.Is(outcome.Err, upstream.ErrUnresponsive) && job.GetTokenCount() == 0 {
+	if errors.Is(outcome.Err, engine.ErrUnresponsive) && job.GetTokenCount() == 0 {
 		return job.finish(&request.Result{Failure: newUnresponsiveFailure(job.view.Spec.Model, outcome.Err)}, outcome.Reason)
 	}
 	job.attemptError = cmp.Or(outcome.Err, errPreempted)
@@ -37,14 +37,14 @@ func (job *job) runAttempt() error {
 	job.mutex.Lock()
 	job.isPreemptRequested = false
 	job.mutex.Unlock()
-	if errors.Is(outcome.Err, upstream.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
+	if errors.Is(outcome.Err, engine.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
 		job.relocationCount++
 		return job.commitStop(request.StopReason_SERVER_BUSY, false)
 	}
 	return job.commitStop(outcome.Reason, outcome.Unreached || outcome.Reason == request.StopReason_SERVER_BUSY)
 }
 
-func (job *job) generate() upstream.Outcome {
+func (job *job) generate() engine.Outcome {
 	ctx, stop := context.WithCancel(job.ctx)
 	defer stop()
 	job.mutex.Lock()
@@ -55,7 +55,7 @@ func (job *job) generate() upstream.Outcome {
 	job.mutex.Unlock()
 	descriptors := job.leader.service.options.Descriptors
 	if descriptors.Acquire(ctx) != nil {
-		return upstream.Outcome{Reason: request.StopReason_PREEMPTED}
+		return engine.Outcome{Reason: request.StopReason_PREEMPTED}
 	}
 	defer descriptors.Release()
 	view := job.view
@@ -63,7 +63,7 @@ func (job *job) generate() upstream.Outcome {
 	if view.FirstTokenTime == 0 {
 		remainingWait = job.getMaxWait() - job.leader.proposer.measureSince(view.AcceptClock)
 	}
-	return job.pool.Upstream.Generate(ctx, upstream.Attempt{
+	return job.pool.Upstream.Generate(ctx, engine.Attempt{
 		ID:                    job.id,
 		Number:                int(view.AttemptCount),
 		Server:                view.GetLastAttempt().Server,
@@ -105,7 +105,7 @@ type attemptSink struct {
 	isFirstOutput bool
 }
 
-// Append implements upstream.Sink.
+// Append implements engine.Sink.
 func (sink *attemptSink) Append(events request.Output, tokenCount int, pinned bool) bool {
 	job := sink.job
 	if pinned && !job.isPinned.Load() && !job.pin() {

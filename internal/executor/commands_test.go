@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
-	"lengthwise/internal/store"
-	"lengthwise/internal/transport"
 )
 
 // Each peer call has its own goroutine, so a command can run after its own repetition.

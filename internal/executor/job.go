@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lengthwise/internal/cell"
+	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/request"
-	"lengthwise/internal/store"
+	"lengthwise/internal/scheduling/cell"
 )
 
 // restartGracePeriod extends max_wait for a request whose server failed before the first token.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lengthwise/internal/cell"
+	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/request"
-	"lengthwise/internal/store"
+	"lengthwise/internal/scheduling/cell"
 )
 
 var errLeadershipLost = errors.New("shard leadership lost")

@@ -3,9 +3,9 @@ package executor
 import (
 	"sync"
 
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
-	"lengthwise/internal/store"
-	"lengthwise/internal/transport"
 )
 
 // reportsPerGracePeriod is the number of reader reports that a request must miss to be abandoned.

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
-	"lengthwise/internal/timing"
-	"lengthwise/internal/transport"
 )
 
 const (

@@ -17,13 +17,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lengthwise/internal/cell"
-	"lengthwise/internal/descriptor"
-	"lengthwise/internal/replication"
+	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/cluster/replication"
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
-	"lengthwise/internal/store"
-	"lengthwise/internal/transport"
-	"lengthwise/internal/upstream"
+	"lengthwise/internal/scheduling/cell"
 )
 
 const (
@@ -40,7 +40,7 @@ const clockStepsPerRetention = 60
 
 // Pool is what the executor needs to run one model's requests.
 type Pool struct {
-	Upstream *upstream.Pool
+	Upstream *engine.Pool
 	// MaxWait bounds the time from acceptance to the start.
 	MaxWait time.Duration
 	// MaxAttempts bounds the attempts that end in a server failure.

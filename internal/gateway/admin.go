@@ -6,10 +6,10 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/admin/dashboard"
+	"lengthwise/internal/base/version"
+	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/request"
-	"lengthwise/internal/store"
 	"lengthwise/internal/telemetry"
-	"lengthwise/internal/version"
 )
 
 func (replica *replica) startTelemetry() error {

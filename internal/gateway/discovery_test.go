@@ -17,7 +17,7 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/config"
-	"lengthwise/internal/memnet"
+	"lengthwise/internal/testing/memnet"
 )
 
 const discoveryConfig = `

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"lengthwise/internal/transport"
+	"lengthwise/internal/cluster/transport"
 )
 
 const drainPollInterval = 10 * time.Millisecond

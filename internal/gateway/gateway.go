@@ -13,12 +13,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/cluster/replication"
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/config"
-	"lengthwise/internal/database"
-	"lengthwise/internal/descriptor"
-	"lengthwise/internal/replication"
-	"lengthwise/internal/store"
-	"lengthwise/internal/transport"
 )
 
 // Options configures a replica. Config, Name and DataDirectory are required.

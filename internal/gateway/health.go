@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/admin"
-	"lengthwise/internal/timing"
+	"lengthwise/internal/base/timing"
 )
 
 const (

@@ -1,6 +1,6 @@
 package gateway
 
-import "lengthwise/internal/transport"
+import "lengthwise/internal/cluster/transport"
 
 // The kinds of the messages between the gateways of two replicas.
 const (

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/config"
+	"lengthwise/internal/engine"
 	"lengthwise/internal/executor"
-	"lengthwise/internal/learner"
-	"lengthwise/internal/predictor"
-	"lengthwise/internal/store"
-	"lengthwise/internal/upstream"
+	"lengthwise/internal/scheduling/learner"
+	"lengthwise/internal/scheduling/predictor"
 )
 
 // poolSet holds the per-model components. The set of models is fixed for the life of the process.
@@ -22,7 +22,7 @@ type poolSet struct {
 
 type pool struct {
 	config    *config.Pool
-	upstream  *upstream.Pool
+	upstream  *engine.Pool
 	predictor *predictor.Predictor
 	learner   *learner.Learner
 
@@ -64,7 +64,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		Logger:    replica.options.Logger,
 	})
 	replica.addCleanup(opened.learner.Close)
-	opened.upstream = upstream.NewPool(upstream.Options{
+	opened.upstream = engine.NewPool(engine.Options{
 		Model:             poolConfig.Model,
 		Continuation:      poolConfig.Continuation,
 		DefersProbe:       true,

@@ -12,13 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lengthwise/internal/api"
-	"lengthwise/internal/cell"
+	"lengthwise/internal/cluster/replication"
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
-	"lengthwise/internal/replication"
-	"lengthwise/internal/store"
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/telemetry"
-	"lengthwise/internal/transport"
 )
 
 // replica holds the components of a running replica.

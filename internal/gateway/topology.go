@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"lengthwise/internal/admin"
-	"lengthwise/internal/cell"
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/config"
+	"lengthwise/internal/config/settings"
 	"lengthwise/internal/executor"
-	"lengthwise/internal/settings"
-	"lengthwise/internal/timing"
+	"lengthwise/internal/scheduling/cell"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"time"
 
-	"lengthwise/internal/timing"
-	"lengthwise/internal/upstream"
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/engine"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 
 type verdictMessage struct {
 	Model string `json:"model"`
-	upstream.Verdict
+	engine.Verdict
 }
 
 // startVerdictExchange makes one probe serve all replicas, so that a restart sends none to full servers.
@@ -52,7 +52,7 @@ func (replica *replica) requestVerdicts() {
 
 func (replica *replica) sendVerdict(peer string, model []byte) {
 	// For an unknown model the answer makes the peer probe.
-	message, hasVerdict := verdictMessage{Model: string(model), Verdict: upstream.Verdict{Age: upstream.MaxVerdictAge}}, true
+	message, hasVerdict := verdictMessage{Model: string(model), Verdict: engine.Verdict{Age: engine.MaxVerdictAge}}, true
 	if pool := replica.pools.byModel[message.Model]; pool != nil {
 		message.Verdict, hasVerdict = pool.upstream.GetVerdict()
 	}

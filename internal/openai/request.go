@@ -9,8 +9,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/predictor"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/predictor"
 )
 
 // Limits on request parameters.

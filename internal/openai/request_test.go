@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"lengthwise/internal/predictor"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/predictor"
 )
 
 // buildChatBody takes further top-level fields, each with a leading comma.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lengthwise/internal/predictor"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/predictor"
 )
 
 const lengthClassCount = 3

@@ -16,8 +16,8 @@ import (
 	"go.opentelemetry.io/otel/sdk/trace/tracetest"
 
 	"lengthwise/internal/api"
-	"lengthwise/internal/predictor"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/predictor"
 )
 
 func newTestRecorder(t testing.TB, options Options) (*Recorder, *prometheus.Registry) {

@@ -14,8 +14,8 @@ import (
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
+	"lengthwise/internal/base/version"
 	"lengthwise/internal/request"
-	"lengthwise/internal/version"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
 )
 
 // createArchive returns a .tar.zst of the files under the given paths, which are relative to directory.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/simtext"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simtext"
 )
 
 // chatRequest describes a streaming chat completion.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"testing"
 
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
 )
 
 var curlPattern = regexp.MustCompile(`^curl .*(http://([^/]+)\S+) .* -d '(.*)'$`)

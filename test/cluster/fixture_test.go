@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/devcluster/devclustertest"
 	"lengthwise/internal/request"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/devclustertest"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
 )
 
 var updateFormatFixture = flag.Bool("update-format-fixture", false, "rewrite "+currentFormatFixture+" with the current binary")

@@ -3,9 +3,9 @@ package cluster
 import (
 	"testing"
 
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 )
 
 func TestStreamSurvivesKilledShardLeaderOnSameConnection(t *testing.T) {

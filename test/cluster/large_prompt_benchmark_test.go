@@ -20,8 +20,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/devcluster/devclustertest"
+	"lengthwise/internal/testing/devclustertest"
+	"lengthwise/internal/tools/devcluster"
 )
 
 const (

@@ -16,12 +16,12 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/bench"
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/devcluster/devclustertest"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/testing/devclustertest"
+	"lengthwise/internal/tools/bench"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 // fixture is what a script knows about its cluster.

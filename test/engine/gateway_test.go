@@ -15,8 +15,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/devcluster/devclustertest"
+	"lengthwise/internal/testing/devclustertest"
+	"lengthwise/internal/tools/devcluster"
 )
 
 type requestStatus struct {

@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"lengthwise/internal/engine"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
-	"lengthwise/internal/upstream"
 )
 
 // reply is a Sink that carries one request across attempts.
 type reply struct {
-	upstream.Attempt
+	engine.Attempt
 	result *request.Result
 	// afterAppend returns false to preempt the attempt.
 	afterAppend func(*reply) bool
@@ -29,7 +29,7 @@ func (reply *reply) Append(events request.Output, tokenCount int, _ bool) bool {
 func (reply *reply) getText() string { return openai.ExtractText(reply.Output) }
 
 // generateReply runs attempts until one finishes. It restarts a server that the test has killed.
-func generateReply(t *testing.T, pool *upstream.Pool, server *llamaServer, body requestBody, afterAppend func(*reply) bool) *reply {
+func generateReply(t *testing.T, pool *engine.Pool, server *llamaServer, body requestBody, afterAppend func(*reply) bool) *reply {
 	t.Helper()
 	endpoint := request.Endpoint_CHAT
 	if body.Prompt != "" {
@@ -39,7 +39,7 @@ func generateReply(t *testing.T, pool *upstream.Pool, server *llamaServer, body 
 	if err != nil {
 		t.Fatal(err)
 	}
-	reply := &reply{Attempt: upstream.Attempt{Server: server.url, Spec: parsed.BuildSpec("test")}, afterAppend: afterAppend}
+	reply := &reply{Attempt: engine.Attempt{Server: server.url, Spec: parsed.BuildSpec("test")}, afterAppend: afterAppend}
 	for reply.result == nil {
 		reply.Number++
 		outcome := pool.Generate(t.Context(), reply.Attempt, reply)
@@ -53,10 +53,10 @@ func generateReply(t *testing.T, pool *upstream.Pool, server *llamaServer, body 
 	return reply
 }
 
-func startPool(t *testing.T) (*upstream.Pool, *llamaServer) {
+func startPool(t *testing.T) (*engine.Pool, *llamaServer) {
 	// These tests compare text. On a busy machine the adaptive timeouts would report the engine as stalled.
-	options := upstream.Options{Model: modelName, FirstTokenTimeout: time.Minute, StallTimeout: time.Minute}
-	server, pool := startLlamaServer(t), upstream.NewPool(options)
+	options := engine.Options{Model: modelName, FirstTokenTimeout: time.Minute, StallTimeout: time.Minute}
+	server, pool := startLlamaServer(t), engine.NewPool(options)
 	t.Cleanup(pool.Close)
 	pool.SetServers([]string{server.url})
 	return pool, server
@@ -88,8 +88,8 @@ func TestPreemptionAfterEveryEventPreservesReply(t *testing.T) {
 			}
 		})
 	}
-	if actual := pool.GetStatus().Continuation; actual != upstream.ContinuationPrefill {
-		t.Errorf("probe: expected %q, actual %q", upstream.ContinuationPrefill, actual)
+	if actual := pool.GetStatus().Continuation; actual != engine.ContinuationPrefill {
+		t.Errorf("probe: expected %q, actual %q", engine.ContinuationPrefill, actual)
 	}
 }
 

@@ -5,7 +5,7 @@ package faults
 import (
 	"time"
 
-	"lengthwise/internal/devcluster"
+	"lengthwise/internal/tools/devcluster"
 )
 
 // The faults in this file begin while the cluster still recovers from the previous step.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lengthwise/internal/devcluster"
+	"lengthwise/internal/tools/devcluster"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/simserver"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 )
 
 // The longest stall of a stream that has a slot.

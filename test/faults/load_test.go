@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/bench"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/history"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/tools/bench"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/workload"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/devcluster"
+	"lengthwise/internal/tools/devcluster"
 )
 
 const namespaceVariable = "LENGTHWISE_FAULTS_IN_NAMESPACE"

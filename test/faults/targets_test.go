@@ -8,9 +8,9 @@ import (
 	"os"
 	"slices"
 
-	"lengthwise/internal/devcluster"
 	"lengthwise/internal/request"
-	"lengthwise/internal/simserver"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 )
 
 // gatewaySet is the target of a fault.

@@ -12,9 +12,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"lengthwise/internal/checker"
-	"lengthwise/internal/history"
-	"lengthwise/internal/report"
+	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/report"
 )
 
 const maxReportedErrorCount = 10

@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/bench"
-	"lengthwise/internal/checker"
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/devcluster/devclustertest"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/testing/devclustertest"
+	"lengthwise/internal/tools/bench"
+	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 const (

@@ -13,7 +13,7 @@ var idBeforeCommit = []patch{
 		job.leader.state.ApplyUncommitted(record, func() { job.leader.proposer.addRecord(record, job.reader) })
 		onAccepted()
 		onAccepted = func() {}`),
-	{path: "internal/store/mutant.go", replacement: `package store
+	{path: "internal/cluster/store/mutant.go", replacement: `package store
 		import ("sync"; "time"; "lengthwise/internal/request")
 		var proposalOrder sync.Mutex
 		func (shard *Shard) ApplyUncommitted(record *request.Record, propose func()) {
@@ -58,15 +58,15 @@ var noDeduplication = []patch{
 var staleAttempts = []patch{
 	{"internal/executor/attempt.go", `job.pool.Upstream.Generate(`, `job.generateWithoutStopping(`},
 	{path: "internal/executor/mutant.go", replacement: `package executor
-		import ("context"; "lengthwise/internal/request"; "lengthwise/internal/upstream")
-		func (job *job) generateWithoutStopping(ctx context.Context, attempt upstream.Attempt, sink upstream.Sink) upstream.Outcome {
-			outcomes := make(chan upstream.Outcome, 1)
+		import ("context"; "lengthwise/internal/request"; "lengthwise/internal/engine")
+		func (job *job) generateWithoutStopping(ctx context.Context, attempt engine.Attempt, sink engine.Sink) engine.Outcome {
+			outcomes := make(chan engine.Outcome, 1)
 			go func() { outcomes <- job.pool.Upstream.Generate(job.ctx, attempt, sink) }()
 			select {
 			case outcome := <-outcomes:
 				return outcome
 			case <-ctx.Done():
-				return upstream.Outcome{Reason: request.StopReason_PREEMPTED}
+				return engine.Outcome{Reason: request.StopReason_PREEMPTED}
 			}
 		}`},
 }

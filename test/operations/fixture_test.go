@@ -17,11 +17,11 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/devcluster/devclustertest"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/simtext"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/devclustertest"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/simtext"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"lengthwise/internal/bench"
-	"lengthwise/internal/checker"
-	"lengthwise/internal/history"
-	"lengthwise/internal/testutil"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/bench"
+	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/workload"
 )
 
 const arrivalsPerSecond = 12

@@ -15,8 +15,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
 )
 
 const monitoringDirectory = "../../deploy/monitoring"

@@ -7,9 +7,9 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 )
 
 func TestReplicaCommandsUnderLoad(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/history"
-	"lengthwise/internal/testutil"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/workload"
 )
 
 var (

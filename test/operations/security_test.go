@@ -14,9 +14,9 @@ import (
 	"testing"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 )
 
 func (f fixture) restartGateway(gateway *devcluster.Gateway, environment ...string) {

@@ -10,8 +10,8 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
 )
 
 func (f fixture) waitForNewAttempts(server *devcluster.Server) {

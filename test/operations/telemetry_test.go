@@ -12,9 +12,9 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/config"
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 )
 
 // startServer runs a simulated server in this process, which passes each request to observe first.

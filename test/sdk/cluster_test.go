@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/devcluster"
 	"lengthwise/internal/request"
-	"lengthwise/internal/simtext"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simtext"
 )
 
 const (

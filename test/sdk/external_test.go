@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lengthwise/internal/simtext"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/simtext"
 )
 
 func getSDKDirectory(t *testing.T) string {

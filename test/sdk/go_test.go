@@ -15,9 +15,9 @@ import (
 	"github.com/openai/openai-go/v3/responses"
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/devcluster"
-	"lengthwise/internal/simtext"
-	"lengthwise/internal/testutil"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simtext"
 )
 
 var (

@@ -6,9 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lengthwise/internal/history"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 // startBurst sends requestCount requests, a millisecond apart.

@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/checker"
+	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/config"
-	"lengthwise/internal/descriptor"
-	"lengthwise/internal/history"
-	"lengthwise/internal/memnet"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/testing/memnet"
+	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"lengthwise/internal/cell"
+	"lengthwise/internal/scheduling/cell"
 )
 
 const (

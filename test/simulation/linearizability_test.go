@@ -13,7 +13,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/simtext"
+	"lengthwise/internal/tools/simtext"
 )
 
 const (

@@ -3,10 +3,10 @@ package simulation
 import (
 	"time"
 
-	"lengthwise/internal/bench"
-	"lengthwise/internal/history"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/tools/bench"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 // maxLoadedSlotCount bounds the CPU time of a scenario with many servers.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"lengthwise/internal/memnet"
+	"lengthwise/internal/testing/memnet"
 )
 
 // partition blocks the traffic from sources to destinations, and back unless isOneWay.

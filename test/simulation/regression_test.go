@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/descriptor"
+	"lengthwise/internal/base/descriptor"
 )
 
 // runScript calls script on an idle cluster of three replicas and one shard.

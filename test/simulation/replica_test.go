@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/cluster/replication"
+	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/config"
 	"lengthwise/internal/gateway"
-	"lengthwise/internal/replication"
-	"lengthwise/internal/store"
 )
 
 // replica is one gateway host. At most one fault at a time operates on it.

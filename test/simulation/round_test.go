@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"lengthwise/internal/checker"
+	"lengthwise/internal/tools/checker"
 )
 
 // targetRule selects the replica of a fault at the time of its injection.

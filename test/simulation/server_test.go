@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lengthwise/internal/simserver"
+	"lengthwise/internal/tools/simserver"
 )
 
 // server is one generation server host. At most one fault at a time operates on it.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/simtext"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/simtext"
 )
 
 // runConfiguredScript calls configure before, and script after, the start of three replicas and serverCount servers.

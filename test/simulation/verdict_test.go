@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"lengthwise/internal/cell"
-	"lengthwise/internal/checker"
-	"lengthwise/internal/history"
-	"lengthwise/internal/simserver"
-	"lengthwise/internal/workload"
+	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 // checkAfterRepair runs every check that follows the last round, and stops the cluster.

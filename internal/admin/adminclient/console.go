@@ -1,0 +1,50 @@
+// Package adminclient implements the operator commands: each calls the admin API
+// and prints the result as text or JSON.
+package adminclient
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"lengthwise/internal/admin"
+)
+
+// Console runs commands against one replica.
+type Console struct {
+	Client *admin.Client
+	Output io.Writer
+	// JSON prints results as JSON instead of text.
+	JSON bool
+}
+
+// printResult prints result as JSON or with writeText, whose tab-separated columns it aligns.
+func printResult[Result any](console Console, result Result, writeText func(io.Writer, Result)) error {
+	if console.JSON {
+		encoder := json.NewEncoder(console.Output)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(result)
+	}
+	table := tabwriter.NewWriter(console.Output, 0, 0, 2, ' ', 0)
+	writeText(table, result)
+	return table.Flush()
+}
+
+func formatMilliseconds(milliseconds float64) string {
+	switch {
+	case milliseconds < 10:
+		return fmt.Sprintf("%.1fms", milliseconds)
+	case milliseconds < 1000:
+		return fmt.Sprintf("%.0fms", milliseconds)
+	default:
+		return fmt.Sprintf("%.1fs", milliseconds/1000)
+	}
+}
+
+func formatBytes(byteCount uint64) string {
+	if byteCount < 1<<30 {
+		return fmt.Sprintf("%.0fMiB", float64(byteCount)/(1<<20))
+	}
+	return fmt.Sprintf("%.1fGiB", float64(byteCount)/(1<<30))
+}

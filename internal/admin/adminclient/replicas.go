@@ -1,0 +1,67 @@
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"lengthwise/internal/admin"
+)
+
+// ListReplicas prints the members and their health.
+func (console Console) ListReplicas(ctx context.Context) error {
+	status, err := console.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return printResult(console, status.Replicas, writeReplicas)
+}
+
+func writeReplicas(output io.Writer, replicas []admin.ReplicaHealth) {
+	fmt.Fprintln(output, "REPLICA\tPEER ADDRESS\tVERSION\tSHARDS\tSTREAMS\tDATA\tDISK FREE\tSTATE")
+	for _, replica := range replicas {
+		figures := "-\t-\t-\t-\t-"
+		if replica.Version != "" {
+			figures = fmt.Sprintf("%s\t%d\t%d\t%s\t%s",
+				replica.Version, replica.LedShardCount, replica.StreamCount, formatBytes(replica.DataBytes), formatBytes(replica.DiskFreeBytes))
+		}
+		state := strings.TrimSuffix(string(replica.State)+": "+replica.Reason, ": ")
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", replica.Name, replica.PeerAddress, figures, state)
+	}
+}
+
+// AddReplica waits until member votes in every shard, and prints the members.
+func (console Console) AddReplica(ctx context.Context, member admin.Member) error {
+	err := console.Client.AddReplica(ctx, member)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("replica %s has not caught up within --timeout; check that it runs at %s and that a majority is ready, "+
+			"then repeat this command, or revert it with `replica remove`", member.Name, member.PeerAddress)
+	}
+	if err != nil {
+		return err
+	}
+	return console.ListReplicas(ctx)
+}
+
+// RemoveReplica waits until the named member has left every shard. The name's letter case is ignored.
+func (console Console) RemoveReplica(ctx context.Context, name string) error {
+	status, err := console.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, replica := range status.Replicas {
+		if names = append(names, replica.Name); !strings.EqualFold(replica.Name, name) {
+			continue
+		}
+		if err := console.Client.RemoveReplica(ctx, replica.Name); err != nil {
+			return err
+		}
+		return printResult(console, replica.Member, func(output io.Writer, member admin.Member) {
+			fmt.Fprintf(output, "Removed replica %s. Stop it, delete its data directory and take it out of the configuration file.\n", member.Name)
+		})
+	}
+	return fmt.Errorf("replica %q is not a member, expected one of %s", name, strings.Join(names, ", "))
+}

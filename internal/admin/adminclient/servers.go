@@ -1,0 +1,104 @@
+package adminclient
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"lengthwise/internal/admin"
+	"lengthwise/internal/config/settings"
+	"lengthwise/internal/scheduling/cell"
+)
+
+// ServerRow is one line of `server list`.
+type ServerRow struct {
+	Model string `json:"model"`
+	cell.ServerStatus
+}
+
+// listServerRows returns the servers of model, or of every pool if model is empty.
+func listServerRows(status *admin.ClusterStatus, model string) []ServerRow {
+	rows := []ServerRow{}
+	for _, pool := range status.Pools {
+		if table := pool.Servers; model == "" || model == pool.Model {
+			for index, url := range table.URLs {
+				slots := cell.SlotCounts{Short: table.Short[index], Long: table.Long[index], Free: table.Free[index], Blocked: table.Blocked[index], Down: table.Down[index]}
+				rows = append(rows, ServerRow{pool.Model, cell.ServerStatus{URL: url, State: table.States[index], SlotCounts: slots}})
+			}
+		}
+	}
+	return rows
+}
+
+func writeServers(output io.Writer, rows []ServerRow) {
+	fmt.Fprintln(output, "MODEL\tSERVER\tSTATE\tSHORT\tLONG\tFREE\tBLOCKED\tDOWN")
+	for _, row := range rows {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\n", row.Model, row.URL, row.State, row.Short, row.Long, row.Free, row.Blocked, row.Down)
+	}
+}
+
+// ListServers prints the servers of model, or of every pool if model is empty.
+func (console Console) ListServers(ctx context.Context, model string) error {
+	status, err := console.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if model != "" && !slices.ContainsFunc(status.Pools, func(pool admin.PoolStatus) bool { return pool.Model == model }) {
+		return fmt.Errorf("unknown model %q", model)
+	}
+	return printResult(console, listServerRows(status, model), writeServers)
+}
+
+// AddServers adds servers or ends their drain, and prints them once a cell has taken them on. slots may be 0 for the default.
+func (console Console) AddServers(ctx context.Context, model string, urls []string, slots int) error {
+	rows, err := console.changeServers(ctx, settings.Change{Model: model, AddServers: urls, Slots: slots}, func(row ServerRow) bool {
+		return row.State == admin.ServerUnknown || row.State == cell.ServerDraining
+	})
+	if err != nil {
+		return err
+	}
+	return printResult(console, rows, writeServers)
+}
+
+// DrainServers stops new work for servers, and prints them once their last generation has ended.
+func (console Console) DrainServers(ctx context.Context, model string, urls []string) error {
+	rows, err := console.changeServers(ctx, settings.Change{Model: model, DrainServers: urls}, func(row ServerRow) bool {
+		return row.State != cell.ServerDraining || row.Short+row.Long > 0
+	})
+	if err != nil {
+		return err
+	}
+	return printResult(console, rows, writeServers)
+}
+
+// RemoveServers removes servers, and returns once their last generation has ended.
+func (console Console) RemoveServers(ctx context.Context, model string, urls []string) error {
+	if _, err := console.changeServers(ctx, settings.Change{Model: model, RemoveServers: urls}, func(ServerRow) bool { return true }); err != nil {
+		return err
+	}
+	return printResult(console, urls, func(output io.Writer, urls []string) {
+		for _, url := range urls {
+			fmt.Fprintf(output, "Removed server %s\n", url)
+		}
+	})
+}
+
+// changeServers stores change, waits until no server that it names is pending, and returns those servers.
+func (console Console) changeServers(ctx context.Context, change settings.Change, isPending func(ServerRow) bool) (rows []ServerRow, err error) {
+	urls, err := settings.NormalizeURLs(slices.Concat(change.AddServers, change.DrainServers, change.RemoveServers))
+	if err == nil {
+		_, err = console.Client.ChangeSettings(ctx, change)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, err = console.Client.WaitForStatus(ctx, func(status *admin.ClusterStatus) bool {
+		rows = slices.DeleteFunc(listServerRows(status, change.Model), func(row ServerRow) bool { return !slices.Contains(urls, row.URL) })
+		return !slices.ContainsFunc(rows, isPending) && !slices.ContainsFunc(status.Pools, func(pool admin.PoolStatus) bool { return pool.IsIncomplete })
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the change is stored and continues, see `server list`; waiting for it failed: %w", err)
+	}
+	return rows, nil
+}

@@ -1,0 +1,108 @@
+package adminclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"lengthwise/internal/admin"
+	"lengthwise/internal/scheduling/cell"
+)
+
+// PrintStatus prints the cluster's status. With requireHealthy it also fails if the cluster is degraded.
+func (console Console) PrintStatus(ctx context.Context, requireHealthy bool) error {
+	status, err := console.Client.GetStatus(ctx)
+	if err == nil {
+		err = printResult(console, status, writeStatus)
+	}
+	if err != nil || !requireHealthy {
+		return err
+	}
+	if problems := listProblems(status); len(problems) > 0 {
+		return fmt.Errorf("the cluster is degraded: %s", strings.Join(problems, "; "))
+	}
+	return nil
+}
+
+func listProblems(status *admin.ClusterStatus) (problems []string) {
+	var names []string
+	for _, replica := range status.Replicas {
+		if replica.State != admin.ReplicaReady {
+			names = append(names, replica.Name)
+		}
+	}
+	if len(names) > 0 {
+		problems = append(problems, fmt.Sprintf("%d of %d replicas not ready (%s)", len(names), len(status.Replicas), strings.Join(names, ", ")))
+	}
+	if status.LeaderlessShardCount > 0 {
+		problems = append(problems, fmt.Sprintf("%d of %d shards without a leader", status.LeaderlessShardCount, status.ShardCount))
+	}
+	for _, pool := range status.Pools {
+		unavailableCount := 0
+		for _, state := range pool.Servers.States {
+			if state == cell.ServerDown || state == cell.ServerEjected || state == admin.ServerUnknown {
+				unavailableCount++
+			}
+		}
+		if serverCount := len(pool.Servers.States); unavailableCount > 0 || serverCount == 0 {
+			problems = append(problems, fmt.Sprintf("%d of %d servers of %s available", serverCount-unavailableCount, serverCount, pool.Model))
+		}
+	}
+	return problems
+}
+
+func writeStatus(output io.Writer, status *admin.ClusterStatus) {
+	verdict := "healthy"
+	if problems := listProblems(status); len(problems) > 0 {
+		verdict = "degraded: " + strings.Join(problems, "; ")
+	}
+	fmt.Fprintf(output, "Cluster %s, seen from %s, is %s.\n\n", cmp.Or(status.ClusterID, "(not founded)"), status.Replica, verdict)
+	writeReplicas(output, status.Replicas)
+	for _, pool := range status.Pools {
+		writePool(output, pool)
+	}
+}
+
+func writePool(output io.Writer, pool admin.PoolStatus) {
+	slots, recent := pool.Slots, pool.LastMinute
+	fmt.Fprintf(output, "\nModel %s: %d servers, policy %s, max_wait %s, continuation %s\n",
+		pool.Model, len(pool.Servers.URLs), pool.Policy, formatMilliseconds(pool.MaxWait), pool.Continuation)
+	fmt.Fprintf(output, "Slots:\t%d short, %d long, %d free, %d blocked, %d down\n", slots.Short, slots.Long, slots.Free, slots.Blocked, slots.Down)
+	fmt.Fprintf(output, "Requests:\t%d running, %d queued, %d paused\n", pool.RunningCount, pool.QueuedCount, pool.PausedCount)
+	fmt.Fprintf(output, "Last minute:\t%d completed, %d failed, %d refused, %d unavailable\n\n",
+		recent.CompletedCount, recent.FailedCount, recent.RefusedCount, recent.UnavailableCount)
+	fmt.Fprintln(output, "LENGTH\tCOUNT\tFIRST TOKEN P50\tP99\tSLOT WAIT P99")
+	for _, class := range recent.Classes {
+		if class.FirstToken.Count == 0 {
+			fmt.Fprintf(output, "%s\t0\t-\t-\t-\n", class.Name)
+			continue
+		}
+		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%s\n", class.Name, class.FirstToken.Count,
+			formatMilliseconds(class.FirstToken.P50), formatMilliseconds(class.FirstToken.P99), formatMilliseconds(class.SlotWait.P99))
+	}
+}
+
+// PrintTimeline prints where one request spent its time.
+func (console Console) PrintTimeline(ctx context.Context, id string) error {
+	timeline, err := console.Client.GetTimeline(ctx, id)
+	if err != nil {
+		return err
+	}
+	return printResult(console, timeline, writeTimeline)
+}
+
+func writeTimeline(output io.Writer, timeline *admin.Timeline) {
+	fmt.Fprintf(output, "Request:\t%s (model %s, caller %s)\n", timeline.ID, timeline.Model, timeline.Caller)
+	fmt.Fprintf(output, "Status:\t%s\n", strings.TrimSuffix(timeline.Status+", "+cmp.Or(timeline.ErrorCode, timeline.FinishReason), ", "))
+	fmt.Fprintf(output, "Tokens:\t%d (predicted %d, 80%% within %d to %d)\n", timeline.TokenCount, timeline.Prediction.P50, timeline.Prediction.P10, timeline.Prediction.P90)
+	if timeline.FirstToken != nil {
+		fmt.Fprintf(output, "First token:\t%s after acceptance\n", formatMilliseconds(*timeline.FirstToken))
+	}
+	fmt.Fprintln(output, "\nSTART\tDURATION\tPHASE\tSERVER\tSTOP REASON")
+	for _, phase := range timeline.Phases {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", formatMilliseconds(phase.StartOffset), formatMilliseconds(phase.EndOffset-phase.StartOffset),
+			phase.Kind, cmp.Or(phase.Server, "-"), cmp.Or(phase.StopReason, "-"))
+	}
+}

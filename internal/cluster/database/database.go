@@ -1,0 +1,123 @@
+// Package database opens the Pebble databases of a replica with common
+// logging, file permissions and corruption reporting.
+package database
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"lengthwise/internal/base/descriptor"
+)
+
+// ErrCorrupt reports that a database's files are damaged. The replica then
+// discards its data and catches up from its peers.
+var ErrCorrupt = errors.New("data directory is corrupt")
+
+// formatVersion is fixed, so that a Pebble upgrade never changes the disk format by itself.
+const formatVersion = pebble.FormatTableFormatV6
+
+// Open opens or creates the database in directory, which only its owner can
+// read. It wraps ErrCorrupt if the files are damaged, and calls onCorruption
+// with such an error for damage that is found later.
+func Open(directory string, options *pebble.Options, logger *slog.Logger, onCorruption func(error)) (*pebble.DB, error) {
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	logger = logger.With("directory", directory)
+	// Pebble retries a failed flush without delay, for example while the disk is full.
+	throttle := rate.Sometimes{Interval: 5 * time.Second}
+	options.Logger = pebbleLogger{logger}
+	options.MaxOpenFiles = descriptor.NewBudget(0).GetDatabaseLimit()
+	options.FormatMajorVersion = formatVersion
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) {
+			throttle.Do(func() { logger.Error("database background operation failed", "error", err) })
+		},
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			onCorruption(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
+		},
+	}
+	if err := createDirectory(options.FS, directory); err != nil {
+		return nil, fmt.Errorf("create directory %s: %w", directory, err)
+	}
+	opened, err := pebble.Open(directory, options)
+	switch {
+	case err == nil:
+		return opened, nil
+	case isDamaged(err):
+		return nil, fmt.Errorf("open database %s: %w: %w", directory, ErrCorrupt, err)
+	case errors.Is(err, syscall.EAGAIN):
+		return nil, fmt.Errorf("open database %s: another process is using the directory: %w", directory, err)
+	default:
+		return nil, fmt.Errorf("open database %s: %w", directory, err)
+	}
+}
+
+// isDamaged distinguishes bad or missing content from an environment error,
+// such as a full disk or a held lock, for which discarding the data would be wrong.
+func isDamaged(err error) bool {
+	// Pebble does not mark all damage, such as an unparsable OPTIONS file, as corruption.
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) ||
+		!isSystemError && !strings.Contains(err.Error(), "lock held") && !strings.Contains(err.Error(), "format major version")
+}
+
+// createDirectory syncs the parent of each directory that it creates, so that
+// the path survives a power loss.
+func createDirectory(fileSystem vfs.FS, directory string) error {
+	parent := fileSystem.PathDir(directory)
+	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
+		return nil // Pebble reports any other error.
+	}
+	if err := errors.Join(createDirectory(fileSystem, parent), fileSystem.MkdirAll(directory, 0o700)); err != nil {
+		return err
+	}
+	handle, err := fileSystem.OpenDir(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// fatalError is the value with which Fatalf panics.
+type fatalError struct{ error }
+
+// CommitSynced commits batch durably. It returns the failure of the write or
+// sync, for which Pebble would end the process. The database can then only be closed.
+func CommitSynced(batch *pebble.Batch) (err error) {
+	defer func() {
+		switch recovered := recover().(type) {
+		case nil:
+		case fatalError:
+			err = recovered.error
+		default:
+			panic(recovered)
+		}
+	}()
+	return batch.Commit(pebble.Sync)
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (adapter pebbleLogger) Infof(format string, arguments ...any) {
+	adapter.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
+	adapter.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when it cannot tell whether a write is durable.
+func (adapter pebbleLogger) Fatalf(format string, arguments ...any) {
+	adapter.Errorf(format, arguments...)
+	panic(fatalError{fmt.Errorf(format, arguments...)})
+}

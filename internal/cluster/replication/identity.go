@@ -1,0 +1,57 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"lengthwise/internal/cluster/replication/schema"
+	"lengthwise/internal/cluster/transport"
+)
+
+func (n *Node) setIdentity(identity *schema.Identity) {
+	n.identity = identity
+	n.clusterID.Store(identity.ClusterId)
+}
+
+// adoptIdentity makes an empty replica part of a cluster.
+func (n *Node) adoptIdentity(identity *schema.Identity) {
+	n.setIdentity(identity)
+	n.queueReplicaRecord()
+	for _, s := range n.shards {
+		s.log.discardEntries(&schema.Base{Membership: identity.Founders})
+		s.queueShardRecord()
+	}
+	n.updatePeers()
+}
+
+// foundClusterIfAgreed founds a cluster on the first configured member once all
+// others have reported that they belong to none. They adopt the identity from
+// its report, so a founding that a crash interrupts continues or starts again.
+func (n *Node) foundClusterIfAgreed() {
+	founders := n.configured
+	if founders.Members[0].Name != n.options.Name || !n.haveAllReported(listNames(founders)) {
+		return
+	}
+	n.adoptIdentity(&schema.Identity{ClusterId: generateID(), Founders: founders})
+	n.options.Logger.Info("founded cluster", "members", listNames(founders))
+	for _, member := range founders.Members[1:] {
+		n.sendControlMessage(n.getPeer(member.Name), kindReport, transport.MustMarshal(n.buildReport()))
+	}
+}
+
+// checkCompatible refuses the report of a peer with a conflicting configuration.
+func (n *Node) checkCompatible(report *schema.Report) error {
+	if len(report.Shards) != len(n.shards) {
+		err := fmt.Errorf("%w: shard_count=%d, but the peer has %d", ErrIncompatible, len(n.shards), len(report.Shards))
+		if n.identity == nil && report.Identity != nil {
+			n.reportFailure(err)
+		}
+		return err
+	}
+	if n.identity == nil && report.Identity == nil {
+		if expected, actual := listNames(n.configured), listNames(report.Membership); !slices.Equal(expected, actual) {
+			return fmt.Errorf("peer is configured with replicas %q, expected %q: founding requires equal lists", actual, expected)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lengthwise/internal/cluster/replication/schema"
+	"lengthwise/internal/cluster/transport"
+)
+
+// logWrite is the output of one event loop iteration: records, and the
+// responses that may be sent once those and all earlier records are synced.
+type logWrite struct {
+	records   []record
+	responses []shardMessage
+	queueTime time.Duration
+	// firstRetainedSequence, if not 0, makes all earlier records obsolete.
+	firstRetainedSequence uint64
+}
+
+// recordWriter syncs records. Tests wrap the diskLog to delay or fail writes.
+type recordWriter interface{ writeRecords([]record) error }
+
+// queueRecord adds a record to this iteration's atomic write and returns its sequence.
+func (n *Node) queueRecord(header, body []byte) uint64 {
+	n.lastSequence++
+	n.pendingWrite.records = append(n.pendingWrite.records, record{n.lastSequence, header, body})
+	n.retention.addRecord(n.lastSequence, len(header)+len(body), n.now)
+	return n.lastSequence
+}
+
+func (n *Node) queueReplicaRecord() {
+	n.queueRecord([]byte{formatVersion, recordReplica}, transport.MustMarshal(&schema.ReplicaRecord{
+		Name: n.options.Name, ShardCount: uint32(len(n.shards)), Identity: n.identity, ForcedMembers: n.options.ForceMembers,
+	}))
+}
+
+func (s *shard) queueShardRecord() {
+	s.node.queueRecord([]byte{formatVersion, recordShard}, transport.MustMarshal(&schema.ShardRecord{
+		Shard: uint32(s.number), Term: s.log.term, Vote: s.log.vote, Commit: min(s.log.commit, s.log.getLastIndex()),
+		Base: s.log.base, Initialized: s.log.initialized, DiscardsEntries: len(s.log.locations) == 0,
+	}))
+}
+
+// appendEntry adds entry to the log. Its record carries the commit index, so
+// that a commit needs no write of its own.
+func (s *shard) appendEntry(entry *raftpb.Entry) {
+	header := appendIntegers(make([]byte, 0, 32), formatVersion, recordEntry, uint64(s.number), min(s.log.commit, entry.GetIndex()))
+	sequence := s.node.queueRecord(appendEntryHeader(header, entry), entry.Data)
+	if err := s.log.appendEntry(entry, sequence); err != nil {
+		s.node.reportFailure(fmt.Errorf("append to shard=%d: %w", s.number, err))
+	}
+}
+
+func (n *Node) flushWrite() {
+	if len(n.pendingWrite.records)+len(n.pendingWrite.responses) > 0 {
+		n.pendingWrite.queueTime = n.now
+		n.writes.push(n.pendingWrite)
+		n.pendingWrite = logWrite{}
+	}
+}
+
+// commitWrites is the group commit. It runs on the writer goroutine.
+func (n *Node) commitWrites(writes []logWrite) {
+	var records []record
+	completions := make([]event, len(writes))
+	for index, write := range writes {
+		records = append(records, write.records...)
+		completions[index].run = func() { n.completeWrite(write) }
+	}
+	if len(records) > 0 {
+		startTime := n.readClock()
+		n.diskMonitor.beginSync(startTime)
+		if err := n.writer.writeRecords(records); err != nil {
+			n.reportFailure(fmt.Errorf("write log in directory %q: %w", n.options.Directory, err))
+			return
+		}
+		duration := n.readClock() - startTime
+		n.diskMonitor.endSync(duration)
+		n.counters.addSync(records, duration)
+	}
+	n.events.push(completions...)
+}
+
+func (n *Node) completeWrite(write logWrite) {
+	if count := len(write.records); count > 0 {
+		n.syncedSequence = write.records[count-1].sequence
+	}
+	if write.firstRetainedSequence != 0 {
+		n.deletions.push(write.firstRetainedSequence)
+	}
+	for _, response := range write.responses {
+		if response.message.GetTo() == n.id {
+			response.shard.stepResponse(response.message)
+		} else if p := n.peers[response.message.GetTo()]; p != nil && p.restartTime <= write.queueTime {
+			n.queueMessage(p, response)
+		}
+	}
+}

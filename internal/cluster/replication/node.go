@@ -1,0 +1,217 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"lengthwise/internal/cluster/replication/schema"
+	"lengthwise/internal/cluster/transport"
+)
+
+// Node is one replica's part of all shards. Its methods are safe for concurrent use.
+type Node struct {
+	options     Options
+	configured  *schema.Membership
+	id          uint64
+	incarnation uint64
+	openTime    time.Time
+	shards      []*shard
+	disk        *diskLog
+	writer      recordWriter
+	observer    LeadershipObserver
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  func() error
+	failures   chan error
+
+	events        *queue[event]
+	writes        *queue[logWrite]
+	loads         *queue[messageLoad]
+	deletions     *queue[uint64]
+	snapshotSlots *semaphore.Weighted
+
+	ineligible  atomic.Bool
+	clusterID   atomic.Uint64
+	members     atomic.Pointer[schema.Membership]
+	diskMonitor diskMonitor
+	counters    counters
+
+	// The remaining fields belong to the event loop.
+	now            time.Duration
+	tickCount      uint64
+	identity       *schema.Identity // nil until the cluster is founded or joined
+	flags          uint64
+	peers          map[uint64]*peer
+	peerAddresses  map[string]string
+	pendingPeers   []*peer
+	pendingShards  []*shard
+	pendingWrite   logWrite
+	lastSequence   uint64
+	syncedSequence uint64
+	retention      retention
+	rebalanceTime  time.Duration
+}
+
+// Open reads the log and registers the node's handlers on the transport. It
+// wraps ErrCorrupt or ErrIncompatible if the directory cannot be used.
+func Open(options Options) (*Node, error) {
+	options = applyDefaults(options)
+	if err := validateOptions(options); err != nil {
+		return nil, fmt.Errorf("open replication: %w", err)
+	}
+	disk, err := openDiskLog(options)
+	if err != nil {
+		return nil, err
+	}
+	replay, err := replayLog(disk, options)
+	if err == nil {
+		err = validateForcedMembers(options, replay)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read log in directory %q: %w", options.Directory, errors.Join(err, disk.close()))
+	}
+	n := newNode(options, disk, replay)
+	n.registerHandlers()
+	return n, nil
+}
+
+func applyDefaults(options Options) Options {
+	options.ShardCount = cmp.Or(options.ShardCount, len(options.StateMachines))
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.LogRetention = cmp.Or(options.LogRetention, 5*time.Minute)
+	options.LogRetentionBytes = cmp.Or(options.LogRetentionBytes, 1<<30)
+	options.ForceMembers = slices.Compact(slices.Sorted(slices.Values(options.ForceMembers)))
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	return options
+}
+
+func validateOptions(options Options) error {
+	if options.ShardCount < 1 || options.ShardCount != len(options.StateMachines) {
+		return fmt.Errorf("ShardCount=%d with %d state machines, expected equal and positive counts", options.ShardCount, len(options.StateMachines))
+	}
+	names := make(map[string]bool)
+	for _, member := range options.Members {
+		if member.Name == "" || names[member.Name] {
+			return fmt.Errorf("member name %q is empty or duplicated", member.Name)
+		}
+		names[member.Name] = true
+	}
+	for _, name := range append([]string{options.Name}, options.ForceMembers...) {
+		if !names[name] {
+			return fmt.Errorf("replica %q is not among the configured members", name)
+		}
+	}
+	return nil
+}
+
+func newNode(options Options, disk *diskLog, replay *logReplay) *Node {
+	n := &Node{
+		options: options, id: computeRaftID(options.Name), incarnation: generateID(), openTime: time.Now(), disk: disk, writer: disk,
+		failures: make(chan error, 1), snapshotSlots: semaphore.NewWeighted(maxConcurrentSnapshots),
+		events: newQueue[event](), writes: newQueue[logWrite](), loads: newQueue[messageLoad](), deletions: newQueue[uint64](),
+		configured: buildMembership(options.Members), peers: make(map[uint64]*peer),
+		lastSequence: replay.lastSequence, syncedSequence: replay.lastSequence, retention: replay.retention,
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.closeOnce = sync.OnceValue(func() error {
+		n.cancel()
+		n.goroutines.Wait()
+		return n.disk.close()
+	})
+	for number, stateMachine := range options.StateMachines {
+		n.shards = append(n.shards, newShard(n, number, replay.getLog(uint64(number)), stateMachine))
+	}
+	if replay.replica != nil {
+		n.restoreIdentity(replay.replica)
+	}
+	n.updatePeers()
+	return n
+}
+
+// generateID returns a random number other than 0.
+func generateID() uint64 { return rand.Uint64() | 1 }
+
+func (n *Node) registerHandlers() {
+	for _, kind := range []transport.Kind{kindBatch, kindPoll, kindReport, kindMembershipChange} {
+		n.options.Transport.HandleMessage(kind, func(from string, payload []byte) {
+			n.postEvent(event{from: from, kind: kind, payload: payload})
+		})
+	}
+	n.options.Transport.HandleStream(kindSnapshot, n.handleSnapshotStream)
+	n.options.Transport.WatchPeers(func(name string, state transport.PeerState) {
+		n.postFunction(func() { n.handlePeerState(n.getPeer(name), state) })
+	})
+}
+
+// Start starts the node's goroutines. Call it once, before Close.
+func (n *Node) Start(observer LeadershipObserver) {
+	n.observer = observer
+	n.goroutines.Go(n.runEventLoop)
+	n.goroutines.Go(func() { n.writes.consumeUntilDone(n.ctx, n.commitWrites) })
+	n.goroutines.Go(func() { n.loads.consumeUntilDone(n.ctx, n.loadMessages) })
+	n.goroutines.Go(func() { n.deletions.consumeUntilDone(n.ctx, n.deleteRecords) })
+	for _, s := range n.shards {
+		n.goroutines.Go(s.applier.runTasks)
+	}
+}
+
+// Close stops all goroutines and closes the log. It transfers no leadership and
+// leaves the transport open.
+func (n *Node) Close() error { return n.closeOnce() }
+
+// Failed delivers the disk or state machine error that stopped the node.
+func (n *Node) Failed() <-chan error { return n.failures }
+
+func (n *Node) reportFailure(err error) {
+	if n.ctx.Err() != nil {
+		return
+	}
+	n.cancel()
+	select {
+	case n.failures <- err:
+	default:
+	}
+}
+
+// Propose appends data to the shard's log if this replica leads it in term. It
+// never blocks and takes ownership of data and notify. The committed proposals
+// of a term are a prefix of those made; a proposal over MaxProposalBytes
+// therefore ends the term. Replicas in notify learn of the commit at once, the
+// others with the next entry or within 40 ms.
+func (n *Node) Propose(shard int, term uint64, data []byte, notify []string) {
+	s := n.shards[shard]
+	n.postFunction(func() { s.queueProposal(term, data, notify) })
+}
+
+// GetLeader returns the shard's leader, or "" if it is unknown, and the term.
+func (n *Node) GetLeader(shard int) (name string, term uint64) {
+	leader := n.shards[shard].published.leader.Load()
+	return leader.name, leader.term
+}
+
+// IsCurrent reports whether this replica's copy of the shard follows the
+// leader. It is false until the replica has caught up after a start, and while
+// it is cut off, lags by seconds or installs a snapshot. It stays true through
+// an ordinary election.
+func (n *Node) IsCurrent(shard int) bool {
+	return n.shards[shard].published.current.Load() && n.ctx.Err() == nil
+}
+
+// SetLeadershipEligible with false transfers all leadership and takes none,
+// unless no eligible replica can lead.
+func (n *Node) SetLeadershipEligible(eligible bool) { n.ineligible.Store(!eligible) }

@@ -1,0 +1,260 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lengthwise/internal/cluster/replication/schema"
+)
+
+// Flow control limits, per shard.
+const (
+	maxAppendBytes      = 512 << 10
+	maxInflightBytes    = 4 << 20
+	maxInflightMessages = 1024
+	maxApplyingBytes    = 8 << 20
+	leaderCacheBytes    = 2 << 20
+)
+
+// noticeContext marks the heartbeat that stands for a commit notice, so that
+// its response is not sent. Raft's own contexts have eight bytes.
+var noticeContext = []byte{0}
+
+// shard is one Raft group. Except for published, applier and reads.next, its
+// state belongs to the event loop.
+type shard struct {
+	node      *Node
+	number    int
+	logger    *slog.Logger
+	log       *shardLog
+	applier   *applier
+	published publishedState
+
+	// raft is nil until enough peers have reported their log positions.
+	raft *raft.RawNode
+	// voteFloor is the most advanced reported position.
+	voteFloor position
+	// membership is the configuration that raft uses, and voters its voters in
+	// order of preference for leadership.
+	membership *schema.Membership
+	voters     []uint64
+	leaderID   uint64
+	leadership *leadership // nil unless this replica leads
+	pending    bool        // in Node.pendingShards
+
+	dispatchedIndex uint64 // last index passed to the applier
+	appliedIndex    uint64 // last index that the applier has confirmed
+
+	election  electionState
+	reads     readState
+	freshness freshnessState
+
+	snapshotRecipients map[uint64]context.CancelFunc
+	installing         bool
+	installedBase      *schema.Base
+}
+
+func newShard(n *Node, number int, log *shardLog, stateMachine StateMachine) *shard {
+	s := &shard{
+		node: n, number: number, log: log, logger: n.options.Logger.With("shard", number),
+		snapshotRecipients: make(map[uint64]context.CancelFunc),
+	}
+	s.applier = newApplier(s, stateMachine)
+	s.published.leader.Store(&leaderTerm{term: log.term})
+	s.published.recovering.Store(true)
+	return s
+}
+
+func (s *shard) startRaft() {
+	// The state machine can be ahead of the log. The applier then skips entries.
+	s.appliedIndex = min(s.applier.appliedIndex.Load(), s.log.commit)
+	s.dispatchedIndex = s.appliedIndex
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID: s.node.id, Storage: s.log, Applied: s.appliedIndex,
+		HeartbeatTick: 1, ElectionTick: int(electionTimeout / heartbeatInterval),
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyingBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)},
+	})
+	if err != nil {
+		s.node.reportFailure(fmt.Errorf("start shard=%d: %w", s.number, err))
+		return
+	}
+	s.raft = rawNode
+	s.election.startTime = s.node.now + heartbeatInterval
+	s.setMembership(s.log.getCommittedMembership())
+	s.markPending()
+}
+
+// markPending schedules processReady for the end of the iteration.
+func (s *shard) markPending() {
+	if !s.pending {
+		s.pending = true
+		s.node.pendingShards = append(s.node.pendingShards, s)
+	}
+}
+
+// stepMessage ignores Raft's refusals: senders retry, or are no longer members.
+func (s *shard) stepMessage(message *raftpb.Message) {
+	_ = s.raft.Step(message)
+	s.markPending()
+}
+
+// stepResponse drops votes that arrive after the candidacy's earlier votes have expired.
+func (s *shard) stepResponse(message *raftpb.Message) {
+	if message.GetType() != raftpb.MsgVoteResp || s.node.now-s.election.termTime <= acknowledgementLifetime {
+		s.stepMessage(message)
+	}
+}
+
+func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
+	switch message.GetType() {
+	case messageCommitNotice:
+		s.receiveCommitNotice(message)
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		// A leader that can send but not receive must not prevent an election.
+		if p.connected {
+			s.recordLeaderContact(p, message)
+			s.stepMessage(message)
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		if p.confirmed {
+			s.leadership.recordResponse(message)
+			s.stepResponse(message)
+		}
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !(position{message.GetLogTerm(), message.GetIndex()}).isBehind(s.voteFloor) {
+			s.stepMessage(message)
+		}
+	case raftpb.MsgTimeoutNow:
+		if p.confirmed && s.canCampaign() {
+			s.stepMessage(message)
+		}
+	case raftpb.MsgReadIndex:
+		if s.canServeReads() {
+			message.Term = nil
+			s.stepMessage(message)
+		}
+	case raftpb.MsgReadIndexResp:
+		s.stepMessage(message)
+	}
+}
+
+// receiveCommitNotice commits up to an entry of the sender's term: by log
+// matching, the log equals the leader's up to such an entry.
+func (s *shard) receiveCommitNotice(notice *raftpb.Message) {
+	s.drainReady()
+	index := min(notice.GetCommit(), s.log.getLastIndex())
+	if index > s.log.commit && s.log.getTerm(index) == notice.GetTerm() && s.leaderID == notice.GetFrom() {
+		*notice.Type, *notice.Commit, notice.Context = raftpb.MsgHeartbeat, index, noticeContext
+		s.stepMessage(notice)
+	}
+}
+
+func (s *shard) handleTick(isHeartbeatTick bool) {
+	s.drainReady()
+	cacheBytes := 0
+	if s.leadership == nil {
+		s.checkLeaderTimeout()
+		s.campaignIfDue()
+	} else {
+		cacheBytes = leaderCacheBytes
+		s.handleLeaderTick(isHeartbeatTick)
+	}
+	s.updateFreshness()
+	s.requestReadIndex()
+	s.log.evictEntries(s.appliedIndex, s.node.syncedSequence, cacheBytes)
+}
+
+func (s *shard) processReady() {
+	s.submitProposals()
+	s.drainReady()
+	s.sendCommitNotices()
+	s.pending = false
+}
+
+// drainReady handles Raft's output, after which the shard's fields match Raft's state.
+func (s *shard) drainReady() {
+	for s.raft.HasReady() {
+		ready := s.raft.Ready()
+		termChanged := ready.HardState != nil && ready.GetTerm() != s.log.term
+		s.persistReady(&ready)
+		if ready.SoftState != nil || termChanged {
+			s.updateRole(termChanged)
+		}
+		for _, message := range ready.Messages {
+			s.routeMessage(message)
+		}
+		s.confirmReads(ready.ReadStates)
+	}
+}
+
+func (s *shard) persistReady(ready *raft.Ready) {
+	voteChanged := false
+	if state := ready.HardState; state != nil {
+		voteChanged = state.GetTerm() != s.log.term || state.GetVote() != s.log.vote
+		s.log.term, s.log.vote, s.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+		s.published.commitIndex.Store(s.log.commit)
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		s.log.discardEntries(s.installedBase)
+		s.dispatchedIndex, s.appliedIndex = s.log.base.Index, s.log.base.Index
+		s.setMembership(s.log.base.Membership)
+		s.queueShardRecord()
+	}
+	for _, entry := range ready.Entries {
+		s.appendEntry(entry)
+	}
+	if voteChanged {
+		s.queueShardRecord()
+	}
+	s.checkRecovered()
+}
+
+func (s *shard) routeMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		s.deferResponses(message.Responses)
+	case raftpb.MsgStorageApply:
+		s.dispatchEntries(message.Entries, message.Responses[0])
+	case raftpb.MsgApp:
+		s.sendAppend(message)
+	case raftpb.MsgSnap:
+		s.startSnapshotTransfer(message.GetTo(), message.GetTerm())
+	case raftpb.MsgReadIndexResp:
+		s.leadership.requestNotice(message.GetTo(), message.GetIndex())
+		s.sendMessage(message)
+	default:
+		if !bytes.Equal(message.Context, noticeContext) {
+			s.sendMessage(message)
+		}
+	}
+}
+
+// deferResponses holds votes and acknowledgements, this replica's own included,
+// until the log is synced. Raft may read the entries from shardLog at once, so
+// entries that a majority has synced are applied without waiting for this disk.
+func (s *shard) deferResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		switch isPreVote := response.GetType() == raftpb.MsgPreVoteResp; {
+		case isPreVote && response.GetTo() != s.node.id:
+			s.sendMessage(response) // A pre-vote promises nothing.
+		case isPreVote, response.GetType() == raftpb.MsgStorageAppendResp:
+			s.stepMessage(response)
+		default:
+			s.node.pendingWrite.responses = append(s.node.pendingWrite.responses, shardMessage{s, response})
+		}
+	}
+}
+
+func (s *shard) sendMessage(message *raftpb.Message) {
+	if p := s.node.peers[message.GetTo()]; p != nil {
+		s.node.queueMessage(p, shardMessage{s, message})
+	}
+}

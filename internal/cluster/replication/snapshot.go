@@ -1,0 +1,204 @@
+package replication
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/cluster/replication/schema"
+	"lengthwise/internal/cluster/transport"
+)
+
+const (
+	// maxConcurrentSnapshots limits the transfers that one replica sends.
+	maxConcurrentSnapshots = 2
+	snapshotRetryDelay     = 500 * time.Millisecond
+)
+
+// startSnapshotTransfer sends the state machine's state on its own goroutine
+// and connection.
+func (s *shard) startSnapshotTransfer(id, term uint64) {
+	n, p := s.node, s.node.peers[id]
+	if p == nil || s.snapshotRecipients[id] != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	s.snapshotRecipients[id] = cancel
+	n.goroutines.Go(func() {
+		defer cancel()
+		status := raft.SnapshotFinish
+		if err := s.sendSnapshot(ctx, p.name, term); err != nil {
+			status = raft.SnapshotFailure
+			s.logger.Info("snapshot transfer failed", "peer", p.name, "error", err)
+			timing.Sleep(ctx, snapshotRetryDelay)
+		}
+		n.postFunction(func() {
+			delete(s.snapshotRecipients, id)
+			s.raft.ReportSnapshot(id, status)
+			s.markPending()
+		})
+	})
+}
+
+func (s *shard) cancelSnapshotTransfer(id uint64) {
+	if cancel := s.snapshotRecipients[id]; cancel != nil {
+		cancel()
+	}
+}
+
+// openSnapshot captures the state machine after the entries dispatched so far.
+func (s *shard) openSnapshot(ctx context.Context) (Snapshot, *schema.SnapshotHeader, error) {
+	var (
+		snapshot Snapshot
+		header   *schema.SnapshotHeader
+	)
+	result := make(chan error)
+	s.node.postFunction(func() {
+		index := s.dispatchedIndex
+		if s.leadership != nil {
+			// After a restart the state can be ahead of the commit index, which may
+			// not advance without the recipient. A leader's log has those entries.
+			index = max(index, s.applier.appliedIndex.Load())
+		}
+		header = &schema.SnapshotHeader{ClusterId: s.node.identity.ClusterId, Shard: uint32(s.number), Base: s.log.buildBase(index)}
+		s.applier.queueFunction(func() {
+			var err error
+			snapshot, err = s.applier.stateMachine.OpenSnapshot()
+			select {
+			case result <- err:
+			case <-ctx.Done():
+				if err == nil {
+					snapshot.Close()
+				}
+			}
+		})
+	})
+	select {
+	case err := <-result:
+		return snapshot, header, err
+	case <-ctx.Done():
+		return nil, nil, ctx.Err()
+	}
+}
+
+func (s *shard) sendSnapshot(ctx context.Context, recipient string, term uint64) error {
+	n := s.node
+	if err := n.snapshotSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer n.snapshotSlots.Release(1)
+	snapshot, header, err := s.openSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	if snapshot.Index() != header.Base.Index {
+		return fmt.Errorf("snapshot index=%d, expected %d", snapshot.Index(), header.Base.Index)
+	}
+	header.LeaderTerm = term
+	connection, err := n.options.Transport.OpenStream(ctx, recipient, kindSnapshot)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	if err := writeSnapshot(newChunkWriter(ctx, connection), header, snapshot); err != nil {
+		return err
+	}
+	return readConfirmation(connection)
+}
+
+func writeSnapshot(chunks *chunkWriter, header *schema.SnapshotHeader, snapshot Snapshot) error {
+	if err := chunks.writeChunk(transport.MustMarshal(header)); err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(chunks, maxChunkBytes)
+	if _, err := snapshot.WriteTo(buffered); err != nil {
+		return err
+	}
+	if err := buffered.Flush(); err != nil {
+		return err
+	}
+	return chunks.writeChunk(nil)
+}
+
+func (n *Node) handleSnapshotStream(from string, connection net.Conn) {
+	defer context.AfterFunc(n.ctx, func() { connection.Close() })()
+	if err := n.receiveSnapshot(from, connection); err != nil {
+		n.options.Logger.Info("snapshot not installed", "peer", from, "error", err)
+	}
+}
+
+func (n *Node) receiveSnapshot(from string, connection net.Conn) error {
+	chunks := &chunkReader{connection: connection}
+	encoded, err := chunks.readChunk()
+	if err != nil {
+		return err
+	}
+	header := &schema.SnapshotHeader{}
+	if err := header.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	if header.ClusterId != n.clusterID.Load() || int(header.Shard) >= len(n.shards) || header.Base.GetMembership() == nil {
+		return fmt.Errorf("unexpected snapshot for cluster_id=%016x shard=%d", header.ClusterId, header.Shard)
+	}
+	result := make(chan error, 1)
+	n.postFunction(func() { n.shards[header.Shard].installSnapshot(n.getPeer(from), header, chunks, result) })
+	select {
+	case err = <-result:
+	case <-n.ctx.Done():
+		err = ErrClosed
+	}
+	if err != nil {
+		return fmt.Errorf("shard=%d index=%d: %w", header.Shard, header.Base.Index, err)
+	}
+	n.counters.receivedSnapshots.Add(1)
+	return writeConfirmation(connection)
+}
+
+// installSnapshot restores the state machine first and informs Raft afterwards.
+// If the replica crashes in between, or Raft ignores the message, the state
+// machine is merely ahead of the log.
+func (s *shard) installSnapshot(sender *peer, header *schema.SnapshotHeader, reader io.Reader, result chan<- error) {
+	if s.raft == nil || s.installing || header.LeaderTerm < s.log.term {
+		result <- errors.New("shard is awaiting peer reports, installing another snapshot or in a later term")
+		return
+	}
+	s.installing = true
+	s.updateFreshness()
+	s.applier.queueFunction(func() {
+		err := s.applier.restoreSnapshot(header.Base.Index, reader)
+		s.node.postFunction(func() {
+			s.installing = false
+			if err == nil {
+				s.installedBase = header.Base
+				s.stepMessage(&raftpb.Message{
+					Type: raftpb.MsgSnap.Enum(), From: &sender.id, Term: &header.LeaderTerm, Snapshot: buildRaftSnapshot(header.Base),
+				})
+				s.drainReady()
+			}
+			result <- err
+		})
+	})
+}
+
+// restoreSnapshot never moves the state machine backward. An index that it has
+// already applied is either durable or committed in the log.
+func (a *applier) restoreSnapshot(index uint64, reader io.Reader) error {
+	if index > a.appliedIndex.Load() {
+		if err := a.stateMachine.Restore(index, reader); err != nil {
+			return err
+		}
+		a.appliedIndex.Store(index)
+	}
+	_, err := io.Copy(io.Discard, reader)
+	return err
+}

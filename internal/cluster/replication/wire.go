@@ -1,0 +1,170 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lengthwise/internal/cluster/transport"
+)
+
+// formatVersion is the first byte of every peer message and log record.
+const formatVersion = 1
+
+const (
+	kindBatch            transport.Kind = 1 // envelope, then Raft messages
+	kindPoll             transport.Kind = 2 // envelope only
+	kindReport           transport.Kind = 3 // envelope, then schema.Report
+	kindMembershipChange transport.Kind = 4 // envelope, then schema.MembershipChange
+	kindSnapshot         transport.Kind = 5 // stream
+)
+
+// messageCommitNotice carries a leader's commit index and has no response.
+const messageCommitNotice raftpb.MessageType = 100
+
+var errTruncated = errors.New("encoded value is truncated")
+
+// Bits of envelope.flags.
+const (
+	flagEligible = 1 << iota // the sender accepts leadership
+	flagCurrent              // all of the sender's shards are current
+)
+
+// envelope starts every message between replicas. An incarnation is a random
+// number that identifies one run of a replica.
+type envelope struct {
+	flags       uint64
+	clusterID   uint64
+	incarnation uint64
+	sendTime    uint64
+	// echoIncarnation and echoTime repeat the last envelope received from the
+	// recipient. They prove that the sender was running at echoTime on the
+	// recipient's clock.
+	echoIncarnation uint64
+	echoTime        uint64
+}
+
+const (
+	maxEnvelopeSize      = 1 + 6*binary.MaxVarintLen64
+	maxMessageHeaderSize = 10 * binary.MaxVarintLen64
+	maxEntryHeaderSize   = 4 * binary.MaxVarintLen64
+)
+
+func appendIntegers(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func appendEnvelope(buffer []byte, e envelope) []byte {
+	return appendIntegers(buffer, formatVersion, e.flags, e.clusterID, e.incarnation, e.sendTime, e.echoIncarnation, e.echoTime)
+}
+
+func appendEntryHeader(buffer []byte, entry *raftpb.Entry) []byte {
+	return appendIntegers(buffer, entry.GetIndex(), entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.Data)))
+}
+
+// appendMessage omits From and To, which the connection implies.
+func appendMessage(buffer []byte, shard int, message *raftpb.Message) []byte {
+	var reject uint64
+	if message.GetReject() {
+		reject = 1
+	}
+	buffer = appendIntegers(buffer, uint64(shard), uint64(message.GetType()), message.GetTerm(), message.GetLogTerm(),
+		message.GetIndex(), message.GetCommit(), reject, message.GetRejectHint(), uint64(len(message.Context)))
+	buffer = appendIntegers(append(buffer, message.Context...), uint64(len(message.Entries)))
+	for _, entry := range message.Entries {
+		buffer = append(appendEntryHeader(buffer, entry), entry.Data...)
+	}
+	return buffer
+}
+
+func getMaxEncodedSize(message *raftpb.Message) int {
+	size := maxMessageHeaderSize + len(message.Context)
+	for _, entry := range message.Entries {
+		size += maxEntryHeaderSize + len(entry.Data)
+	}
+	return size
+}
+
+// decoder reads values without copying. After the first error it returns zeros.
+type decoder struct {
+	remaining []byte
+	err       error
+}
+
+func (d *decoder) setError(err error) {
+	if d.err == nil {
+		d.remaining, d.err = nil, err
+	}
+}
+
+func (d *decoder) readInteger() uint64 {
+	value, size := binary.Uvarint(d.remaining)
+	if size <= 0 {
+		d.setError(errTruncated)
+		return 0
+	}
+	d.remaining = d.remaining[size:]
+	return value
+}
+
+func (d *decoder) readBytes() []byte {
+	size := d.readInteger()
+	if size > uint64(len(d.remaining)) {
+		d.setError(errTruncated)
+	}
+	if size == 0 || d.err != nil {
+		return nil
+	}
+	value := d.remaining[:size:size]
+	d.remaining = d.remaining[size:]
+	return value
+}
+
+func (d *decoder) readVersion() {
+	if version := d.readInteger(); version != formatVersion {
+		d.setError(fmt.Errorf("%w: format_version=%d, expected %d", ErrIncompatible, version, formatVersion))
+	}
+}
+
+func (d *decoder) readEnvelope() envelope {
+	d.readVersion()
+	return envelope{d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()}
+}
+
+// readEntry allocates the entry and the targets of its pointer fields together.
+func (d *decoder) readEntry() *raftpb.Entry {
+	fields := &struct {
+		entry       raftpb.Entry
+		index, term uint64
+		entryType   raftpb.EntryType
+	}{index: d.readInteger(), term: d.readInteger(), entryType: raftpb.EntryType(d.readInteger())}
+	fields.entry = raftpb.Entry{Index: &fields.index, Term: &fields.term, Type: &fields.entryType, Data: d.readBytes()}
+	return &fields.entry
+}
+
+// readMessage allocates the message and the targets of its pointer fields together.
+func (d *decoder) readMessage(from, to *uint64) (shard uint64, message *raftpb.Message) {
+	shard = d.readInteger()
+	fields := &struct {
+		message                                  raftpb.Message
+		term, logTerm, index, commit, rejectHint uint64
+		messageType                              raftpb.MessageType
+		reject                                   bool
+	}{
+		messageType: raftpb.MessageType(d.readInteger()), term: d.readInteger(), logTerm: d.readInteger(),
+		index: d.readInteger(), commit: d.readInteger(), reject: d.readInteger() != 0, rejectHint: d.readInteger(),
+	}
+	fields.message = raftpb.Message{
+		Type: &fields.messageType, From: from, To: to, Term: &fields.term, LogTerm: &fields.logTerm, Index: &fields.index,
+		Commit: &fields.commit, Reject: &fields.reject, RejectHint: &fields.rejectHint, Context: d.readBytes(),
+	}
+	for count := d.readInteger(); count > 0 && d.err == nil; count-- {
+		fields.message.Entries = append(fields.message.Entries, d.readEntry())
+	}
+	return shard, &fields.message
+}

@@ -1,0 +1,214 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/request"
+)
+
+// Shard is the replicated state machine of one shard. It is safe for concurrent use.
+type Shard struct {
+	store        *Store
+	index        int
+	durableIndex atomic.Uint64
+	// writePermit admits one checkpoint or restore at a time.
+	writePermit chan struct{}
+	// codec and pendingUpdates belong to the goroutine that calls Apply.
+	codec          request.EntryCodec
+	pendingUpdates []Subscription
+
+	// mutex guards the fields below. It is taken before any requestState.mutex.
+	mutex sync.Mutex
+	shardState
+	// applySignal, if not nil, is closed when appliedIndex advances.
+	applySignal chan struct{}
+}
+
+// shardState is the part of a shard that a snapshot replaces.
+type shardState struct {
+	space        keyspace
+	appliedIndex uint64
+	// writtenIndex is the appliedIndex of the last checkpoint, which is durable after the next flush.
+	writtenIndex uint64
+	clock        int64
+	// clockTime is the local time at which clock was applied.
+	clockTime     time.Time
+	lastSerial    uint64
+	lastExpiredID []byte
+	settings      *request.Settings
+	// live holds the unfinished requests by serial.
+	live map[uint64]*requestState
+	// buffers holds the newest output of the live requests that have no subscriber.
+	buffers bufferTable
+	// requests and keys hold the live requests and those finished since the last checkpoint.
+	requests map[request.ID]*requestState
+	keys     map[request.KeyDigest]*KeyRecord
+}
+
+// loadShardState reads the last checkpoint of space and its live requests.
+func loadShardState(reader pebble.Reader, space keyspace) (shardState, error) {
+	var checkpoint Checkpoint
+	if _, err := readValue(reader, space.buildCheckpointKey(), checkpoint.UnmarshalVT); err != nil {
+		return shardState{}, err
+	}
+	loaded := shardState{
+		space:         space,
+		appliedIndex:  checkpoint.AppliedIndex,
+		writtenIndex:  checkpoint.AppliedIndex,
+		clock:         checkpoint.Clock,
+		clockTime:     time.Now(),
+		lastSerial:    checkpoint.LastSerial,
+		lastExpiredID: checkpoint.LastExpiredId,
+		settings:      checkpoint.Settings,
+		live:          map[uint64]*requestState{},
+		requests:      map[request.ID]*requestState{},
+		keys:          map[request.KeyDigest]*KeyRecord{},
+	}
+	for _, id := range checkpoint.LiveIds {
+		state, err := readRequest(reader, space, request.ID(id))
+		if err != nil {
+			return shardState{}, err
+		}
+		if state == nil {
+			return shardState{}, fmt.Errorf("%w: live request %s has no segment", database.ErrCorrupt, request.ID(id))
+		}
+		state.evict()
+		loaded.addLive(state)
+	}
+	loaded.buffers.reset(len(loaded.live))
+	return loaded, nil
+}
+
+func (shard *shardState) addLive(state *requestState) {
+	summary := state.view.Summary
+	shard.live[summary.Serial] = state
+	shard.requests[request.ID(summary.Id)] = state
+	if len(summary.KeyDigest) > 0 {
+		shard.keys[request.KeyDigest(summary.KeyDigest)] = &KeyRecord{Id: summary.Id, Fingerprint: summary.Spec.Fingerprint}
+	}
+}
+
+// visitLive calls visit for each live request with its mutex held.
+func (shard *shardState) visitLive(visit func(*requestState)) {
+	for _, state := range shard.live {
+		state.mutex.Lock()
+		visit(state)
+		state.mutex.Unlock()
+	}
+}
+
+// ListLive returns the unfinished requests in acceptance order. Their specs may lack the body.
+func (shard *Shard) ListLive() []request.View {
+	shard.mutex.Lock()
+	views := make([]request.View, 0, len(shard.live))
+	shard.visitLive(func(state *requestState) {
+		shard.flushBuffer(state)
+		views = append(views, request.View{Summary: state.view.Summary, TokenCount: state.view.TokenCount})
+	})
+	shard.mutex.Unlock()
+	slices.SortFunc(views, func(left, right request.View) int { return cmp.Compare(left.Serial, right.Serial) })
+	return views
+}
+
+// CountLive returns the number of unfinished requests.
+func (shard *Shard) CountLive() int {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	return len(shard.live)
+}
+
+// FindKey returns the record of an idempotency key, or nil if the key is unknown or has expired.
+func (shard *Shard) FindKey(digest request.KeyDigest) (*KeyRecord, error) {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	return shard.findKeyLocked(digest)
+}
+
+// findKeyLocked compares expiry with the applied clock, so its result does not
+// depend on when this replica checkpoints or removes expired records.
+func (shard *Shard) findKeyLocked(digest request.KeyDigest) (*KeyRecord, error) {
+	record, found := shard.keys[digest]
+	if !found {
+		record = &KeyRecord{}
+		err := shard.store.guardRead(func() (err error) {
+			found, err = readValue(shard.store.database, shard.space.buildKeyRecordKey(digest), record.UnmarshalVT)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if !found || hasExpired(record.ExpiryClock, shard.clock) {
+		return nil, nil
+	}
+	return record, nil
+}
+
+// GetClockOrigin returns the local time at which the shard clock was 0. A new
+// leader continues the clock from it, so that time without a leader counts.
+func (shard *Shard) GetClockOrigin() time.Time {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	return shard.clockTime.Add(-time.Duration(shard.clock) * time.Microsecond)
+}
+
+// GetSettings returns the last applied settings, or nil if there are none.
+func (shard *Shard) GetSettings() *request.Settings {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	return shard.settings
+}
+
+// GetAppliedIndex returns the index of the last applied log entry.
+func (shard *Shard) GetAppliedIndex() uint64 {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	return shard.appliedIndex
+}
+
+// GetDurableIndex returns the index through which the state survives a power loss.
+func (shard *Shard) GetDurableIndex() uint64 { return shard.durableIndex.Load() }
+
+func (shard *Shard) advanceDurableIndex(index uint64) {
+	for current := shard.durableIndex.Load(); current < index && !shard.durableIndex.CompareAndSwap(current, index); {
+		current = shard.durableIndex.Load()
+	}
+}
+
+// WaitUntilApplied blocks until the entry at index has been applied or ctx ends.
+func (shard *Shard) WaitUntilApplied(ctx context.Context, index uint64) error {
+	for {
+		shard.mutex.Lock()
+		if shard.appliedIndex >= index {
+			shard.mutex.Unlock()
+			return nil
+		}
+		if shard.applySignal == nil {
+			shard.applySignal = make(chan struct{})
+		}
+		signal := shard.applySignal
+		shard.mutex.Unlock()
+		select {
+		case <-signal:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// signalApplied wakes the callers of WaitUntilApplied. The caller holds mutex.
+func (shard *Shard) signalApplied() {
+	if shard.applySignal != nil {
+		close(shard.applySignal)
+		shard.applySignal = nil
+	}
+}

@@ -1,0 +1,268 @@
+// Package store is the replicated state machine: it applies each shard's log,
+// keeps requests, tokens, results and idempotency keys, wakes subscribers and
+// enforces retention.
+//
+// Applying an entry only changes memory, because the log already made it
+// durable. A periodic checkpoint writes the changes to a Pebble database, so a
+// short request costs one write and its prompt is never stored twice. All
+// reads reflect the locally applied log; callers add a read barrier where they
+// need a linearizable answer.
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/request"
+)
+
+const (
+	// formatVersion identifies the keys and values of the database and of snapshots.
+	formatVersion = 1
+
+	// flushTimeout stops a replica whose tables cannot be written. Pebble would retry for ever, while the log grows.
+	flushTimeout = 2 * time.Minute
+
+	defaultCheckpointInterval = 5 * time.Second
+	defaultMemoryBytes        = 128 << 20
+)
+
+var errClosed = errors.New("store is closed")
+
+// Progress reports that a request was accepted, passed 256, 512, 1024 ... tokens, or finished.
+type Progress struct {
+	Summary *request.Summary
+	// FromTokenCount is the TokenCount of the request's previous Progress.
+	FromTokenCount int
+	TokenCount     int
+}
+
+// IsAcceptance reports whether this is the request's first Progress, the only one whose spec always has the body.
+func (progress Progress) IsAcceptance() bool {
+	return progress.TokenCount == 0 && !progress.Summary.IsFinished()
+}
+
+// Options configures a Store. Zero values select the defaults.
+type Options struct {
+	Directory  string
+	FS         vfs.FS
+	ShardCount int
+	Logger     *slog.Logger
+	// CheckpointInterval bounds the log that a restart replays and the output held in memory.
+	CheckpointInterval time.Duration
+	// MemoryBytes is the size of the block cache. A memtable is at most a quarter of it.
+	MemoryBytes int64
+	// OnApply receives the term and sequence number of each applied proposal. It must not block.
+	OnApply func(shard int, term, sequence uint64)
+	// OnProgress is called during Apply. It must neither block nor call the store.
+	OnProgress func(Progress)
+}
+
+// Store holds the state of every shard of one replica.
+type Store struct {
+	options  Options
+	database *pebble.DB
+	shards   []*Shard
+	// failure is cancelled, with the cause, by the first unrecoverable error or by Close.
+	failure context.Context
+	fail    context.CancelCauseFunc
+	// closeMutex is read-locked during each database read, which Pebble forbids after Close.
+	closeMutex   sync.RWMutex
+	checkpointer sync.WaitGroup
+}
+
+// Open loads the last checkpoint of every shard. It wraps database.ErrCorrupt if the files are damaged.
+func Open(options Options) (*Store, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.OnApply == nil {
+		options.OnApply = func(int, uint64, uint64) {}
+	}
+	if options.OnProgress == nil {
+		options.OnProgress = func(Progress) {}
+	}
+	store := &Store{options: options}
+	store.failure, store.fail = context.WithCancelCause(context.Background())
+	var err error
+	if store.database, err = database.Open(options.Directory, buildDatabaseOptions(options), options.Logger, store.fail); err != nil {
+		return nil, err
+	}
+	if err := store.loadShards(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load state from %s: %w", options.Directory, err), store.Err(), store.database.Close())
+	}
+	store.checkpointer.Go(store.runCheckpoints)
+	return store, nil
+}
+
+func buildDatabaseOptions(options Options) *pebble.Options {
+	memoryBytes := cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	databaseOptions := &pebble.Options{
+		FS: options.FS,
+		// The replicated log is the write-ahead log.
+		DisableWAL:                  true,
+		CacheSize:                   memoryBytes,
+		MemTableSize:                uint64(memoryBytes / 4),
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
+	}
+	// Nearly every key lookup is for a new key, which a Bloom filter answers without I/O.
+	databaseOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Values are rarely read again, so cheaper flushes and compactions matter most (journal/state-store.md).
+	databaseOptions.Levels[0].BlockSize = 32 << 10
+	databaseOptions.L0CompactionThreshold = 24
+	return databaseOptions
+}
+
+func (store *Store) loadShards() error {
+	if _, err := readValue(store.database, versionKey, checkFormatVersion); err != nil {
+		return err
+	}
+	writer := newWriteBatch(store.database)
+	writer.setBytes(versionKey, []byte{formatVersion})
+	for index := range store.options.ShardCount {
+		writer.recordError(store.loadShard(index, writer))
+	}
+	return writer.commit()
+}
+
+func checkFormatVersion(encoded []byte) error {
+	if len(encoded) != 1 || encoded[0] != formatVersion {
+		return fmt.Errorf("state format version is %v, expected %d: upgrade this replica", encoded, formatVersion)
+	}
+	return nil
+}
+
+// loadShard also adds to writer the removal of generations left by an interrupted restore.
+func (store *Store) loadShard(index int, writer *writeBatch) error {
+	space := keyspace{shard: index}
+	_, err := readValue(store.database, buildGenerationKey(index), func(value []byte) error {
+		space.generation = binary.BigEndian.Uint32(value)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	lower, upper := space.buildBounds()
+	if space.generation > 0 {
+		writer.deleteRange(space.withGeneration(0).buildPrefix(), lower)
+	}
+	writer.deleteRange(upper, space.withGeneration(math.MaxUint32).buildPrefix())
+
+	shard := &Shard{store: store, index: index, writePermit: make(chan struct{}, 1)}
+	shard.shardState, err = loadShardState(store.database, space)
+	shard.durableIndex.Store(shard.appliedIndex)
+	store.shards = append(store.shards, shard)
+	return err
+}
+
+// GetShards returns the shards by index. The caller must not modify the slice.
+func (store *Store) GetShards() []*Shard { return store.shards }
+
+// GetDiskBytes returns the size of the database's files.
+func (store *Store) GetDiskBytes() (byteCount uint64) {
+	_ = store.guardRead(func() error { // A closed store reports 0.
+		byteCount = store.database.Metrics().DiskSpaceUsage()
+		return nil
+	})
+	return byteCount
+}
+
+// Failed is closed after an unrecoverable error, which Err then returns, or after Close.
+func (store *Store) Failed() <-chan struct{} { return store.failure.Done() }
+
+// Err returns the reason why Failed is closed, or nil.
+func (store *Store) Err() error { return context.Cause(store.failure) }
+
+func (store *Store) guardRead(read func() error) error {
+	if !store.closeMutex.TryRLock() {
+		return errClosed
+	}
+	defer store.closeMutex.RUnlock()
+	if err := store.Err(); err != nil {
+		return err
+	}
+	return read()
+}
+
+// runCheckpoints spreads the shards' checkpoints over the interval, which avoids a burst of CPU and allocation.
+func (store *Store) runCheckpoints() {
+	interval := cmp.Or(store.options.CheckpointInterval, defaultCheckpointInterval)
+	ticker := time.NewTicker(interval / time.Duration(len(store.shards)))
+	defer ticker.Stop()
+	waitForTick := func() {
+		select {
+		case <-ticker.C:
+		case <-store.Failed():
+		}
+	}
+	for store.Err() == nil {
+		if err := store.checkpointShards(waitForTick); err != nil {
+			store.fail(err)
+		}
+	}
+}
+
+// checkpointShards writes and flushes a checkpoint of every shard. It calls wait before each.
+func (store *Store) checkpointShards(wait func()) error {
+	writtenIndexes := make([]uint64, len(store.shards))
+	writer, hasChanges := newWriteBatch(store.database), false
+	for index, shard := range store.shards {
+		wait()
+		shard.writePermit <- struct{}{}
+		writtenIndex, err := shard.writeCheckpoint(writer)
+		<-shard.writePermit
+		if err != nil {
+			return err
+		}
+		writtenIndexes[index] = writtenIndex
+		hasChanges = hasChanges || writtenIndex > shard.GetDurableIndex()
+	}
+	if !hasChanges {
+		return nil
+	}
+	if err := store.flush(); err != nil {
+		return err
+	}
+	for index, shard := range store.shards {
+		shard.advanceDurableIndex(writtenIndexes[index])
+	}
+	return nil
+}
+
+// flush blocks until every committed batch is durable.
+func (store *Store) flush() error {
+	flushed, err := store.database.AsyncFlush()
+	if err != nil {
+		return fmt.Errorf("flush state database: %w", err)
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-time.After(flushTimeout):
+		return fmt.Errorf("flush state database in %s: not complete after %s", store.options.Directory, flushTimeout)
+	case <-store.Failed():
+		return store.Err()
+	}
+}
+
+// Close closes the database without a final checkpoint: the next start replays
+// the log, as it does after a crash. Replication must have stopped.
+func (store *Store) Close() error {
+	store.fail(errClosed)
+	store.checkpointer.Wait()
+	store.closeMutex.Lock()
+	defer store.closeMutex.Unlock()
+	return store.database.Close()
+}

@@ -1,0 +1,26 @@
+package config
+
+import "time"
+
+// Retention sets how long a request is remembered after it ends.
+type Retention struct {
+	Results time.Duration `yaml:"results,omitempty"`
+	Keys    time.Duration `yaml:"keys,omitempty"`
+}
+
+// Limits bounds the resources of one replica.
+type Limits struct {
+	MaxBodyBytes     ByteSize `yaml:"max_body_bytes,omitempty"`
+	MaxOutputBytes   ByteSize `yaml:"max_output_bytes,omitempty"`
+	MaxConnections   int      `yaml:"max_connections,omitempty"`
+	MaxBufferedBytes ByteSize `yaml:"max_buffered_bytes,omitempty"`
+	MinFreeDisk      ByteSize `yaml:"min_free_disk,omitempty"`
+}
+
+func newDefaultRetention() Retention {
+	return Retention{Results: time.Hour, Keys: 24 * time.Hour}
+}
+
+func newDefaultLimits() Limits {
+	return Limits{MaxBodyBytes: 8 << 20}
+}

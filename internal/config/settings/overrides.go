@@ -1,0 +1,116 @@
+// Package settings defines an operator's live changes of servers, policies and
+// bounds. They are stored in the replicated log and overlay the configuration
+// file and discovery. The package performs no I/O.
+package settings
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lengthwise/internal/config"
+	"lengthwise/internal/scheduling/cell"
+)
+
+// format changes whenever an older release would misread the stored document or drop a part of it.
+const format = 1
+
+// Pool is one model as the configuration file and discovery describe it.
+type Pool struct {
+	Model string
+	// Slots is the slot count of an added server that names none.
+	Slots     int
+	Servers   []config.Server
+	Scheduler config.Scheduler
+}
+
+// Overrides holds the live changes by model.
+type Overrides map[string]PoolOverrides
+
+// PoolOverrides holds one pool's live changes.
+type PoolOverrides struct {
+	// Scheduler maps keys of the configuration's scheduler section to values.
+	Scheduler map[string]string `json:"scheduler,omitempty"`
+	// Servers is keyed by normalized URL.
+	Servers map[string]ServerOverride `json:"servers,omitempty"`
+}
+
+// ServerState is what an operator requested for a server.
+type ServerState string
+
+// Values of ServerState.
+const (
+	ServerAdded    ServerState = "added"
+	ServerDraining ServerState = "draining"
+	ServerRemoved  ServerState = "removed"
+)
+
+// ServerOverride changes one server. With a positive Slots it also applies to a server that no other source lists.
+type ServerOverride struct {
+	State ServerState `json:"state"`
+	Slots int         `json:"slots,omitempty"`
+}
+
+type document struct {
+	Format int       `json:"format"`
+	Pools  Overrides `json:"pools"`
+}
+
+// DecodeOverrides decodes the stored form. Empty data has no overrides.
+func DecodeOverrides(data []byte) (Overrides, error) {
+	stored := document{Pools: Overrides{}}
+	if len(data) == 0 {
+		return stored.Pools, nil
+	}
+	if err := json.Unmarshal(data, &stored); err != nil || stored.Format != format {
+		return nil, errors.Join(fmt.Errorf("live settings have format %d, expected %d; upgrade this replica", stored.Format, format), err)
+	}
+	return stored.Pools, nil
+}
+
+// Encode returns the stored form, which is equal for equal overrides.
+func (overrides Overrides) Encode() ([]byte, error) {
+	if len(overrides) == 0 {
+		return nil, nil
+	}
+	return json.Marshal(document{Format: format, Pools: overrides})
+}
+
+// ResolveScheduler returns the pool's effective scheduler settings. They are usable
+// even with an error, which names the keys that this release cannot apply.
+func (overrides Overrides) ResolveScheduler(pool Pool) (resolved config.Scheduler, err error) {
+	resolved = pool.Scheduler
+	for key, value := range overrides[pool.Model].Scheduler {
+		changed, keyError := resolved.WithValue(key, value)
+		if err = errors.Join(err, keyError); keyError == nil {
+			resolved = changed
+		}
+	}
+	return resolved, err
+}
+
+// ResolveServers returns the pool's effective servers, sorted by URL.
+func (overrides Overrides) ResolveServers(pool Pool) []cell.Server {
+	overrideByURL, slotsByURL := overrides[pool.Model].Servers, pool.indexSlots()
+	for url, override := range overrideByURL {
+		slotsByURL[url] = cmp.Or(override.Slots, slotsByURL[url])
+	}
+	var servers []cell.Server
+	for _, url := range slices.Sorted(maps.Keys(slotsByURL)) {
+		if state := overrideByURL[url].State; state != ServerRemoved && slotsByURL[url] > 0 {
+			servers = append(servers, cell.Server{URL: url, Slots: slotsByURL[url], Draining: state == ServerDraining})
+		}
+	}
+	return servers
+}
+
+func (pool Pool) indexSlots() map[string]int {
+	slotsByURL := make(map[string]int, len(pool.Servers))
+	for _, server := range pool.Servers {
+		slotsByURL[server.URL] = server.Slots
+	}
+	return slotsByURL
+}

@@ -1,0 +1,186 @@
+package engine
+
+import (
+	"bufio"
+	"cmp"
+	"container/list"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// dialTimeout allows for one retransmitted SYN.
+	dialTimeout     = 1500 * time.Millisecond
+	readBufferBytes = 4096
+
+	idleTimeout           = 90 * time.Second
+	maxIdleCount          = 8192
+	maxIdleCountPerServer = 16
+)
+
+// connection is one HTTP/1.1 connection to a server.
+type connection struct {
+	server string
+	// host and basePath come from the server's URL.
+	host, basePath string
+	socket         *socket
+	// transport is socket, or a TLS connection over it.
+	transport net.Conn
+	// limiter bounds the response header, between transport and reader.
+	limiter io.LimitedReader
+	reader  *bufio.Reader
+
+	idleSince   time.Time
+	idleElement *list.Element
+}
+
+// close closes the socket without a TLS alert, whose write could block.
+func (connection *connection) close() { _ = connection.socket.Close() }
+
+// connectionPool dials servers and keeps a bounded set of idle connections.
+type connectionPool struct {
+	dial         func(ctx context.Context, network, address string) (net.Conn, error)
+	tlsConfig    *tls.Config
+	apiKey       string
+	maxIdleCount int
+
+	dialCount atomic.Uint64
+
+	mutex        sync.Mutex
+	idleByServer map[string][]*connection
+	// idleByAge holds every idle *connection, oldest first.
+	idleByAge list.List
+	closed    bool
+}
+
+func newConnectionPool(options Options) *connectionPool {
+	tlsConfig := cmp.Or(options.TLS, &tls.Config{}).Clone()
+	tlsConfig.NextProtos = []string{"http/1.1"}
+	if tlsConfig.ClientSessionCache == nil {
+		tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(maxIdleCount)
+	}
+	return &connectionPool{
+		dial: options.Dial, tlsConfig: tlsConfig, apiKey: strings.TrimSpace(options.APIKey),
+		idleByServer: make(map[string][]*connection), maxIdleCount: cmp.Or(options.MaxIdleCount, maxIdleCount),
+	}
+}
+
+func (pool *connectionPool) dialServer(ctx context.Context, server string) (*connection, error) {
+	address, err := url.Parse(server)
+	if err != nil || address.Host == "" || address.Scheme != "http" && address.Scheme != "https" {
+		return nil, fmt.Errorf("invalid server URL %q: expected http://host:port or https://host:port", server)
+	}
+	port := cmp.Or(address.Port(), map[string]string{"http": "80", "https": "443"}[address.Scheme])
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	pool.dialCount.Add(1)
+	conn, err := pool.dial(dialContext, "tcp", net.JoinHostPort(address.Hostname(), port))
+	if err != nil {
+		return nil, err
+	}
+	basePath := strings.TrimSuffix(strings.TrimRight(address.EscapedPath(), "/"), "/v1")
+	connection := &connection{server: server, host: address.Host, basePath: basePath, socket: newSocket(conn)}
+	connection.transport = connection.socket
+	if address.Scheme == "https" {
+		config := pool.tlsConfig.Clone()
+		config.ServerName = cmp.Or(config.ServerName, address.Hostname())
+		client := tls.Client(connection.socket, config)
+		if err := client.HandshakeContext(ctx); err != nil {
+			connection.close()
+			return nil, fmt.Errorf("TLS handshake: %w", err)
+		}
+		connection.transport = client
+	}
+	connection.limiter = io.LimitedReader{R: connection.transport, N: math.MaxInt64}
+	connection.reader = bufio.NewReaderSize(&connection.limiter, readBufferBytes)
+	return connection, nil
+}
+
+func (pool *connectionPool) hasIdle(server string) bool {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return len(pool.idleByServer[server]) > 0
+}
+
+// takeIdle returns the most recently used connection to server that is still open, or nil.
+func (pool *connectionPool) takeIdle(server string) *connection {
+	for {
+		pool.mutex.Lock()
+		idle := pool.idleByServer[server]
+		if len(idle) == 0 {
+			pool.mutex.Unlock()
+			return nil
+		}
+		connection := pool.removeIdleLocked(idle[len(idle)-1])
+		pool.mutex.Unlock()
+		if !connection.socket.isStale() {
+			return connection
+		}
+		connection.close()
+	}
+}
+
+// putIdle keeps connection for reuse. At a limit it closes the oldest connection.
+func (pool *connectionPool) putIdle(idle *connection) {
+	pool.mutex.Lock()
+	idle.idleSince, idle.idleElement = time.Now(), pool.idleByAge.PushBack(idle)
+	pool.idleByServer[idle.server] = append(pool.idleByServer[idle.server], idle)
+	var evicted *connection
+	if sameServer := pool.idleByServer[idle.server]; len(sameServer) > maxIdleCountPerServer {
+		evicted = pool.removeIdleLocked(sameServer[0])
+	}
+	pool.mutex.Unlock()
+	if evicted != nil {
+		evicted.close()
+	}
+	pool.closeExpired()
+}
+
+func (pool *connectionPool) removeIdleLocked(idle *connection) *connection {
+	pool.idleByAge.Remove(idle.idleElement)
+	remaining := slices.DeleteFunc(pool.idleByServer[idle.server], func(other *connection) bool { return other == idle })
+	if pool.idleByServer[idle.server] = remaining; len(remaining) == 0 {
+		delete(pool.idleByServer, idle.server)
+	}
+	return idle
+}
+
+// closeExpired closes the idle connections past idleTimeout or maxIdleCount, or all of them once the pool is closed.
+func (pool *connectionPool) closeExpired() {
+	var expired []*connection
+	pool.mutex.Lock()
+	for pool.idleByAge.Len() > 0 {
+		oldest := pool.idleByAge.Front().Value.(*connection)
+		if !pool.closed && pool.idleByAge.Len() <= pool.maxIdleCount && time.Since(oldest.idleSince) < idleTimeout {
+			break
+		}
+		expired = append(expired, pool.removeIdleLocked(oldest))
+	}
+	pool.mutex.Unlock()
+	for _, connection := range expired {
+		connection.close()
+	}
+}
+
+func (pool *connectionPool) closeAll() {
+	pool.mutex.Lock()
+	pool.closed = true
+	pool.mutex.Unlock()
+	pool.closeExpired()
+}
+
+func (pool *connectionPool) fillStatus(status *Status) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	status.IdleConnectionCount, status.DialCount = pool.idleByAge.Len(), pool.dialCount.Load()
+}

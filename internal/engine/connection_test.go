@@ -1,0 +1,143 @@
+package engine
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/testing/testutil"
+)
+
+func TestRejectedRequestsShareOneConnection(t *testing.T) {
+	handlers := slices.Repeat([]http.HandlerFunc{func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, "invalid", http.StatusBadRequest)
+	}}, 50)
+	server, pool := startScriptedServer(t, append(handlers, sendStream(encodeTokens("a")+ending))...), newTestPool(t, Options{})
+	for range handlers {
+		testutil.ExpectEqual(t, "message", "invalid", newChatRequest(t, "").runAttempt(t, pool, server.URL).Result.GetFailure().GetMessage())
+	}
+	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
+	testutil.ExpectEqual(t, "server requests", 51, len(server.getBodies()))
+	testutil.ExpectEqual(t, "dial count", 1, pool.GetStatus().DialCount)
+}
+
+// sendWholeStream writes a reply and the end of its body at once, so that the connection is always reusable.
+func sendWholeStream(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(writer, encodeTokens("a")+ending)
+}
+
+func TestStaleConnectionIsNotServerFailure(t *testing.T) {
+	closeOnArrival := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	server, pool := startScriptedServer(t, sendWholeStream, closeOnArrival, sendWholeStream), newTestPool(t, Options{})
+	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
+	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
+	server.CloseClientConnections()
+	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
+	testutil.ExpectEqual(t, "dial count", 3, pool.GetStatus().DialCount)
+}
+
+func TestRefusedDialIsUnreached(t *testing.T) {
+	pool := newTestPool(t, Options{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }})
+	outcome := newChatRequest(t, "").runAttempt(t, pool, "http://server:1")
+	requireReason(t, request.StopReason_SERVER_FAILED, outcome)
+	testutil.ExpectEqual(t, "unreached", true, outcome.Unreached)
+	testutil.ExpectEqual(t, "health error is ECONNREFUSED", true, errors.Is(pool.CheckHealth(t.Context(), "http://server:1"), syscall.ECONNREFUSED))
+}
+
+func TestCheckHealthRequiresStatus200(t *testing.T) {
+	server, pool := startScriptedServer(t, respondWith(http.StatusOK, "ok"), respondWith(http.StatusServiceUnavailable, "")), newTestPool(t, Options{})
+	testutil.ExpectEqual(t, "error with status 200", nil, pool.CheckHealth(t.Context(), server.URL))
+	testutil.ExpectEqual(t, "fails with status 503", true, pool.CheckHealth(t.Context(), server.URL) != nil)
+}
+
+// startTLSServer returns a server's URL and a client configuration that trusts it.
+func startTLSServer(t *testing.T, handler http.HandlerFunc) (string, *tls.Config) {
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	return server.URL, &tls.Config{RootCAs: roots}
+}
+
+func TestRequestOverTLSCarriesKeyAndIdentity(t *testing.T) {
+	state := newChatRequest(t, `,"padding":"`+strings.Repeat("x", 2<<20)+`"`)
+	url, config := startTLSServer(t, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		byteCount, _ := io.Copy(io.Discard, httpRequest.Body)
+		testutil.ExpectEqual(t, "body exceeds 2 MiB", true, byteCount > 2<<20)
+		testutil.ExpectEqual(t, "path", "/base/v1/chat/completions", httpRequest.URL.Path)
+		testutil.ExpectEqual(t, "Authorization", "Bearer secret", httpRequest.Header.Get("Authorization"))
+		testutil.ExpectEqual(t, "X-Request-Id", state.ID.String(), httpRequest.Header.Get("X-Request-Id"))
+		testutil.ExpectEqual(t, "X-Lengthwise-Attempt", "1", httpRequest.Header.Get("X-Lengthwise-Attempt"))
+		sendWholeStream(writer, httpRequest)
+	})
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{APIKey: "secret\r\n", TLS: config}), url+"/base/v1/"))
+
+	untrusted := state.runAttempt(t, newTestPool(t, Options{APIKey: "secret"}), url)
+	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](untrusted.Err)
+	testutil.ExpectEqual(t, "untrusted certificate is refused", true, isCertificateError && untrusted.Unreached)
+}
+
+func TestOversizedResponseHeaderFails(t *testing.T) {
+	server := startScriptedServer(t, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		writer.Header().Set("X-Padding", strings.Repeat("x", maxHeaderBytes))
+		sendWholeStream(writer, httpRequest)
+	})
+	requireReason(t, request.StopReason_SERVER_FAILED, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
+}
+
+func TestIdleConnectionsAreBoundedAndExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newTestPool(t, Options{})
+		addIdle := func(server string) {
+			conn, _ := net.Pipe()
+			pool.connections.putIdle(&connection{server: server, socket: newSocket(conn)})
+		}
+		for range 2 * maxIdleCountPerServer {
+			addIdle("one")
+		}
+		testutil.ExpectEqual(t, "idle connections to one server", maxIdleCountPerServer, pool.GetStatus().IdleConnectionCount)
+		for index := range maxIdleCount {
+			addIdle(fmt.Sprint(index))
+		}
+		testutil.ExpectEqual(t, "idle connections to many servers", maxIdleCount, pool.GetStatus().IdleConnectionCount)
+		time.Sleep(idleTimeout + time.Second)
+		testutil.ExpectEqual(t, "idle connections after idleTimeout", 0, pool.GetStatus().IdleConnectionCount)
+	})
+}
+
+// The server sends the last token only after the socket has been empty for
+// several intervals, so the test hangs if wake-ups stay suppressed.
+func TestCoalescedSocketWakesAfterSilence(t *testing.T) {
+	const interval = 5 * time.Millisecond
+	handler := func(writer http.ResponseWriter, _ *http.Request) {
+		for range CoalescingThreshold + 50 {
+			writeAndFlush(writer, encodeTokens("a"))
+		}
+		time.Sleep(20 * interval)
+		writeAndFlush(writer, encodeTokens("z")+ending)
+	}
+	tlsURL, config := startTLSServer(t, handler)
+	pool := newTestPool(t, Options{TLS: config, StallTimeout: time.Minute, FirstTokenTimeout: time.Minute})
+	pool.SetCoalescing(interval)
+	for _, url := range slices.Repeat([]string{startScriptedServer(t, handler).URL, tlsURL}, 2) {
+		state := newChatRequest(t, "")
+		requireSuccess(t, state.runAttempt(t, pool, url))
+		testutil.ExpectEqual(t, "text", strings.Repeat("a", CoalescingThreshold+50)+"z", state.getText())
+	}
+}

@@ -1,0 +1,173 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+const (
+	maxHeaderBytes = 64 << 10
+	maxBodyBytes   = 64 << 10
+	// drainTimeout bounds the wait for the end of a body whose content is complete.
+	drainTimeout = 20 * time.Millisecond
+)
+
+var (
+	errUnreached   = errors.New("request not sent")
+	errWriteFailed = errors.New("write request")
+)
+
+type httpRequest struct {
+	method, path string
+	// headers holds complete header lines.
+	headers string
+	body    []byte
+}
+
+// response is an HTTP response whose body is read directly from the connection's buffer.
+type response struct {
+	status     int
+	pool       *connectionPool
+	connection *connection
+	body       bodyDecoder
+	reusable   bool
+	// stopCancellation detaches the connection from the request's context. It returns false if that has closed it.
+	stopCancellation func() bool
+}
+
+// sendRequest returns once the response header has arrived. Until the response
+// is closed, the end of ctx closes the connection. If a reused connection ends
+// before any response byte, the server closed it as idle, and a new one is tried.
+func (pool *connectionPool) sendRequest(ctx context.Context, server string, request httpRequest) (*response, error) {
+	if !httpguts.ValidHeaderFieldValue(pool.apiKey) {
+		return nil, fmt.Errorf("%w: the API key contains a control character", errUnreached)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnreached, err)
+	}
+	var reuseError error
+	if connection := pool.takeIdle(server); connection != nil {
+		response, err := pool.exchangeHeaders(ctx, connection, request)
+		if err == nil || ctx.Err() != nil || connection.limiter.N < maxHeaderBytes {
+			return response, err
+		}
+		reuseError = err
+	}
+	connection, err := pool.dialServer(ctx, server)
+	switch {
+	case err == nil:
+		return pool.exchangeHeaders(ctx, connection, request)
+	case reuseError != nil && !errors.Is(reuseError, errWriteFailed):
+		return nil, reuseError // The request may have crashed the server.
+	default:
+		return nil, fmt.Errorf("%w: %w", errUnreached, err)
+	}
+}
+
+func (pool *connectionPool) exchangeHeaders(ctx context.Context, connection *connection, request httpRequest) (*response, error) {
+	response := &response{pool: pool, connection: connection, stopCancellation: context.AfterFunc(ctx, connection.close)}
+	_, writeError := connection.transport.Write(pool.encodeRequest(connection, request))
+	// A server may refuse a large body and close before the write ends, so its answer takes precedence.
+	if err := response.readHeader(); err != nil {
+		response.close()
+		if writeError != nil {
+			return nil, fmt.Errorf("%w: %w", errWriteFailed, writeError)
+		}
+		return nil, fmt.Errorf("read response header: %w", err)
+	}
+	response.reusable = response.reusable && writeError == nil
+	return response, nil
+}
+
+func (pool *connectionPool) encodeRequest(connection *connection, request httpRequest) []byte {
+	const typicalHeaderBytes = 512
+	data := fmt.Appendf(make([]byte, 0, typicalHeaderBytes+len(request.body)),
+		"%s %s%s HTTP/1.1\r\nHost: %s\r\nUser-Agent: lengthwise\r\nAccept-Encoding: identity\r\n%s",
+		request.method, connection.basePath, request.path, connection.host, request.headers)
+	if pool.apiKey != "" {
+		data = fmt.Appendf(data, "Authorization: Bearer %s\r\n", pool.apiKey)
+	}
+	if request.body != nil {
+		data = fmt.Appendf(data, "Content-Length: %d\r\n", len(request.body))
+	}
+	return append(append(data, "\r\n"...), request.body...)
+}
+
+// readHeader skips informational responses.
+func (response *response) readHeader() error {
+	connection := response.connection
+	connection.limiter.N = maxHeaderBytes
+	for response.status < http.StatusOK {
+		header, err := http.ReadResponse(connection.reader, nil) //nolint:bodyclose // bodyDecoder reads the body.
+		if err != nil {
+			return err
+		}
+		response.status, response.reusable = header.StatusCode, !header.Close
+		response.body = newBodyDecoder(len(header.TransferEncoding) > 0, header.ContentLength)
+	}
+	connection.limiter.N = math.MaxInt64
+	return nil
+}
+
+// readFragments reads from the connection at most once and passes each body fragment
+// to consume, until that returns an error. It returns io.EOF at the end of the body.
+func (response *response) readFragments(consume func(fragment []byte) error) error {
+	if response.body.isComplete() {
+		return io.EOF
+	}
+	reader := response.connection.reader
+	if _, err := reader.Peek(1); err != nil {
+		return err
+	}
+	input, err := reader.Peek(reader.Buffered())
+	for err == nil && len(input) > 0 && !response.body.isComplete() {
+		var fragment []byte
+		if fragment, input, err = response.body.decodeFragment(input); len(fragment) > 0 {
+			err = consume(fragment)
+		}
+	}
+	_, _ = reader.Discard(reader.Buffered() - len(input)) // Cannot fail for buffered bytes.
+	if err == nil && response.body.isComplete() {
+		return io.EOF
+	}
+	return err
+}
+
+// readBody returns the body up to about maxBodyBytes or a read error.
+func (response *response) readBody() []byte {
+	var body []byte
+	var err error
+	for err == nil && len(body) < maxBodyBytes {
+		err = response.readFragments(func(fragment []byte) error {
+			body = append(body, fragment...)
+			return nil
+		})
+	}
+	return body
+}
+
+// drainAndClose waits briefly for the end of the body, so that the connection can be reused.
+func (response *response) drainAndClose() {
+	if socket := response.connection.socket; response.reusable && socket.SetReadDeadline(time.Now().Add(drainTimeout)) == nil {
+		response.readBody()
+		response.reusable = socket.SetReadDeadline(time.Time{}) == nil
+	}
+	response.close()
+}
+
+// close keeps the connection for reuse if the body was read completely, and closes it otherwise.
+func (response *response) close() {
+	connection := response.connection
+	if response.stopCancellation() && response.reusable && response.body.isComplete() && connection.reader.Buffered() == 0 {
+		response.pool.putIdle(connection)
+	} else {
+		connection.close()
+	}
+}

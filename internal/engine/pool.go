@@ -1,0 +1,190 @@
+// Package engine runs generations on OpenAI-compatible servers. It turns a
+// server's stream into request events, continues a reply from its committed
+// text, and tells a finished reply from a failed or busy server.
+//
+// An attempt starts no goroutine and uses a connection that the package owns.
+// Relaying plain text allocates nothing and resets no timer per token.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/base/sse"
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/request"
+)
+
+// Values of Options.Continuation.
+const (
+	// ContinuationAuto probes whether the pool's engine continues a reply.
+	ContinuationAuto = "auto"
+	// ContinuationPrefill continues replies without a probe.
+	ContinuationPrefill = "prefill"
+	// ContinuationNone never continues a reply.
+	ContinuationNone = "none"
+)
+
+// DefaultMaxOutputBytes is the default of Options.MaxOutputBytes.
+const DefaultMaxOutputBytes = 16 << 20
+
+// Options configures a Pool. Zero values select the defaults.
+type Options struct {
+	// Model is the model name that the probe requests.
+	Model string
+	// Continuation is ContinuationAuto (the default), ContinuationPrefill or ContinuationNone.
+	Continuation string
+	// DefersProbe makes the initial probe wait for StartProbe or AdoptVerdict.
+	DefersProbe bool
+	// APIKey is sent to the servers as a bearer token.
+	APIKey string
+	// TLS configures connections to https servers.
+	TLS  *tls.Config
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// MaxIdleCount bounds the idle connections to all servers. The default is 8,192.
+	MaxIdleCount int
+	// FirstTokenTimeout and StallTimeout replace the adaptive limits on silence before and after the first token.
+	FirstTokenTimeout time.Duration
+	StallTimeout      time.Duration
+	// MaxOutputBytes bounds a request's stored output, and MaxEventBytes one event of a server.
+	MaxOutputBytes int
+	MaxEventBytes  int
+	// BuildTraceparent returns an attempt's W3C trace context. The default is the client's.
+	BuildTraceparent func(id request.ID, attemptNumber int, clientTraceparent string) string
+	// RunSweep, if set, must call sweep, which appends to many sinks in a row. It lets their owner treat that output as one batch.
+	RunSweep func(sweep func())
+	Logger   *slog.Logger
+}
+
+// Status is a snapshot of a Pool's state and counters.
+type Status struct {
+	// Continuation is ContinuationPrefill or ContinuationNone, or ContinuationAuto until the probe concludes.
+	Continuation        string
+	StreamCount         int
+	IdleConnectionCount int
+	DialCount           uint64
+	StallCount          uint64
+	// TokenInterval is the observed mean time per token, or 0 before the first observation.
+	TokenInterval      time.Duration
+	CoalescingInterval time.Duration
+}
+
+// Pool is the client of one model's servers. It is safe for concurrent use.
+type Pool struct {
+	options     Options
+	connections *connectionPool
+	watchdog    *watchdog
+	prober      *prober
+	sweepers    sweeperGroup
+	startTime   time.Time
+
+	servers            atomic.Pointer[[]string]
+	coalescingInterval atomic.Int64
+	// streamCount is the number of responses being relayed.
+	streamCount atomic.Int64
+	// isLlamaCpp is set once a reply has carried llama.cpp's timings.
+	isLlamaCpp atomic.Bool
+
+	ctx        context.Context
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewPool returns a Pool. The caller must call SetServers, and finally Close.
+func NewPool(options Options) *Pool {
+	options.Continuation = cmp.Or(options.Continuation, ContinuationAuto)
+	options.MaxOutputBytes = cmp.Or(options.MaxOutputBytes, DefaultMaxOutputBytes)
+	options.MaxEventBytes = cmp.Or(options.MaxEventBytes, sse.DefaultMaxEventBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The watchdog detects dead peers.
+	}
+	if options.RunSweep == nil {
+		options.RunSweep = func(sweep func()) { sweep() }
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	pool := &Pool{options: options, connections: newConnectionPool(options), watchdog: newWatchdog(options), startTime: time.Now(), ctx: ctx, stop: stop}
+	pool.sweepers.runSweep = options.RunSweep
+	pool.servers.Store(new([]string))
+	probeContext, stopProbe := context.WithCancel(ctx)
+	pool.prober = newProber(pool, stopProbe)
+	pool.goroutines.Go(func() { timing.RunPeriodically(ctx, watchdogInterval, pool.runMaintenance) })
+	pool.goroutines.Go(func() { pool.prober.runInitialProbe(probeContext) })
+	return pool
+}
+
+func (pool *Pool) runMaintenance() {
+	pool.watchdog.checkStreams()
+	pool.connections.closeExpired()
+}
+
+// SetServers sets the base URLs of the pool's servers. Generate and CheckHealth accept other URLs too.
+func (pool *Pool) SetServers(urls []string) {
+	pool.servers.Store(new(slices.Clone(urls)))
+	pool.prober.notifyServersChanged()
+}
+
+// CanContinue reports whether replies may be preempted and continued. It is
+// true while the probe is inconclusive: Generate then probes before it continues
+// a reply, so a replica that has just started does not fail the requests it inherits.
+func (pool *Pool) CanContinue() bool { return pool.prober.getMode() != ContinuationNone }
+
+// SetCoalescing makes streams past CoalescingThreshold tokens read once per interval. 0 turns that off.
+func (pool *Pool) SetCoalescing(interval time.Duration) {
+	pool.coalescingInterval.Store(int64(min(interval, MaxCoalescingInterval)))
+}
+
+// WarmConnection dials server in the background unless a connection to it is idle. It sends no request.
+func (pool *Pool) WarmConnection(server string) {
+	if pool.connections.hasIdle(server) {
+		return
+	}
+	pool.goroutines.Go(func() {
+		// The attempt dials again, and reports a failure.
+		if connection, err := pool.connections.dialServer(pool.ctx, server); err == nil {
+			pool.connections.putIdle(connection)
+		}
+	})
+}
+
+// CheckHealth returns nil if GET /health on server answers with status 200 before ctx ends.
+func (pool *Pool) CheckHealth(ctx context.Context, server string) error {
+	response, err := pool.connections.sendRequest(ctx, server, httpRequest{method: http.MethodGet, path: "/health"})
+	if descriptor.IsExhaustionError(err) {
+		return nil // The failure is local, so it must not eject the server.
+	}
+	if err != nil {
+		return fmt.Errorf("check health of %s: %w", server, err)
+	}
+	response.drainAndClose()
+	if response.status != http.StatusOK {
+		return fmt.Errorf("check health of %s: status %d, expected 200", server, response.status)
+	}
+	return nil
+}
+
+// GetStatus returns a snapshot of the pool's state.
+func (pool *Pool) GetStatus() Status {
+	status := Status{Continuation: pool.prober.getMode(), CoalescingInterval: time.Duration(pool.coalescingInterval.Load())}
+	pool.connections.fillStatus(&status)
+	pool.watchdog.fillStatus(&status)
+	return status
+}
+
+// Close stops the pool's goroutines and closes its idle connections. Running attempts end with their contexts.
+func (pool *Pool) Close() {
+	pool.stop()
+	pool.goroutines.Wait()
+	pool.sweepers.close()
+	pool.connections.closeAll()
+}

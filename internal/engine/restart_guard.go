@@ -1,0 +1,57 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// guardEventCount is the number of a continuation's text events that are compared with the reply's opening.
+const guardEventCount = 4
+
+// restartGuard is the Sink of a continuation on an engine that no probe has verified.
+// It withholds the first events, and ends the attempt if they start the reply again.
+type restartGuard struct {
+	sink      Sink
+	committed request.Output
+
+	held           request.Output
+	heldTokenCount int
+	isPinned       bool
+	isReleased     bool
+	hasRestarted   bool
+}
+
+func (guard *restartGuard) Append(events request.Output, tokenCount int, pinned bool) bool {
+	if guard.isReleased {
+		return guard.sink.Append(events, tokenCount, pinned)
+	}
+	guard.held = append(guard.held, events...)
+	guard.heldTokenCount += tokenCount
+	guard.isPinned = pinned
+	return !pinned && len(listTexts(guard.held)) < guardEventCount || guard.releaseHeld()
+}
+
+// releaseHeld returns false if the held events repeat the opening, or the sink is closed.
+func (guard *restartGuard) releaseHeld() bool {
+	if guard.isReleased || len(guard.held) == 0 {
+		return true
+	}
+	guard.isReleased = true
+	guard.hasRestarted = repeatsOpening(guard.committed, listTexts(guard.held))
+	return !guard.hasRestarted && guard.sink.Append(guard.held, guard.heldTokenCount, guard.isPinned)
+}
+
+// repeatsOpening is false for periodic text, whose true continuation may equal its opening.
+func repeatsOpening(committed request.Output, continued []string) bool {
+	opening := listTexts(committed)
+	opening = opening[:min(len(opening), guardEventCount)]
+	openingText := strings.TrimSpace(strings.Join(opening, ""))
+	isConstant := len(continued) > 1 && len(slices.Compact(slices.Clone(continued))) == 1
+	if isConstant || strings.Count(openai.ExtractText(committed), openingText) != 1 {
+		return false
+	}
+	return openingText != "" && strings.HasPrefix(strings.TrimSpace(strings.Join(continued, "")), openingText) || restartsNumbering(opening, continued)
+}

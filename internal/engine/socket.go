@@ -1,0 +1,50 @@
+package engine
+
+import (
+	"errors"
+	"net"
+	"os"
+
+	"lengthwise/internal/base/nonblocking"
+)
+
+// socket is the transport of a connection, below TLS. It adds a mode in which reads do not wait.
+type socket struct {
+	net.Conn
+	// nonblockingConn is nil if Conn can only block.
+	nonblockingConn nonblocking.Conn
+	// isPolled makes Read return os.ErrDeadlineExceeded when no data is available.
+	isPolled bool
+	// isDrained is set after a short read, and saves the system call that would find nothing.
+	isDrained bool
+}
+
+func newSocket(conn net.Conn) *socket {
+	return &socket{Conn: conn, nonblockingConn: nonblocking.Wrap(conn)}
+}
+
+func (socket *socket) Read(buffer []byte) (int, error) {
+	switch {
+	case !socket.isPolled:
+		return socket.Conn.Read(buffer)
+	case socket.isDrained:
+		return 0, os.ErrDeadlineExceeded
+	}
+	byteCount, err := socket.nonblockingConn.TryRead(buffer)
+	socket.isDrained = byteCount < len(buffer)
+	return byteCount, err
+}
+
+func (socket *socket) setPolled(isPolled bool) {
+	socket.isPolled = isPolled
+	nonblocking.SuppressWakeups(socket.nonblockingConn, isPolled)
+}
+
+// isStale reports whether the server has closed or written to an idle socket. It may consume a byte.
+func (socket *socket) isStale() bool {
+	if socket.nonblockingConn == nil {
+		return false
+	}
+	_, err := socket.nonblockingConn.TryRead(make([]byte, 1))
+	return !errors.Is(err, os.ErrDeadlineExceeded)
+}

@@ -1,0 +1,195 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/testing/memnet"
+	"lengthwise/internal/testing/testutil"
+)
+
+const virtualServer = "http://server:80"
+
+// startVirtualPool serves handler at virtualServer, on an in-memory network inside a synctest bubble.
+func startVirtualPool(t *testing.T, options Options, handler http.Handler) *Pool {
+	network := memnet.New(memnet.Options{})
+	listener, err := network.Listen(strings.TrimPrefix(virtualServer, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &http.Server{Handler: handler}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+	options.Dial = network.NewDialer("gateway")
+	return newTestPool(t, options)
+}
+
+// pace gives the delay before each of tokenCount tokens. From changeIndex on, if positive, it is changedInterval.
+type pace struct {
+	tokenCount        int
+	prefill, interval time.Duration
+	changeIndex       int
+	changedInterval   time.Duration
+}
+
+var referencePace = pace{tokenCount: 50, prefill: 130 * time.Millisecond, interval: 30 * time.Millisecond}
+
+func (pace pace) changeInterval(index int, interval time.Duration) pace {
+	pace.changeIndex, pace.changedInterval = index, interval
+	return pace
+}
+
+// pacedServer takes the pace of each request from its channel.
+type pacedServer chan pace
+
+func (server pacedServer) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	_, _ = io.Copy(io.Discard, httpRequest.Body)
+	pace := <-server
+	writeAndFlush(writer, roleEvent)
+	delay := pace.prefill
+	for index := range pace.tokenCount {
+		if index > 0 && index == pace.changeIndex {
+			delay, pace.interval = pace.changedInterval, pace.changedInterval
+		}
+		for due := time.Now().Add(delay); time.Now().Before(due); {
+			select {
+			case <-time.After(min(time.Second, time.Until(due))):
+				writeAndFlush(writer, ": ping\n\n")
+			case <-httpRequest.Context().Done():
+				return
+			}
+		}
+		writeAndFlush(writer, encodeTokens(fmt.Sprintf(" w%d", index)))
+		delay = pace.interval
+	}
+	writeAndFlush(writer, ending)
+}
+
+// startPacedPool returns a pool and a function that runs one attempt at a given pace.
+// A warm pool has observed replies at referencePace.
+func startPacedPool(t *testing.T, options Options, warm bool) (*Pool, func(*testRequest, pace) Outcome) {
+	server := make(pacedServer, 1)
+	pool := startVirtualPool(t, options, server)
+	pool.SetServers([]string{virtualServer, "http://other:80"})
+	runAtPace := func(state *testRequest, pace pace) Outcome {
+		server <- pace
+		return state.runAttempt(t, pool, virtualServer)
+	}
+	for index := 0; warm && index < minPrefillSampleCount; index++ {
+		requireSuccess(t, runAtPace(newChatRequest(t, ""), referencePace))
+	}
+	return pool, runAtPace
+}
+
+func TestStallIsDetectedInTime(t *testing.T) {
+	testCases := []struct {
+		name, fields string
+		options      Options
+		warm         bool
+		pace         pace
+		limit        time.Duration
+	}{
+		{name: "hang", warm: true, pace: referencePace.changeInterval(2, time.Hour), limit: 2400 * time.Millisecond},
+		{name: "hang in the pool's first request", pace: referencePace.changeInterval(2, time.Hour), limit: 2400 * time.Millisecond},
+		{name: "hang before the first token", warm: true, pace: pace{tokenCount: 1, prefill: time.Hour}, limit: 2200 * time.Millisecond},
+		{name: "crawl at 1 s a token", warm: true, pace: referencePace.changeInterval(2, time.Second), limit: 3 * time.Second},
+		{name: "crawl at 600 ms a token", warm: true, pace: referencePace.changeInterval(2, 600*time.Millisecond), limit: 4 * time.Second},
+		{name: "hang with tools", fields: `,"tools":[{}]`, warm: true, pace: referencePace.changeInterval(2, time.Hour), limit: 11 * time.Second},
+		{name: "configured stall timeout", options: Options{StallTimeout: time.Second / 2}, pace: referencePace.changeInterval(2, time.Hour), limit: time.Second},
+		{name: "configured first token timeout", options: Options{FirstTokenTimeout: time.Second / 2}, pace: pace{tokenCount: 1, prefill: time.Hour}, limit: time.Second},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				pool, runAtPace := startPacedPool(t, testCase.options, testCase.warm)
+				startTime := time.Now()
+				outcome := runAtPace(newChatRequest(t, testCase.fields), testCase.pace)
+				if elapsed := time.Since(startTime); !errors.Is(outcome.Err, ErrStalled) || elapsed > testCase.limit {
+					t.Errorf("expected ErrStalled within %s, actual %v after %s", testCase.limit, outcome.Err, elapsed)
+				}
+				t.Logf("after %s: %v", time.Since(startTime), outcome.Err)
+				testutil.ExpectEqual(t, "stall count", 1, pool.GetStatus().StallCount)
+			})
+		})
+	}
+}
+
+func TestSlownessIsNotMistakenForStall(t *testing.T) {
+	testCases := []struct {
+		name, fields     string
+		warm             bool
+		promptTokenCount uint32
+		failureCount     int
+		pace             pace
+	}{
+		{name: "long prefill of a large prompt", warm: true, promptTokenCount: 12000, pace: pace{tokenCount: 3, prefill: 20 * time.Second}},
+		{name: "long prefill in the pool's first request", pace: pace{tokenCount: 3, prefill: 9 * time.Second}},
+		{name: "engine at 3 s a token", pace: pace{tokenCount: 50, prefill: 5 * time.Second, interval: 3 * time.Second}},
+		{name: "batch slows decoding fivefold", warm: true, pace: referencePace.changeInterval(2, 150*time.Millisecond)},
+		{name: "crawl after a failed attempt", warm: true, failureCount: 1, pace: referencePace.changeInterval(2, time.Second)},
+		{name: "crawl that cannot be continued", fields: `,"grammar":"g"`, warm: true, pace: referencePace.changeInterval(40, 5*time.Second)},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, runAtPace := startPacedPool(t, Options{}, testCase.warm)
+				state := newChatRequest(t, testCase.fields)
+				state.Spec.PromptTokenCount, state.FailureCount = testCase.promptTokenCount, testCase.failureCount
+				requireSuccess(t, runAtPace(state, testCase.pace))
+			})
+		})
+	}
+}
+
+func TestRecoveredFailuresDoNotExtendFirstTokenTimeout(t *testing.T) {
+	for recoveredCount, expectedReason := range map[int]request.StopReason{0: request.StopReason_FINISHED, 2: request.StopReason_SERVER_FAILED} {
+		synctest.Test(t, func(t *testing.T) {
+			_, runAtPace := startPacedPool(t, Options{}, true)
+			state := newChatRequest(t, "")
+			state.FailureCount, state.RecoveredFailureCount = 2, recoveredCount
+			testutil.ExpectEqual(t, "reason", expectedReason, runAtPace(state, pace{tokenCount: 3, prefill: 15 * time.Second}).Reason)
+		})
+	}
+}
+
+func TestProcessPauseCountsAsOneTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		watchdog := newWatchdog(Options{})
+		progress := &streamProgress{abort: func(err error) { t.Errorf("expected no abort, actual %v", err) }}
+		watchdog.addStream(progress)
+		progress.tokenCount.Store(4)
+		watchdog.checkStreams()
+		time.Sleep(time.Minute)
+		watchdog.checkStreams()
+		testutil.ExpectEqual(t, "silence", watchdogInterval, progress.silence)
+	})
+}
+
+func TestCoalescingDelaysOnlyLongReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 200 * time.Millisecond
+		pool, runAtPace := startPacedPool(t, Options{}, false)
+		pool.SetCoalescing(interval)
+		state, pace, startTime := newChatRequest(t, ""), referencePace, time.Now()
+		pace.tokenCount = CoalescingThreshold + 600
+		requireSuccess(t, runAtPace(state, pace))
+		testutil.ExpectEqual(t, "token count", pace.tokenCount, state.TokenCount)
+		for index, appendTime := range state.appendTimes {
+			if index < CoalescingThreshold {
+				testutil.ExpectEqual(t, "arrival time", pace.prefill+time.Duration(index)*pace.interval, appendTime.Sub(startTime))
+			} else if gap := appendTime.Sub(state.appendTimes[index-1]); gap > interval {
+				t.Errorf("gap before read %d: expected at most %s, actual %s", index, interval, gap)
+			}
+		}
+		if readCount := len(state.appendTimes) - CoalescingThreshold; readCount > 100 {
+			t.Errorf("reads for 600 coalesced tokens: expected at most 100, actual %d", readCount)
+		}
+	})
+}

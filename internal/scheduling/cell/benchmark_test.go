@@ -1,0 +1,46 @@
+package cell
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/predictor"
+)
+
+// BenchmarkRequest measures the admission, grant and release of one request in a cell at 80% load, with both ends and the transport.
+func BenchmarkRequest(b *testing.B) {
+	cluster := startCluster(b, clusterOptions{serverCount: 200, slotCount: 16, shardCount: 20}, 0)
+	live := &testRequest{submitTime: time.Now()}
+	job := live.buildJob()
+	job.Spec.Survival = make([]float32, predictor.ThresholdCount)
+	tickets := make([]*Ticket, 2560)
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		if previous := tickets[index%len(tickets)]; previous != nil {
+			previous.Release(request.StopReason_FINISHED)
+		}
+		ticket, err := cluster.leaders[index%cluster.shardCount].session.Reserve(b.Context(), job, live)
+		if err != nil {
+			b.Fatal(err)
+		}
+		tickets[index%len(tickets)] = ticket
+	}
+}
+
+// BenchmarkGetStatus measures a snapshot of 8,000 servers.
+func BenchmarkGetStatus(b *testing.B) {
+	cluster := startCluster(b, clusterOptions{serverCount: 8000, slotCount: 16, shardCount: 20}, 0)
+	statuses := make([]Status, len(cluster.replicas))
+	for b.Loop() {
+		for index, replica := range cluster.replicas {
+			statuses[index] = replica.service.GetStatus()
+		}
+	}
+	encoded, err := json.Marshal(statuses)
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.ReportMetric(float64(len(encoded)), "json-bytes")
+}

@@ -1,0 +1,255 @@
+package cell
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/testing/memnet"
+)
+
+const testModel = "model"
+
+type clusterOptions struct {
+	seed                                   uint64
+	replicaCount, shardCount               int
+	serverCount, slotCount, serversPerCell int
+	loadViewDelay                          time.Duration
+}
+
+// testCluster runs real Services and transports. The test takes the role of Raft and assigns leadership.
+type testCluster struct {
+	clusterOptions
+	t        testing.TB
+	network  *memnet.Network
+	replicas []*testReplica
+
+	mutex    sync.Mutex // Guards the remaining fields and all engines, leaders and requests.
+	random   *rand.Rand
+	leaders  []*testLeader
+	engines  map[string]*testEngine
+	requests []*testRequest
+	// faultProbability is the chance that a message is dropped, delayed or duplicated.
+	faultProbability float64
+	// cutOffReplica reaches no server.
+	cutOffReplica string
+	// overflowCount counts attempts that found their server full.
+	overflowCount int
+}
+
+type testReplica struct {
+	*transport.Transport
+	cluster *testCluster
+	service *Service
+}
+
+// Send injects message faults.
+func (replica *testReplica) Send(to string, kind transport.Kind, payload []byte) bool {
+	cluster := replica.cluster
+	cluster.mutex.Lock()
+	isFaulty, fault, delay := cluster.random.Float64() < cluster.faultProbability, cluster.random.IntN(3), cluster.random.IntN(800)
+	cluster.mutex.Unlock()
+	if isFaulty && fault > 0 {
+		time.AfterFunc(time.Duration(delay)*time.Millisecond, func() { replica.Transport.Send(to, kind, payload) })
+	}
+	return isFaulty && fault < 2 || replica.Transport.Send(to, kind, payload)
+}
+
+func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) { test(t, startCluster(t, options, time.Millisecond)) })
+}
+
+func startCluster(t testing.TB, options clusterOptions, latency time.Duration) *testCluster {
+	options.replicaCount, options.shardCount = max(3, options.replicaCount), max(3, options.shardCount)
+	cluster := &testCluster{
+		clusterOptions: options, t: t, random: rand.New(rand.NewPCG(options.seed, 0)),
+		network:  memnet.New(memnet.Options{Seed: options.seed, Latency: latency, Jitter: latency}),
+		replicas: make([]*testReplica, options.replicaCount), leaders: make([]*testLeader, options.shardCount),
+		engines: map[string]*testEngine{},
+	}
+	for index := range cluster.replicas {
+		cluster.startReplica(index)
+	}
+	time.Sleep(300 * time.Millisecond)
+	for shard := range options.shardCount {
+		cluster.electLeader(shard, shard%options.replicaCount)
+	}
+	t.Cleanup(func() {
+		for index := range cluster.replicas {
+			cluster.crashReplica(index)
+		}
+	})
+	time.Sleep(time.Second)
+	return cluster
+}
+
+func formatReplicaName(index int) string { return fmt.Sprint("replica", index) }
+func formatServerURL(index int) string   { return fmt.Sprint("server", index) }
+
+func buildTopology(serverCount, slotCount int) Topology {
+	pool := Pool{Model: testModel}
+	for index := range serverCount {
+		pool.Servers = append(pool.Servers, Server{URL: formatServerURL(index), Slots: slotCount})
+	}
+	return Topology{Pools: []Pool{pool}}
+}
+
+func (cluster *testCluster) startReplica(index int) {
+	name, peers := formatReplicaName(index), map[string]string{}
+	for peer := range cluster.replicas {
+		peers[formatReplicaName(peer)] = formatReplicaName(peer) + ":1"
+	}
+	listener, err := cluster.network.Listen(peers[name])
+	if err != nil {
+		cluster.t.Fatal(err)
+	}
+	replica := &testReplica{cluster: cluster}
+	replica.Transport, err = transport.New(transport.Options{Name: name, Peers: peers, Listener: listener, Dial: cluster.network.NewDialer(name)})
+	if err != nil {
+		cluster.t.Fatal(err)
+	}
+	replica.service = New(Options{
+		Name: name, Transport: replica, ShardCount: cluster.shardCount, GetLeader: cluster.getLeader,
+		CheckHealth:    func(ctx context.Context, _, url string) error { return cluster.checkHealth(ctx, name, url) },
+		ServersPerCell: cluster.serversPerCell, LoadViewDelay: cluster.loadViewDelay,
+	})
+	replica.service.Configure(buildTopology(cluster.serverCount, cluster.slotCount))
+	replica.Start()
+	cluster.replicas[index] = replica
+}
+
+func (cluster *testCluster) runLocked(run func()) {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	run()
+}
+
+func (cluster *testCluster) getLeader(shard int) (name string, term uint64) {
+	cluster.runLocked(func() {
+		if leader := cluster.leaders[shard]; leader != nil {
+			name, term = formatReplicaName(leader.replicaIndex), leader.session.key.term
+		}
+	})
+	return name, term
+}
+
+// crashReplica stops a replica without closing its sessions.
+func (cluster *testCluster) crashReplica(index int) {
+	cluster.network.SetSilent(formatReplicaName(index), true)
+	for _, leader := range cluster.leaders {
+		if leader.replicaIndex == index {
+			leader.stopRequests()
+		}
+	}
+	cluster.replicas[index].service.Close()
+	cluster.network.Crash(formatReplicaName(index))
+	cluster.replicas[index].Close()
+	cluster.network.SetSilent(formatReplicaName(index), false)
+}
+
+// electLeader starts the next term of shard, which inherits the unfinished requests. It does not stop the previous leader.
+func (cluster *testCluster) electLeader(shard, replicaIndex int) {
+	_, term := cluster.getLeader(shard)
+	leader := &testLeader{cluster: cluster, replicaIndex: replicaIndex, session: cluster.replicas[replicaIndex].service.OpenSession(shard, term+1)}
+	leader.ctx, leader.cancel = context.WithCancel(context.Background())
+	cluster.t.Cleanup(leader.stopRequests)
+	inherited := map[*testRequest]Job{}
+	cluster.runLocked(func() {
+		cluster.leaders[shard] = leader
+		for _, live := range cluster.requests {
+			if live.leader.session.key.shard == shard && live.isAccepted && !live.isFinished {
+				live.leader, inherited[live] = leader, live.buildJob()
+				live.openServer = ""
+			}
+		}
+	})
+	for live, job := range inherited {
+		ticket := leader.session.Enqueue(job, live)
+		leader.workers.Go(func() { leader.runRequest(live, ticket) })
+	}
+	leader.session.MarkRecovered()
+}
+
+func (cluster *testCluster) transferLeadership(shard, replicaIndex int) {
+	cluster.leaders[shard].stopRequests()
+	cluster.leaders[shard].session.Close()
+	cluster.electLeader(shard, replicaIndex)
+}
+
+func (cluster *testCluster) configureAll(topology Topology) {
+	for _, replica := range cluster.replicas {
+		replica.service.Configure(topology)
+	}
+}
+
+// getCellShard returns the shard that is designated for a cell. With three shards, it is also the index of its first host.
+func (cluster *testCluster) getCellShard(index int) int {
+	return cellKey{testModel, index}.getShard(cluster.shardCount)
+}
+
+func (cluster *testCluster) listServers() (servers []ServerStatus) {
+	for _, replica := range cluster.replicas {
+		for _, status := range replica.service.GetStatus().Cells {
+			if _, term := cluster.getLeader(status.Shard); term == status.Epoch {
+				servers = append(servers, status.Servers...)
+			}
+		}
+	}
+	return servers
+}
+
+func (cluster *testCluster) sumSlots() (total SlotCounts) {
+	for _, server := range cluster.listServers() {
+		total.AddCounts(server.SlotCounts)
+	}
+	return total
+}
+
+func (cluster *testCluster) countServers(state ServerState) int {
+	return len(slices.DeleteFunc(cluster.listServers(), func(server ServerStatus) bool { return server.State != state }))
+}
+
+// expectQuiescence checks that every accepted request ends and every slot becomes free.
+func (cluster *testCluster) expectQuiescence() {
+	cluster.t.Helper()
+	isLive := func(live *testRequest) bool { return live.isAccepted && !live.isFinished }
+	for start := time.Now(); cluster.countRequests(isLive) > 0 && time.Since(start) < 10*time.Minute; {
+		time.Sleep(time.Second)
+	}
+	time.Sleep(2 * time.Second)
+	expectEqual(cluster.t, "unfinished requests", 0, cluster.countRequests(isLive))
+	expectEqual(cluster.t, "slots", SlotCounts{Free: cluster.serverCount * cluster.slotCount}, cluster.sumSlots())
+	for _, replica := range cluster.replicas {
+		for _, status := range replica.service.GetStatus().Cells {
+			expectEqual(cluster.t, "jobs left in a cell", 0, status.RunningCount+status.QueuedCount+status.PausedCount)
+		}
+	}
+}
+
+func (cluster *testCluster) expectNoOverflow() {
+	cluster.t.Helper()
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	expectEqual(cluster.t, "attempts sent to a full server", 0, cluster.overflowCount)
+}
+
+func expectEqual[Value comparable](t testing.TB, name string, expected, actual Value) {
+	t.Helper()
+	if actual != expected {
+		t.Errorf("%s: expected %+v, actual %+v", name, expected, actual)
+	}
+}
+
+func expectRange[Value int | time.Duration](t testing.TB, name string, minimum, maximum, actual Value) {
+	t.Helper()
+	t.Logf("%s: %v", name, actual)
+	if actual < minimum || actual > maximum {
+		t.Errorf("%s: expected %v to %v, actual %v", name, minimum, maximum, actual)
+	}
+}

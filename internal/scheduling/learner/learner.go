@@ -1,0 +1,186 @@
+// Package learner trains a pool's predictor on the requests in the replicated
+// log and keeps its state across restarts. Every replica applies every request,
+// so learning needs no extra traffic.
+package learner
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/predictor"
+)
+
+const (
+	// sampleRate bounds the requests learned from per second, and with it the CPU cost at any load.
+	// A request is sampled at acceptance, before its length is known, so the sample is unbiased.
+	sampleRate = 300
+	// bytesPerSample is the body size that counts as one more sample.
+	bytesPerSample = 32 << 10
+	// maxPendingCount bounds the backlog while a restarted replica replays its log.
+	maxPendingCount = 1 << 16
+	// maxSampleAge discards samples whose end was skipped by a snapshot or an overflow.
+	maxSampleAge = 2 * time.Hour
+
+	trainInterval = 100 * time.Millisecond
+	saveInterval  = time.Minute
+)
+
+// Options configures a Learner. All fields are required.
+type Options struct {
+	Predictor *predictor.Predictor
+	FS        vfs.FS
+	// StatePath names the file that holds the learned state.
+	StatePath string
+	Logger    *slog.Logger
+}
+
+// Learner feeds one predictor from a background goroutine.
+type Learner struct {
+	options Options
+	sampler *rate.Limiter
+	stop    context.CancelFunc
+	worker  sync.WaitGroup
+	// samples and isModified belong to the background goroutine.
+	samples    map[request.ID]sample
+	isModified bool
+
+	mutex   sync.Mutex
+	pending []store.Progress
+}
+
+type sample struct {
+	input      predictor.Input
+	acceptTime time.Time
+}
+
+// Start loads the saved state, if it is usable, and starts learning.
+func Start(options Options) *Learner {
+	ctx, stop := context.WithCancel(context.Background())
+	learner := &Learner{options: options, sampler: rate.NewLimiter(sampleRate, sampleRate), stop: stop, samples: map[request.ID]sample{}}
+	if err := learner.loadState(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		options.Logger.Warn("saved predictor state is unusable; learning restarts from the model", "path", options.StatePath, "error", err)
+	}
+	learner.worker.Go(func() { learner.run(ctx) })
+	return learner
+}
+
+// Record queues progress for learning without blocking.
+func (learner *Learner) Record(progress store.Progress) {
+	if progress.IsAcceptance() && !learner.sampler.AllowN(time.Now(), 1+len(progress.Summary.Spec.Body)/bytesPerSample) {
+		return
+	}
+	learner.mutex.Lock()
+	defer learner.mutex.Unlock()
+	if len(learner.pending) < maxPendingCount {
+		learner.pending = append(learner.pending, progress)
+	}
+}
+
+// Close stops learning and saves the state.
+func (learner *Learner) Close() {
+	learner.stop()
+	learner.worker.Wait()
+}
+
+func (learner *Learner) run(ctx context.Context) {
+	trainTicks, saveTicks := time.Tick(trainInterval), time.Tick(saveInterval)
+	for {
+		select {
+		case <-trainTicks:
+			learner.trainPending()
+		case <-saveTicks:
+			maps.DeleteFunc(learner.samples, func(_ request.ID, sampled sample) bool { return time.Since(sampled.acceptTime) > maxSampleAge })
+			learner.saveIfModified()
+		case <-ctx.Done():
+			learner.trainPending()
+			learner.saveIfModified()
+			return
+		}
+	}
+}
+
+func (learner *Learner) trainPending() {
+	learner.mutex.Lock()
+	pending := learner.pending
+	learner.pending = nil
+	learner.mutex.Unlock()
+	for _, progress := range pending {
+		learner.train(progress)
+	}
+}
+
+func (learner *Learner) train(progress store.Progress) {
+	summary, id := progress.Summary, request.ID(progress.Summary.Id)
+	if progress.IsAcceptance() {
+		if parsed, err := openai.ParseRequest(summary.Spec.Endpoint, summary.Spec.Body); err == nil {
+			learner.samples[id] = sample{input: parsed.BuildPredictorInput(summary.Spec.Caller).Truncate(), acceptTime: time.Now()}
+		}
+		return
+	}
+	sampled, isSampled := learner.samples[id]
+	if !isSampled {
+		return
+	}
+	learner.options.Predictor.Observe(sampled.input, predictor.Observation{
+		FromTokenCount: progress.FromTokenCount,
+		TokenCount:     progress.TokenCount,
+		Finished:       summary.Status == request.Status_COMPLETED && summary.Result.FinishReason != "length",
+	})
+	learner.isModified = true
+	if summary.IsFinished() {
+		delete(learner.samples, id)
+	}
+}
+
+func (learner *Learner) loadState() error {
+	file, err := learner.options.FS.Open(learner.options.StatePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	state, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	return learner.options.Predictor.UnmarshalBinary(state)
+}
+
+func (learner *Learner) saveIfModified() {
+	if !learner.isModified {
+		return
+	}
+	if err := learner.saveState(); err != nil {
+		learner.options.Logger.Warn("predictor state was not saved", "path", learner.options.StatePath, "error", err)
+		return
+	}
+	learner.isModified = false
+}
+
+func (learner *Learner) saveState() error {
+	state, err := learner.options.Predictor.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	temporaryPath := learner.options.StatePath + ".tmp"
+	file, err := learner.options.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(state)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return learner.options.FS.Rename(temporaryPath, learner.options.StatePath)
+}

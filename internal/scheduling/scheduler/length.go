@@ -1,0 +1,125 @@
+package scheduler
+
+import (
+	"slices"
+
+	"lengthwise/internal/scheduling/predictor"
+)
+
+const (
+	// longTokenCount is the length above which a job is subject to Options.MaxSlowdown.
+	longTokenCount = 1024
+	// earlySurvival selects the quantile of length at which a long job's slowdown is evaluated.
+	earlySurvival = 0.95
+	// maxHazard keeps a tail beyond every bucket, so that a job that outlives its prediction still has a rank.
+	maxHazard = 0.999
+	// unknownHazard applies to buckets that the prediction considers unreachable.
+	unknownHazard = 0.25
+	// priorWeight is the number of observations that weigh as much as a job's own prediction.
+	priorWeight = 8
+	// calibrationWindow is the approximate number of recent observations kept per class and bucket.
+	calibrationWindow = 1000
+)
+
+// hazards holds, for each bucket of predictor.Thresholds, the probability that a reply that reaches it ends in it.
+type hazards [predictor.ThresholdCount]float32
+
+// lengthForecast describes the remainder of a reply, given its tokens so far.
+type lengthForecast struct {
+	// gittinsRank is the minimum, over all token budgets, of expected tokens spent per completion.
+	gittinsRank     float64
+	remainingMean   float64
+	longProbability float64
+	// earlyTokenCount is the total length that the reply exceeds with probability earlySurvival.
+	earlyTokenCount float64
+}
+
+// findBucket returns the index of the bucket in which a reply of tokenCount tokens ends.
+func findBucket(tokenCount int) int {
+	index, _ := slices.BinarySearch(predictor.Thresholds[:], tokenCount)
+	return index
+}
+
+// computeForecast conditions the distribution on tokenCount and truncates it at tokenLimit.
+// Lengths are uniform within a bucket.
+func (hazards *hazards) computeForecast(tokenCount, tokenLimit int) lengthForecast {
+	forecast := lengthForecast{gittinsRank: infinity, earlyTokenCount: float64(tokenLimit)}
+	if tokenCount >= longTokenCount {
+		forecast.longProbability = 1
+	}
+	position, survival := tokenCount, 1.0
+	for index := findBucket(tokenCount + 1); index < len(hazards) && position < tokenLimit; index++ {
+		lower, upper := 0, predictor.Thresholds[index]
+		if index > 0 {
+			lower = predictor.Thresholds[index-1]
+		}
+		end := min(upper, tokenLimit)
+		density := float64(hazards[index]) / float64(upper-lower)
+		endSurvival := survival * (1 - density*float64(end-lower)) / (1 - density*float64(position-lower))
+		forecast.remainingMean += (survival + endSurvival) / 2 * float64(end-position)
+		if survival > earlySurvival && endSurvival <= earlySurvival {
+			forecast.earlyTokenCount = float64(position) + float64(end-position)*(survival-earlySurvival)/(survival-endSurvival)
+		}
+		position, survival = end, endSurvival
+		if survival < 1 {
+			forecast.gittinsRank = min(forecast.gittinsRank, forecast.remainingMean/(1-survival))
+		}
+		if end == longTokenCount && end < tokenLimit {
+			forecast.longProbability = survival
+		}
+	}
+	forecast.remainingMean += survival * float64(max(0, tokenLimit-position))
+	forecast.gittinsRank = min(forecast.gittinsRank, forecast.remainingMean)
+	return forecast
+}
+
+// predictionClass groups similar predictions.
+type predictionClass struct{ medianOctave, longLevel int }
+
+func classifyPrediction(distribution *predictor.Distribution) predictionClass {
+	medianIndex := 0
+	for medianIndex < len(distribution) && distribution[medianIndex] > 0.5 {
+		medianIndex++
+	}
+	longLevel, _ := slices.BinarySearch([]float32{0.01, 0.04, 0.15, 0.4, 0.7}, distribution[findBucket(longTokenCount)])
+	return predictionClass{medianOctave: medianIndex / 2, longLevel: longLevel}
+}
+
+// lifeTable records the observed lengths of one predictionClass. Running jobs contribute
+// the buckets that they have passed, so long replies count before they finish.
+type lifeTable struct {
+	reachedCounts, endedCounts [predictor.ThresholdCount]float32
+}
+
+// calibratePrediction returns the observed hazards of the class, with distribution as the prior.
+func (table *lifeTable) calibratePrediction(distribution *predictor.Distribution) hazards {
+	var calibrated hazards
+	previousSurvival := float32(1)
+	for index, survival := range distribution {
+		prior := float32(unknownHazard)
+		if previousSurvival > 0 && survival >= 0 && survival <= min(1, previousSurvival) {
+			prior = 1 - survival/previousSurvival
+		}
+		calibrated[index] = min(maxHazard, (table.endedCounts[index]+priorWeight*prior)/(table.reachedCounts[index]+priorWeight))
+		previousSurvival = survival
+	}
+	return calibrated
+}
+
+func (table *lifeTable) recordProgress(fromTokenCount, toTokenCount int) {
+	for index := findBucket(fromTokenCount); index < predictor.ThresholdCount && predictor.Thresholds[index] < toTokenCount; index++ {
+		table.recordBucket(index, 0)
+	}
+}
+
+func (table *lifeTable) recordEnd(tokenCount int) {
+	if index := findBucket(tokenCount); index < predictor.ThresholdCount {
+		table.recordBucket(index, 1)
+	}
+}
+
+func (table *lifeTable) recordBucket(index int, endedCount float32) {
+	const retention = 1 - 1.0/calibrationWindow
+	table.reachedCounts[index] = table.reachedCounts[index]*retention + 1
+	table.endedCounts[index] = table.endedCounts[index]*retention + endedCount
+}

@@ -1,0 +1,95 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"unique"
+
+	"github.com/cespare/xxhash/v2"
+
+	"lengthwise/internal/tools/simserver"
+)
+
+// attempt is the compact form of one attempt's log records.
+type attempt struct {
+	id, requestIDHash uint64
+	server            unique.Handle[string]
+	// arrivalTime is in Unix nanoseconds inside an AttemptIndex, and relative to the start of the run outside it.
+	arrivalTime int64
+	// queueDuration runs from the arrival to the start; the other durations run from the start.
+	queueDuration, prefillDuration, runDuration, slotDuration int64
+	number, prefixTokenCount, outputTokenCount                int32
+	// ended is false if the server was killed before it logged the end.
+	started, ended, disconnected, foundServerFull, hasInvalidPrefix bool
+}
+
+func (attempt *attempt) getStartTime() int64 { return attempt.arrivalTime + attempt.queueDuration }
+func (attempt *attempt) getEndTime() int64   { return attempt.getStartTime() + attempt.runDuration }
+
+// AttemptIndex holds the servers' attempts by request. The zero value is empty.
+type AttemptIndex struct {
+	byNonce map[uint64][]attempt
+}
+
+// ReadFile adds the records of an attempt log.
+func (index *AttemptIndex) ReadFile(path string) error {
+	file, err := os.Open(path)
+	if err == nil {
+		defer file.Close()
+		err = simserver.ReadAttemptLog(file, index.AddRecord)
+	}
+	if err != nil {
+		return fmt.Errorf("read server log %s: %w", path, err)
+	}
+	return nil
+}
+
+// AddRecord adds a record. Records may come in any order; an end record replaces its start record.
+func (index *AttemptIndex) AddRecord(record simserver.AttemptRecord) {
+	if index.byNonce == nil {
+		index.byNonce = map[uint64][]attempt{}
+	}
+	attempts, added := index.byNonce[record.Nonce], convertRecord(&record)
+	if position := slices.IndexFunc(attempts, func(other attempt) bool { return other.id == added.id }); position < 0 {
+		index.byNonce[record.Nonce] = append(attempts, added)
+	} else if added.ended {
+		attempts[position] = added
+	}
+}
+
+func convertRecord(record *simserver.AttemptRecord) attempt {
+	result := attempt{
+		id: record.AttemptID, requestIDHash: xxhash.Sum64String(record.RequestID), server: unique.Make(record.Server),
+		arrivalTime: record.ArrivalTime, number: int32(record.AttemptNumber),
+		prefixTokenCount: int32(record.PrefixTokenCount), outputTokenCount: int32(record.OutputTokenCount),
+		started: record.StartTime != 0, ended: record.Phase == simserver.PhaseEnd, foundServerFull: record.Full,
+		disconnected: record.Outcome == simserver.OutcomeDisconnected, hasInvalidPrefix: record.Outcome == simserver.OutcomeInvalidPrefix,
+	}
+	if !result.started {
+		return result
+	}
+	result.queueDuration = record.StartTime - record.ArrivalTime
+	result.runDuration = max(0, record.EndTime-record.StartTime)
+	result.slotDuration = max(result.runDuration, record.ReleaseTime-record.StartTime)
+	result.prefillDuration = result.runDuration
+	if record.FirstTokenTime != 0 {
+		// The time to the first token includes the decoding of that token.
+		tokenDuration := (record.EndTime - record.FirstTokenTime) / int64(max(1, record.OutputTokenCount))
+		result.prefillDuration = max(0, record.FirstTokenTime-record.StartTime-tokenDuration)
+	}
+	return result
+}
+
+// findAttempts returns a request's attempts in arrival order, with times relative to startUnixNanos.
+func (index *AttemptIndex) findAttempts(nonce uint64, startUnixNanos int64) []attempt {
+	attempts := slices.Clone(index.byNonce[nonce])
+	for position := range attempts {
+		attempts[position].arrivalTime -= startUnixNanos
+	}
+	slices.SortFunc(attempts, func(left, right attempt) int {
+		return cmp.Or(cmp.Compare(left.arrivalTime, right.arrivalTime), cmp.Compare(left.number, right.number))
+	})
+	return attempts
+}

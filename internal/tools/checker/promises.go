@@ -1,0 +1,257 @@
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+
+	"github.com/cespare/xxhash/v2"
+
+	"lengthwise/internal/tools/history"
+)
+
+// PromiseCount is the number of promises.
+const PromiseCount = 5
+
+// promises holds each promise's check, which returns a request's first violation of it.
+var promises = [PromiseCount]struct {
+	summary string
+	check   func(*observedRequest) error
+}{
+	{"an accepted request is stored and ends in exactly one result", func(request *observedRequest) error {
+		return cmp.Or(request.checkStored(), request.checkSingleResult())
+	}},
+	{"tokens arrive in order, with no gap or duplicate", func(request *observedRequest) error {
+		return cmp.Or(request.checkStreams(), request.checkSingleText())
+	}},
+	{"a retry never starts a second generation", func(request *observedRequest) error {
+		return cmp.Or(request.checkSingleID(), request.checkAttemptPairs(), request.checkAttemptsKeepDeliveredTokens())
+	}},
+	{"overload is refused up front, never accepted and dropped", func(request *observedRequest) error {
+		return cmp.Or(request.checkRefusals(), request.checkNotDropped())
+	}},
+	{"an accepted request starts within max_wait", (*observedRequest).checkWait},
+}
+
+func (request *observedRequest) checkStored() error {
+	if request.acceptance == nil {
+		for exchange := range request.IterateExchanges {
+			if exchange.HttpStatus == http.StatusOK && !request.header.Plain {
+				return errors.New("a stream has no X-Request-Id")
+			}
+		}
+		return nil
+	}
+	for exchange := range request.IterateExchanges {
+		if exchange.HttpStatus == http.StatusNotFound {
+			return fmt.Errorf("replica %d answered 404 to a resumption", exchange.UrlIndex)
+		}
+	}
+	if read := request.StatusRead; read.GetHttpStatus() == http.StatusNotFound {
+		return fmt.Errorf("replica %d answered 404 to a status read", read.UrlIndex)
+	}
+	return nil
+}
+
+func (request *observedRequest) checkSingleResult() error {
+	terminal := request.findTerminalClient()
+	for index, client := range request.Clients {
+		switch {
+		case client.EventAfterEnd:
+			return fmt.Errorf("client %d received an event after the terminal one", index)
+		case client.IsTerminal() && (client.Ending != terminal.Ending || client.ErrorCode != terminal.ErrorCode):
+			return fmt.Errorf("clients received different results: %q and %q", terminal.DescribeEnding(), client.DescribeEnding())
+		case !client.IsTerminal() && client.Ending != history.Ending_INTERRUPTED && hasOpenedStream(client):
+			return fmt.Errorf("client %d received no terminal result (%s; stored status %q)", index, client.DescribeEnding(), request.StatusRead.GetStatus())
+		}
+	}
+	if read := request.StatusRead; terminal != nil && read.GetHttpStatus() == http.StatusOK {
+		expectedStatus := "failed"
+		if terminal.Ending == history.Ending_COMPLETED {
+			expectedStatus = "completed"
+		}
+		if read.Status != expectedStatus || read.ErrorCode != terminal.ErrorCode {
+			return fmt.Errorf("replica %d has status=%q and error code %q after the stream ended as %q", read.UrlIndex, read.Status, read.ErrorCode, terminal.DescribeEnding())
+		}
+	}
+	return nil
+}
+
+func hasOpenedStream(client *history.Client) bool {
+	for _, exchange := range client.Exchanges {
+		if exchange.HttpStatus == http.StatusOK {
+			return true
+		}
+	}
+	return false
+}
+
+func (request *observedRequest) checkStreams() error {
+	for index, client := range request.Clients {
+		if client.StreamDefect != "" {
+			return fmt.Errorf("client %d: %s", index, client.StreamDefect)
+		}
+	}
+	for exchange := range request.IterateExchanges {
+		if exchange.HttpStatus == http.StatusBadRequest && exchange.TokenCount > 0 {
+			return fmt.Errorf("replica %d rejected a resumption after %d delivered tokens: %s", exchange.UrlIndex, exchange.TokenCount, exchange.Error)
+		}
+	}
+	for _, attempt := range request.attempts {
+		if attempt.hasInvalidPrefix {
+			return fmt.Errorf("attempt %d continued from a corrupt prefix", attempt.number)
+		}
+	}
+	return nil
+}
+
+func (request *observedRequest) checkSingleText() error {
+	terminal := request.findTerminalClient()
+	if terminal == nil {
+		return nil
+	}
+	for index, client := range request.Clients {
+		if client.IsTerminal() && client.TextDigest != terminal.TextDigest {
+			return fmt.Errorf("client %d received a different text (%d tokens) than another client (%d tokens)", index, client.TokenCount, terminal.TokenCount)
+		}
+	}
+	if read := request.StatusRead; read.GetHttpStatus() == http.StatusOK && read.TextDigest != terminal.TextDigest {
+		return fmt.Errorf("replica %d stores a different text than was streamed", read.UrlIndex)
+	}
+	return nil
+}
+
+func (request *observedRequest) checkSingleID() error {
+	for exchange := range request.IterateExchanges {
+		if exchange.RequestId != "" && exchange.RequestId != request.acceptance.RequestId {
+			return fmt.Errorf("a retry returned a second ID, %q", exchange.RequestId)
+		}
+	}
+	if len(request.attempts) == 0 {
+		return nil
+	}
+	expectedHash := request.attempts[0].requestIDHash
+	if request.acceptance != nil {
+		expectedHash = xxhash.Sum64String(request.acceptance.RequestId)
+	}
+	for _, attempt := range request.attempts {
+		if attempt.requestIDHash != expectedHash {
+			return fmt.Errorf("server %s received the request under another ID", attempt.server.Value())
+		}
+	}
+	return nil
+}
+
+// checkAttemptPairs relies on two properties of one generation: its attempts have
+// distinct numbers, and its committed text, which is each attempt's prefix, only grows.
+func (request *observedRequest) checkAttemptPairs() error {
+	for _, first := range request.attempts {
+		for _, second := range request.attempts {
+			if first.number == second.number && first.id != second.id && first.outputTokenCount > 0 && second.outputTokenCount > 0 {
+				return fmt.Errorf("attempt %d generated tokens twice, on %s and %s", first.number, first.server.Value(), second.server.Value())
+			}
+			if first.number < second.number && second.started && second.prefixTokenCount < first.prefixTokenCount {
+				return fmt.Errorf("attempt %d has a shorter prefix (%d tokens) than attempt %d (%d tokens)",
+					second.number, second.prefixTokenCount, first.number, first.prefixTokenCount)
+			}
+		}
+	}
+	return nil
+}
+
+// checkAttemptsKeepDeliveredTokens permits a restart from token 0 only while no client has a token. It skips
+// an attempt that arrives after one with a higher number: a deposed leader sent it late, and its output is fenced.
+func (request *observedRequest) checkAttemptsKeepDeliveredTokens() error {
+	var highestNumber int32
+	for _, attempt := range request.attempts {
+		deliveredCount := request.countTokensDeliveredBy(attempt.arrivalTime - int64(request.options.Tolerance))
+		if attempt.started && attempt.number >= highestNumber && attempt.prefixTokenCount < deliveredCount {
+			return fmt.Errorf("attempt %d generated again from token %d at %s, after at least %d tokens were delivered",
+				attempt.number, attempt.prefixTokenCount, formatDuration(attempt.arrivalTime), deliveredCount)
+		}
+		highestNumber = max(highestNumber, attempt.number)
+	}
+	return nil
+}
+
+func (request *observedRequest) checkRefusals() error {
+	alwaysRefused := request.Clients[0].Ending == history.Ending_REFUSED
+	for exchange := range request.IterateExchanges {
+		switch {
+		case exchange.HttpStatus != http.StatusTooManyRequests:
+			alwaysRefused = false
+		case !exchange.HasRetryAfter:
+			return errors.New("a 429 has no valid Retry-After")
+		case request.acceptance != nil && exchange.SendTime > request.acceptance.ResponseTime:
+			return fmt.Errorf("replica %d refused a retry of an accepted request", exchange.UrlIndex)
+		}
+	}
+	if alwaysRefused && len(request.attempts) > 0 {
+		return fmt.Errorf("the request was refused but reached server %s", request.attempts[0].server.Value())
+	}
+	return nil
+}
+
+func (request *observedRequest) checkNotDropped() error {
+	if terminal := request.findTerminalClient(); terminal.GetEnding() == history.Ending_EXPLICIT_ERROR && !request.options.FaultsInjected {
+		return fmt.Errorf("the request was accepted and ended in error %q without any fault", terminal.ErrorCode)
+	}
+	return nil
+}
+
+func (request *observedRequest) checkWait() error {
+	if wait, limit := request.measureWait(), request.options.MaxWait; wait > int64(limit+request.options.Tolerance) {
+		return fmt.Errorf("the request waited %s without a start, expected at most %s", formatDuration(wait), limit)
+	}
+	return nil
+}
+
+// measureWait returns the time from the acceptance to the first slot or the terminal result, less any outage.
+// It returns 0 if that time is unknown. A plain target accepts a request by not refusing it.
+func (request *observedRequest) measureWait() int64 {
+	acceptanceTime := request.acceptance.GetResponseTime()
+	if exchanges := request.Clients[0].Exchanges; request.header.Plain && len(exchanges) > 0 {
+		acceptanceTime = exchanges[len(exchanges)-1].SendTime
+	} else if request.acceptance == nil {
+		return 0
+	}
+	startTime := int64(math.MaxInt64)
+	for _, attempt := range request.iterateStartedAttempts {
+		startTime = min(startTime, attempt.getStartTime())
+	}
+	for _, client := range request.Clients {
+		if endTime, ok := request.findEndOfWait(client); ok {
+			startTime = min(startTime, endTime)
+		}
+	}
+	if startTime == math.MaxInt64 {
+		return 0
+	}
+	wait, origin := startTime-acceptanceTime, request.header.StartUnixNanos
+	for _, outage := range request.options.Outages {
+		wait -= max(0, min(startTime, outage.End.UnixNano()-origin)-max(acceptanceTime, outage.Start.UnixNano()-origin))
+	}
+	return max(0, wait)
+}
+
+// findEndOfWait returns the time until which the client saw the request wait. It returns false
+// if the client learned of the start or the result from a replay, which does not say when that happened.
+func (request *observedRequest) findEndOfWait(client *history.Client) (int64, bool) {
+	observationTime, serverDuration := client.EndTime, int64(0)
+	if client.TokenCount > 0 {
+		observationTime, serverDuration = client.FirstTokenTime, request.IdleFirstTokenDuration
+	}
+	var lastExchange *history.Exchange
+	for _, exchange := range client.Exchanges {
+		if exchange.SendTime <= observationTime {
+			lastExchange = exchange
+		}
+	}
+	if lastExchange.GetHttpStatus() != http.StatusOK || client.StoppedReading {
+		return 0, false
+	}
+	isLive := request.header.Plain || lastExchange == request.acceptance || observationTime-lastExchange.ResponseTime > int64(request.options.Tolerance)
+	return observationTime - serverDuration, isLive
+}

@@ -1,0 +1,93 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/report"
+)
+
+// observedRequest joins what the clients and the servers observed of one request.
+type observedRequest struct {
+	*history.Request
+	header  *history.Header
+	options *Options
+	// acceptance is the exchange that first returned an ID, or nil.
+	acceptance *history.Exchange
+	// attempts is in arrival order.
+	attempts []attempt
+}
+
+func formatDuration(nanoseconds int64) string {
+	return time.Duration(nanoseconds).Round(time.Millisecond).String()
+}
+
+func (request *observedRequest) describeIdentity() string {
+	return fmt.Sprintf("request %d (at %s, id=%q, nonce=%d)", request.Index, formatDuration(request.ScheduledTime), request.acceptance.GetRequestId(), request.Nonce)
+}
+
+// iterateStartedAttempts yields each attempt that acquired a slot, together with the previous such attempt or nil.
+func (request *observedRequest) iterateStartedAttempts(yield func(previous, current *attempt) bool) {
+	var previous *attempt
+	for index := range request.attempts {
+		if current := &request.attempts[index]; current.started {
+			if !yield(previous, current) {
+				return
+			}
+			previous = current
+		}
+	}
+}
+
+// measurePauses counts the attempts that the gateway closed and later continued, and returns the longest time between them.
+func (request *observedRequest) measurePauses() (preemptionCount int, longestPause time.Duration) {
+	for previous, current := range request.iterateStartedAttempts {
+		if previous != nil && previous.disconnected {
+			preemptionCount++
+			longestPause = max(longestPause, time.Duration(current.getStartTime()-previous.getEndTime()))
+		}
+	}
+	return preemptionCount, longestPause
+}
+
+// countTokensDeliveredBy returns a lower bound on the tokens that some client had received at the given time.
+func (request *observedRequest) countTokensDeliveredBy(deliveryTime int64) int32 {
+	var tokenCount int32
+	for _, client := range request.Clients {
+		if client.TokenCount > 0 && client.FirstTokenTime <= deliveryTime {
+			tokenCount = 1
+		}
+	}
+	for exchange := range request.IterateExchanges {
+		if exchange.EndTime <= deliveryTime {
+			tokenCount = max(tokenCount, exchange.TokenCount)
+		}
+	}
+	return tokenCount
+}
+
+// mayBePause reports whether a preemption can explain the client's longest gap: the
+// reply is not short, and during the gap it continued an attempt that the gateway had closed.
+func (request *observedRequest) mayBePause(client *history.Client) bool {
+	if report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort {
+		return false
+	}
+	tolerance := int64(request.options.Tolerance)
+	gapStart, gapEnd := client.LongestGapEndTime-client.LongestGapDuration-tolerance, client.LongestGapEndTime+tolerance
+	for previous, current := range request.iterateStartedAttempts {
+		if previous != nil && previous.disconnected && current.getStartTime() >= gapStart && current.getStartTime() <= gapEnd {
+			return true
+		}
+	}
+	return len(request.attempts) == 0
+}
+
+// findTerminalClient returns the first client that received the terminal result, or nil.
+func (request *observedRequest) findTerminalClient() *history.Client {
+	if index := slices.IndexFunc(request.Clients, (*history.Client).IsTerminal); index >= 0 {
+		return request.Clients[index]
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package report
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"lengthwise/internal/tools/workload"
+)
+
+// Options describes a run. Zero values mean the defaults.
+type Options struct {
+	// Workload is one of workload.Names. It selects the guards.
+	Workload string
+	Label    string
+	// LoadFactor above 1 relaxes the report slowdown guards of the burst workload to MaxSlowdown.
+	LoadFactor float64
+	// TimeScale is the factor by which the run divided all times. It divides the default durations below.
+	TimeScale float64
+	// WarmUp is the offset at which the measured period starts.
+	WarmUp time.Duration
+	// End is the offset at which the measured period ends. The default is the end of the run.
+	End time.Duration
+	// MaxPause and MaxSlowdown are the gateway's configured bounds. The defaults are 60 s and 3.
+	MaxPause    time.Duration
+	MaxSlowdown float64
+}
+
+// Evidence holds what client samples cannot show. A guard whose evidence is nil is left out.
+type Evidence struct {
+	// Pool also declares that Sample.PreemptionCount is known.
+	Pool               *PoolUsage
+	BrokenPromiseCount *int
+}
+
+// Collector accumulates samples in any order, at about 20 bytes each. It is not safe for concurrent use.
+type Collector struct {
+	options    Options
+	classes    [classCount]classValues
+	intervals  []intervalValues
+	sendLags   []float32
+	tokenCount int
+}
+
+type classValues struct {
+	counts                        ClassFigures
+	addedWaits, slowdowns, pauses []float32
+}
+
+type intervalValues struct {
+	outcomeCounts                    [Abandoned + 1]int
+	reportCount                      int
+	shortAddedWaits, reportSlowdowns []float32
+}
+
+// NewCollector returns an empty collector.
+func NewCollector(options Options) *Collector {
+	options.TimeScale = cmp.Or(options.TimeScale, 1)
+	options.MaxPause = cmp.Or(options.MaxPause, time.Duration(float64(time.Minute)/options.TimeScale))
+	options.MaxSlowdown = cmp.Or(options.MaxSlowdown, 3)
+	return &Collector{options: options}
+}
+
+// getSeriesInterval returns the width of one Point.
+func (options *Options) getSeriesInterval() time.Duration {
+	return time.Duration(float64(5*time.Second) / options.TimeScale)
+}
+
+func (options *Options) isOverload() bool {
+	return options.Workload == workload.Overload || options.Workload == workload.OverloadAll
+}
+
+// Add records one request.
+func (collector *Collector) Add(sample Sample) {
+	class := ClassifyLength(sample.OutputTokenCount)
+	addedWait, slowdown := float32(math.Inf(1)), float32(math.Inf(1))
+	if sample.Outcome == Completed {
+		collector.tokenCount += sample.OutputTokenCount
+		addedWait = float32((sample.FirstToken - sample.IdleFirstToken).Seconds())
+		slowdown = float32(float64(sample.Completion) / float64(max(1, sample.IdleCompletion)))
+	}
+	hasLatency := sample.Outcome != Abandoned && (sample.Outcome != Refused || !collector.options.isOverload())
+
+	interval := collector.getInterval(sample.Offset)
+	interval.outcomeCounts[sample.Outcome]++
+	if class == ClassReport {
+		interval.reportCount++
+	}
+	if hasLatency && class == ClassShort {
+		interval.shortAddedWaits = append(interval.shortAddedWaits, addedWait)
+	} else if hasLatency && class == ClassReport {
+		interval.reportSlowdowns = append(interval.reportSlowdowns, slowdown)
+	}
+
+	if sample.Offset < collector.options.WarmUp || (collector.options.End > 0 && sample.Offset >= collector.options.End) {
+		return
+	}
+	if sample.SendLag > 0 {
+		collector.sendLags = append(collector.sendLags, float32(sample.SendLag.Seconds()))
+	}
+	values := &collector.classes[class]
+	values.counts.countSample(sample)
+	if hasLatency {
+		values.addedWaits = append(values.addedWaits, addedWait)
+		values.slowdowns = append(values.slowdowns, slowdown)
+	}
+	if sample.Outcome == Completed {
+		values.pauses = append(values.pauses, float32(sample.LongestPause.Seconds()))
+	}
+}
+
+func (collector *Collector) getInterval(offset time.Duration) *intervalValues {
+	index := int(max(0, offset) / collector.options.getSeriesInterval())
+	for len(collector.intervals) <= index {
+		collector.intervals = append(collector.intervals, intervalValues{})
+	}
+	return &collector.intervals[index]
+}
+
+func (figures *ClassFigures) countSample(sample Sample) {
+	figures.RequestCount++
+	switch sample.Outcome {
+	case Completed:
+		figures.CompletedCount++
+	case Refused:
+		figures.RefusedCount++
+	case Failed:
+		figures.FailedCount++
+	case Abandoned:
+		figures.AbandonedCount++
+	}
+	if !sample.LooksLong {
+		figures.ShortLookingCount++
+		if sample.Outcome == Refused {
+			figures.ShortLookingRefusedCount++
+		}
+	}
+	figures.PreemptedCount += min(sample.PreemptionCount, 1)
+	figures.PreemptionCount += sample.PreemptionCount
+}
+
+// BuildReport computes the figures and guards of the samples added so far.
+func (collector *Collector) BuildReport(evidence Evidence) *Report {
+	options := &collector.options
+	report := &Report{
+		Workload: options.Workload, Label: options.Label, TimeScale: options.TimeScale,
+		WarmUpSeconds: options.WarmUp.Seconds(), Pool: evidence.Pool,
+		TokenCount: collector.tokenCount, SendLag: SummarizeValues(collector.sendLags),
+	}
+	for class := range classCount {
+		values, figures := &collector.classes[class], report.GetClass(class)
+		*figures = values.counts
+		figures.AddedWait = SummarizeValues(values.addedWaits)
+		figures.Slowdown = SummarizeValues(values.slowdowns)
+		figures.LongestPause = SummarizeValues(values.pauses)
+	}
+	seconds := options.getSeriesInterval().Seconds()
+	for index, interval := range collector.intervals {
+		counts := interval.outcomeCounts
+		report.Series = append(report.Series, Point{
+			OffsetSeconds:     float64(index) * seconds,
+			ArrivalRate:       float64(counts[Completed]+counts[Refused]+counts[Failed]+counts[Abandoned]) / seconds,
+			ReportArrivalRate: float64(interval.reportCount) / seconds,
+			RefusalRate:       float64(counts[Refused]) / seconds,
+			FailureRate:       float64(counts[Failed]) / seconds,
+			ShortAddedWait:    SummarizeValues(interval.shortAddedWaits),
+			ReportSlowdown:    SummarizeValues(interval.reportSlowdowns),
+		})
+	}
+	report.Guards = evaluateGuards(report, options, evidence)
+	return report
+}

@@ -1,0 +1,110 @@
+package report
+
+import "lengthwise/internal/tools/workload"
+
+// Unit says how a value is printed.
+type Unit string
+
+// The units.
+const (
+	UnitCount   Unit = "count"
+	UnitRatio   Unit = "ratio"
+	UnitShare   Unit = "share"
+	UnitSeconds Unit = "seconds"
+)
+
+// Comparison relates a guard's actual value to its limit.
+type Comparison string
+
+// The comparisons.
+const (
+	AtMost  Comparison = "at most"
+	Under   Comparison = "under"
+	AtLeast Comparison = "at least"
+)
+
+// Guard is a condition without which a run's short wait does not count, because
+// refusing or starving other requests would lower that wait too.
+type Guard struct {
+	Name       string     `json:"name"`
+	Actual     Figure     `json:"actual"`
+	Comparison Comparison `json:"comparison"`
+	Limit      Figure     `json:"limit"`
+	Unit       Unit       `json:"unit"`
+	Passed     bool       `json:"passed"`
+}
+
+type guardList []Guard
+
+func (guards *guardList) add(name string, actual Figure, comparison Comparison, limit Figure, unit Unit) {
+	// Samples are stored as float32, so the limit is compared at that precision.
+	passed := float32(actual) <= float32(limit)
+	switch comparison {
+	case Under:
+		passed = actual < limit
+	case AtLeast:
+		passed = actual >= limit
+	}
+	*guards = append(*guards, Guard{name, actual, comparison, limit, unit, passed})
+}
+
+func evaluateGuards(report *Report, options *Options, evidence Evidence) []Guard {
+	var guards guardList
+	if evidence.BrokenPromiseCount != nil {
+		guards.add("broken promises", Figure(*evidence.BrokenPromiseCount), AtMost, 0, UnitCount)
+	}
+	var refusedCount, failedCount, abandonedCount int
+	var longestPause Figure
+	for class := range classCount {
+		figures := report.GetClass(class)
+		refusedCount += figures.RefusedCount
+		failedCount += figures.FailedCount
+		abandonedCount += figures.AbandonedCount
+		longestPause = max(longestPause, figures.LongestPause.Max)
+	}
+	guards.add("failed requests", Figure(failedCount), AtMost, 0, UnitCount)
+	if abandonedCount > 0 {
+		guards.add("abandoned requests, missing from the figures", Figure(abandonedCount), AtMost, 0, UnitCount)
+		guards.add("abandoned short replies", Figure(report.Short.AbandonedCount), AtMost, 0, UnitCount)
+	}
+	switch short := &report.Short; options.Workload {
+	case workload.Faults:
+		return guards
+	case workload.Steady, workload.Burst, workload.Herd, workload.Mispredict:
+		guards.add("refused requests", Figure(refusedCount), AtMost, 0, UnitCount)
+	case workload.Overload, workload.OverloadAll:
+		guards.add("short replies refused", computeShare(short.RefusedCount, short.RequestCount), AtMost, 0.02, UnitShare)
+		guards.add("short-looking short replies refused", computeShare(short.ShortLookingRefusedCount, short.ShortLookingCount), Under, 0.001, UnitShare)
+	}
+	guards.addSlowdownGuards(report, options)
+	guards.add("longest pause", longestPause, AtMost, Figure(options.MaxPause.Seconds()), UnitSeconds)
+	if report.Pool != nil {
+		guards.addPoolGuards(report)
+	}
+	return guards
+}
+
+func (guards *guardList) addSlowdownGuards(report *Report, options *Options) {
+	guards.add("short p99 slowdown", report.Short.Slowdown.P99, AtMost, 1.05, UnitRatio)
+	if options.Workload == workload.Trace {
+		guards.add("medium p99 slowdown", report.Medium.Slowdown.P99, AtMost, 1.1, UnitRatio)
+	}
+	limit := Figure(options.MaxSlowdown)
+	if options.Workload == workload.Burst && options.LoadFactor <= 1 {
+		guards.add("report mean slowdown", report.Reports.Slowdown.Mean, AtMost, 1.5, UnitRatio)
+		limit = 2.1
+	}
+	guards.add("report p99 slowdown", report.Reports.Slowdown.P99, AtMost, limit, UnitRatio)
+}
+
+func (guards *guardList) addPoolGuards(report *Report) {
+	pool := report.Pool
+	guards.add("short replies preempted", Figure(report.Short.PreemptedCount), AtMost, 0, UnitCount)
+	guards.add("requests sent to a full server", Figure(pool.SlotOverflowCount), AtMost, 0, UnitCount)
+	if pool.WaitingSeconds > 0 {
+		guards.add("slots busy while work waits", Figure(pool.BusyShareWhileWaiting), AtLeast, 0.97, UnitShare)
+	}
+	guards.add("slot time lost to repeated prefill", Figure(pool.RepeatedPrefillShare), AtMost, 0.02, UnitShare)
+}
+
+func computeShare(count, totalCount int) Figure { return Figure(count) / Figure(max(1, totalCount)) }

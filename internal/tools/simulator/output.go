@@ -1,0 +1,92 @@
+package simulator
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"lengthwise/internal/tools/report"
+)
+
+// countUnserved returns the refused and failed requests of all length classes.
+func (result *Result) countUnserved() (refusedCount, failedCount int) {
+	for _, class := range []*report.ClassFigures{&result.Short, &result.Medium, &result.Long, &result.Reports} {
+		refusedCount += class.RefusedCount
+		failedCount += class.FailedCount
+	}
+	return refusedCount, failedCount
+}
+
+// describeGuards returns the verdict, followed by the name and value of each failed guard.
+func (result *Result) describeGuards() string {
+	parts := []string{report.FormatVerdict(result.MeetsGuards())}
+	for _, guard := range result.Guards {
+		if !guard.Passed {
+			parts = append(parts, guard.Name+" "+guard.Unit.Format(guard.Actual))
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+func formatShare(count, totalCount int) string {
+	if count == 0 {
+		return "0"
+	}
+	return report.UnitShare.Format(report.Figure(count) / report.Figure(totalCount))
+}
+
+// describeExtras returns the figures of optional parts of the model, each after a separator.
+func (result *Result) describeExtras() (text string) {
+	if result.PrefixCacheHitShare > 0 {
+		text += "; prefix cache hits " + report.UnitShare.Format(report.Figure(result.PrefixCacheHitShare))
+	}
+	if result.RetriedCount > 0 {
+		text += fmt.Sprintf("; %s of %d retrying clients admitted", formatShare(result.RetryAdmittedCount, result.RetriedCount), result.RetriedCount)
+	}
+	return text
+}
+
+// WriteTable writes one result in full, or one row for each of several results.
+func WriteTable(writer io.Writer, results ...*Result) error {
+	formatSeconds := report.UnitSeconds.Format
+	if len(results) == 1 {
+		result := results[0]
+		if err := result.WriteTable(writer); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(writer, "%d servers; longest wait for a first slot %s%s\n",
+			result.ServerCount, formatSeconds(report.Figure(result.LongestWaitSeconds)), result.describeExtras())
+		return err
+	}
+	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\t\t\tshort wait\tlongest\trefused\treport slowdown\treport\tpreemptions\tbusy while\trepeated\t")
+	fmt.Fprintln(table, "policy\tseed\tservers\tp99 / p99.9\twait\tshort / report\tmean / p99\tpause p99\tper report\twork waits\tprefill\tguards")
+	for _, result := range results {
+		short, reports := &result.Short, &result.Reports
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s / %s\t%s\t%s / %s\t%.2f / %.2f\t%.0f s\t%.1f\t%.1f%%\t%.2f%%\t%s\n",
+			result.Label, result.Seed, result.ServerCount, formatSeconds(short.AddedWait.P99), formatSeconds(short.AddedWait.P999),
+			formatSeconds(report.Figure(result.LongestWaitSeconds)),
+			formatShare(short.RefusedCount, short.RequestCount), formatShare(reports.RefusedCount, reports.RequestCount),
+			reports.Slowdown.Mean, reports.Slowdown.P99, reports.LongestPause.P99,
+			float64(reports.PreemptionCount)/float64(max(1, reports.CompletedCount)),
+			100*result.Pool.BusyShareWhileWaiting, 100*result.Pool.RepeatedPrefillShare, result.describeGuards()+result.describeExtras())
+	}
+	return table.Flush()
+}
+
+// WriteFiles writes the results as a JSON array and as one HTML page. An empty path omits that format.
+func WriteFiles(jsonPath, htmlPath string, results []*Result) error {
+	reports := make([]*report.Report, len(results))
+	for index, result := range results {
+		labelled := *result.Report
+		labelled.Label = fmt.Sprintf("%s, seed %d", result.Label, result.Seed)
+		reports[index] = &labelled
+	}
+	return errors.Join(
+		report.WriteFile(jsonPath, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(results) }),
+		report.WriteFile(htmlPath, func(writer io.Writer) error { return report.WriteHTML(writer, reports...) }),
+	)
+}

@@ -1,0 +1,163 @@
+package simulator
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"lengthwise/internal/tools/simserver"
+)
+
+// tokenTolerance absorbs the rounding of event times to nanoseconds.
+const tokenTolerance = 0.01
+
+// attempt is one run of a job on a server.
+type attempt struct {
+	job              *job
+	server           *server
+	prefixTokenCount int
+	hasSlot          bool
+	// decodeStart and decodeEnd are values of the server's token clock. They are +Inf until prefill ends.
+	decodeStart, decodeEnd float64
+}
+
+// server models one generation server. All of its streams decode in step, on one token clock.
+type server struct {
+	simulation           *simulation
+	cost                 simserver.CostModel
+	slotCount, busyCount int
+	decoding, queue      []*attempt
+	tokenClock           float64
+	tokenClockTime       time.Duration
+	completionTimer      wakeTimer
+	cache                prefixCache
+}
+
+func (server *server) getTokenInterval() float64 {
+	occupancy := float64(max(0, server.busyCount-1)) / float64(max(1, server.slotCount-1))
+	return float64(server.cost.PerOutputToken) * (1 + server.simulation.options.Servers.BatchSlowdown*occupancy)
+}
+
+func (server *server) advanceTokenClock() {
+	now := server.simulation.clock.now
+	server.tokenClock += float64(now-server.tokenClockTime) / server.getTokenInterval()
+	server.tokenClockTime = now
+}
+
+// getTokenCount returns the job's tokens as of the last advanceTokenClock call.
+func (attempt *attempt) getTokenCount() int {
+	return attempt.prefixTokenCount + int(max(0, attempt.server.tokenClock-attempt.decodeStart))
+}
+
+func (server *server) addBusySlots(delta int) {
+	server.advanceTokenClock()
+	server.busyCount += delta
+	server.simulation.usage.busyCount += delta
+	server.scheduleCompletion()
+}
+
+// submitJob starts or queues an attempt. It returns false for a 429 answer.
+func (server *server) submitJob(job *job) bool {
+	simulation := server.simulation
+	isFull := server.busyCount >= server.slotCount
+	if isFull {
+		simulation.usage.overflowCount++
+		if simulation.options.Servers.RefuseWhenFull && job.cell != nil {
+			return false
+		}
+	}
+	job.attempt = &attempt{job: job, server: server, prefixTokenCount: job.tokenCount, decodeStart: math.Inf(1), decodeEnd: math.Inf(1)}
+	if isFull {
+		server.queue = append(server.queue, job.attempt)
+	} else {
+		server.startPrefill(job.attempt)
+	}
+	return true
+}
+
+func (server *server) startPrefill(attempt *attempt) {
+	simulation, job := server.simulation, attempt.job
+	attempt.hasSlot = true
+	server.addBusySlots(1)
+	inputTokenCount := job.inputTokenCount + job.tokenCount
+	cachedTokenCount := server.cache.findPrefix(job)
+	server.cache.storePrefix(job)
+	duration := server.cost.ComputePrefillTime(inputTokenCount - cachedTokenCount)
+	simulation.usage.recordPrefill(inputTokenCount, cachedTokenCount, duration, job.hasStarted)
+	simulation.recordStart(job)
+	simulation.clock.callAfter(duration, func() {
+		if job.attempt == attempt {
+			server.startDecoding(attempt)
+		}
+	})
+}
+
+func (server *server) startDecoding(attempt *attempt) {
+	job := attempt.job
+	server.advanceTokenClock()
+	attempt.decodeStart = server.tokenClock
+	attempt.decodeEnd = server.tokenClock + float64(job.sample.OutputTokenCount-job.tokenCount)
+	server.decoding = append(server.decoding, attempt)
+	if job.tokenCount == 0 {
+		job.sample.FirstToken = server.simulation.clock.now + time.Duration(server.getTokenInterval()) - job.acceptTime
+		job.sample.IdleFirstToken = server.cost.ComputeFirstTokenTime(job.inputTokenCount)
+		job.sample.IdleCompletion = server.cost.ComputeTotalTime(job.inputTokenCount, job.sample.OutputTokenCount)
+	}
+	server.scheduleCompletion()
+}
+
+func (server *server) scheduleCompletion() {
+	if next := server.findNextCompletion(); next != nil {
+		delay := time.Duration((next.decodeEnd - server.tokenClock) * server.getTokenInterval())
+		server.completionTimer.requestWake(server.simulation.clock.now + delay)
+	}
+}
+
+func (server *server) findNextCompletion() (next *attempt) {
+	for _, attempt := range server.decoding {
+		if next == nil || attempt.decodeEnd < next.decodeEnd {
+			next = attempt
+		}
+	}
+	return next
+}
+
+func (server *server) completeNextAttempt() {
+	server.advanceTokenClock()
+	if next := server.findNextCompletion(); next != nil && next.decodeEnd <= server.tokenClock+tokenTolerance {
+		server.removeAttempt(next, next.job.sample.OutputTokenCount)
+		server.releaseSlot()
+		server.simulation.completeJob(next.job)
+	}
+	server.scheduleCompletion()
+}
+
+// closeAttempt models a disconnect: the attempt stops now, and its slot is freed later.
+func (server *server) closeAttempt(attempt *attempt) {
+	server.advanceTokenClock()
+	server.removeAttempt(attempt, attempt.getTokenCount())
+	if attempt.hasSlot {
+		untilNextToken := time.Duration(server.simulation.random.Float64() * server.getTokenInterval())
+		server.simulation.clock.callAfter(max(untilNextToken, server.simulation.options.Servers.ReleaseDelay), server.releaseSlot)
+	}
+}
+
+func (server *server) removeAttempt(removed *attempt, tokenCount int) {
+	isRemoved := func(other *attempt) bool { return other == removed }
+	removed.job.attempt, removed.job.tokenCount = nil, tokenCount
+	if removed.hasSlot {
+		server.decoding = slices.DeleteFunc(server.decoding, isRemoved)
+		server.cache.storePrefix(removed.job)
+	} else {
+		server.queue = slices.DeleteFunc(server.queue, isRemoved)
+	}
+}
+
+func (server *server) releaseSlot() {
+	server.addBusySlots(-1)
+	if len(server.queue) > 0 {
+		next := server.queue[0]
+		server.queue = server.queue[1:]
+		server.startPrefill(next)
+	}
+}

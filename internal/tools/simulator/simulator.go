@@ -1,0 +1,148 @@
+// Package simulator runs the production scheduler and predictor against modelled
+// servers in virtual time. It models slots, prefill, late slot release, periodic
+// progress reports and preemption latency, but no network, replication or faults,
+// so a wait that it reports is the wait for a slot. Equal Options give equal results.
+package simulator
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"lengthwise/internal/scheduling/predictor"
+	"lengthwise/internal/scheduling/scheduler"
+	"lengthwise/internal/tools/report"
+	"lengthwise/internal/tools/workload"
+)
+
+const (
+	// herdJoinFraction is the number of idle servers that join during the herd workload, relative to the pool.
+	herdJoinFraction = 0.05
+	// cancellationCheckEventCount is the number of events between checks of the context.
+	cancellationCheckEventCount = 4096
+)
+
+// Result is a report and the figures that only a simulation has. Those cover the warm-up too.
+type Result struct {
+	*report.Report
+	Seed        uint64 `json:"seed"`
+	ServerCount int    `json:"server_count"`
+	// LongestWaitSeconds is the longest time from an acceptance to a slot.
+	LongestWaitSeconds float64 `json:"longest_wait_seconds"`
+	// PrefixCacheHitShare is the share of input tokens that needed no prefill.
+	PrefixCacheHitShare float64 `json:"prefix_cache_hit_share"`
+	// RetriedCount counts the requests that were refused and sent again, and RetryAdmittedCount those then admitted.
+	RetriedCount       int `json:"retried_count"`
+	RetryAdmittedCount int `json:"retry_admitted_count"`
+}
+
+type simulation struct {
+	options   Options
+	clock     virtualClock
+	generator *workload.Generator
+	predictor *predictor.Predictor
+	collector *report.Collector
+	// continuationRandom is separate from random so that every policy gets the same requests.
+	random, continuationRandom *rand.Rand
+
+	servers                []*server
+	cells                  []*cell
+	serverLoadViews        [replicaCount][]float64
+	jobs                   map[scheduler.JobID]*job
+	pendingSubmissionCount int
+	usage                  usageMeter
+	result                 Result
+}
+
+// RunSimulation simulates one workload until every accepted request has completed.
+func RunSimulation(ctx context.Context, options Options) (*Result, error) {
+	simulation, err := newSimulation(options)
+	if err != nil {
+		return nil, err
+	}
+	simulation.startPool()
+	simulation.scheduleNextArrival()
+	for eventIndex := 0; simulation.pendingSubmissionCount+len(simulation.jobs) > 0; eventIndex++ {
+		if eventIndex%cancellationCheckEventCount == 0 && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		simulation.usage.advanceTime(simulation.clock.events[0].offset)
+		simulation.clock.runNextEvent()
+	}
+	result, usage := simulation.result, &simulation.usage
+	result.Report = simulation.collector.BuildReport(report.Evidence{Pool: usage.buildPoolUsage()})
+	result.PrefixCacheHitShare = float64(usage.cachedTokenCount) / float64(max(1, usage.inputTokenCount))
+	return &result, nil
+}
+
+func newSimulation(options Options) (*simulation, error) {
+	options.Workload.ReplicaCount, options.Workload.TimeScale = replicaCount, 1
+	generator, err := workload.NewGenerator(options.Workload)
+	if err != nil {
+		return nil, err
+	}
+	resolved := generator.GetOptions()
+	if options, err = options.applyDefaults(resolved); err != nil {
+		return nil, err
+	}
+	lengthPredictor, err := predictor.New(options.Predictor)
+	if err != nil {
+		return nil, err
+	}
+	label := string(options.Scheduler.Policy)
+	if options.Routing != RoutingCells {
+		label = options.Routing
+	}
+	return &simulation{
+		options: options, generator: generator, predictor: lengthPredictor,
+		collector: report.NewCollector(report.Options{
+			Workload: resolved.Name, Label: label, LoadFactor: resolved.LoadFactor, WarmUp: generator.GetPhaseEnd(workload.PhaseWarmUp),
+			MaxPause: options.Scheduler.MaxPause, MaxSlowdown: options.Scheduler.MaxSlowdown,
+		}),
+		random:             rand.New(rand.NewPCG(resolved.Seed, 2)),
+		continuationRandom: rand.New(rand.NewPCG(resolved.Seed, 3)),
+		jobs:               make(map[scheduler.JobID]*job),
+		result:             Result{Seed: resolved.Seed, ServerCount: options.Servers.Count},
+	}, nil
+}
+
+func (simulation *simulation) startPool() {
+	options, clock := &simulation.options, &simulation.clock
+	for index := 0; options.Routing == RoutingCells && index < options.CellCount; index++ {
+		cell := newCell(simulation, index)
+		simulation.cells = append(simulation.cells, cell)
+		clock.callPeriodically(progressPeriod, cell.reportProgress)
+	}
+	for range options.Servers.Count {
+		simulation.addServer()
+	}
+	if simulation.generator.GetOptions().Name == workload.Herd {
+		joinCount := time.Duration(math.Ceil(herdJoinFraction * float64(options.Servers.Count)))
+		start := simulation.generator.GetPhaseEnd(workload.PhaseWarmUp)
+		for index := range joinCount {
+			clock.callAfter(start+(simulation.generator.GetDuration()-start)/joinCount*index, simulation.addServer)
+		}
+	}
+	simulation.refreshLoadViews()
+	clock.callPeriodically(options.LoadViewDelay, simulation.refreshLoadViews)
+	clock.callPeriodically(usageSamplePeriod, simulation.usage.recordPoint)
+}
+
+func (simulation *simulation) addServer() {
+	options, index := &simulation.options.Servers, len(simulation.servers)
+	server := &server{
+		simulation: simulation, cost: options.Cost, slotCount: options.SlotCount,
+		cache: prefixCache{capacity: options.PrefixCacheTokenCount, entries: make(map[int]cacheEntry)},
+	}
+	if float64(index) < options.SlowFraction*float64(options.Count) {
+		server.cost.PerOutputToken *= 2
+		server.slotCount = max(1, server.slotCount/2)
+	}
+	server.completionTimer = wakeTimer{clock: &simulation.clock, callback: server.completeNextAttempt}
+	simulation.servers = append(simulation.servers, server)
+	simulation.usage.slotCount += server.slotCount
+	if len(simulation.cells) > 0 {
+		simulation.cells[index%len(simulation.cells)].addServer(server)
+	}
+}
