@@ -72,6 +72,15 @@ type LeadershipObserver interface {
 	OnLeadershipLost(shard int, term uint64)
 }
 
+// Delivery says who waits for a proposal.
+type Delivery struct {
+	// IsUrgent commits the entry, and all before it, in one round trip. Other entries
+	// share packets and syncs with other traffic, and reach all replicas within about 50 ms.
+	IsUrgent bool
+	// Readers are the replicas that learn of an urgent entry's commit at once.
+	Readers []string
+}
+
 // Member is one replica and its addresses.
 type Member struct {
 	Name          string

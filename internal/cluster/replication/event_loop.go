@@ -104,6 +104,9 @@ func (n *Node) handleTick() {
 	}
 	if isHeartbeatTick {
 		n.advanceRecovery()
+		if !n.isRecovering() {
+			n.raiseClusterVersionIfSupported()
+		}
 		for _, p := range n.peers {
 			n.pollPeer(p)
 		}

@@ -32,6 +32,7 @@ func (n *Node) foundClusterIfAgreed() {
 	if founders.Members[0].Name != n.options.Name || !n.haveAllReported(listNames(founders)) {
 		return
 	}
+	n.raiseClusterVersionIfSupported()
 	n.adoptIdentity(&schema.Identity{ClusterId: generateID(), Founders: founders})
 	n.options.Logger.Info("founded cluster", "members", listNames(founders))
 	for _, member := range founders.Members[1:] {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -82,7 +83,7 @@ func TestOpenRefusesMismatchedDirectory(t *testing.T) {
 		"later format": {func(r *testReplica) {
 			r.disk = r.cluster.createDisk()
 			disk := openTestDiskLog(r.cluster.t, r.disk.fs)
-			testutil.RequireNoError(r.cluster.t, errors.Join(disk.writeRecords([]record{{1, []byte{formatVersion + 1}, nil}}), disk.close()))
+			testutil.RequireNoError(r.cluster.t, errors.Join(disk.writeRecords([]record{{1, []byte{transport.LatestVersion + 1}, nil}}), disk.close()))
 		}, ErrIncompatible},
 	}
 	for name, testCase := range testCases {

@@ -32,7 +32,7 @@ func (n *Node) queueRecord(header, body []byte) uint64 {
 }
 
 func (n *Node) queueReplicaRecord() {
-	n.queueRecord([]byte{formatVersion, recordReplica}, transport.MustMarshal(&schema.ReplicaRecord{
+	n.queueRecord([]byte{byte(n.clusterVersion.Load()), recordReplica}, transport.MustMarshal(&schema.ReplicaRecord{
 		Name: n.options.Name, ShardCount: uint32(len(n.shards)), Identity: n.identity, ForcedMembers: n.options.ForceMembers,
 	}))
 }

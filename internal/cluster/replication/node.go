@@ -43,11 +43,12 @@ type Node struct {
 	deletions     *queue[uint64]
 	snapshotSlots *semaphore.Weighted
 
-	ineligible  atomic.Bool
-	clusterID   atomic.Uint64
-	members     atomic.Pointer[schema.Membership]
-	diskMonitor diskMonitor
-	counters    counters
+	ineligible     atomic.Bool
+	clusterID      atomic.Uint64
+	clusterVersion atomic.Uint64
+	members        atomic.Pointer[schema.Membership]
+	diskMonitor    diskMonitor
+	counters       counters
 
 	// The remaining fields belong to the event loop.
 	now            time.Duration
@@ -136,6 +137,7 @@ func newNode(options Options, disk *diskLog, replay *logReplay) *Node {
 	for number, stateMachine := range options.StateMachines {
 		n.shards = append(n.shards, newShard(n, number, replay.getLog(uint64(number)), stateMachine))
 	}
+	n.raiseClusterVersion(max(replay.clusterVersion, 1))
 	if replay.replica != nil {
 		n.restoreIdentity(replay.replica)
 	}
@@ -188,14 +190,18 @@ func (n *Node) reportFailure(err error) {
 	}
 }
 
-// Propose appends data to the shard's log if this replica leads it in term. It
-// never blocks and takes ownership of data and notify. The committed proposals
+// ProposeEntry appends data to the shard's log if this replica leads it in term. It
+// never blocks and takes ownership of data and delivery.Readers. The committed proposals
 // of a term are a prefix of those made; a proposal over MaxProposalBytes
-// therefore ends the term. Replicas in notify learn of the commit at once, the
-// others with the next entry or within 40 ms.
-func (n *Node) Propose(shard int, term uint64, data []byte, notify []string) {
+// therefore ends the term.
+func (n *Node) ProposeEntry(shard int, term uint64, data []byte, delivery Delivery) {
 	s := n.shards[shard]
-	n.postFunction(func() { s.queueProposal(term, data, notify) })
+	n.postFunction(func() { s.queueProposal(term, data, delivery.Readers) })
+}
+
+// Propose is ProposeEntry for an urgent entry.
+func (n *Node) Propose(shard int, term uint64, data []byte, notify []string) {
+	n.ProposeEntry(shard, term, data, Delivery{IsUrgent: true, Readers: notify})
 }
 
 // GetLeader returns the shard's leader, or "" if it is unknown, and the term.

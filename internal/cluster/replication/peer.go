@@ -87,6 +87,9 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 		return fmt.Errorf("cluster_id=%016x, expected %016x: a replica of another cluster can join only with an empty data directory",
 			header.clusterID, clusterID)
 	}
+	if err := n.exchangeClusterVersion(header); err != nil {
+		return err
+	}
 	n.recordEnvelope(p, header)
 	switch {
 	case kind == kindPoll:
@@ -211,7 +214,8 @@ func (n *Node) sendControlMessage(p *peer, kind transport.Kind, body []byte) {
 // encodeEnvelope returns a buffer with spare capacity for bodySize bytes.
 func (n *Node) encodeEnvelope(p *peer, bodySize int) []byte {
 	return appendEnvelope(make([]byte, 0, maxEnvelopeSize+bodySize), envelope{
-		flags: n.flags, clusterID: n.identity.GetClusterId(), incarnation: n.incarnation, sendTime: uint64(n.now),
+		clusterVersion: n.clusterVersion.Load(), flags: n.flags | transport.LatestVersion<<supportedVersionShift,
+		clusterID: n.identity.GetClusterId(), incarnation: n.incarnation, sendTime: uint64(n.now),
 		echoIncarnation: p.received.incarnation, echoTime: p.received.sendTime,
 	})
 }

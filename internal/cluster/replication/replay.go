@@ -10,10 +10,11 @@ import (
 // logReplay rebuilds the shards' logs from the retained records. The oldest
 // records are entries whose base is stated only by a later shard record.
 type logReplay struct {
-	replica      *schema.ReplicaRecord
-	logs         map[uint64]*shardLog
-	lastSequence uint64
-	retention    retention
+	replica        *schema.ReplicaRecord
+	logs           map[uint64]*shardLog
+	lastSequence   uint64
+	clusterVersion uint64
+	retention      retention
 }
 
 func replayLog(disk *diskLog, options Options) (*logReplay, error) {
@@ -45,7 +46,7 @@ func (r *logReplay) replayRecord(sequence uint64, value []byte) error {
 	r.lastSequence = sequence
 	r.retention.addRecord(sequence, len(value), 0)
 	input := decoder{remaining: value}
-	input.readVersion()
+	r.clusterVersion = max(r.clusterVersion, input.readVersion())
 	switch recordType := input.readInteger(); recordType {
 	case recordEntry:
 		return r.replayEntry(sequence, &input)
@@ -55,7 +56,7 @@ func (r *logReplay) replayRecord(sequence uint64, value []byte) error {
 		r.replica = &schema.ReplicaRecord{}
 		return r.replica.UnmarshalVT(input.remaining)
 	default:
-		input.setError(fmt.Errorf("record sequence=%d has unknown type=%d", sequence, recordType))
+		input.setError(fmt.Errorf("%w: record sequence=%d has unknown type=%d", ErrIncompatible, sequence, recordType))
 		return input.err
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"lengthwise/internal/cluster/transport"
 )
 
-// formatVersion is the first byte of every peer message and log record.
+// formatVersion is the first byte of the log records that have not changed since cluster version 1.
 const formatVersion = 1
 
 const (
@@ -35,10 +35,11 @@ const (
 // envelope starts every message between replicas. An incarnation is a random
 // number that identifies one run of a replica.
 type envelope struct {
-	flags       uint64
-	clusterID   uint64
-	incarnation uint64
-	sendTime    uint64
+	clusterVersion uint64
+	flags          uint64
+	clusterID      uint64
+	incarnation    uint64
+	sendTime       uint64
 	// echoIncarnation and echoTime repeat the last envelope received from the
 	// recipient. They prove that the sender was running at echoTime on the
 	// recipient's clock.
@@ -60,7 +61,7 @@ func appendIntegers(buffer []byte, values ...uint64) []byte {
 }
 
 func appendEnvelope(buffer []byte, e envelope) []byte {
-	return appendIntegers(buffer, formatVersion, e.flags, e.clusterID, e.incarnation, e.sendTime, e.echoIncarnation, e.echoTime)
+	return appendIntegers(buffer, e.clusterVersion, e.flags, e.clusterID, e.incarnation, e.sendTime, e.echoIncarnation, e.echoTime)
 }
 
 func appendEntryHeader(buffer []byte, entry *raftpb.Entry) []byte {
@@ -125,15 +126,16 @@ func (d *decoder) readBytes() []byte {
 	return value
 }
 
-func (d *decoder) readVersion() {
-	if version := d.readInteger(); version != formatVersion {
-		d.setError(fmt.Errorf("%w: format_version=%d, expected %d", ErrIncompatible, version, formatVersion))
+func (d *decoder) readVersion() uint64 {
+	version := d.readInteger()
+	if version < 1 || version > transport.LatestVersion {
+		d.setError(fmt.Errorf("%w: format_version=%d, expected 1 to %d", ErrIncompatible, version, transport.LatestVersion))
 	}
+	return version
 }
 
 func (d *decoder) readEnvelope() envelope {
-	d.readVersion()
-	return envelope{d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()}
+	return envelope{d.readVersion(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()}
 }
 
 // readEntry allocates the entry and the targets of its pointer fields together.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 )
 
 type frameType uint8
@@ -32,11 +33,15 @@ const (
 	maxSilentQueueSize = 1 << 20
 )
 
+// MaxDeferral is the longest time that a deferred message waits.
+const MaxDeferral = 30 * time.Millisecond
+
 type frame struct {
-	frameType frameType
-	kind      Kind
-	callID    uint32
-	payload   []byte
+	frameType  frameType
+	kind       Kind
+	callID     uint32
+	payload    []byte
+	isDeferred bool
 }
 
 // writeFrame buffers f. A write error is reported by the writer's next Flush.
@@ -90,10 +95,12 @@ func (q *frameQueue) push(f frame, maxSize int) bool {
 		q.mutex.Unlock()
 		return false
 	}
-	wasEmpty := len(q.frames) == 0
+	if f.isDeferred && len(q.frames) == 0 {
+		time.AfterFunc(MaxDeferral, func() { signal(q.ready) })
+	}
 	q.frames, q.size = append(q.frames, f), size
 	q.mutex.Unlock()
-	if wasEmpty {
+	if !f.isDeferred {
 		signal(q.ready)
 	}
 	return true

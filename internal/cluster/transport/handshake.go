@@ -18,7 +18,6 @@ import (
 // installing abandoned connections that waited in its listen backlog.
 const (
 	protocolMagic    = "LWPEER"
-	protocolVersion  = 1
 	maxNameLength    = 255
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
@@ -163,7 +162,7 @@ func (t *Transport) exchangePreambles(socket net.Conn) error {
 	if t.tlsConfig != nil {
 		tlsFlag = 1
 	}
-	preamble := append([]byte(protocolMagic), protocolVersion, tlsFlag)
+	preamble := append([]byte(protocolMagic), byte(t.clusterVersion.Load()), tlsFlag)
 	if _, err := socket.Write(preamble); err != nil {
 		return err
 	}
@@ -174,8 +173,8 @@ func (t *Transport) exchangePreambles(socket net.Conn) error {
 	switch {
 	case magic != protocolMagic:
 		return fmt.Errorf("%w: preamble=%q, expected %q from a Lengthwise peer address", errRejected, magic, protocolMagic)
-	case version != protocolVersion:
-		return fmt.Errorf("%w: peer protocol version=%d, expected %d", errRejected, version, protocolVersion)
+	case version > LatestVersion:
+		return fmt.Errorf("%w: peer protocol version=%d, expected at most %d: upgrade this replica", errRejected, version, LatestVersion)
 	case preamble[len(preamble)-1] != tlsFlag:
 		return fmt.Errorf("%w (only one end has a secret)", errSecretMismatch)
 	}

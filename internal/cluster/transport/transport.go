@@ -23,6 +23,9 @@ import (
 // MaxPayloadSize is the largest payload of a message, call or reply, in bytes.
 const MaxPayloadSize = 64 << 20
 
+// LatestVersion is the highest cluster version that this build supports.
+const LatestVersion = 2
+
 // Kind identifies a handler. Ranges: 1-31 replication, 32-63 cell, 64-95 executor, 96-127 admin, 128-159 gateway.
 type Kind uint8
 
@@ -49,6 +52,8 @@ type Transport struct {
 	dial      DialFunc
 	logger    *slog.Logger
 	tlsConfig *tls.Config
+
+	clusterVersion atomic.Uint32
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -93,12 +98,16 @@ func New(options Options) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[string]*peer{})
+	t.SetClusterVersion(1)
 	t.SetPeers(options.Peers)
 	return t, nil
 }
 
 // GetName returns the local replica's name.
 func (t *Transport) GetName() string { return t.name }
+
+// SetClusterVersion sets the version that later handshakes announce. A build that does not support it refuses the connection.
+func (t *Transport) SetClusterVersion(version int) { t.clusterVersion.Store(uint32(version)) }
 
 // HandleMessage registers the handler of a message kind. It runs on the sender's
 // reader goroutine, must not block, and owns the payload. Messages without a handler are dropped.
@@ -192,7 +201,16 @@ func (t *Transport) ensurePeerLocked(name string) *peer {
 // returns false if the message was dropped: the peer is disconnected, its queue
 // is full, or payload exceeds MaxPayloadSize. The local name is a valid destination.
 func (t *Transport) Send(to string, kind Kind, payload []byte) bool {
-	message := frame{frameType: frameMessage, kind: kind, payload: payload}
+	return t.routeMessage(to, frame{frameType: frameMessage, kind: kind, payload: payload})
+}
+
+// SendDeferred is Send for a message that may wait for the next packet to the peer, up to
+// MaxDeferral. It keeps its order with all other messages and calls.
+func (t *Transport) SendDeferred(to string, kind Kind, payload []byte) bool {
+	return t.routeMessage(to, frame{frameType: frameMessage, kind: kind, payload: payload, isDeferred: to != t.name})
+}
+
+func (t *Transport) routeMessage(to string, message frame) bool {
 	if to == t.name {
 		return t.localQueue.push(message, maxQueueSize)
 	}
