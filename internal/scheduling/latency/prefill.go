@@ -1,0 +1,81 @@
+package latency
+
+import (
+	"math/bits"
+	"time"
+)
+
+// sizeClassCount covers prompts of up to 2^23 tokens with one class per power of two. Larger ones share the last.
+const sizeClassCount = 24
+
+// prefillPeak is the longest prefill of a size class, with its prompt size. size is 0 without a sample.
+type prefillPeak struct {
+	duration time.Duration
+	size     int
+}
+
+func selectLongerPeak(left, right prefillPeak) prefillPeak {
+	if left.size == 0 || right.duration > left.duration {
+		return right
+	}
+	return left
+}
+
+// prefillEstimator fits the mean by linear regression on the prompt size. With a prefix cache the distribution is
+// bimodal, and a multiple of the mean is no bound. The upper bound is therefore a maximum over a sliding window.
+type prefillEstimator struct {
+	size, duration, sizeSquared, product movingAverage
+	// currentPeaks covers the last currentSampleCount samples, and previousPeaks the poolSampleWindow samples before those.
+	currentPeaks, previousPeaks [sizeClassCount]prefillPeak
+	currentSampleCount          int
+}
+
+func getSizeClass(promptTokenCount int) int {
+	return min(bits.Len(uint(promptTokenCount))-1, sizeClassCount-1)
+}
+
+func (estimator *prefillEstimator) addSample(promptTokenCount int, elapsed time.Duration) {
+	size := float64(promptTokenCount)
+	estimator.size.addSample(size, poolSampleWindow)
+	estimator.duration.addSample(float64(elapsed), poolSampleWindow)
+	estimator.sizeSquared.addSample(size*size, poolSampleWindow)
+	estimator.product.addSample(size*float64(elapsed), poolSampleWindow)
+
+	if estimator.currentSampleCount == poolSampleWindow {
+		estimator.previousPeaks, estimator.currentSampleCount = estimator.currentPeaks, 0
+		clear(estimator.currentPeaks[:])
+	}
+	estimator.currentSampleCount++
+	peak := &estimator.currentPeaks[getSizeClass(promptTokenCount)]
+	*peak = selectLongerPeak(*peak, prefillPeak{elapsed, promptTokenCount})
+}
+
+func (estimator *prefillEstimator) computeEstimate(promptTokenCount int) Estimate {
+	sampleCount := float64(estimator.duration.sampleCount)
+	if sampleCount == 0 {
+		return Estimate{Mean: priorTokenInterval, Upper: priorPrefillBound}
+	}
+	size, meanSize, meanDuration := float64(promptTokenCount), estimator.size.value, estimator.duration.value
+	// The ridge term keeps the slope near 0 while all prompts have about the same size.
+	variance := estimator.sizeSquared.value - meanSize*meanSize + meanSize*meanSize/sampleCount
+	slope := max(0, (estimator.product.value-meanSize*meanDuration)/variance)
+	mean := meanDuration + slope*(size-meanSize)
+
+	upper := estimator.computePeak(promptTokenCount) * (1 + deviationCount/sampleCount)
+	upper = min(max(1, upper), float64(24*time.Hour)) // The conversion and callers' multiples must not overflow.
+	return Estimate{Mean: time.Duration(min(max(1, mean), upper)), Upper: time.Duration(upper)}
+}
+
+// computePeak returns the longest prefill, in nanoseconds, of the size classes up to that of promptTokenCount, or of
+// the next larger class if those are empty. The nearest class is extrapolated in proportion to the size.
+func (estimator *prefillEstimator) computePeak(promptTokenCount int) float64 {
+	var nearest prefillPeak
+	var longest time.Duration
+	lastClass := getSizeClass(promptTokenCount)
+	for class := 0; class <= lastClass || nearest.size == 0; class++ {
+		if peak := selectLongerPeak(estimator.currentPeaks[class], estimator.previousPeaks[class]); peak.size > 0 {
+			nearest, longest = peak, max(longest, peak.duration)
+		}
+	}
+	return max(float64(longest), float64(nearest.duration)*float64(promptTokenCount)/float64(nearest.size))
+}
