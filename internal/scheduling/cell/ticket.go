@@ -212,3 +212,12 @@ func (ticket *Ticket) applyDecision(decision *Decision) {
 		ticket.runner.Preempt()
 	}
 }
+
+// ReportProgress reports the token count without waiting for the next heartbeat. Call it after an attempt's first token.
+func (ticket *Ticket) ReportProgress() {
+	ticket.pool.session.mutex.Lock()
+	defer ticket.pool.session.mutex.Unlock()
+	if ticket.state == ticketRunning {
+		ticket.link.sendProgress()
+	}
+}
