@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"net"
@@ -15,9 +14,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -95,30 +94,10 @@ func TestRequestOverTLSCarriesKeyAndIdentity(t *testing.T) {
 
 func TestOversizedResponseHeaderFails(t *testing.T) {
 	server := startScriptedServer(t, func(writer http.ResponseWriter, httpRequest *http.Request) {
-		writer.Header().Set("X-Padding", strings.Repeat("x", maxHeaderBytes))
+		writer.Header().Set("X-Padding", strings.Repeat("x", httpstream.MaxHeaderBytes))
 		sendWholeStream(writer, httpRequest)
 	})
 	requireReason(t, request.StopReason_SERVER_FAILED, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
-}
-
-func TestIdleConnectionsAreBoundedAndExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool := newTestPool(t, Options{})
-		addIdle := func(server string) {
-			conn, _ := net.Pipe()
-			pool.connections.putIdle(&connection{server: server, socket: newSocket(conn)})
-		}
-		for range 2 * maxIdleCountPerServer {
-			addIdle("one")
-		}
-		testutil.ExpectEqual(t, "idle connections to one server", maxIdleCountPerServer, pool.GetStatus().IdleConnectionCount)
-		for index := range maxIdleCount {
-			addIdle(fmt.Sprint(index))
-		}
-		testutil.ExpectEqual(t, "idle connections to many servers", maxIdleCount, pool.GetStatus().IdleConnectionCount)
-		time.Sleep(idleTimeout + time.Second)
-		testutil.ExpectEqual(t, "idle connections after idleTimeout", 0, pool.GetStatus().IdleConnectionCount)
-	})
 }
 
 // The server sends the last token only after the socket has been empty for

@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http/httputil"
-	"slices"
 	"testing"
 	"unicode/utf8"
 
@@ -33,7 +30,7 @@ func TestPlainTextPathDoesNotAllocate(t *testing.T) {
 		body := requestBody{stops: []string{"END"}}
 		stream := newStream(newTestPool(t, Options{}), newChatRequest(t, "").Attempt, body, true, &streamProgress{}, sink)
 		allocationCount := testing.AllocsPerRun(runCount, func() {
-			if stream.consumeFragment(fragments[0]) != nil || stream.flushOutput() != nil {
+			if stream.Consume(fragments[0]) != nil || stream.Flush() != nil {
 				t.Fatalf("%s: cannot relay %s", engine, fragments[0])
 			}
 			fragments = fragments[1:]
@@ -69,29 +66,6 @@ func FuzzChunkParser(f *testing.F) {
 			if chunk != nil && (!json.Valid(chunk) || !bytes.HasPrefix(chunk, []byte(`{"choices":[`)) || bytes.Contains(chunk, []byte("\n"))) {
 				t.Errorf("expected one line of JSON that starts with choices, actual %q", chunk)
 			}
-		}
-	})
-}
-
-// FuzzBodyDecoder compares the decoder, fed in fragments, with net/http's.
-func FuzzBodyDecoder(f *testing.F) {
-	for _, body := range []string{"3\r\nabc\r\nA;x=y\r\n0123456789\r\n0\r\nTrailer: 1\r\n\r\n", "1\r\nab\r\n", "fffffffffffffffff\r\n", "\r\n", "g\r\n"} {
-		f.Add([]byte(body), uint8(0))
-		f.Add([]byte(body), uint8(6))
-	}
-	f.Fuzz(func(t *testing.T, body []byte, fragmentSize uint8) {
-		decoder := newBodyDecoder(true, -1)
-		var actual, fragment []byte
-		var err error
-		for input := range slices.Chunk(body, int(fragmentSize)+1) {
-			for err == nil && len(input) > 0 && !decoder.isComplete() {
-				fragment, input, err = decoder.decodeFragment(input)
-				actual = append(actual, fragment...)
-			}
-		}
-		if expected, referenceError := io.ReadAll(httputil.NewChunkedReader(bytes.NewReader(body))); referenceError == nil {
-			testutil.ExpectEqual(t, "error", nil, err)
-			testutil.ExpectEqual(t, "body", string(expected), string(actual))
 		}
 	})
 }

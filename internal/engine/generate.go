@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -39,6 +41,8 @@ type Attempt struct {
 	RelocationCount int
 	// PromptTokenCount is Outcome.PromptTokenCount of an earlier attempt, or 0.
 	PromptTokenCount uint32
+	// IsSinkFull, if set, suspends reading and stall detection while it is true.
+	IsSinkFull *atomic.Bool
 }
 
 func (attempt *Attempt) isProbe() bool { return attempt.ID == request.ID{} }
@@ -69,7 +73,7 @@ type Outcome struct {
 }
 
 // Generate runs one attempt and blocks until it ends. Cancelling ctx closes the
-// connection, which stops the generation; that is done when Generate returns.
+// connection, after relaying what has arrived, which stops the generation; that is done when Generate returns.
 func (pool *Pool) Generate(ctx context.Context, attempt Attempt, sink Sink) Outcome {
 	if len(attempt.Output) == 0 {
 		return pool.runAttempt(ctx, attempt, sink)
@@ -157,7 +161,7 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink)
 	return outcome
 }
 
-func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpRequest {
+func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Request {
 	path := "/v1/chat/completions"
 	if attempt.Spec.Endpoint == request.Endpoint_COMPLETIONS {
 		path = "/v1/completions"
@@ -173,7 +177,7 @@ func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpRequest {
 	if traceparent != "" && httpguts.ValidHeaderFieldValue(traceparent) {
 		headers += "Traceparent: " + traceparent + "\r\n"
 	}
-	return httpRequest{method: http.MethodPost, path: path, headers: headers, body: body}
+	return httpstream.Request{Method: http.MethodPost, Path: path, Headers: headers, Body: body}
 }
 
 // classifyServerError maps an error response or frame to an outcome. An error
@@ -198,7 +202,7 @@ func newFinishedOutcome(result *request.Result) Outcome {
 }
 
 func newFailedOutcome(err error) Outcome {
-	return Outcome{Reason: request.StopReason_SERVER_FAILED, Err: err, Unreached: errors.Is(err, errUnreached)}
+	return Outcome{Reason: request.StopReason_SERVER_FAILED, Err: err, Unreached: errors.Is(err, httpstream.ErrUnreached)}
 }
 
 func newUnsupportedOutcome(server string) Outcome {

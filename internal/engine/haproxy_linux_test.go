@@ -60,7 +60,7 @@ func BenchmarkHAProxy(b *testing.B) {
 		}
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		byteCount, err := conn.Write([]byte("GET / HTTP/1.1\r\nHost: relay\r\n\r\n"))
-		for buffer := make([]byte, readBufferBytes); err == nil; byteCount, err = conn.Read(buffer) {
+		for buffer := make([]byte, 4096); err == nil; byteCount, err = conn.Read(buffer) {
 			sink.Append(nil, bytes.Count(buffer[:byteCount], []byte("data:")), false)
 		}
 	})

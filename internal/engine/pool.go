@@ -22,6 +22,7 @@ import (
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/sse"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/request"
 )
 
@@ -61,19 +62,18 @@ type Options struct {
 	MaxEventBytes  int
 	// BuildTraceparent returns an attempt's W3C trace context. The default is the client's.
 	BuildTraceparent func(id request.ID, attemptNumber int, clientTraceparent string) string
-	// RunSweep, if set, must call sweep, which appends to many sinks in a row. It lets their owner treat that output as one batch.
-	RunSweep func(sweep func())
-	Logger   *slog.Logger
+	// RunPollCycle is httpstream.Options.RunPollCycle.
+	RunPollCycle func(cycle func())
+	Logger       *slog.Logger
 }
 
 // Status is a snapshot of a Pool's state and counters.
 type Status struct {
+	httpstream.Status
 	// Continuation is ContinuationPrefill or ContinuationNone, or ContinuationAuto until the probe concludes.
-	Continuation        string
-	StreamCount         int
-	IdleConnectionCount int
-	DialCount           uint64
-	StallCount          uint64
+	Continuation string
+	StreamCount  int
+	StallCount   uint64
 	// TokenInterval is the observed mean time per token, or 0 before the first observation.
 	TokenInterval      time.Duration
 	CoalescingInterval time.Duration
@@ -81,17 +81,14 @@ type Status struct {
 
 // Pool is the client of one model's servers. It is safe for concurrent use.
 type Pool struct {
-	options     Options
-	connections *connectionPool
-	watchdog    *watchdog
-	prober      *prober
-	sweepers    sweeperGroup
-	startTime   time.Time
+	options   Options
+	client    *httpstream.Client
+	watchdog  *watchdog
+	prober    *prober
+	startTime time.Time
 
 	servers            atomic.Pointer[[]string]
 	coalescingInterval atomic.Int64
-	// streamCount is the number of responses being relayed.
-	streamCount atomic.Int64
 	// isLlamaCpp is set once a reply has carried llama.cpp's timings.
 	isLlamaCpp atomic.Bool
 
@@ -106,15 +103,11 @@ func NewPool(options Options) *Pool {
 	options.MaxOutputBytes = cmp.Or(options.MaxOutputBytes, DefaultMaxOutputBytes)
 	options.MaxEventBytes = cmp.Or(options.MaxEventBytes, sse.DefaultMaxEventBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	if options.Dial == nil {
-		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The watchdog detects dead peers.
-	}
-	if options.RunSweep == nil {
-		options.RunSweep = func(sweep func()) { sweep() }
-	}
 	ctx, stop := context.WithCancel(context.Background())
-	pool := &Pool{options: options, connections: newConnectionPool(options), watchdog: newWatchdog(options), startTime: time.Now(), ctx: ctx, stop: stop}
-	pool.sweepers.runSweep = options.RunSweep
+	pool := &Pool{options: options, watchdog: newWatchdog(options), startTime: time.Now(), ctx: ctx, stop: stop}
+	pool.client = httpstream.NewClient(httpstream.Options{
+		Dial: options.Dial, TLS: options.TLS, APIKey: options.APIKey, MaxIdleCount: options.MaxIdleCount, RunPollCycle: options.RunPollCycle,
+	})
 	pool.servers.Store(new([]string))
 	probeContext, stopProbe := context.WithCancel(ctx)
 	pool.prober = newProber(pool, stopProbe)
@@ -125,7 +118,7 @@ func NewPool(options Options) *Pool {
 
 func (pool *Pool) runMaintenance() {
 	pool.watchdog.checkStreams()
-	pool.connections.closeExpired()
+	pool.client.CloseExpired()
 }
 
 // SetServers sets the base URLs of the pool's servers. Generate and CheckHealth accept other URLs too.
@@ -146,29 +139,21 @@ func (pool *Pool) SetCoalescing(interval time.Duration) {
 
 // WarmConnection dials server in the background unless a connection to it is idle. It sends no request.
 func (pool *Pool) WarmConnection(server string) {
-	if pool.connections.hasIdle(server) {
-		return
-	}
-	pool.goroutines.Go(func() {
-		// The attempt dials again, and reports a failure.
-		if connection, err := pool.connections.dialServer(pool.ctx, server); err == nil {
-			pool.connections.putIdle(connection)
-		}
-	})
+	pool.goroutines.Go(func() { pool.client.WarmConnection(pool.ctx, server) })
 }
 
 // CheckHealth returns nil if GET /health on server answers with status 200 before ctx ends.
 func (pool *Pool) CheckHealth(ctx context.Context, server string) error {
-	response, err := pool.connections.sendRequest(ctx, server, httpRequest{method: http.MethodGet, path: "/health"})
+	response, err := pool.client.Send(ctx, server, httpstream.Request{Method: http.MethodGet, Path: "/health"})
 	if descriptor.IsExhaustionError(err) {
 		return nil // The failure is local, so it must not eject the server.
 	}
 	if err != nil {
 		return fmt.Errorf("check health of %s: %w", server, err)
 	}
-	response.drainAndClose()
-	if response.status != http.StatusOK {
-		return fmt.Errorf("check health of %s: status %d, expected 200", server, response.status)
+	response.DrainAndClose()
+	if response.Status != http.StatusOK {
+		return fmt.Errorf("check health of %s: status %d, expected 200", server, response.Status)
 	}
 	return nil
 }
@@ -176,7 +161,7 @@ func (pool *Pool) CheckHealth(ctx context.Context, server string) error {
 // GetStatus returns a snapshot of the pool's state.
 func (pool *Pool) GetStatus() Status {
 	status := Status{Continuation: pool.prober.getMode(), CoalescingInterval: time.Duration(pool.coalescingInterval.Load())}
-	pool.connections.fillStatus(&status)
+	status.Status = pool.client.GetStatus()
 	pool.watchdog.fillStatus(&status)
 	return status
 }
@@ -185,6 +170,5 @@ func (pool *Pool) GetStatus() Status {
 func (pool *Pool) Close() {
 	pool.stop()
 	pool.goroutines.Wait()
-	pool.sweepers.close()
-	pool.connections.closeAll()
+	pool.client.Close()
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"lengthwise/internal/base/sse"
+	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -52,20 +53,20 @@ func newStream(pool *Pool, attempt Attempt, body requestBody, continuable bool, 
 	}
 }
 
-func (stream *stream) run(ctx context.Context, httpRequest httpRequest) Outcome {
-	response, err := stream.pool.connections.sendRequest(ctx, stream.attempt.Server, httpRequest)
+func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) Outcome {
+	response, err := stream.pool.client.Send(ctx, stream.attempt.Server, httpRequest)
 	if err != nil {
 		return newFailedOutcome(err)
 	}
-	if response.status != http.StatusOK {
-		defer response.close()
-		return classifyServerError(openai.ParseError(response.status, response.readBody()), false)
+	if response.Status != http.StatusOK {
+		defer response.Close()
+		return classifyServerError(openai.ParseError(response.Status, response.ReadBody()), false)
 	}
-	err = stream.relayBody(ctx, response)
+	err = response.Relay(ctx, stream)
 	if errors.Is(err, errDone) {
-		defer response.drainAndClose()
+		defer response.DrainAndClose()
 	} else {
-		defer response.close()
+		defer response.Close()
 	}
 	outcome := stream.buildOutcome(err)
 	outcome.PromptTokenCount = stream.getPromptTokenCount()
@@ -73,30 +74,8 @@ func (stream *stream) run(ctx context.Context, httpRequest httpRequest) Outcome 
 	return outcome
 }
 
-// relayBody returns the error that ended the stream. The first token never waits for a sweeper.
-func (stream *stream) relayBody(ctx context.Context, response *response) (err error) {
-	stream.pool.streamCount.Add(1)
-	defer stream.pool.streamCount.Add(-1)
-	for maySweep := true; err == nil; {
-		if maySweep && stream.shouldSweep(response.connection.socket) {
-			err, maySweep = stream.relayOnSweeper(ctx, response), false
-		} else {
-			err = stream.relayRead(response)
-		}
-	}
-	return err
-}
-
-// relayRead reads from the connection once and passes the resulting events to the sink.
-func (stream *stream) relayRead(response *response) error {
-	err := response.readFragments(stream.consumeFragment)
-	if flushError := stream.flushOutput(); flushError != nil {
-		return flushError
-	}
-	return err
-}
-
-func (stream *stream) consumeFragment(fragment []byte) error {
+// Consume implements httpstream.Consumer.
+func (stream *stream) Consume(fragment []byte) error {
 	stream.decoder.Feed(fragment)
 	for stream.decoder.Next() {
 		if err := stream.consumeEvent(stream.decoder.Event()); err != nil {
@@ -136,7 +115,8 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 	return nil
 }
 
-func (stream *stream) flushOutput() error {
+// Flush implements httpstream.Consumer. It passes the released events to the sink.
+func (stream *stream) Flush() error {
 	stream.progress.tokenCount.Store(int64(max(stream.tokenCount, stream.parser.reportedTokenCount)))
 	events, tokenCount := stream.buffer.getReleased()
 	if len(events) == 0 {
@@ -175,7 +155,7 @@ func (stream *stream) buildOutcome(err error) Outcome {
 
 func (stream *stream) finishReply() Outcome {
 	stream.buffer.releaseAll()
-	if err := stream.flushOutput(); err != nil {
+	if err := stream.Flush(); err != nil {
 		return stream.buildOutcome(err)
 	}
 	if stream.parser.hasTimings {

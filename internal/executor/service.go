@@ -132,8 +132,8 @@ func (service *Service) OnApply(shard int, term, sequence uint64) {
 	}
 }
 
-// RunSweep is the upstream pools' Options.RunSweep. It proposes the sweep's tokens together, as soon as it ends.
-func (service *Service) RunSweep(sweep func()) { service.pacer.flushAfter(sweep) }
+// RunPollCycle is the engine pools' Options.RunPollCycle. It proposes the cycle's tokens together, as soon as it ends.
+func (service *Service) RunPollCycle(cycle func()) { service.pacer.flushAfter(cycle) }
 
 // getLeader returns the shard's local leader if it has recovered and is not deposed, and otherwise nil.
 func (service *Service) getLeader(shard int) *leader {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/httpstream"
 )
 
 const (
@@ -72,7 +72,7 @@ func (replica *replica) estimateOperationRate() float64 {
 	var readRate, upstreamCount float64
 	for _, pool := range replica.pools.byModel {
 		if status := pool.upstream.GetStatus(); status.TokenInterval > 0 {
-			readRate += float64(status.StreamCount) / max(status.TokenInterval, engine.SweepInterval).Seconds()
+			readRate += float64(status.StreamCount) / max(status.TokenInterval, httpstream.PollInterval).Seconds()
 			upstreamCount += float64(status.StreamCount)
 		}
 	}

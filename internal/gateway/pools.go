@@ -75,7 +75,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		FirstTokenTimeout: poolConfig.FirstTokenTimeout,
 		StallTimeout:      poolConfig.StallTimeout,
 		BuildTraceparent:  replica.recorder.BuildTraceparent,
-		RunSweep:          func(sweep func()) { replica.executor.RunSweep(sweep) },
+		RunPollCycle:      func(cycle func()) { replica.executor.RunPollCycle(cycle) },
 		MaxOutputBytes:    int(replica.config.Limits.MaxOutputBytes),
 		Logger:            replica.options.Logger,
 	})

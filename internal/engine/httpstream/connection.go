@@ -1,4 +1,4 @@
-package engine
+package httpstream
 
 import (
 	"bufio"
@@ -44,10 +44,14 @@ type connection struct {
 	idleElement *list.Element
 }
 
+// interrupt makes blocking reads and writes fail. What has arrived stays available to polled reads.
+func (connection *connection) interrupt() { _ = connection.socket.SetDeadline(time.Unix(1, 0)) }
+
 // close closes the socket without a TLS alert, whose write could block.
 func (connection *connection) close() { _ = connection.socket.Close() }
 
-// connectionPool dials servers and keeps a bounded set of idle connections.
+// connectionPool dials servers and keeps a bounded set of idle connections. Engines close
+// an idle connection after about 5 s, so each is tested before it counts as usable.
 type connectionPool struct {
 	dial         func(ctx context.Context, network, address string) (net.Conn, error)
 	tlsConfig    *tls.Config
@@ -104,12 +108,6 @@ func (pool *connectionPool) dialServer(ctx context.Context, server string) (*con
 	connection.limiter = io.LimitedReader{R: connection.transport, N: math.MaxInt64}
 	connection.reader = bufio.NewReaderSize(&connection.limiter, readBufferBytes)
 	return connection, nil
-}
-
-func (pool *connectionPool) hasIdle(server string) bool {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	return len(pool.idleByServer[server]) > 0
 }
 
 // takeIdle returns the most recently used connection to server that is still open, or nil.
@@ -177,10 +175,4 @@ func (pool *connectionPool) closeAll() {
 	pool.closed = true
 	pool.mutex.Unlock()
 	pool.closeExpired()
-}
-
-func (pool *connectionPool) fillStatus(status *Status) {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	status.IdleConnectionCount, status.DialCount = pool.idleByAge.Len(), pool.dialCount.Load()
 }

@@ -1,4 +1,4 @@
-package engine
+package httpstream
 
 import (
 	"context"
@@ -13,49 +13,54 @@ import (
 )
 
 const (
-	maxHeaderBytes = 64 << 10
+	// MaxHeaderBytes bounds a response header.
+	MaxHeaderBytes = 64 << 10
 	maxBodyBytes   = 64 << 10
 	// drainTimeout bounds the wait for the end of a body whose content is complete.
 	drainTimeout = 20 * time.Millisecond
 )
 
 var (
-	errUnreached   = errors.New("request not sent")
+	// ErrUnreached is wrapped by the error of a request that was never sent.
+	ErrUnreached   = errors.New("request not sent")
 	errWriteFailed = errors.New("write request")
 )
 
-type httpRequest struct {
-	method, path string
-	// headers holds complete header lines.
-	headers string
-	body    []byte
+// Request is an HTTP request. Path is relative to the server's base URL.
+type Request struct {
+	Method, Path string
+	// Headers holds complete header lines.
+	Headers string
+	Body    []byte
 }
 
-// response is an HTTP response whose body is read directly from the connection's buffer.
-type response struct {
-	status     int
+// Response is an HTTP response whose body is read directly from the connection's buffer.
+type Response struct {
+	Status     int
+	client     *Client
 	pool       *connectionPool
 	connection *connection
 	body       bodyDecoder
 	reusable   bool
-	// stopCancellation detaches the connection from the request's context. It returns false if that has closed it.
+	// stopCancellation detaches the connection from the request's context. It returns false if that has interrupted it.
 	stopCancellation func() bool
+	interrupted      chan struct{}
 }
 
 // sendRequest returns once the response header has arrived. Until the response
-// is closed, the end of ctx closes the connection. If a reused connection ends
+// is closed, the end of ctx interrupts it. If a reused connection ends
 // before any response byte, the server closed it as idle, and a new one is tried.
-func (pool *connectionPool) sendRequest(ctx context.Context, server string, request httpRequest) (*response, error) {
+func (pool *connectionPool) sendRequest(ctx context.Context, server string, request Request) (*Response, error) {
 	if !httpguts.ValidHeaderFieldValue(pool.apiKey) {
-		return nil, fmt.Errorf("%w: the API key contains a control character", errUnreached)
+		return nil, fmt.Errorf("%w: the API key contains a control character", ErrUnreached)
 	}
 	if err := ctx.Err(); err != nil {
-		return nil, fmt.Errorf("%w: %w", errUnreached, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnreached, err)
 	}
 	var reuseError error
 	if connection := pool.takeIdle(server); connection != nil {
 		response, err := pool.exchangeHeaders(ctx, connection, request)
-		if err == nil || ctx.Err() != nil || connection.limiter.N < maxHeaderBytes {
+		if err == nil || ctx.Err() != nil || connection.limiter.N < MaxHeaderBytes {
 			return response, err
 		}
 		reuseError = err
@@ -67,16 +72,20 @@ func (pool *connectionPool) sendRequest(ctx context.Context, server string, requ
 	case reuseError != nil && !errors.Is(reuseError, errWriteFailed):
 		return nil, reuseError // The request may have crashed the server.
 	default:
-		return nil, fmt.Errorf("%w: %w", errUnreached, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnreached, err)
 	}
 }
 
-func (pool *connectionPool) exchangeHeaders(ctx context.Context, connection *connection, request httpRequest) (*response, error) {
-	response := &response{pool: pool, connection: connection, stopCancellation: context.AfterFunc(ctx, connection.close)}
+func (pool *connectionPool) exchangeHeaders(ctx context.Context, connection *connection, request Request) (*Response, error) {
+	response := &Response{pool: pool, connection: connection, interrupted: make(chan struct{})}
+	response.stopCancellation = context.AfterFunc(ctx, func() {
+		connection.interrupt()
+		close(response.interrupted)
+	})
 	_, writeError := connection.transport.Write(pool.encodeRequest(connection, request))
 	// A server may refuse a large body and close before the write ends, so its answer takes precedence.
 	if err := response.readHeader(); err != nil {
-		response.close()
+		response.Close()
 		if writeError != nil {
 			return nil, fmt.Errorf("%w: %w", errWriteFailed, writeError)
 		}
@@ -86,30 +95,30 @@ func (pool *connectionPool) exchangeHeaders(ctx context.Context, connection *con
 	return response, nil
 }
 
-func (pool *connectionPool) encodeRequest(connection *connection, request httpRequest) []byte {
+func (pool *connectionPool) encodeRequest(connection *connection, request Request) []byte {
 	const typicalHeaderBytes = 512
-	data := fmt.Appendf(make([]byte, 0, typicalHeaderBytes+len(request.body)),
+	data := fmt.Appendf(make([]byte, 0, typicalHeaderBytes+len(request.Body)),
 		"%s %s%s HTTP/1.1\r\nHost: %s\r\nUser-Agent: lengthwise\r\nAccept-Encoding: identity\r\n%s",
-		request.method, connection.basePath, request.path, connection.host, request.headers)
+		request.Method, connection.basePath, request.Path, connection.host, request.Headers)
 	if pool.apiKey != "" {
 		data = fmt.Appendf(data, "Authorization: Bearer %s\r\n", pool.apiKey)
 	}
-	if request.body != nil {
-		data = fmt.Appendf(data, "Content-Length: %d\r\n", len(request.body))
+	if request.Body != nil {
+		data = fmt.Appendf(data, "Content-Length: %d\r\n", len(request.Body))
 	}
-	return append(append(data, "\r\n"...), request.body...)
+	return append(append(data, "\r\n"...), request.Body...)
 }
 
 // readHeader skips informational responses.
-func (response *response) readHeader() error {
+func (response *Response) readHeader() error {
 	connection := response.connection
-	connection.limiter.N = maxHeaderBytes
-	for response.status < http.StatusOK {
+	connection.limiter.N = MaxHeaderBytes
+	for response.Status < http.StatusOK {
 		header, err := http.ReadResponse(connection.reader, nil) //nolint:bodyclose // bodyDecoder reads the body.
 		if err != nil {
 			return err
 		}
-		response.status, response.reusable = header.StatusCode, !header.Close
+		response.Status, response.reusable = header.StatusCode, !header.Close
 		response.body = newBodyDecoder(len(header.TransferEncoding) > 0, header.ContentLength)
 	}
 	connection.limiter.N = math.MaxInt64
@@ -118,7 +127,7 @@ func (response *response) readHeader() error {
 
 // readFragments reads from the connection at most once and passes each body fragment
 // to consume, until that returns an error. It returns io.EOF at the end of the body.
-func (response *response) readFragments(consume func(fragment []byte) error) error {
+func (response *Response) readFragments(consume func(fragment []byte) error) error {
 	if response.body.isComplete() {
 		return io.EOF
 	}
@@ -140,8 +149,8 @@ func (response *response) readFragments(consume func(fragment []byte) error) err
 	return err
 }
 
-// readBody returns the body up to about maxBodyBytes or a read error.
-func (response *response) readBody() []byte {
+// ReadBody returns the body up to about maxBodyBytes or a read error.
+func (response *Response) ReadBody() []byte {
 	var body []byte
 	var err error
 	for err == nil && len(body) < maxBodyBytes {
@@ -153,17 +162,17 @@ func (response *response) readBody() []byte {
 	return body
 }
 
-// drainAndClose waits briefly for the end of the body, so that the connection can be reused.
-func (response *response) drainAndClose() {
+// DrainAndClose waits briefly for the end of the body, so that the connection can be reused.
+func (response *Response) DrainAndClose() {
 	if socket := response.connection.socket; response.reusable && socket.SetReadDeadline(time.Now().Add(drainTimeout)) == nil {
-		response.readBody()
+		response.ReadBody()
 		response.reusable = socket.SetReadDeadline(time.Time{}) == nil
 	}
-	response.close()
+	response.Close()
 }
 
-// close keeps the connection for reuse if the body was read completely, and closes it otherwise.
-func (response *response) close() {
+// Close keeps the connection for reuse if the body was read completely, and closes it otherwise.
+func (response *Response) Close() {
 	connection := response.connection
 	if response.stopCancellation() && response.reusable && response.body.isComplete() && connection.reader.Buffered() == 0 {
 		response.pool.putIdle(connection)

@@ -1,0 +1,88 @@
+// Package httpstream is an HTTP/1.1 client for thousands of slow response
+// streams. net/http wakes a goroutine for every token; here one goroutine polls
+// many sockets in turn, and a read allocates nothing.
+package httpstream
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+)
+
+// Options configures a Client. Zero values select the defaults.
+type Options struct {
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// TLS configures connections to https servers.
+	TLS *tls.Config
+	// APIKey is sent as a bearer token.
+	APIKey string
+	// MaxIdleCount bounds the idle connections to all servers. The default is 8,192.
+	MaxIdleCount int
+	// RunPollCycle, if set, must call cycle, which feeds many consumers in a row.
+	// It lets their owner treat that output as one batch.
+	RunPollCycle func(cycle func())
+}
+
+// Status is a snapshot of a Client's counters.
+type Status struct {
+	IdleConnectionCount int
+	DialCount           uint64
+}
+
+// Client sends requests over reused connections. It is safe for concurrent use.
+type Client struct {
+	connections *connectionPool
+	pollers     pollGroup
+	// streamCount is the number of responses in Relay.
+	streamCount atomic.Int64
+}
+
+// NewClient returns a Client. The caller must call CloseExpired periodically, and finally Close.
+func NewClient(options Options) *Client {
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The caller detects silent servers.
+	}
+	if options.RunPollCycle == nil {
+		options.RunPollCycle = func(cycle func()) { cycle() }
+	}
+	return &Client{connections: newConnectionPool(options), pollers: pollGroup{runCycle: options.RunPollCycle}}
+}
+
+// Send returns once the response header has arrived from server, a base URL.
+// The end of ctx interrupts the response, which the caller must close.
+func (client *Client) Send(ctx context.Context, server string, request Request) (*Response, error) {
+	response, err := client.connections.sendRequest(ctx, server, request)
+	if err == nil {
+		response.client = client
+	}
+	return response, err
+}
+
+// WarmConnection dials server unless an idle connection to it is still open. The next Send reports a failure.
+func (client *Client) WarmConnection(ctx context.Context, server string) {
+	connection := client.connections.takeIdle(server)
+	if connection == nil {
+		connection, _ = client.connections.dialServer(ctx, server)
+	}
+	if connection != nil {
+		client.connections.putIdle(connection)
+	}
+}
+
+// CloseExpired closes the connections that have been idle for too long.
+func (client *Client) CloseExpired() { client.connections.closeExpired() }
+
+// GetStatus returns a snapshot of the client's counters.
+func (client *Client) GetStatus() Status {
+	pool := client.connections
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return Status{IdleConnectionCount: pool.idleByAge.Len(), DialCount: pool.dialCount.Load()}
+}
+
+// Close stops polling and closes the idle connections. Open responses continue on their own goroutines.
+func (client *Client) Close() {
+	client.pollers.close()
+	client.connections.closeAll()
+}

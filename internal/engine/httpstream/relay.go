@@ -1,0 +1,116 @@
+package httpstream
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"lengthwise/internal/base/timing"
+)
+
+const (
+	// minPolledStreamCount is the number of streams from which polling saves enough CPU to justify its delay.
+	minPolledStreamCount = 16
+	// maxReadsPerPoll keeps one fast stream from delaying the others.
+	maxReadsPerPoll = 64
+)
+
+// errPollingEnded returns a stream that is still running to its own goroutine.
+var errPollingEnded = errors.New("polling ended")
+
+// Pace tells when a response should be read next.
+type Pace struct {
+	// IsUrgent asks for a read as soon as data arrives. Only a response's first reads can be urgent.
+	IsUrgent bool
+	// IsSuspended stops the reads, so that TCP flow control slows the server.
+	IsSuspended bool
+	// Interval, if positive, is the time between reads.
+	Interval time.Duration
+}
+
+// Consumer receives a response body. Its calls are sequential and must not block, because one goroutine may serve many streams.
+type Consumer interface {
+	// Consume receives the next body bytes, which are valid only during the call.
+	Consume(fragment []byte) error
+	// Flush follows the Consume calls of one read.
+	Flush() error
+	GetPace() Pace
+}
+
+// Relay passes the body to consumer, and returns the first error of consumer or of
+// the connection, or io.EOF. When ctx ends, it first passes on what has already arrived.
+func (response *Response) Relay(ctx context.Context, consumer Consumer) (err error) {
+	client, socket := response.client, response.connection.socket
+	client.streamCount.Add(1)
+	defer client.streamCount.Add(-1)
+	for mayPoll := socket.nonblockingConn != nil; err == nil; {
+		switch pace := consumer.GetPace(); {
+		case pace.IsSuspended:
+			if !timing.Sleep(ctx, PollInterval) {
+				return context.Cause(ctx)
+			}
+		case mayPoll && !pace.IsUrgent && (pace.Interval > 0 || client.streamCount.Load() >= minPolledStreamCount):
+			err, mayPoll = response.relayByPolling(ctx, consumer), false
+		default:
+			err = response.relayRead(consumer)
+		}
+	}
+	if ctx.Err() != nil && errors.Is(err, os.ErrDeadlineExceeded) {
+		return response.drain(ctx, consumer)
+	}
+	return err
+}
+
+// relayRead reads from the connection once.
+func (response *Response) relayRead(consumer Consumer) error {
+	err := response.readFragments(consumer.Consume)
+	if flushError := consumer.Flush(); flushError != nil {
+		return flushError
+	}
+	return err
+}
+
+// relayAvailable reads a polled socket until it is empty, and then returns nil.
+func (response *Response) relayAvailable(consumer Consumer) error {
+	response.connection.socket.isDrained = false
+	for range maxReadsPerPoll {
+		if err := response.relayRead(consumer); errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return errPollingEnded
+}
+
+// relayByPolling lends the connection to a poll loop. It returns nil if the stream continues on its own goroutine.
+func (response *Response) relayByPolling(ctx context.Context, consumer Consumer) error {
+	socket := response.connection.socket
+	socket.setPolled(true)
+	defer socket.setPolled(false)
+	err := response.client.pollers.pollUntilError(ctx, func() (time.Duration, error) {
+		if consumer.GetPace().IsSuspended {
+			return 0, nil
+		}
+		err := response.relayAvailable(consumer)
+		return consumer.GetPace().Interval, err
+	})
+	if errors.Is(err, errPollingEnded) {
+		return nil
+	}
+	return err
+}
+
+// drain relays what an interrupted response has received, so that it need not be generated again.
+func (response *Response) drain(ctx context.Context, consumer Consumer) error {
+	<-response.interrupted
+	if socket := response.connection.socket; socket.nonblockingConn != nil && socket.SetDeadline(time.Time{}) == nil {
+		socket.isPolled = true
+		defer func() { socket.isPolled = false }()
+		if err := response.relayAvailable(consumer); err != nil && !errors.Is(err, errPollingEnded) {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
