@@ -47,8 +47,8 @@ func (session *Session) Enqueue(job Job, runner Runner) *SlotReservation {
 	return &SlotReservation{session.Session.Enqueue(job, runner)}
 }
 
-// Requeue frees the granted slot and waits for another.
-func (reservation *SlotReservation) Requeue(end cell.AttemptEnd) {
+// EndAttempt frees the granted slot and waits for another.
+func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) {
 	reservation.Ticket.Requeue(end.GetStopReason())
 }
 
