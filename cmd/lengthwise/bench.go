@@ -134,5 +134,5 @@ func runBench(command *cobra.Command, values benchFlags) (err error) {
 		return err
 	}
 	report := figures.BuildReport()
-	return errors.Join(err, report.WriteTable(command.OutOrStdout()), report.WriteFiles(values.jsonPath, values.htmlPath))
+	return errors.Join(err, report.WriteTable(command.OutOrStdout()), report.WriteFiles(values.jsonPath, values.htmlPath), report.CheckMeasured())
 }

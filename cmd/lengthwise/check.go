@@ -63,7 +63,7 @@ func runCheck(command *cobra.Command, paths []string, values checkFlags) error {
 	}
 	fmt.Fprintln(command.OutOrStdout(), result)
 	err = errors.Join(result.Report.WriteTable(command.OutOrStdout()), result.Report.WriteFiles("", values.htmlPath), result.Err())
-	err = errors.Join(err, report.WriteJSONFile(values.jsonPath, result))
+	err = errors.Join(err, report.WriteJSONFile(values.jsonPath, result), result.Report.CheckMeasured())
 	if values.requireGuards && !result.Report.MeetsGuards() {
 		err = errors.Join(err, errors.New("a guard failed"))
 	}

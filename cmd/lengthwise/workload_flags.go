@@ -23,6 +23,11 @@ func (values *workloadFlags) registerFlags(command *cobra.Command, defaultScale 
 	flags.DurationVar(&options.WarmUp, "warm-up", 0, "length of the unmeasured warm-up; 0 is the workload's own, negative omits it")
 	flags.DurationVar(&options.Peak, "peak", 0, "length of the peak phase; 0 is the workload's own")
 	flags.DurationVar(&options.Recovery, "recovery", 0, "length of the recovery phase; 0 is the workload's own, negative omits it")
+	flags.Float64Var(&options.MediumShare, "medium-share", 0, "share of arrivals with 201 to 1,000 tokens, in place of short replies")
+	flags.Float64Var(&options.Kinds.Reasoning, "reasoning-share", 0, "share of replies that reason first (mixed: 0.5)")
+	flags.Float64Var(&options.Kinds.ToolCall, "tool-share", 0, "share of replies that end in a tool call (mixed: 0.2)")
+	flags.Float64Var(&options.Kinds.Schema, "schema-share", 0, "share of replies under a JSON schema (mixed: 0.1)")
+	flags.IntVar(&options.MeanPromptByteCount, "mean-prompt-bytes", 0, "send multi-turn conversations of this mean size, such as 100000")
 	flags.StringVar(&values.promptPath, "prompts", "", "JSON Lines file with prompt and output_tokens (default: generated prompts)")
 	flags.StringVar(&values.tracePath, "trace", "", "CSV file with arrival_ms, input_tokens and output_tokens, for the trace and replay workloads")
 }

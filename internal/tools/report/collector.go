@@ -31,6 +31,8 @@ type Evidence struct {
 	// Pool also declares that Sample.PreemptionCount is known.
 	Pool               *PoolUsage
 	BrokenPromiseCount *int
+	// OvertakenCount counts the replies that stopped within their first quantum while a later arrival started.
+	OvertakenCount *int
 }
 
 // Collector accumulates samples in any order, at about 20 bytes each. It is not safe for concurrent use.
@@ -66,7 +68,11 @@ func (options *Options) getSeriesInterval() time.Duration {
 	return time.Duration(float64(5*time.Second) / options.TimeScale)
 }
 
-func (options *Options) isOverload() bool {
+// permitsRefusal reports whether the workload expects such requests to be refused, so that a refusal is no infinite wait.
+func (options *Options) permitsRefusal(class Class, kind workload.Kind) bool {
+	if options.Workload == workload.Mixed {
+		return kind == workload.KindSchema && class >= ClassLong
+	}
 	return options.Workload == workload.Overload || options.Workload == workload.OverloadAll
 }
 
@@ -79,14 +85,16 @@ func (collector *Collector) Add(sample Sample) {
 		addedWait = float32((sample.FirstToken - sample.IdleFirstToken).Seconds())
 		slowdown = float32(float64(sample.Completion) / float64(max(1, sample.IdleCompletion)))
 	}
-	hasLatency := sample.Outcome != Abandoned && (sample.Outcome != Refused || !collector.options.isOverload())
+	hasLatency := sample.Outcome != Abandoned && (sample.Outcome != Refused || !collector.options.permitsRefusal(class, sample.Kind))
+
+	hasWait := hasLatency && (sample.Outcome != Completed || !sample.IsCallOnly)
 
 	interval := collector.getInterval(sample.Offset)
 	interval.outcomeCounts[sample.Outcome]++
 	if class == ClassReport {
 		interval.reportCount++
 	}
-	if hasLatency && class == ClassShort {
+	if hasWait && class == ClassShort {
 		interval.shortAddedWaits = append(interval.shortAddedWaits, addedWait)
 	} else if hasLatency && class == ClassReport {
 		interval.reportSlowdowns = append(interval.reportSlowdowns, slowdown)
@@ -100,8 +108,10 @@ func (collector *Collector) Add(sample Sample) {
 	}
 	values := &collector.classes[class]
 	values.counts.countSample(sample)
-	if hasLatency {
+	if hasWait {
 		values.addedWaits = append(values.addedWaits, addedWait)
+	}
+	if hasLatency {
 		values.slowdowns = append(values.slowdowns, slowdown)
 	}
 	if sample.Outcome == Completed {
@@ -124,6 +134,9 @@ func (figures *ClassFigures) countSample(sample Sample) {
 		figures.CompletedCount++
 	case Refused:
 		figures.RefusedCount++
+		if sample.Kind == workload.KindSchema {
+			figures.SchemaRefusedCount++
+		}
 	case Failed:
 		figures.FailedCount++
 	case Abandoned:

@@ -53,6 +53,9 @@ func evaluateGuards(report *Report, options *Options, evidence Evidence) []Guard
 	if evidence.BrokenPromiseCount != nil {
 		guards.add("broken promises", Figure(*evidence.BrokenPromiseCount), AtMost, 0, UnitCount)
 	}
+	if report.Short.AddedWait.Count == 0 {
+		guards.add("short replies measured", 0, AtLeast, 1, UnitCount)
+	}
 	var refusedCount, failedCount, abandonedCount int
 	var longestPause Figure
 	for class := range classCount {
@@ -72,12 +75,18 @@ func evaluateGuards(report *Report, options *Options, evidence Evidence) []Guard
 		return guards
 	case workload.Steady, workload.Burst, workload.Herd, workload.Mispredict:
 		guards.add("refused requests", Figure(refusedCount), AtMost, 0, UnitCount)
+	case workload.Mixed:
+		refusedCount -= report.Long.SchemaRefusedCount + report.Reports.SchemaRefusedCount
+		guards.add("refused requests, except long schema replies", Figure(refusedCount), AtMost, 0, UnitCount)
 	case workload.Overload, workload.OverloadAll:
 		guards.add("short replies refused", computeShare(short.RefusedCount, short.RequestCount), AtMost, 0.02, UnitShare)
 		guards.add("short-looking short replies refused", computeShare(short.ShortLookingRefusedCount, short.ShortLookingCount), Under, 0.001, UnitShare)
 	}
 	guards.addSlowdownGuards(report, options)
 	guards.add("longest pause", longestPause, AtMost, Figure(options.MaxPause.Seconds()), UnitSeconds)
+	if evidence.OvertakenCount != nil {
+		guards.add("replies overtaken in their first quantum", Figure(*evidence.OvertakenCount), AtMost, 0, UnitCount)
+	}
 	if report.Pool != nil {
 		guards.addPoolGuards(report)
 	}
@@ -90,7 +99,13 @@ func (guards *guardList) addSlowdownGuards(report *Report, options *Options) {
 		guards.add("medium p99 slowdown", report.Medium.Slowdown.P99, AtMost, 1.1, UnitRatio)
 	}
 	limit := Figure(options.MaxSlowdown)
-	if options.Workload == workload.Burst && options.LoadFactor <= 1 {
+	isBurst := options.Workload == workload.Burst || options.Workload == workload.Mixed
+	hasMediumReplies := report.Medium.RequestCount > 0
+	if isBurst && hasMediumReplies {
+		guards.add("medium p99 slowdown", report.Medium.Slowdown.P99, AtMost, 1.5, UnitRatio)
+	}
+	// Medium replies add load, as a load factor does.
+	if isBurst && options.LoadFactor <= 1 && !hasMediumReplies {
 		guards.add("report mean slowdown", report.Reports.Slowdown.Mean, AtMost, 1.5, UnitRatio)
 		limit = 2.1
 	}

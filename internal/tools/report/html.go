@@ -31,7 +31,7 @@ func WriteHTML(writer io.Writer, reports ...*Report) error {
 	for _, report := range reports {
 		content.Runs = append(content.Runs, runSection{
 			Title:          report.FormatTitle(),
-			ShortWait:      UnitSeconds.Format(report.Short.AddedWait.P99),
+			ShortWait:      report.formatShortWait(),
 			ReportSlowdown: UnitRatio.Format(report.Reports.Slowdown.P99),
 			Verdict:        FormatVerdict(report.MeetsGuards()),
 			Tables:         [][][]string{report.buildClassRows(), report.buildGuardRows()},

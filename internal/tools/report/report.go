@@ -1,6 +1,7 @@
 package report
 
 import (
+	"fmt"
 	"slices"
 )
 
@@ -38,6 +39,8 @@ type ClassFigures struct {
 	// ShortLookingCount and ShortLookingRefusedCount count the requests whose prompt does not ask for a report.
 	ShortLookingCount        int `json:"short_looking_count"`
 	ShortLookingRefusedCount int `json:"short_looking_refused_count"`
+	// SchemaRefusedCount counts the refused requests of workload.KindSchema.
+	SchemaRefusedCount int `json:"schema_refused_count"`
 	// PreemptedCount counts requests that were preempted at least once; PreemptionCount counts every preemption.
 	PreemptedCount  int `json:"preempted_count"`
 	PreemptionCount int `json:"preemption_count"`
@@ -65,6 +68,22 @@ type Point struct {
 // GetClass returns the figures of class.
 func (report *Report) GetClass(class Class) *ClassFigures {
 	return [classCount]*ClassFigures{&report.Short, &report.Medium, &report.Long, &report.Reports}[class]
+}
+
+// CheckMeasured returns an error if no request of the measured period has a latency.
+func (report *Report) CheckMeasured() error {
+	if report.countMeasuredRequests() == 0 {
+		return fmt.Errorf("the run has no measurement: no request that was scheduled in the measured period, from %g s on, has a result",
+			report.WarmUpSeconds)
+	}
+	return nil
+}
+
+func (report *Report) countMeasuredRequests() (requestCount int) {
+	for class := range classCount {
+		requestCount += report.GetClass(class).Slowdown.Count
+	}
+	return requestCount
 }
 
 // MeetsGuards reports whether every evaluated guard holds.

@@ -83,7 +83,7 @@ func TestEachGuardFails(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		var actual []string
-		for _, guard := range buildReport(Options{Workload: testCase.workload}, testCase.evidence, testCase.sample).Guards {
+		for _, guard := range buildReport(Options{Workload: testCase.workload}, testCase.evidence, testCase.sample, buildSample(50, 0)).Guards {
 			if !guard.Passed {
 				actual = append(actual, guard.Name)
 			}

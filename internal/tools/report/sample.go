@@ -4,7 +4,11 @@
 // is reported as measured, not multiplied by the run's time scale.
 package report
 
-import "time"
+import (
+	"time"
+
+	"lengthwise/internal/tools/workload"
+)
 
 // Class groups requests by their true reply length.
 type Class uint8
@@ -53,7 +57,11 @@ type Sample struct {
 	// OutputTokenCount is the true reply length, also for a request that did not complete.
 	OutputTokenCount int
 	LooksLong        bool
-	Outcome          Outcome
+	Kind             workload.Kind
+	// IsCallOnly marks a reply that is one tool call and nothing else. A gateway may withhold a call
+	// until it is complete, so such a reply has no added wait unless it fails. Its slowdown counts.
+	IsCallOnly bool
+	Outcome    Outcome
 	// FirstToken and Completion are measured from Offset.
 	FirstToken, Completion time.Duration
 	// IdleFirstToken and IdleCompletion are the same latencies on an idle server.

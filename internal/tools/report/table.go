@@ -45,6 +45,13 @@ func (report *Report) FormatTitle() string {
 	return title
 }
 
+func (report *Report) formatShortWait() string {
+	if report.Short.AddedWait.Count == 0 {
+		return "not measured"
+	}
+	return UnitSeconds.Format(report.Short.AddedWait.P99)
+}
+
 // buildClassRows returns a header and one row per class that has requests.
 func (report *Report) buildClassRows() [][]string {
 	rows := [][]string{{
@@ -94,6 +101,6 @@ func (report *Report) WriteTable(writer io.Writer) error {
 		fmt.Fprintf(table, "load generator lag, included in the waits: p50 %s, p99 %s, max %s\n",
 			UnitSeconds.Format(lag.P50), UnitSeconds.Format(lag.P99), UnitSeconds.Format(lag.Max))
 	}
-	fmt.Fprintf(table, "short p99 added wait: %s (guards: %s)\n", UnitSeconds.Format(report.Short.AddedWait.P99), FormatVerdict(report.MeetsGuards()))
+	fmt.Fprintf(table, "short p99 added wait: %s (guards: %s)\n", report.formatShortWait(), FormatVerdict(report.MeetsGuards()))
 	return table.Flush()
 }

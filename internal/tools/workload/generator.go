@@ -31,6 +31,9 @@ type Arrival struct {
 	InputTokenCount int
 	// OutputTokenCount is the true reply length. Only a server, a report or an oracle may read it.
 	OutputTokenCount int
+	Kind             Kind
+	// ReasoningTokenCount and CallTokenCount are the first and the last tokens of OutputTokenCount: reasoning, and a tool call.
+	ReasoningTokenCount, CallTokenCount int
 	// LooksLong is true if the prompt is of the kind that asks for a report.
 	LooksLong bool
 	// UserIndex and ReplicaIndex are Zipf-distributed; 0 is the busiest.
@@ -39,6 +42,8 @@ type Arrival struct {
 	Prompt string
 
 	history turnRange
+	// conversation is nil without Options.MeanPromptByteCount.
+	conversation *conversation
 }
 
 // Generator produces the arrivals of one workload in time order. Next is not safe for concurrent use; the other methods are.
@@ -48,6 +53,9 @@ type Generator struct {
 	transcript      transcript
 	random          *rand.Rand
 	users, replicas *rand.Zipf
+	// optionRandom draws kinds and conversations, so that those options change no arrival time or length.
+	optionRandom    *rand.Rand
+	conversationSet *conversationSet
 
 	index        int
 	phase        Phase
@@ -62,14 +70,20 @@ func NewGenerator(options Options) (*Generator, error) {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(options.Seed, 1))
-	return &Generator{
+	generator := &Generator{
 		options:    options,
 		phases:     buildPhases(options),
 		transcript: buildTranscript(options.Corpus, random),
 		random:     random,
 		users:      rand.NewZipf(random, zipfExponent, 4, uint64(options.UserCount-1)),
 		replicas:   rand.NewZipf(random, zipfExponent, 4, uint64(options.ReplicaCount-1)),
-	}, nil
+
+		optionRandom: rand.New(rand.NewPCG(options.Seed, 3)),
+	}
+	if options.MeanPromptByteCount > 0 {
+		generator.conversationSet = newConversationSet(options.Corpus, generator.phases[PhasePeak].arrivalRate, generator.optionRandom)
+	}
+	return generator, nil
 }
 
 // GetOptions returns the options with defaults applied, except for the phase lengths.
@@ -100,7 +114,11 @@ func (generator *Generator) Next() (Arrival, bool) {
 		ReplicaIndex: int(generator.replicas.Uint64()),
 	}
 	generator.drawReply(&arrival)
+	generator.options.Kinds.drawKind(generator.optionRandom, &arrival)
 	generator.drawHistory(&arrival)
+	if generator.conversationSet != nil {
+		generator.continueConversation(&arrival)
+	}
 	generator.index++
 	return arrival, true
 }
@@ -144,13 +162,15 @@ func (generator *Generator) getTraceRow() TraceRow {
 
 func (generator *Generator) drawReply(arrival *Arrival) {
 	random, mix, corpus := generator.random, &generator.phases[generator.phase], generator.options.Corpus
-	switch {
-	case random.Float64() < mix.reportShare:
-		arrival.OutputTokenCount = minReportTokenCount + random.IntN(maxReportTokenCount-minReportTokenCount+1)
+	switch value := random.Float64(); {
+	case value < mix.reportShare:
+		arrival.OutputTokenCount = drawInteger(random, minReportTokenCount, maxReportTokenCount)
+	case value < mix.reportShare+generator.options.MediumShare:
+		arrival.OutputTokenCount = drawInteger(random, maxShortTokenCount+1, maxMediumTokenCount)
 	case generator.options.usesTrace():
 		arrival.OutputTokenCount = generator.getTraceRow().OutputTokenCount
 	default:
-		arrival.OutputTokenCount = minShortTokenCount + random.IntN(maxShortTokenCount-minShortTokenCount+1)
+		arrival.OutputTokenCount = drawInteger(random, minShortTokenCount, maxShortTokenCount)
 	}
 	prompts := corpus.short
 	if arrival.OutputTokenCount > maxMediumTokenCount {
@@ -180,4 +200,9 @@ func (generator *Generator) drawHistory(arrival *Arrival) {
 
 func drawElement(random *rand.Rand, elements []string) string {
 	return elements[random.IntN(len(elements))]
+}
+
+// drawInteger returns a uniform value from minimum to maximum, both included.
+func drawInteger(random *rand.Rand, minimum, maximum int) int {
+	return minimum + random.IntN(maximum-minimum+1)
 }

@@ -1,6 +1,6 @@
 // Package workload generates seeded, open-loop arrival sequences for the load
 // generator and the simulator. A Generator performs no I/O, starts no goroutines
-// and does not allocate per arrival; equal Options give equal sequences.
+// and allocates only per conversation; equal Options give equal sequences.
 //
 // A prompt is drawn from the length class that its request appears to have,
 // independently of the reply's exact length. The history and the user are
@@ -27,6 +27,7 @@ const (
 const (
 	Steady      = "steady"
 	Burst       = "burst"
+	Mixed       = "mixed" // Burst with the reply kinds of GetMixedKindShares
 	Mispredict  = "mispredict"
 	Overload    = "overload"
 	OverloadAll = "overload-all" // three times the arrival rate of the usual mix
@@ -37,7 +38,7 @@ const (
 )
 
 // Names lists every workload.
-var Names = []string{Steady, Burst, Mispredict, Overload, OverloadAll, Trace, Replay, Herd, Faults}
+var Names = []string{Steady, Burst, Mixed, Mispredict, Overload, OverloadAll, Trace, Replay, Herd, Faults}
 
 // Options selects a workload. Zero values mean the defaults.
 type Options struct {
@@ -52,6 +53,13 @@ type Options struct {
 	TimeScale float64
 	// WarmUp, Peak and Recovery are the phase lengths before division by TimeScale. A negative length omits the phase.
 	WarmUp, Peak, Recovery time.Duration
+	// Kinds divides the replies of any workload among the kinds. The default is plain text, except in Mixed.
+	Kinds KindShares
+	// MediumShare is the share of arrivals that have 201 to 1,000 tokens. They replace short replies, so they add load.
+	MediumShare float64
+	// MeanPromptByteCount, if positive, makes each arrival the next request of a multi-turn
+	// conversation, which repeats all earlier messages. The messages have about this mean total size.
+	MeanPromptByteCount int
 	// Corpus supplies the prompts. The default is GenerateCorpus(Seed).
 	Corpus *Corpus
 	// Trace supplies the arrival times and lengths of Trace and Replay.
@@ -81,6 +89,12 @@ func (options Options) applyDefaults() (Options, error) {
 			return options, fmt.Errorf("%s=%g, expected a finite number above 0", factor.name, *factor.value)
 		}
 	}
+	if options.Name == Mixed {
+		options.Kinds = cmp.Or(options.Kinds, GetMixedKindShares())
+	}
+	if err := options.validateMix(); err != nil {
+		return options, err
+	}
 	if options.usesTrace() && (len(options.Trace) < 2 || options.Trace[len(options.Trace)-1].Offset <= 0) {
 		return options, fmt.Errorf("workload %q needs a trace with at least 2 distinct arrival times, actual row count %d", options.Name, len(options.Trace))
 	}
@@ -90,6 +104,16 @@ func (options Options) applyDefaults() (Options, error) {
 	options.ReplicaCount = max(options.ReplicaCount, 1)
 	options.UserCount = max(cmp.Or(options.UserCount, 100_000), 1)
 	return options, nil
+}
+
+func (options Options) validateMix() error {
+	if inRange := options.MediumShare >= 0 && options.MediumShare <= 1; !inRange {
+		return fmt.Errorf("medium share=%g, expected 0 to 1", options.MediumShare)
+	}
+	if options.MeanPromptByteCount < 0 || options.MeanPromptByteCount > MaxMeanPromptByteCount {
+		return fmt.Errorf("mean prompt size=%d bytes, expected 0 to %d", options.MeanPromptByteCount, MaxMeanPromptByteCount)
+	}
+	return options.Kinds.validate()
 }
 
 func (options Options) usesTrace() bool { return options.Name == Trace || options.Name == Replay }

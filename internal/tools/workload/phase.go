@@ -44,7 +44,7 @@ func buildPhases(options Options) [phaseCount]phaseMix {
 	warmUp, peak, recovery := usual, usual, usual
 	recovery.duration = 0
 	switch options.Name {
-	case Burst, Herd, Faults, Trace:
+	case Burst, Mixed, Herd, Faults, Trace:
 		peak.duration, peak.reportShare, recovery.duration = time.Minute, burstReportShare, 3*time.Minute
 	case Mispredict:
 		peak.overrunShare = mispredictShare

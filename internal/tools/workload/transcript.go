@@ -50,6 +50,10 @@ func (transcript *transcript) selectTurns(random *rand.Rand, byteCount int) turn
 	return turnRange{start: int32(start), end: int32(start + fittingOffsetCount - 1)}
 }
 
+func (transcript *transcript) getTurns(turns turnRange) []Turn {
+	return slices.Clip(transcript.turns[turns.start:turns.end])
+}
+
 func (transcript *transcript) countBytes(turns turnRange) int {
 	return transcript.byteOffsets[turns.end] - transcript.byteOffsets[turns.start]
 }
@@ -61,7 +65,11 @@ func (arrival Arrival) GetUserName() string { return "user-" + strconv.Itoa(arri
 
 // GetHistory returns the turns that precede arrival.Prompt, oldest first. The caller must not modify them.
 func (generator *Generator) GetHistory(arrival Arrival) []Turn {
-	return slices.Clip(generator.transcript.turns[arrival.history.start:arrival.history.end])
+	turns := generator.transcript.getTurns(arrival.history)
+	if arrival.conversation != nil {
+		return generator.conversationSet.buildHistory(arrival.conversation, turns)
+	}
+	return turns
 }
 
 // BuildPredictorInput returns what a gateway's predictor reads of arrival, without allocating.

@@ -1,0 +1,131 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// conversationRequestCount is the number of requests in one conversation.
+	conversationRequestCount = 16
+	// meanRequestInterval is the mean time between two requests of one conversation.
+	meanRequestInterval = 20 * time.Second
+	// MaxMeanPromptByteCount bounds Options.MeanPromptByteCount.
+	MaxMeanPromptByteCount = 16 << 20
+
+	documentSourceByteCount = 4 << 20
+	documentPieceByteCount  = 128
+)
+
+// conversation is a sequence of requests of one user, each of which starts with all messages of the previous one.
+// A request adds two turns: a document, and the prompt. The assistant's messages are those of the transcript.
+type conversation struct {
+	seed              uint64
+	userIndex         int
+	firstTurnIndex    int32
+	documentByteCount int
+	// prompts[i] is the prompt of request i. An element is written once, before its arrival is returned.
+	prompts      [conversationRequestCount]string
+	requestCount int
+}
+
+// conversationSet holds the open conversations of a workload with Options.MeanPromptByteCount.
+type conversationSet struct {
+	conversations []*conversation
+	// documentSource is text of the corpus's words in random order. Documents consist of random
+	// pieces of it, so two documents share no long substring and compress no better than prose.
+	documentSource string
+}
+
+func newConversationSet(corpus *Corpus, arrivalRate float64, random *rand.Rand) *conversationSet {
+	var words []string
+	for range 4096 {
+		words = append(words, strings.Fields(drawElement(random, corpus.medium))...)
+	}
+	words = append(words, "text") // A corpus may consist of whitespace.
+	var source strings.Builder
+	for source.Len() < documentSourceByteCount {
+		// Pieces are cut at any byte, so the source is ASCII.
+		source.WriteString(strings.Map(replaceNonASCII, drawElement(random, words)) + " ")
+	}
+	return &conversationSet{
+		conversations:  make([]*conversation, max(1, int(arrivalRate*meanRequestInterval.Seconds()))),
+		documentSource: source.String(),
+	}
+}
+
+func replaceNonASCII(character rune) rune {
+	if character > '~' {
+		return 'a' + character%26
+	}
+	return character
+}
+
+// continueConversation makes the arrival the next request of a random conversation.
+func (generator *Generator) continueConversation(arrival *Arrival) {
+	random, conversations := generator.optionRandom, generator.conversationSet.conversations
+	index := random.IntN(len(conversations))
+	if previous := conversations[index]; previous == nil || previous.requestCount == conversationRequestCount {
+		conversations[index] = generator.startConversation(arrival.UserIndex)
+		if previous == nil {
+			// The first conversations are already in progress, so the mean size holds from the start of the run.
+			for range random.IntN(conversationRequestCount) {
+				conversations[index].appendPrompt(drawElement(random, generator.options.Corpus.short))
+			}
+		}
+	}
+	current := conversations[index]
+	current.appendPrompt(arrival.Prompt)
+	arrival.conversation, arrival.UserIndex = current, current.userIndex
+	arrival.history = turnRange{current.firstTurnIndex, current.firstTurnIndex + int32(2*current.requestCount-1)}
+	byteCount := current.requestCount * current.documentByteCount
+	for _, prompt := range current.prompts[:current.requestCount] {
+		byteCount += len(prompt)
+	}
+	for _, turn := range generator.transcript.getTurns(arrival.history) {
+		byteCount += len(turn.Assistant)
+	}
+	arrival.InputTokenCount = estimateTokenCount(byteCount)
+}
+
+func (generator *Generator) startConversation(userIndex int) *conversation {
+	const meanRequestCount = (conversationRequestCount + 1) / 2.0
+	random := generator.optionRandom
+	// Besides its document, a request adds about one prompt and two assistant messages.
+	meanTurnByteCount := float64(generator.transcript.byteOffsets[transcriptTurnCount]) / transcriptTurnCount
+	meanDocumentByteCount := float64(generator.options.MeanPromptByteCount)/meanRequestCount - 1.5*meanTurnByteCount
+	return &conversation{
+		seed: random.Uint64(), userIndex: userIndex, firstTurnIndex: random.Int32N(transcriptTurnCount / 2),
+		documentByteCount: max(1, int(meanDocumentByteCount*(0.25+1.5*random.Float64()))),
+	}
+}
+
+func (current *conversation) appendPrompt(prompt string) {
+	current.prompts[current.requestCount] = prompt
+	current.requestCount++
+}
+
+// buildHistory returns a copy of transcriptTurns with the conversation's documents and prompts as the user's messages.
+func (set *conversationSet) buildHistory(current *conversation, transcriptTurns []Turn) []Turn {
+	turns, random := slices.Clone(transcriptTurns), rand.New(rand.NewPCG(current.seed, 0))
+	for index := range turns {
+		if index%2 == 0 {
+			turns[index].User = set.buildDocument(random, current.documentByteCount)
+		} else {
+			turns[index].User = current.prompts[index/2]
+		}
+	}
+	return turns
+}
+
+func (set *conversationSet) buildDocument(random *rand.Rand, byteCount int) string {
+	var document strings.Builder
+	document.Grow(byteCount)
+	for document.Len() < byteCount {
+		offset := random.IntN(documentSourceByteCount - documentPieceByteCount)
+		document.WriteString(set.documentSource[offset : offset+min(documentPieceByteCount, byteCount-document.Len())])
+	}
+	return document.String()
+}
