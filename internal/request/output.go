@@ -14,6 +14,10 @@ const (
 	// ChunkEvent data is a JSON object: a server chunk that holds more than plain
 	// text (tool calls, reasoning, logprobs, other choices, unknown fields).
 	ChunkEvent
+	// ReasoningContentEvent data is plain UTF-8 reasoning text of choice 0, from delta.reasoning_content.
+	ReasoningContentEvent
+	// ReasoningEvent data is the same from delta.reasoning.
+	ReasoningEvent
 
 	eventKindBits = 2
 )

@@ -216,7 +216,19 @@ type Spec struct {
 	// The pool's max_wait at admission, in microseconds.
 	MaxWait int64 `protobuf:"varint,20,opt,name=max_wait,json=maxWait,proto3" json:"max_wait,omitempty"`
 	// Whether the reply may turn into a tool call, which cannot be continued.
-	OffersTools   bool `protobuf:"varint,25,opt,name=offers_tools,json=offersTools,proto3" json:"offers_tools,omitempty"`
+	OffersTools bool `protobuf:"varint,25,opt,name=offers_tools,json=offersTools,proto3" json:"offers_tools,omitempty"`
+	// Bit set of openai.Traits: the parameters that affect how the reply can be interrupted.
+	Traits uint32 `protobuf:"varint,26,opt,name=traits,proto3" json:"traits,omitempty"`
+	// A keyless call of an SDK, to which the SDK's retry may attach.
+	Retriable bool `protobuf:"varint,27,opt,name=retriable,proto3" json:"retriable,omitempty"`
+	// The request yields its slot to all others.
+	LowPriority bool `protobuf:"varint,28,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
+	// The body is kept as long as the result, for a later request that continues the conversation.
+	KeepsBody bool `protobuf:"varint,29,opt,name=keeps_body,json=keepsBody,proto3" json:"keeps_body,omitempty"`
+	// The caller asked not to store the result, so it expires early and is then erased from disk.
+	Transient bool `protobuf:"varint,30,opt,name=transient,proto3" json:"transient,omitempty"`
+	// If set, body is not in the log. These are the concatenated digests of its chunks in the body store.
+	BodyChunks    []byte `protobuf:"bytes,31,opt,name=body_chunks,json=bodyChunks,proto3" json:"body_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +366,48 @@ func (x *Spec) GetOffersTools() bool {
 		return x.OffersTools
 	}
 	return false
+}
+
+func (x *Spec) GetTraits() uint32 {
+	if x != nil {
+		return x.Traits
+	}
+	return 0
+}
+
+func (x *Spec) GetRetriable() bool {
+	if x != nil {
+		return x.Retriable
+	}
+	return false
+}
+
+func (x *Spec) GetLowPriority() bool {
+	if x != nil {
+		return x.LowPriority
+	}
+	return false
+}
+
+func (x *Spec) GetKeepsBody() bool {
+	if x != nil {
+		return x.KeepsBody
+	}
+	return false
+}
+
+func (x *Spec) GetTransient() bool {
+	if x != nil {
+		return x.Transient
+	}
+	return false
+}
+
+func (x *Spec) GetBodyChunks() []byte {
+	if x != nil {
+		return x.BodyChunks
+	}
+	return nil
 }
 
 // Usage counts a request's tokens across all attempts.
@@ -830,7 +884,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xff\x03\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xb6\x05\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -849,7 +903,15 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\bsurvival\x18\f \x03(\x02R\bsurvival\x12 \n" +
 	"\vtraceparent\x18\r \x01(\tR\vtraceparent\x12\x19\n" +
 	"\bmax_wait\x18\x14 \x01(\x03R\amaxWait\x12!\n" +
-	"\foffers_tools\x18\x19 \x01(\bR\voffersTools\"\x85\x01\n" +
+	"\foffers_tools\x18\x19 \x01(\bR\voffersTools\x12\x16\n" +
+	"\x06traits\x18\x1a \x01(\rR\x06traits\x12\x1c\n" +
+	"\tretriable\x18\x1b \x01(\bR\tretriable\x12!\n" +
+	"\flow_priority\x18\x1c \x01(\bR\vlowPriority\x12\x1d\n" +
+	"\n" +
+	"keeps_body\x18\x1d \x01(\bR\tkeepsBody\x12\x1c\n" +
+	"\ttransient\x18\x1e \x01(\bR\ttransient\x12\x1f\n" +
+	"\vbody_chunks\x18\x1f \x01(\fR\n" +
+	"bodyChunks\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +

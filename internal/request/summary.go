@@ -38,6 +38,7 @@ func (summary *Summary) WithSpec(spec *Spec) *Summary {
 		KeyDigest:       summary.KeyDigest,
 		AcceptClock:     summary.AcceptClock,
 		WaitClock:       summary.WaitClock,
+		unknownFields:   summary.unknownFields,
 	}
 }
 
@@ -59,5 +60,12 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		Traceparent:      spec.Traceparent,
 		MaxWait:          spec.MaxWait,
 		OffersTools:      spec.OffersTools,
+		Traits:           spec.Traits,
+		Retriable:        spec.Retriable,
+		LowPriority:      spec.LowPriority,
+		KeepsBody:        spec.KeepsBody,
+		Transient:        spec.Transient,
+		BodyChunks:       spec.BodyChunks,
+		unknownFields:    spec.unknownFields,
 	}
 }

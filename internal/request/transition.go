@@ -88,6 +88,9 @@ func (view *View) ApplyFinish(entry *Entry, record *Finish) bool {
 		return false
 	}
 	view.Summary = view.WithSpec(view.Spec.WithBody(nil))
+	if !view.Spec.KeepsBody {
+		view.Spec.BodyChunks = nil
+	}
 	if view.Status == Status_RUNNING {
 		view.closeAttempt(entry, StopReason_FINISHED)
 	}
