@@ -1,0 +1,208 @@
+// Package stall aborts generations whose server has hung. Silence alone is no failure: a healthy engine sends nothing
+// while it prefills, buffers a tool call or has suspended a request. timeout.go holds the rule that tells the two apart.
+//
+// One periodic scan reads each stream's token counter, so a token costs one atomic store and no timer reset.
+package stall
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/scheduling/latency"
+)
+
+// tickInterval is the resolution of all durations. The Detector counts ticks instead of
+// reading the clock, so a pause of this process counts as one tick against each stream.
+const tickInterval = 100 * time.Millisecond
+
+// Options configures a Detector.
+type Options struct {
+	// FirstTokenTimeout and StallTimeout, if positive, replace the rule before and after a stream's first token.
+	FirstTokenTimeout, StallTimeout time.Duration
+	// CheckHealth is required if any Attempt has Evidence.
+	CheckHealth func(ctx context.Context, server string) error
+}
+
+// Status is a snapshot of a Detector's counters.
+type Status struct {
+	StreamCount int
+	StallCount  uint64
+	// TokenInterval is the observed mean time per token, or 0 before the first observation.
+	TokenInterval time.Duration
+}
+
+// Detector supervises the streams that one replica reads from one pool. It is safe for concurrent use.
+type Detector struct {
+	options      Options
+	healthChecks sync.WaitGroup
+
+	mutex      sync.Mutex
+	model      latency.Model
+	streams    map[*Stream]struct{}
+	servers    map[string]*serverRecord
+	stallCount uint64
+}
+
+// serverRecord holds the evidence about a server. It exists while the server has a stream.
+type serverRecord struct {
+	streamCount int
+	// idleDuration is the time since any of the server's streams progressed, or since the record's creation.
+	idleDuration time.Duration
+	// hasStalledStream is set if, within idleDuration, a stream whose token was due has been aborted.
+	hasStalledStream bool
+	// largestPromptTokenCount is the size of the largest prompt that the server is prefilling.
+	largestPromptTokenCount int
+	isCheckRunning          bool
+}
+
+// NewDetector returns a Detector. It detects nothing until Run is called.
+func NewDetector(options Options) *Detector {
+	return &Detector{options: options, streams: map[*Stream]struct{}{}, servers: map[string]*serverRecord{}}
+}
+
+// Run supervises the streams until ctx ends.
+func (detector *Detector) Run(ctx context.Context) {
+	timing.RunPeriodically(ctx, tickInterval, func() { detector.checkStreams(ctx) })
+	detector.healthChecks.Wait()
+}
+
+// AddStream starts to supervise an attempt, just before its request is sent. The caller must close the Stream.
+func (detector *Detector) AddStream(attempt Attempt) *Stream {
+	if attempt.History == nil {
+		attempt.History = new(History)
+	}
+	stream := &Stream{detector: detector, attempt: attempt}
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	if stream.server = detector.servers[attempt.Server]; stream.server == nil {
+		stream.server = new(serverRecord)
+		detector.servers[attempt.Server] = stream.server
+	}
+	stream.server.streamCount++
+	detector.streams[stream] = struct{}{}
+	return stream
+}
+
+func (detector *Detector) removeStream(stream *Stream) {
+	delete(detector.streams, stream)
+	if stream.server.streamCount--; stream.server.streamCount == 0 {
+		delete(detector.servers, stream.attempt.Server)
+	}
+}
+
+// checkStreams advances the Detector by one tick.
+func (detector *Detector) checkStreams(ctx context.Context) {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	for _, server := range detector.servers {
+		server.idleDuration += tickInterval
+		server.largestPromptTokenCount = 0
+	}
+	var silentStreams []*Stream
+	for stream := range detector.streams {
+		detector.observeStream(stream)
+		if stream.isPrefilling() {
+			stream.server.largestPromptTokenCount = max(stream.server.largestPromptTokenCount, stream.attempt.PromptTokenCount)
+		}
+		if stream.idleDuration >= evidenceDelay || stream.idleDuration > 0 && detector.getFixedTimeout(stream) > 0 {
+			silentStreams = append(silentStreams, stream)
+		}
+	}
+	for _, stream := range silentStreams {
+		detector.confirmRemoteProgress(ctx, stream)
+		if err := detector.detectStall(stream); err != nil {
+			detector.abortStream(stream, err)
+		}
+	}
+}
+
+// observeStream advances the stream by one tick, and adds its progress to the model.
+func (detector *Detector) observeStream(stream *Stream) {
+	attempt := &stream.attempt
+	stream.idleDuration += tickInterval
+	newCount := stream.tokenCount.Load() - stream.observedTokenCount
+	switch {
+	case newCount <= 0:
+		if attempt.IsReadSuspended != nil && attempt.IsReadSuspended() {
+			stream.idleDuration = 0
+		}
+		return
+	case attempt.MayBuffer && stream.idleDuration > minTimeout: // Buffered generation is neither prefill nor one token interval.
+	case stream.isPrefilling():
+		detector.model.AddPrefillSample(nil, attempt.PromptTokenCount, stream.idleDuration, int(newCount))
+	default:
+		detector.model.AddTokenSample(nil, stream.idleDuration, int(newCount))
+	}
+	stream.observedTokenCount += newCount
+	stream.idleDuration, attempt.History.prefillStallCount = 0, 0
+	stream.server.idleDuration, stream.server.hasStalledStream = 0, false
+}
+
+// confirmRemoteProgress counts the progress of other replicas' streams once a health check shows that this replica reaches the server.
+func (detector *Detector) confirmRemoteProgress(ctx context.Context, stream *Stream) {
+	server, evidence := stream.server, stream.attempt.Evidence
+	if evidence == nil || server.idleDuration < evidenceDelay || server.isCheckRunning {
+		return
+	}
+	count := evidence.GetServerProgressCount()
+	if count == stream.evidenceCount {
+		return
+	}
+	stream.evidenceCount, server.isCheckRunning = count, true
+	detector.healthChecks.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, minTimeout)
+		defer cancel()
+		err := detector.options.CheckHealth(ctx, stream.attempt.Server)
+		detector.mutex.Lock()
+		defer detector.mutex.Unlock()
+		if server.isCheckRunning = false; err == nil {
+			server.idleDuration, server.hasStalledStream = 0, false
+		}
+	})
+}
+
+func (detector *Detector) abortStream(stream *Stream, cause error) {
+	if stream.isPrefilling() {
+		stream.attempt.History.prefillStallCount++
+	} else {
+		stream.attempt.History.decodeStallCount++
+	}
+	if stream.isTokenDue() && !stream.server.isProgressing() {
+		stream.server.hasStalledStream = true
+	}
+	detector.stallCount++
+	detector.removeStream(stream)
+	stream.attempt.Abort(cause)
+}
+
+// EstimatePrefill returns the mean time to the first token of a prompt, or 0 before the first observation.
+func (detector *Detector) EstimatePrefill(promptTokenCount int) time.Duration {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	if !detector.model.HasPrefillSample() {
+		return 0
+	}
+	return detector.model.EstimatePrefill(promptTokenCount).Mean
+}
+
+// AddPrefillSample adds another replica's EstimatePrefill to the model. It ignores 0.
+func (detector *Detector) AddPrefillSample(promptTokenCount int, elapsed time.Duration) {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	if elapsed > 0 {
+		detector.model.AddPrefillSample(nil, promptTokenCount, elapsed, 1)
+	}
+}
+
+// GetStatus returns a snapshot of the Detector's counters.
+func (detector *Detector) GetStatus() Status {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	status := Status{StreamCount: len(detector.streams), StallCount: detector.stallCount}
+	if detector.model.HasTokenSample() {
+		status.TokenInterval = detector.model.EstimateTokenInterval(nil).Mean
+	}
+	return status
+}

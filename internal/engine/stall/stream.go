@@ -1,0 +1,108 @@
+package stall
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	// ErrStalled is wrapped by every error that a Detector passes to Attempt.Abort.
+	ErrStalled = errors.New("generation stalled")
+	// ErrRelocated is wrapped too if the stall must not count toward the request's attempt limit:
+	// either the request has no output and max_wait bounds it, or the server is serving its other streams.
+	ErrRelocated = errors.New("the request moves to another server")
+	// ErrUnresponsive is wrapped too if the request has no output, its start deadline has passed,
+	// and no prefill explains the silence. The executor decides the request's result.
+	ErrUnresponsive = errors.New("the pool is unresponsive")
+)
+
+// History holds a request's backoff state between attempts. The zero value is that of a new request.
+// The Detector accesses it between AddStream and Stream.Close.
+type History struct {
+	// prefillStallCount counts the consecutive attempts that stalled before their first token.
+	prefillStallCount int
+	decodeStallCount  int
+}
+
+// Evidence is what the cell knows about an attempt's server. The Detector calls it under its mutex,
+// and only while the stream is silent. The methods must not block.
+type Evidence interface {
+	// GetServerProgressCount returns a counter that changes when another stream of the server, on any replica, has progressed.
+	GetServerProgressCount() uint64
+	// IsServerSuspected reports whether the server fails its health checks, or other streams have stalled on it.
+	IsServerSuspected() bool
+}
+
+// Attempt describes the stream of one attempt. Server and Abort are required.
+type Attempt struct {
+	Server string
+	// PromptTokenCount includes the output of earlier attempts.
+	PromptTokenCount int
+	// HasOutput is set if an earlier attempt produced output. Otherwise RemainingWait is the time to the start deadline.
+	HasOutput     bool
+	RemainingWait time.Duration
+	// HasAlternative is set if the pool has another server.
+	HasAlternative bool
+	// IsLast is set if a failure would end the request.
+	IsLast bool
+	// MayBuffer is set if the engine may generate without sending, as for a tool call or hidden reasoning.
+	MayBuffer bool
+	History   *History
+	Evidence  Evidence
+	// IsReadSuspended reports whether the gateway does not read the stream at present. It must not block.
+	IsReadSuspended func() bool
+	// Abort is called at most once, under the Detector's mutex.
+	Abort func(cause error)
+}
+
+// Stream is the Detector's record of one attempt. Its methods are safe for concurrent use.
+type Stream struct {
+	tokenCount atomic.Int64
+	isPinned   atomic.Bool
+
+	// The detector's mutex guards the remaining fields.
+	detector           *Detector
+	attempt            Attempt
+	server             *serverRecord
+	observedTokenCount int64
+	// idleDuration is the time since the last token, or since the start.
+	idleDuration time.Duration
+	// evidenceCount is the last value of Evidence.GetServerProgressCount.
+	evidenceCount uint64
+}
+
+// SetTokenCount sets the number of tokens that this attempt has received. It is one atomic store.
+func (stream *Stream) SetTokenCount(tokenCount int) { stream.tokenCount.Store(int64(tokenCount)) }
+
+// Pin records that, once the request has output, an abort ends it in an error.
+func (stream *Stream) Pin() { stream.isPinned.Store(true) }
+
+// Close ends the stream's supervision. Attempt.Abort is not called afterwards.
+func (stream *Stream) Close() {
+	detector := stream.detector
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	if _, isSupervised := detector.streams[stream]; !isSupervised {
+		return
+	}
+	if newCount := stream.tokenCount.Load() - stream.observedTokenCount; newCount > 0 {
+		stream.server.idleDuration, stream.server.hasStalledStream = 0, false
+		if stream.isPrefilling() { // The reply ended within one tick.
+			detector.observeStream(stream)
+		}
+	}
+	detector.removeStream(stream)
+}
+
+func (stream *Stream) isPrefilling() bool { return stream.observedTokenCount == 0 }
+
+func (stream *Stream) hasOutput() bool { return stream.attempt.HasOutput || !stream.isPrefilling() }
+
+// isIrreversible reports whether an abort would fail a request that has output.
+func (stream *Stream) isIrreversible() bool {
+	return stream.hasOutput() && (stream.isPinned.Load() || stream.attempt.IsLast)
+}
+
+// isTokenDue reports whether a healthy server sends this stream a token at each step.
+func (stream *Stream) isTokenDue() bool { return !stream.isPrefilling() && !stream.attempt.MayBuffer }
