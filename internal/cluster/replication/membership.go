@@ -176,3 +176,14 @@ func (n *Node) GetMembers() []Member {
 	}
 	return members
 }
+
+// GetVoters returns the sorted names of the members that count toward shard 0's quorum.
+func (n *Node) GetVoters() []string {
+	var names []string
+	for _, member := range n.members.Load().Members {
+		if !member.Learner {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}

@@ -23,14 +23,21 @@ type callResult struct {
 // of payload, and fails with ErrUnreachable as soon as the peer is not Connected.
 // The local name is a valid destination.
 func (t *Transport) Call(ctx context.Context, to string, kind Kind, payload []byte) ([]byte, error) {
-	result := t.routeCall(ctx, to, frame{frameType: frameCall, kind: kind, payload: payload})
+	return t.callOnLane(ctx, to, frame{frameType: frameCall, kind: kind, payload: payload}, (*connection).callPeer)
+}
+
+// callLane carries a call to the peer of a connection.
+type callLane func(*connection, context.Context, frame) callResult
+
+func (t *Transport) callOnLane(ctx context.Context, to string, call frame, lane callLane) ([]byte, error) {
+	result := t.routeCall(ctx, to, call, lane)
 	if result.err != nil {
-		return nil, fmt.Errorf("call replica %q with kind=%d: %w", to, kind, result.err)
+		return nil, fmt.Errorf("call replica %q with kind=%d: %w", to, call.kind, result.err)
 	}
 	return result.payload, nil
 }
 
-func (t *Transport) routeCall(ctx context.Context, to string, call frame) callResult {
+func (t *Transport) routeCall(ctx context.Context, to string, call frame, lane callLane) callResult {
 	if err := errors.Join(ctx.Err(), checkPayloadSize(len(call.payload))); err != nil {
 		return callResult{err: err}
 	}
@@ -39,7 +46,7 @@ func (t *Transport) routeCall(ctx context.Context, to string, call frame) callRe
 	}
 	if p := t.getPeer(to); p != nil {
 		if c := p.connection.Load(); c != nil {
-			return c.callPeer(ctx, call)
+			return lane(c, ctx, call)
 		}
 	}
 	return callResult{err: ErrUnreachable}
@@ -68,22 +75,31 @@ func (t *Transport) runCallHandler(ctx context.Context, from string, call frame)
 	return callResult{payload: reply}
 }
 
-func (c *connection) callPeer(ctx context.Context, call frame) callResult {
-	results := make(chan callResult, 1)
+// registerCall returns the channel of a new call's result, which is ErrUnreachable once the peer is not Connected.
+func (c *connection) registerCall() (callID uint32, results chan callResult) {
+	results = make(chan callResult, 1)
 	c.mutex.Lock()
 	c.lastCallID++
-	call.callID = c.lastCallID
-	c.outboundCalls[call.callID] = results
+	callID = c.lastCallID
+	c.outboundCalls[callID] = results
 	c.mutex.Unlock()
 	// The state is checked after registration, so that a concurrent failOutboundCalls cannot miss this call.
-	if c.ctx.Err() != nil || c.peer.getState() != Connected || !c.queue.push(call, maxQueueSize) {
+	if c.ctx.Err() != nil || c.peer.getState() != Connected {
+		c.finishOutboundCall(callID, callResult{err: ErrUnreachable})
+	}
+	return callID, results
+}
+
+func (c *connection) callPeer(ctx context.Context, call frame) callResult {
+	var results chan callResult
+	if call.callID, results = c.registerCall(); len(results) == 0 && !c.sendFrame(call, maxQueueSize) {
 		c.finishOutboundCall(call.callID, callResult{err: ErrUnreachable})
 	}
 	select {
 	case result := <-results:
 		return result
 	case <-ctx.Done():
-		c.queue.push(frame{frameType: frameCancel, callID: call.callID}, maxQueueSize)
+		c.sendFrame(frame{frameType: frameCancel, callID: call.callID}, maxQueueSize)
 		c.finishOutboundCall(call.callID, callResult{err: ctx.Err()})
 		return <-results
 	}
@@ -114,15 +130,24 @@ func (c *connection) startInboundCall(call frame) {
 	c.mutex.Unlock()
 	c.peer.transport.goroutines.Go(func() {
 		defer c.cancelInboundCall(call.callID)
-		result := c.peer.transport.runCallHandler(ctx, c.peer.name, call)
-		reply := frame{frameType: frameReply, callID: call.callID, payload: result.payload}
-		if result.err != nil {
-			reply.frameType, reply.payload = frameError, []byte(result.err.Error())
-		}
-		if !c.queue.push(reply, maxQueueSize) {
+		if !c.sendFrame(encodeReply(call, c.peer.transport.runCallHandler(ctx, c.peer.name, call)), maxQueueSize) {
 			c.cancel() // Otherwise the caller would wait for a dropped reply.
 		}
 	})
+}
+
+func encodeReply(call frame, result callResult) frame {
+	if result.err != nil {
+		return frame{frameType: frameError, callID: call.callID, payload: []byte(result.err.Error())}
+	}
+	return frame{frameType: frameReply, callID: call.callID, payload: result.payload}
+}
+
+func decodeReply(reply frame) callResult {
+	if reply.frameType == frameError {
+		return callResult{err: &RemoteError{Message: string(reply.payload)}}
+	}
+	return callResult{payload: reply.payload}
 }
 
 func (c *connection) cancelInboundCall(callID uint32) {

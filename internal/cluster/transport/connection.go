@@ -15,7 +15,8 @@ const bufferSize = 128 << 10
 type connection struct {
 	peer       *peer
 	socket     net.Conn
-	queue      *frameQueue
+	output     output
+	bulk       bulkPool
 	ctx        context.Context
 	cancel     context.CancelFunc
 	readerDone chan struct{}
@@ -37,13 +38,14 @@ func newConnection(p *peer, socket net.Conn, preferred bool) *connection {
 	c := &connection{
 		peer:          p,
 		socket:        socket,
-		queue:         newFrameQueue(),
+		bulk:          newBulkPool(),
 		readerDone:    make(chan struct{}),
 		createTime:    time.Now(),
 		preferred:     preferred,
 		outboundCalls: map[uint32]chan callResult{},
 		inboundCalls:  map[uint32]context.CancelFunc{},
 	}
+	c.initializeOutput()
 	c.ctx, c.cancel = context.WithCancel(p.ctx)
 	context.AfterFunc(c.ctx, func() { abortSocket(socket) })
 	return c
@@ -56,26 +58,6 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.received.Store(true)
 	}
 	return size, err
-}
-
-// Write implements io.Writer.
-func (c *connection) Write(buffer []byte) (int, error) {
-	size, err := c.socket.Write(buffer)
-	c.peer.sentByteCount.Add(uint64(size))
-	c.peer.writeCount.Add(1)
-	return size, err
-}
-
-// writeFrames sends all frames that were queued during the previous write in one system call.
-func (c *connection) writeFrames() {
-	defer c.cancel()
-	writer := bufio.NewWriterSize(c, bufferSize)
-	c.queue.consume(c.ctx, func(batch []frame) bool {
-		for _, f := range batch {
-			writeFrame(writer, f)
-		}
-		return writer.Flush() == nil
-	})
 }
 
 // readFrames dispatches frames until the connection fails.
@@ -91,10 +73,8 @@ func (c *connection) readFrames() error {
 			c.peer.transport.deliverMessage(c.peer.name, f)
 		case frameCall:
 			c.startInboundCall(f)
-		case frameReply:
-			c.finishOutboundCall(f.callID, callResult{payload: f.payload})
-		case frameError:
-			c.finishOutboundCall(f.callID, callResult{err: &RemoteError{Message: string(f.payload)}})
+		case frameReply, frameError:
+			c.finishOutboundCall(f.callID, decodeReply(f))
 		case frameCancel:
 			c.cancelInboundCall(f.callID)
 		case framePing, frameStarvedPing:

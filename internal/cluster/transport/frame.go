@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"time"
 )
 
 type frameType uint8
@@ -32,9 +31,6 @@ const (
 	maxQueueSize       = MaxPayloadSize + 32<<20
 	maxSilentQueueSize = 1 << 20
 )
-
-// MaxDeferral is the longest time that a deferred message waits.
-const MaxDeferral = 30 * time.Millisecond
 
 type frame struct {
 	frameType  frameType
@@ -83,40 +79,46 @@ type frameQueue struct {
 	mutex  sync.Mutex
 	frames []frame
 	size   int
+	spare  []frame
 }
 
 func newFrameQueue() *frameQueue { return &frameQueue{ready: make(chan struct{}, 1)} }
 
 // push appends f unless it is oversized or the queue would then exceed maxSize bytes.
-func (q *frameQueue) push(f frame, maxSize int) bool {
+func (q *frameQueue) push(f frame, maxSize int) (previousSize int, isQueued bool) {
 	q.mutex.Lock()
-	size := q.size + len(f.payload) + frameOverhead
+	defer q.mutex.Unlock()
+	previousSize, size := q.size, q.size+len(f.payload)+frameOverhead
 	if size > maxSize || len(f.payload) > MaxPayloadSize {
+		return previousSize, false
+	}
+	q.frames, q.size = append(q.frames, f), size
+	return previousSize, true
+}
+
+// drain passes the queued frames to process, unless they exceed maxSize bytes. Calls must not overlap.
+func (q *frameQueue) drain(maxSize int, process func(frame)) bool {
+	q.mutex.Lock()
+	if q.size > maxSize {
 		q.mutex.Unlock()
 		return false
 	}
-	if f.isDeferred && len(q.frames) == 0 {
-		time.AfterFunc(MaxDeferral, func() { signal(q.ready) })
-	}
-	q.frames, q.size = append(q.frames, f), size
+	batch := q.frames
+	q.frames, q.spare, q.size = q.spare[:0], batch, 0
 	q.mutex.Unlock()
-	if !f.isDeferred {
-		signal(q.ready)
+	for _, f := range batch {
+		process(f)
 	}
+	clear(batch)
 	return true
 }
 
-// consume passes batches of queued frames to process until it returns false or ctx ends.
-func (q *frameQueue) consume(ctx context.Context, process func([]frame) bool) {
+// consume calls process after each signal of ready, until it returns false or ctx ends.
+func (q *frameQueue) consume(ctx context.Context, process func() bool) {
 	defer context.AfterFunc(ctx, func() { signal(q.ready) })()
-	var batch []frame
 	for range q.ready {
-		q.mutex.Lock()
-		batch, q.frames, q.size = q.frames, batch[:0], 0
-		q.mutex.Unlock()
-		if ctx.Err() != nil || !process(batch) {
+		if ctx.Err() != nil || !process() {
 			return
 		}
-		clear(batch)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/timing"
 )
 
@@ -140,9 +141,9 @@ func (t *Transport) runHandshake(ctx context.Context, rawSocket net.Conn,
 	if err := t.exchangePreambles(rawSocket); err != nil {
 		return nil, err
 	}
-	socket := rawSocket
+	var socket net.Conn = nonblocking.NewDeferringConn(rawSocket)
 	if t.tlsConfig != nil {
-		socket = wrap(rawSocket, t.tlsConfig)
+		socket = wrap(socket, t.tlsConfig)
 	}
 	if err := exchangeNames(socket); err != nil {
 		// crypto/tls reports the peer's rejection of the certificate as a "remote error" operation.

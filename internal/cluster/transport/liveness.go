@@ -137,7 +137,7 @@ func (c *connection) sendPing() {
 	if c.sent.Swap(false) && pingType == c.liveness.lastPingType {
 		return
 	}
-	if c.queue.push(frame{frameType: pingType}, maxQueueSize) {
+	if c.sendFrame(frame{frameType: pingType}, maxQueueSize) {
 		c.liveness.lastPingType = pingType
 	}
 }

@@ -70,7 +70,7 @@ func (p *peer) send(message frame) bool {
 		maxSize = maxSilentQueueSize
 	}
 	c := p.connection.Load()
-	if c == nil || !c.queue.push(message, maxSize) {
+	if c == nil || !c.sendFrame(message, maxSize) {
 		p.droppedMessageCount.Add(1)
 		return false
 	}

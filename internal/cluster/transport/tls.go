@@ -52,10 +52,13 @@ func deriveTLSConfig(secret string) (*tls.Config, error) {
 	}, nil
 }
 
-// abortSocket closes socket without the TLS closure alert, whose write can block.
-func abortSocket(socket net.Conn) {
+// unwrapTLS returns the connection that carries socket.
+func unwrapTLS(socket net.Conn) net.Conn {
 	if secured, ok := socket.(*tls.Conn); ok {
-		socket = secured.NetConn()
+		return secured.NetConn()
 	}
-	_ = socket.Close()
+	return socket
 }
+
+// abortSocket closes socket without the TLS closure alert, whose write can block.
+func abortSocket(socket net.Conn) { _ = unwrapTLS(socket).Close() }

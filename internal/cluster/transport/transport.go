@@ -26,7 +26,8 @@ const MaxPayloadSize = 64 << 20
 // LatestVersion is the highest cluster version that this build supports.
 const LatestVersion = 2
 
-// Kind identifies a handler. Ranges: 1-31 replication, 32-63 cell, 64-95 executor, 96-127 admin, 128-159 gateway.
+// Kind identifies a handler. Ranges: 1-31 replication, 32-63 cell, 64-95 executor, 96-127 admin, 128-159 gateway,
+// 160-191 store, 255 transport.
 type Kind uint8
 
 // DialFunc opens a connection, like net.Dialer.DialContext.
@@ -99,6 +100,7 @@ func New(options Options) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[string]*peer{})
 	t.SetClusterVersion(1)
+	t.HandleStream(kindBulk, t.serveBulkCalls)
 	t.SetPeers(options.Peers)
 	return t, nil
 }
@@ -207,12 +209,14 @@ func (t *Transport) Send(to string, kind Kind, payload []byte) bool {
 // SendDeferred is Send for a message that may wait for the next packet to the peer, up to
 // MaxDeferral. It keeps its order with all other messages and calls.
 func (t *Transport) SendDeferred(to string, kind Kind, payload []byte) bool {
-	return t.routeMessage(to, frame{frameType: frameMessage, kind: kind, payload: payload, isDeferred: to != t.name})
+	return t.routeMessage(to, frame{frameType: frameMessage, kind: kind, payload: payload, isDeferred: true})
 }
 
 func (t *Transport) routeMessage(to string, message frame) bool {
 	if to == t.name {
-		return t.localQueue.push(message, maxQueueSize)
+		_, isQueued := t.localQueue.push(message, maxQueueSize)
+		signal(t.localQueue.ready)
+		return isQueued
 	}
 	p := t.getPeer(to)
 	return p != nil && p.send(message)
@@ -225,10 +229,8 @@ func (t *Transport) deliverMessage(from string, message frame) {
 }
 
 func (t *Transport) deliverLocalMessages() {
-	t.localQueue.consume(t.ctx, func(batch []frame) bool {
-		for _, message := range batch {
-			t.deliverMessage(t.name, message)
-		}
+	t.localQueue.consume(t.ctx, func() bool {
+		t.localQueue.drain(maxQueueSize, func(message frame) { t.deliverMessage(t.name, message) })
 		return true
 	})
 }
