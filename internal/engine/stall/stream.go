@@ -48,8 +48,10 @@ type Attempt struct {
 	IsLast bool
 	// MayBuffer is set if the engine may generate without sending, as for a tool call or hidden reasoning.
 	MayBuffer bool
-	History   *History
-	Evidence  Evidence
+	// FirstTokenTimeout, if positive, is the default of Options.FirstTokenTimeout for this attempt.
+	FirstTokenTimeout time.Duration
+	History           *History
+	Evidence          Evidence
 	// IsReadSuspended reports whether the gateway does not read the stream at present. It must not block.
 	IsReadSuspended func() bool
 	// Abort is called at most once, under the Detector's mutex.

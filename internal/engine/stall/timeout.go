@@ -1,13 +1,14 @@
 package stall
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
 )
 
 const (
-	// minTimeout is added to the silence that the latency model predicts.
+	// minTimeout is the shortest timeout, and the largest margin on the silence that the latency model predicts.
 	minTimeout = 2 * time.Second
 	// backoffFactor multiplies a timeout per backoff level. A healthy prefill should be repeated at most once.
 	backoffFactor = 10
@@ -39,7 +40,7 @@ func (detector *Detector) detectStall(stream *Stream) error {
 
 func (detector *Detector) getFixedTimeout(stream *Stream) time.Duration {
 	if stream.isPrefilling() {
-		return detector.options.FirstTokenTimeout
+		return cmp.Or(detector.options.FirstTokenTimeout, stream.attempt.FirstTokenTimeout)
 	}
 	return detector.options.StallTimeout
 }
@@ -58,7 +59,7 @@ func (detector *Detector) computeTimeout(stream *Stream) time.Duration {
 	default:
 		expected, floor = prefill.Upper, time.Duration(attempt.PromptTokenCount)*cacheMissPerToken
 	}
-	timeout := applyBackoff(max(minTimeout+expected, floor), level)
+	timeout := applyBackoff(max(minTimeout, expected+min(expected, minTimeout), floor), level)
 	if stream.isIrreversible() || stream.isStartingOnOnlyServer() || !model.HasPrefillSample() {
 		// A wrong abort fails the request, or the engine's speed is unknown. Allow for an engine on a CPU.
 		timeout = max(timeout, applyBackoff(time.Duration(stream.server.largestPromptTokenCount)*cacheMissPerToken, 1))
@@ -123,7 +124,9 @@ func (stream *Stream) isServerSuspected() bool {
 	}
 }
 
-func (server *serverRecord) isProgressing() bool { return server.idleDuration < minTimeout-evidenceDelay }
+func (server *serverRecord) isProgressing() bool {
+	return server.idleDuration < minTimeout-evidenceDelay
+}
 
 func buildStallError(stream *Stream) error {
 	attempt := &stream.attempt
