@@ -19,8 +19,6 @@ type fakeBackend struct {
 	err error
 	// onSubmit, if set, runs for each new request before Submit returns.
 	onSubmit func(*fakeRequest)
-	// subscribeDelay models a replica that applies the acceptance late.
-	subscribeDelay time.Duration
 }
 
 type fakeRequest struct {
@@ -88,7 +86,6 @@ func (backend *fakeBackend) updateRequest(caller string, id request.ID, update f
 }
 
 func (backend *fakeBackend) Subscribe(_ context.Context, caller string, id request.ID) (request.Subscription, error) {
-	time.Sleep(backend.subscribeDelay)
 	subscription := &fakeSubscription{updates: make(chan struct{}, 1)}
 	return subscription, backend.updateRequest(caller, id, func(stored *fakeRequest) {
 		subscription.stored = stored
@@ -149,6 +146,12 @@ func (stored *fakeRequest) setResult(status request.Status, result *request.Resu
 				Spec: stored.spec, Status: status, Result: result, AcceptTime: previous.AcceptTime, FinishTime: time.Now().UnixMicro(),
 			}
 		}
+	})
+}
+
+func (stored *fakeRequest) setRunning() {
+	stored.applyChange(func() {
+		stored.committed.Summary = &request.Summary{Spec: stored.spec, Status: request.Status_RUNNING, AcceptTime: stored.committed.AcceptTime}
 	})
 }
 

@@ -35,6 +35,13 @@ func (server *Server) adaptHandler(route string, handle handler) http.HandlerFun
 			observation:   Observation{Route: route, StartTime: time.Now(), Traceparent: parseTraceparent(httpRequest.Header)},
 			hasUnreadBody: httpRequest.ContentLength != 0,
 		}
+		if call.isMultiplexed() {
+			server.multiplexedCalls.RLock()
+			defer server.multiplexedCalls.RUnlock()
+			if httpRequest.Context().Err() != nil { // Close may have returned.
+				panic(http.ErrAbortHandler)
+			}
+		}
 		call.runHandler(handle)
 		if observe := server.options.Observer; observe != nil {
 			call.observation.Duration = time.Since(call.observation.StartTime)
@@ -49,14 +56,21 @@ func (server *Server) adaptHandler(route string, handle handler) http.HandlerFun
 func (call *call) runHandler(handle handler) {
 	limits := &call.server.options.Limits
 	if call.hasUnreadBody { // net/http clears the deadline at the end of the body.
-		_ = call.connection.SetReadDeadline(call.observation.StartTime.Add(limits.BodyTimeout))
+		_ = http.NewResponseController(call.writer).SetReadDeadline(call.observation.StartTime.Add(limits.BodyTimeout))
+	}
+	exceedsCallLimit := false
+	if call.isMultiplexed() {
+		exceedsCallLimit = call.server.multiplexedCallCount.Add(1) > int64(limits.MaxConnections)
+		defer call.server.multiplexedCallCount.Add(-1)
 	}
 	var err error
 	if call.connection.exceedsLimit || call.server.isDraining.Load() {
 		call.writer.Header().Set("Connection", "close")
 	}
-	if call.connection.exceedsLimit && call.observation.Route != healthRoute { // A failed liveness probe would restart a busy replica.
-		err = call.newCapacityError("too_many_connections", "This replica has reached its limit of %d connections, or of open files.", limits.MaxConnections)
+	// A failed liveness probe would restart a busy replica.
+	if (call.connection.exceedsLimit || exceedsCallLimit) && call.observation.Route != healthRoute {
+		err = call.newCapacityError("too_many_connections",
+			"This replica has reached its limit of %d connections or HTTP/2 streams, or of open files.", limits.MaxConnections)
 	} else {
 		err = handle(call)
 	}
@@ -126,7 +140,7 @@ func (call *call) writeJSON(status int, body []byte) error {
 	header := call.writer.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("Content-Length", strconv.Itoa(len(body)))
-	refusesBody := call.hasUnreadBody && status != http.StatusOK
+	refusesBody := call.hasUnreadBody && status != http.StatusOK && !call.isMultiplexed()
 	if refusesBody {
 		header.Set("Connection", "close")
 		_ = http.NewResponseController(call.writer).EnableFullDuplex()
@@ -151,7 +165,8 @@ func (call *call) writeHeader(status int) {
 // extendWriteDeadline gives at least Limits.WriteTimeout to every write that starts before the next keep-alive tick.
 func (call *call) extendWriteDeadline() {
 	options := &call.server.options
-	_ = call.connection.SetWriteDeadline(time.Now().Add(options.Limits.WriteTimeout + options.KeepAliveInterval))
+	deadline := time.Now().Add(options.Limits.WriteTimeout + options.KeepAliveInterval)
+	_ = http.NewResponseController(call.writer).SetWriteDeadline(deadline)
 }
 
 // discardBody sends the refusal and then reads on, because many clients read no response until their upload ends.

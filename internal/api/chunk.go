@@ -10,7 +10,7 @@ const chunkHeaderBytes = 10
 
 // writeBatch sends batch[chunkHeaderBytes:].
 //
-// The first batch shares net/http's write of the headers, and the last its write
+// Over HTTP/1.1, the first batch shares net/http's write of the headers, and the last its write
 // of the terminating chunk. In between, net/http's buffers are empty, so a batch
 // goes straight to the connection as one HTTP chunk in one system call. Unlike
 // hijacking, this keeps connection reuse and disconnect detection. See
@@ -21,14 +21,18 @@ func (stream *stream) writeBatch(batch []byte) error {
 		header := stream.writer.Header()
 		header.Set("Content-Type", "text/event-stream")
 		header.Set("X-Accel-Buffering", "no")
+		stream.endHeaderHold()
 		stream.writeHeader(http.StatusOK)
 	} else if len(batch) == chunkHeaderBytes {
 		return nil
 	}
 	stream.activity.hasWritten.Store(true)
-	if !stream.request.ProtoAtLeast(1, 1) {
+	switch {
+	case stream.isMultiplexed():
+		stream.refreshWriteDeadline()
+	case !stream.request.ProtoAtLeast(1, 1):
 		stream.setResetOnClose(!stream.cursor.HasEnded())
-	} else if !isFirst && !stream.cursor.HasEnded() {
+	case !isFirst && !stream.cursor.HasEnded():
 		_, err := stream.connection.Write(frameChunk(batch))
 		return err
 	}

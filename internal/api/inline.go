@@ -1,33 +1,9 @@
 package api
 
-import (
-	"crypto/tls"
-	"net"
-
-	"lengthwise/internal/base/nonblocking"
-	"lengthwise/internal/request"
-)
+import "lengthwise/internal/request"
 
 // maxInlineBytes bounds the output that is rendered on the goroutine that applies the log.
 const maxInlineBytes = 1024
-
-// deferringListener wraps each connection, below TLS, for non-blocking writes.
-type deferringListener struct{ net.Listener }
-
-func (listener deferringListener) Accept() (net.Conn, error) {
-	connection, err := listener.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return nonblocking.NewDeferringConn(connection), nil
-}
-
-func getSocket(connection net.Conn) *nonblocking.DeferringConn {
-	if encrypted, ok := connection.(*tls.Conn); ok {
-		connection = encrypted.NetConn()
-	}
-	return connection.(*nonblocking.DeferringConn)
-}
 
 // tryWriteUpdate is the per-token path. It runs on the goroutine that applied
 // the tokens, which saves a wake-up, and never blocks. It returns false to leave
@@ -40,6 +16,9 @@ func (stream *stream) tryWriteUpdate(subscription request.Subscription) bool {
 	socket := stream.connection.socket
 	view, err := subscription.Read()
 	if err != nil || view.IsFinished() || len(view.Output)-stream.renderedByteCount > maxInlineBytes || socket.HasBacklog() {
+		return false
+	}
+	if len(view.Output) == 0 && stream.holdTimer != nil {
 		return false
 	}
 	stream.recordView(view)

@@ -21,6 +21,13 @@ type activity struct {
 	partition   int
 }
 
+func (activity *activity) signalIdle() {
+	select {
+	case activity.idleSignals <- struct{}{}:
+	default:
+	}
+}
+
 // idleScanner finds idle streams with a periodic scan. A timer per stream would wake each active one too.
 type idleScanner struct {
 	mutex      sync.Mutex
@@ -58,12 +65,8 @@ func (scanner *idleScanner) signalIdle(partition int) {
 	scanner.mutex.Lock()
 	defer scanner.mutex.Unlock()
 	for scanned := range scanner.partitions[partition] {
-		if scanned.hasWritten.Swap(false) {
-			continue
-		}
-		select {
-		case scanned.idleSignals <- struct{}{}:
-		default:
+		if !scanned.hasWritten.Swap(false) {
+			scanned.signalIdle()
 		}
 	}
 }

@@ -30,11 +30,8 @@ func createResponse(call *call) error {
 	switch {
 	case err != nil:
 		return err
-	case call.observation.Stream && accepted.hasKey:
-		// Events repeat the parameters as first sent, and a retry may order their keys differently.
-		return call.streamStored(accepted.resumeAfter, newRenderer)
 	case call.observation.Stream:
-		return call.streamAccepted(accepted)
+		return call.streamStored(accepted.resumeAfter, newRenderer)
 	case accepted.spec.Background && accepted.hasKey:
 		return call.writeResponseObject(call.readLocalView)
 	case accepted.spec.Background: // This must not fail: an SDK would retry and start a second generation.

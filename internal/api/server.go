@@ -1,4 +1,4 @@
-// Package api serves the OpenAI-compatible client API over HTTP/1.1. It holds no
+// Package api serves the OpenAI-compatible client API over HTTP/1.1 and HTTP/2. It holds no
 // request state: every response is rendered from a Backend's committed state, so
 // any replica can answer any call and resume any stream.
 package api
@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-
-	"lengthwise/internal/base/nonblocking"
 )
 
 // Server is one replica's client API.
@@ -32,25 +30,18 @@ type Server struct {
 	largeBodyParsers *semaphore.Weighted
 	uploadPacer      *uploadPacer
 
+	// multiplexedCalls is read-locked by each HTTP/2 call, which can outlive its connection.
+	multiplexedCalls sync.RWMutex
 	// refusedConnections is the set of open connections over a limit, and refusalCount its size.
 	refusedConnections sync.Map
 	refusalCount       atomic.Int64
 
-	isDraining        atomic.Bool
-	connectionCount   atomic.Int64
-	streamCount       atomic.Int64
-	bufferedBodyBytes atomic.Int64
+	isDraining           atomic.Bool
+	connectionCount      atomic.Int64
+	streamCount          atomic.Int64
+	multiplexedCallCount atomic.Int64
+	bufferedBodyBytes    atomic.Int64
 }
-
-// clientConnection is the value of connectionKey in a request's context.
-type clientConnection struct {
-	net.Conn
-	// socket is Conn, or the connection below it with TLS.
-	socket       *nonblocking.DeferringConn
-	exceedsLimit bool
-}
-
-type connectionKey struct{}
 
 // NewServer returns a server that is not yet listening.
 func NewServer(options Options) *Server {
@@ -71,15 +62,16 @@ func NewServer(options Options) *Server {
 		ConnState:         server.trackConnection,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 	}
+	enableHTTP2(server.httpServer, options.Limits)
 	return server
 }
 
 // Serve accepts connections until Close, and then returns nil. It closes listener.
 func (server *Server) Serve(listener net.Listener) error {
-	listener = deferringListener{listener}
+	listener = clientListener{listener}
 	if server.options.TLS != nil {
 		config := server.options.TLS.Clone()
-		config.NextProtos = []string{"http/1.1"}
+		config.NextProtos = []string{"h2", "http/1.1"}
 		config.DynamicRecordSizingDisabled = true // Otherwise a batch over 1.2 KB takes several writes.
 		listener = tls.NewListener(listener, config)
 	}
@@ -102,6 +94,8 @@ func (server *Server) Close() error {
 	err := server.httpServer.Close()
 	server.cancelCalls()
 	server.goroutines.Wait()
+	server.multiplexedCalls.Lock()
+	defer server.multiplexedCalls.Unlock()
 	return err
 }
 
@@ -110,30 +104,5 @@ func (server *Server) GetStatus() Status {
 	return Status{
 		ConnectionCount: server.connectionCount.Load(),
 		StreamCount:     server.streamCount.Load(),
-	}
-}
-
-func (server *Server) registerConnection(ctx context.Context, connection net.Conn) context.Context {
-	server.goroutines.Add(1)
-	admittedCount := server.connectionCount.Add(1) - server.refusalCount.Load()
-	exceedsLimit := admittedCount > int64(server.options.Limits.MaxConnections) || !server.options.Descriptors.TryAcquire()
-	if exceedsLimit {
-		server.refusedConnections.Store(connection, nil)
-		if server.refusalCount.Add(1) > int64(server.options.Descriptors.GetRefusalLimit()) {
-			_ = connection.Close()
-		}
-	}
-	return context.WithValue(ctx, connectionKey{}, clientConnection{Conn: connection, socket: getSocket(connection), exceedsLimit: exceedsLimit})
-}
-
-func (server *Server) trackConnection(connection net.Conn, state http.ConnState) {
-	if state == http.StateClosed {
-		if _, wasRefused := server.refusedConnections.LoadAndDelete(connection); wasRefused {
-			server.refusalCount.Add(-1)
-		} else {
-			server.options.Descriptors.Release()
-		}
-		server.connectionCount.Add(-1)
-		server.goroutines.Done()
 	}
 }

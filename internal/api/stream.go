@@ -1,12 +1,12 @@
 package api
 
 import (
-	"net/http"
+	"errors"
 	"runtime"
 	"sync"
+	"time"
 
 	"lengthwise/internal/api/eventstream"
-	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
@@ -17,82 +17,11 @@ type stream struct {
 	activity activity
 	// renderedByteCount is the size of the output that the cursor has passed.
 	renderedByteCount int
+	// holdTimer is set while the headers wait for the server's answer.
+	holdTimer *time.Timer
+	multiplexedState
 	// mutex is held by the stream's goroutine, except while it waits for an update.
 	mutex sync.Mutex
-}
-
-type rendererBuilder func(request.ID, *request.Spec) (eventstream.Renderer, error)
-
-// streamAccepted answers a streaming POST. Unless it resumes, the headers and
-// the first events do not wait for the local replica to apply the request.
-func (call *call) streamAccepted(accepted acceptance) error {
-	if accepted.resumeAfter != eventstream.FromStart {
-		return call.streamStored(accepted.resumeAfter, newRenderer)
-	}
-	renderer, err := newRenderer(call.observation.ID, accepted.spec)
-	if err != nil {
-		return err
-	}
-	stream := &stream{call: call, cursor: eventstream.NewCursor(renderer, eventstream.FromStart)}
-	if err := stream.writeView(request.View{}); err != nil {
-		return err
-	}
-	subscription, err := call.openSubscription()
-	if err != nil {
-		return err
-	}
-	defer subscription.Close()
-	return stream.followSubscription(subscription)
-}
-
-// streamRetrieved answers a streaming GET. The linearizable read keeps a lagging replica from sending a deleted result.
-func (call *call) streamRetrieved(resumeAfter int, buildRenderer rendererBuilder) error {
-	if _, err := call.getView(); err != nil {
-		return err
-	}
-	return call.streamStored(resumeAfter, buildRenderer)
-}
-
-// streamStored sends the events of an existing request whose numbers exceed resumeAfter.
-func (call *call) streamStored(resumeAfter int, buildRenderer rendererBuilder) error {
-	call.observation.Stream, call.observation.Resumed = true, resumeAfter != eventstream.FromStart
-	subscription, err := call.openSubscription()
-	if err != nil {
-		return err
-	}
-	defer subscription.Close()
-	view, err := subscription.Read()
-	if err != nil {
-		return err
-	}
-	renderer, err := buildRenderer(call.observation.ID, view.GetSpec())
-	if err != nil {
-		return err
-	}
-	stream := &stream{call: call, cursor: eventstream.NewCursor(renderer, resumeAfter)}
-	if err := stream.writeFirstBatch(view, resumeAfter); err != nil || call.request.Method == http.MethodHead {
-		return err
-	}
-	return stream.followSubscription(subscription)
-}
-
-// writeFirstBatch checks that event resumeAfter exists. If the local view lacks
-// it, a linearizable read tells a lagging replica from an invalid number.
-func (stream *stream) writeFirstBatch(view request.View, resumeAfter int) error {
-	stream.recordView(view)
-	batch, _ := stream.cursor.Advance(make([]byte, chunkHeaderBytes), view)
-	if stream.cursor.GetLastNumber() < resumeAfter && !stream.cursor.HasEnded() {
-		latest, err := stream.getView()
-		if err != nil {
-			return err
-		}
-		batch, _ = stream.cursor.Advance(batch, latest)
-	}
-	if lastNumber := stream.cursor.GetLastNumber(); lastNumber < resumeAfter {
-		return openai.NewInvalidRequestError(lastEventIDHeader, "invalid_event_id",
-			"Cannot resume after event %d: the stream's latest event is %d.", resumeAfter, lastNumber)
-	}
-	return stream.writeBatch(batch)
 }
 
 // followSubscription sends events until the stream ends. It makes no allocation, timer or deadline call for an update.
@@ -103,18 +32,30 @@ func (stream *stream) followSubscription(subscription request.Subscription) erro
 	defer stream.server.idleScanner.remove(&stream.activity)
 
 	stream.mutex.Lock() // It stays locked after the return, which ends inline writes.
+	if stream.observation.Status == 0 {
+		stream.beginHeaderHold()
+		defer stream.endHeaderHold()
+	}
+	if stream.isMultiplexed() {
+		return stream.followMultiplexed(subscription)
+	}
 	stream.connection.socket.StartDeferring()
 	subscription.SetInlineReader(func() bool { return stream.tryWriteUpdate(subscription) })
+	err := stream.writeUntilEnd(subscription)
+	if err != nil && stream.observation.Status != 0 { // Otherwise an error response follows.
+		return err
+	}
+	stream.extendWriteDeadline()
+	return errors.Join(err, stream.connection.socket.StopDeferring())
+}
+
+func (stream *stream) writeUntilEnd(subscription request.Subscription) error {
 	err := stream.writeUpdate(subscription)
 	for err == nil && !stream.cursor.HasEnded() {
 		err = stream.handleNextSignal(subscription)
 	}
 	stream.observation.ErrorCode = stream.observation.Summary.GetResult().GetFailure().GetCode()
-	if err != nil {
-		return err
-	}
-	stream.extendWriteDeadline()
-	return stream.connection.socket.StopDeferring()
+	return err
 }
 
 // handleNextSignal waits for an update that was not written inline, or for the need of a keep-alive.
@@ -130,6 +71,9 @@ func (stream *stream) handleNextSignal(subscription request.Subscription) error 
 	stream.mutex.Lock()
 	if ctx.Err() != nil {
 		return errAborted
+	}
+	if isIdle {
+		stream.endHeaderHold()
 	}
 	// A keep-alive claims that this replica can still continue the stream, so it follows a read too.
 	if err := stream.writeUpdate(subscription); err != nil || !isIdle || stream.activity.hasWritten.Load() {
@@ -151,11 +95,17 @@ func (stream *stream) flushBacklog() error {
 }
 
 func (stream *stream) writeUpdate(subscription request.Subscription) error {
+	if stream.isMultiplexed() && stream.isUpdatePending.Swap(false) {
+		defer stream.connection.coalescer.endUpdate()
+	}
 	view, err := subscription.Read()
 	if err != nil {
 		return err
 	}
 	stream.recordView(view)
+	if isHeld, err := stream.checkHeaderHold(view); isHeld || err != nil {
+		return err
+	}
 	return stream.writeView(view)
 }
 

@@ -90,18 +90,6 @@ func TestResumeAheadOfLaggingReplica(t *testing.T) {
 	})
 }
 
-func TestRoleChunkDoesNotWaitForSubscription(t *testing.T) {
-	runWithFixture(t, Options{}, func(f *fixture) {
-		f.backend.subscribeDelay = time.Second
-		startTime, buffer := time.Now(), make([]byte, 1024)
-		byteCount, err := f.sendPost(chatPath, streamingChatBody).body.Read(buffer)
-		testutil.RequireNoError(f, err)
-		assertFields(f, getEventData(string(buffer[:byteCount])), map[string]string{"choices.0.delta.role": `"assistant"`})
-		testutil.ExpectEqual(f, "virtual time to the role chunk", 0, time.Since(startTime))
-		testutil.ExpectEqual(f, "write count", 1, f.listener.writeCount.Load())
-	})
-}
-
 func TestEachUpdateTakesOneWriteAndNoDeadlineCall(t *testing.T) {
 	runWithFixture(t, Options{}, func(f *fixture) {
 		response := f.sendPost(chatPath, streamingChatBody)

@@ -47,7 +47,7 @@ func newCompletionHandler(endpoint request.Endpoint) handler {
 			return err
 		}
 		if call.observation.Stream {
-			return call.streamAccepted(accepted)
+			return call.streamStored(accepted.resumeAfter, newRenderer)
 		}
 		view, err := call.waitForSuccess()
 		if err != nil {

@@ -20,6 +20,9 @@ const (
 	TypeServer         = "server_error"
 )
 
+// CodeCancelled is the Error.Code of a request that was cancelled or abandoned.
+const CodeCancelled = "cancelled"
+
 const maxErrorFieldBytes = 4096
 
 // Error is an OpenAI error object and its HTTP status.
@@ -46,6 +49,12 @@ func ConvertFailure(failure *request.Failure) *Error {
 		Status: int(failure.HttpStatus), Type: failure.Type, Code: failure.Code,
 		Message: failure.Message, Param: failure.Param,
 	}
+}
+
+// IsRejection reports whether failure, which may be nil, is a server's refusal of the request's content.
+func IsRejection(failure *request.Failure) bool {
+	status := failure.GetHttpStatus()
+	return status >= http.StatusBadRequest && status < http.StatusInternalServerError && failure.Code != CodeCancelled
 }
 
 // ParseError interprets a server's error body or error frame: a nested or flat

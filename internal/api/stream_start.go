@@ -1,0 +1,93 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// maxHeaderHold bounds the time for which a running request's headers, and so its ID, wait for the server's answer.
+const maxHeaderHold = 500 * time.Millisecond
+
+type rendererBuilder func(request.ID, *request.Spec) (eventstream.Renderer, error)
+
+// streamRetrieved answers a streaming GET. The linearizable read keeps a lagging replica from sending a deleted result.
+func (call *call) streamRetrieved(resumeAfter int, buildRenderer rendererBuilder) error {
+	if _, err := call.getView(); err != nil {
+		return err
+	}
+	return call.streamStored(resumeAfter, buildRenderer)
+}
+
+// streamStored sends the events of an existing request whose numbers exceed resumeAfter.
+func (call *call) streamStored(resumeAfter int, buildRenderer rendererBuilder) error {
+	call.observation.Stream, call.observation.Resumed = true, resumeAfter != eventstream.FromStart
+	subscription, err := call.openSubscription()
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	view, err := subscription.Read()
+	if err != nil {
+		return err
+	}
+	renderer, err := buildRenderer(call.observation.ID, view.GetSpec())
+	if err != nil {
+		return err
+	}
+	stream := &stream{call: call, cursor: eventstream.NewCursor(renderer, resumeAfter)}
+	if call.request.Method == http.MethodPost && resumeAfter == eventstream.FromStart {
+		return stream.followSubscription(subscription)
+	}
+	if err := stream.writeFirstBatch(view, resumeAfter); err != nil || call.request.Method == http.MethodHead {
+		return err
+	}
+	return stream.followSubscription(subscription)
+}
+
+// writeFirstBatch checks that event resumeAfter exists. If the local view lacks
+// it, a linearizable read tells a lagging replica from an invalid number.
+func (stream *stream) writeFirstBatch(view request.View, resumeAfter int) error {
+	stream.recordView(view)
+	batch, _ := stream.cursor.Advance(make([]byte, chunkHeaderBytes), view)
+	if stream.cursor.GetLastNumber() < resumeAfter && !stream.cursor.HasEnded() {
+		latest, err := stream.getView()
+		if err != nil {
+			return err
+		}
+		batch, _ = stream.cursor.Advance(batch, latest)
+	}
+	if lastNumber := stream.cursor.GetLastNumber(); lastNumber < resumeAfter {
+		return openai.NewInvalidRequestError(lastEventIDHeader, "invalid_event_id",
+			"Cannot resume after event %d: the stream's latest event is %d.", resumeAfter, lastNumber)
+	}
+	return stream.writeBatch(batch)
+}
+
+// beginHeaderHold delays the headers until the first output, with which they share
+// one write, so that a rejection by the server can still set the status.
+func (stream *stream) beginHeaderHold() {
+	stream.activity.hasWritten.Store(true)
+	stream.holdTimer = time.AfterFunc(maxHeaderHold, stream.activity.signalIdle)
+}
+
+func (stream *stream) endHeaderHold() {
+	if stream.holdTimer != nil {
+		stream.holdTimer.Stop()
+		stream.holdTimer = nil
+	}
+}
+
+// checkHeaderHold reports whether view leaves the headers held. It returns the server's rejection as an error.
+func (stream *stream) checkHeaderHold(view request.View) (isHeld bool, err error) {
+	if stream.observation.Status != 0 || len(view.Output) > 0 {
+		return false, nil
+	}
+	if failure := view.GetResult().GetFailure(); openai.IsRejection(failure) {
+		return false, stream.newTerminalError(failure)
+	}
+	return stream.holdTimer != nil && view.Status == request.Status_RUNNING, nil
+}
