@@ -76,7 +76,8 @@ func (job *job) generate() engine.Outcome {
 		RemainingWait:         remainingWait,
 		RelocationCount:       job.relocationCount,
 		PromptTokenCount:      job.promptTokenCount,
-	}, &attemptSink{job: job, serial: view.Serial, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0})
+		IsSinkFull:            &job.leader.proposer.isFull,
+	}, &attemptSink{job: job, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0})
 }
 
 // Preempt implements cell.Runner. It has no effect once the job is pinned.
@@ -100,7 +101,6 @@ func (job *job) GetTokenCount() int { return int(job.tokenCount.Load()) }
 // attemptSink proposes one attempt's output.
 type attemptSink struct {
 	job           *job
-	serial        uint64
 	attempt       uint32
 	isFirstOutput bool
 }
@@ -111,8 +111,8 @@ func (sink *attemptSink) Append(events request.Output, tokenCount int, pinned bo
 	if pinned && !job.isPinned.Load() && !job.pin() {
 		return false
 	}
-	fragment := request.Fragment{Serial: sink.serial, Attempt: sink.attempt, TokenCount: tokenCount, Pinned: pinned, Events: events}
-	job.leader.proposer.addFragment(fragment, job.reader, sink.isFirstOutput)
+	fragment := request.Fragment{Attempt: sink.attempt, TokenCount: tokenCount, Pinned: pinned, Events: events}
+	job.proposeFragment(fragment, sink.isFirstOutput)
 	job.tokenCount.Add(int64(tokenCount))
 	sink.isFirstOutput = false
 	return true

@@ -65,13 +65,18 @@ func (leader *leader) submit(ctx context.Context, sender string, command *Comman
 	}
 	// From here the request no longer depends on the client: once proposed, it must run.
 	accepted := make(chan struct{})
+	var acceptError error
 	leader.startJob(job, func() error {
-		return job.acceptAndRun(accept, func() {
+		return job.acceptAndRun(accept, func(err error) {
+			acceptError = err
 			releaseClaim()
 			close(accepted)
 		})
 	})
-	return accept.Id, leader.waitFor(ctx, accepted)
+	if err := leader.waitFor(ctx, accepted); err != nil {
+		return nil, err
+	}
+	return accept.Id, acceptError
 }
 
 // claim serializes the submissions of one key, or of one ID without a key, so
@@ -127,9 +132,16 @@ func (leader *leader) findDuplicate(sender string, command *Command) ([]byte, er
 // admit returns a job that holds a reservation. A refusal claims that nothing
 // is stored, which for a possible duplicate only the current leader can know.
 func (leader *leader) admit(ctx context.Context, sender string, command *Command) (*job, error) {
+	// An earlier leader can have received only a keyed or a repeated command.
+	mayBeDuplicate := command.Repeated || len(command.GetSubmit().KeyDigest) > 0
+	if mayBeDuplicate {
+		if err := leader.waitForEarlierLeases(ctx); err != nil {
+			return nil, err
+		}
+	}
 	job, err := leader.reserve(ctx, sender, command)
 	var refusal *request.RefusedError
-	if errors.As(err, &refusal) && (command.Repeated || len(command.GetSubmit().KeyDigest) > 0) {
+	if errors.As(err, &refusal) && mayBeDuplicate {
 		if err := leader.confirmLeadership(ctx); err != nil {
 			return nil, err
 		}

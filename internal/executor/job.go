@@ -8,17 +8,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
 )
 
-// restartGracePeriod extends max_wait for a request whose server failed before the first token.
+// restartGracePeriod extends max_wait for a request whose attempt ended before the first token.
 // It has no output to lose, so it does not wait indefinitely for the pool to recover.
 const restartGracePeriod = time.Minute
 
-// job is the leader's side of one live request. Its goroutine proposes all of
-// the request's records, and decides each step from the committed state.
+// deferrableAge is the age at which a deferred commit adds at most 2% to a request's duration.
+const deferrableAge = 3 * time.Second
+
+// job is the leader's side of one live request. Its goroutine proposes the
+// request's records, and decides each step from the committed state.
 type job struct {
 	leader *leader
 	id     request.ID
@@ -28,6 +32,7 @@ type job struct {
 	ticket *cell.Ticket
 	// reader is the replica that received the request, or empty for an inherited one.
 	reader            string
+	acceptance        acceptance
 	isAbandonable     bool
 	missedReportCount atomic.Int32
 	tokenCount        atomic.Int64
@@ -64,6 +69,7 @@ func (leader *leader) newJob(view request.View, pool *Pool, reader string) *job 
 		reader:        reader,
 		isAbandonable: view.IsAbandonable(),
 		done:          make(chan struct{}),
+		acceptance:    acceptance{done: make(chan struct{})},
 		attemptError:  errLeadershipLost,
 	}
 	if view.TokenCount > 0 {
@@ -102,28 +108,13 @@ func (job *job) isContinuable() bool {
 // abort makes failure the request's result, unless it ends otherwise first.
 func (job *job) abort(failure *request.Failure) { job.cancel(&abortError{failure}) }
 
-// acceptAndRun commits a new request, together with its first attempt if a slot is already granted.
-func (job *job) acceptAndRun(submitted *request.Accept, onAccepted func()) error {
-	accept := &request.Accept{Id: submitted.Id, Spec: submitted.Spec.WithBody(submitted.Spec.Body), KeyDigest: submitted.KeyDigest}
-	accept.Spec.MaxWait = job.pool.MaxWait.Microseconds()
-	select {
-	case grant := <-job.ticket.Grants():
-		accept.Server = grant.Server
-		job.pool.Upstream.WarmConnection(grant.Server) // The handshake overlaps the commit.
-	default:
-	}
-	defer job.unsubscribe()
-	if err := job.commit(&request.Record{Operation: &request.Record_Accept{Accept: accept}}); err != nil {
-		return err
-	}
-	onAccepted()
-	return job.run()
-}
-
 // resumeAndRun closes the attempt that an earlier leader left open.
 func (job *job) resumeAndRun() error {
 	defer job.unsubscribe()
-	err := job.refreshView()
+	err := job.subscribe()
+	if err == nil {
+		err = job.refreshView()
+	}
 	if err == nil && job.view.Status == request.Status_RUNNING {
 		err = job.commitStop(request.StopReason_LEADER_CHANGED, false)
 	}
@@ -183,13 +174,14 @@ func (job *job) waitForSlot() error {
 		if startDeadline = time.After(remaining); remaining <= 0 {
 			grants = nil
 		}
-	} else if job.view.FirstTokenTime == 0 && (job.view.FailureCount > 0 || job.view.PreemptionCount > 0 || job.relocationCount > 0) {
+	} else if job.view.FirstTokenTime == 0 {
 		startDeadline = time.After(maxWait + restartGracePeriod - job.leader.proposer.measureSince(job.view.WaitClock))
 	}
 	select {
 	case grant := <-grants:
 		start := &request.Start{Serial: job.view.Serial, Attempt: job.view.AttemptCount + 1, Server: grant.Server}
-		return job.commit(&request.Record{Operation: &request.Record_Start{Start: start}})
+		job.pool.Upstream.WarmConnection(grant.Server) // The handshake overlaps the commit.
+		return job.commit(&request.Record{Operation: &request.Record_Start{Start: start}}, job.selectUrgency(job.view.GetLastAttempt().GetStopReason() == request.StopReason_PREEMPTED))
 	case <-startDeadline:
 		if job.getMaxWait() <= maxWait {
 			job.abort(newStartTimeoutFailure(job.view.Spec.Model, maxWait))
@@ -207,14 +199,20 @@ func (job *job) getMaxWait() time.Duration {
 }
 
 func (job *job) commitStop(reason request.StopReason, isUnserved bool) error {
+	if err := job.waitForAcceptance(); err != nil {
+		return err
+	}
 	stop := &request.Stop{Serial: job.view.Serial, Attempt: job.view.AttemptCount, Reason: reason, Unserved: isUnserved}
-	return job.commit(&request.Record{Operation: &request.Record_Stop{Stop: stop}})
+	return job.commit(&request.Record{Operation: &request.Record_Stop{Stop: stop}}, job.selectUrgency(reason == request.StopReason_PREEMPTED))
 }
 
 // finish frees the slot and commits the terminal result.
 func (job *job) finish(result *request.Result, releaseReason request.StopReason) error {
 	if job.ticket != nil {
 		job.ticket.Release(releaseReason)
+	}
+	if err := job.waitForAcceptance(); err != nil {
+		return err
 	}
 	if result.Usage == nil {
 		result.Usage = &request.Usage{PromptTokenCount: cmp.Or(job.promptTokenCount, job.view.Spec.PromptTokenCount), CompletionTokenCount: uint32(job.GetTokenCount())}
@@ -226,26 +224,38 @@ func (job *job) finish(result *request.Result, releaseReason request.StopReason)
 		Result:          result,
 		ResultRetention: options.ResultRetention.Microseconds(),
 		KeyRetention:    options.KeyRetention.Microseconds(),
-	}}})
+	}}}, job.selectUrgency(result.Failure == nil))
+}
+
+// selectUrgency defers a routine record once the delay is a small part of the request's duration.
+func (job *job) selectUrgency(isRoutine bool) urgency {
+	if isRoutine && job.GetTokenCount() > 0 && job.leader.proposer.measureSince(job.view.AcceptClock) > deferrableAge {
+		return deferred
+	}
+	return urgent
 }
 
 // commit proposes record and updates view once it is applied. An abort does not interrupt it.
-func (job *job) commit(record *request.Record) error {
-	if err := job.leader.commit(job.leader.ctx, record, job.reader); err != nil {
+func (job *job) commit(record *request.Record, urgency urgency) error {
+	if err := job.leader.waitFor(job.leader.ctx, job.leader.proposer.addRecord(record, job.reader, urgency)); err != nil {
 		return err
 	}
 	return job.refreshView()
 }
 
-// refreshView subscribes on first use, which also keeps the request in memory on the leader.
 func (job *job) refreshView() (err error) {
-	if job.subscription == nil {
-		if job.subscription, err = job.leader.state.Subscribe(job.caller, job.id); err != nil {
+	job.view, err = job.subscription.Read()
+	return err
+}
+
+// subscribe keeps the request in memory on the leader. It repeats a failed disk read for operationTimeout.
+func (job *job) subscribe() (err error) {
+	for start := time.Now(); ; {
+		job.subscription, err = job.leader.state.Subscribe(job.caller, job.id)
+		if err == nil || time.Since(start) > operationTimeout || !timing.Sleep(job.leader.ctx, monitorInterval) {
 			return err
 		}
 	}
-	job.view, err = job.subscription.Read()
-	return err
 }
 
 func (job *job) unsubscribe() {

@@ -3,9 +3,12 @@ package executor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
@@ -15,12 +18,14 @@ var errLeadershipLost = errors.New("shard leadership lost")
 
 // leader runs the requests of one shard during one Raft term.
 type leader struct {
-	service  *Service
-	shard    int
-	term     uint64
-	state    *store.Shard
-	proposer *proposer
-	session  *cell.Session
+	service *Service
+	shard   int
+	term    uint64
+	// electionTime is at or after the election.
+	electionTime time.Time
+	state        *store.Shard
+	proposer     *proposer
+	session      *cell.Session
 	// ctx ends with the term.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -38,12 +43,15 @@ type leader struct {
 
 func newLeader(service *Service, shard int, term uint64) *leader {
 	created := &leader{
-		service: service,
-		shard:   shard,
-		term:    term,
-		state:   service.shards[shard],
+		service:      service,
+		shard:        shard,
+		term:         term,
+		electionTime: time.Now(),
+		state:        service.shards[shard],
 		proposer: &proposer{
-			propose:     func(data []byte, notify []string) { service.options.Node.Propose(shard, term, data, notify) },
+			propose: func(data []byte, delivery replication.Delivery) {
+				service.options.Node.ProposeEntry(shard, term, data, delivery)
+			},
 			pacer:       service.pacer,
 			clockOrigin: service.shards[shard].GetClockOrigin(),
 		},
@@ -75,6 +83,7 @@ func (leader *leader) run() {
 func (leader *leader) inherit(view request.View) {
 	pool := leader.service.options.GetPool(view.Spec.Model)
 	job := leader.newJob(view, pool, "")
+	job.acceptance.complete(view.Serial)
 	if pool == nil {
 		job.abort(newUnknownModelFailure(view.Spec.Model))
 	} else {
@@ -94,8 +103,8 @@ func (leader *leader) startJob(job *job, run func() error) {
 	leader.workers.Go(func() {
 		err := run()
 		if err != nil && leader.ctx.Err() == nil {
-			// Only a failed store gets here, and that stops the replica.
-			leader.service.options.Logger.Error("request cannot be run", "id", job.id, "error", err)
+			// A Raft leader without an executor would block its shard for good.
+			leader.service.reportFailure(fmt.Errorf("run request %s: %w", job.id, err))
 			leader.cancel(err)
 		}
 		job.cancel(err)
@@ -122,7 +131,7 @@ func (leader *leader) visitJobs(visit func(*job)) {
 
 // commit proposes record and blocks until it is applied locally.
 func (leader *leader) commit(ctx context.Context, record *request.Record, reader string) error {
-	return leader.waitFor(ctx, leader.proposer.addRecord(record, reader))
+	return leader.waitFor(ctx, leader.proposer.addRecord(record, reader, urgent))
 }
 
 // waitFor blocks until signal is closed, and returns an error if ctx or the term ends first.

@@ -6,15 +6,18 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"lengthwise/internal/engine/httpstream"
 )
 
 const (
-	// batchInterval is the longest time that a token waits for its proposal.
+	// batchInterval is the longest time that an urgent record waits for its proposal.
 	batchInterval = 10 * time.Millisecond
-	// clusterUrgentRate is the number of immediate proposals per second that the
-	// replicas share. Every replica processes every proposal, so above this rate
-	// urgent records are batched too. See journal/token-commit.md.
-	clusterUrgentRate = 1000
+	// deferredInterval is the same for other records. The next poll cycle normally proposes them earlier.
+	deferredInterval = 2 * httpstream.PollInterval
+	// clusterUrgentRate is the number of immediate proposals per second that the replicas
+	// share. A quorum processes each at once, so above this rate they are batched too.
+	clusterUrgentRate = 2000
 	urgentBurst       = 8
 )
 
@@ -23,12 +26,14 @@ const (
 type pacer struct {
 	flushAll      func()
 	urgentLimiter *rate.Limiter
-	// sweepCount is the number of sweeps in progress. A flush follows each.
-	sweepCount atomic.Int32
+	// cycleCount is the number of poll cycles in progress. A flush follows each.
+	cycleCount atomic.Int32
+	// isBusy is set while poll cycles run. Only then are records deferred: with few streams, packets are cheap.
+	isBusy atomic.Bool
 
-	mutex         sync.Mutex
-	timer         *time.Timer
-	lastFlushTime time.Time
+	mutex                        sync.Mutex
+	timer                        *time.Timer
+	lastFlushTime, lastCycleTime time.Time
 	// deadline is zero unless a flush is scheduled.
 	deadline time.Time
 }
@@ -40,9 +45,14 @@ func newPacer(flushAll func()) *pacer {
 	return created
 }
 
-// setLeaderCount divides clusterUrgentRate among the replicas that lead a shard.
-func (pacer *pacer) setLeaderCount(leaderCount int) {
+// updateLoad divides clusterUrgentRate among the replicas that lead a shard, and notices that polling has ended.
+func (pacer *pacer) updateLoad(leaderCount int) {
 	pacer.urgentLimiter.SetLimit(rate.Limit(clusterUrgentRate / float64(max(leaderCount, 1))))
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	if pacer.cycleCount.Load() == 0 && time.Since(pacer.lastCycleTime) > deferredInterval {
+		pacer.isBusy.Store(false)
+	}
 }
 
 // requestUrgentFlush returns true if the caller may flush now, and otherwise schedules an early flush.
@@ -54,14 +64,16 @@ func (pacer *pacer) requestUrgentFlush() bool {
 	return false
 }
 
-// flushAfter postpones a new flush until sweep has returned, or for batchInterval at most.
-func (pacer *pacer) flushAfter(sweep func()) {
+// flushAfter proposes the output of a poll cycle together.
+func (pacer *pacer) flushAfter(cycle func()) {
 	pacer.mutex.Lock()
 	pacer.lastFlushTime = time.Now()
+	pacer.lastCycleTime = pacer.lastFlushTime
+	pacer.cycleCount.Add(1)
+	pacer.isBusy.Store(true)
 	pacer.mutex.Unlock()
-	pacer.sweepCount.Add(1)
-	sweep()
-	pacer.sweepCount.Add(-1)
+	cycle()
+	pacer.cycleCount.Add(-1)
 	pacer.flush()
 }
 

@@ -3,19 +3,18 @@ package executor
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/request"
 )
 
 const (
 	// fullBatchBytes is the size at which a batch is proposed without waiting.
 	fullBatchBytes = 512 << 10
-	// smallBatchFragmentCount is the number of fragments per batch whose readers are
-	// notified of the commit at once. A busier shard's next proposal tells them soon enough.
-	smallBatchFragmentCount = 2
 
-	// maxUnappliedBytes bounds the memory of one shard's uncommitted proposals.
+	// maxUnappliedBytes bounds one shard's uncommitted proposals. Past it, the shard's attempts stop reading.
 	maxUnappliedBytes = 32 << 20
 	// With over backlogBytes uncommitted, and over backlogProposalCount proposals older than backlogAge,
 	// the gateways themselves are overloaded. More requests would make accepted ones miss max_wait.
@@ -24,12 +23,26 @@ const (
 	backlogAge           = 150 * time.Millisecond
 )
 
+// urgency tells who waits for a record.
+type urgency uint8
+
+const (
+	// deferred records share the packets and syncs of a poll cycle, which takes up to about 50 ms.
+	deferred urgency = iota
+	// urgent records are replicated at once.
+	urgent
+)
+
 // proposer batches the records of one shard leader in one term. Records are
 // applied in the order of the calls, and the applied ones form a prefix.
 type proposer struct {
-	propose     func(data []byte, notify []string)
+	propose     func(data []byte, delivery replication.Delivery)
 	pacer       *pacer
 	clockOrigin time.Time
+	// isFull is set while the uncommitted proposals exceed maxUnappliedBytes.
+	isFull atomic.Bool
+	// leaseEndClock is the shard clock at which the leader's lease ends.
+	leaseEndClock atomic.Int64
 
 	mutex        sync.Mutex
 	batch        batch
@@ -44,10 +57,11 @@ type proposer struct {
 }
 
 type batch struct {
-	records       []*request.Record
-	notify        []string
-	byteCount     int
-	fragmentCount int
+	records   []*request.Record
+	delivery  replication.Delivery
+	byteCount int
+	// isScheduled is set once a flush is due.
+	isScheduled bool
 	// applied is nil unless a caller waits for the batch.
 	applied chan struct{}
 }
@@ -62,7 +76,7 @@ type proposal struct {
 // addRecord proposes record as soon as the pacer allows. reader names a replica
 // that waits for it, or is empty. The returned channel is closed once the record
 // is applied locally; if leadership is lost, it may never be.
-func (proposer *proposer) addRecord(record *request.Record, reader string) <-chan struct{} {
+func (proposer *proposer) addRecord(record *request.Record, reader string, urgency urgency) <-chan struct{} {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
 	batch := &proposer.batch
@@ -72,20 +86,16 @@ func (proposer *proposer) addRecord(record *request.Record, reader string) <-cha
 	applied := batch.applied
 	batch.records = append(batch.records, record)
 	batch.byteCount += record.SizeVT()
-	batch.addReader(reader)
-	// A result that a sweep has just read shares that sweep's proposal.
-	proposer.requestFlush(record.GetFinish() == nil || proposer.pacer.sweepCount.Load() == 0)
+	// A result that a poll cycle has just read shares that cycle's proposal.
+	proposer.requestFlush(reader, urgency, record.GetFinish() != nil && proposer.pacer.cycleCount.Load() > 0)
 	return applied
 }
 
-// addFragment adds output to the batch. Only a request's first output is urgent.
-func (proposer *proposer) addFragment(fragment request.Fragment, reader string, isUrgent bool) {
+// addFragment adds output to the batch.
+func (proposer *proposer) addFragment(fragment request.Fragment, reader string, urgency urgency) {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
 	batch := &proposer.batch
-	if len(batch.records) == 0 && !isUrgent {
-		proposer.pacer.scheduleFlush(batchInterval)
-	}
 	if len(batch.records) == 0 || batch.records[len(batch.records)-1].GetOutputs() == nil {
 		outputs := &request.Outputs{Fragments: proposer.fragmentBuffer}
 		proposer.fragmentBuffer = nil
@@ -93,29 +103,38 @@ func (proposer *proposer) addFragment(fragment request.Fragment, reader string, 
 	}
 	batch.records[len(batch.records)-1].GetOutputs().Append(fragment)
 	batch.byteCount += len(fragment.Events)
-	batch.fragmentCount++
-	if isUrgent || batch.fragmentCount <= smallBatchFragmentCount {
-		batch.addReader(reader)
-	}
-	proposer.requestFlush(isUrgent)
+	proposer.requestFlush(reader, urgency, false)
 }
 
-func (batch *batch) addReader(reader string) {
-	if reader != "" && !slices.Contains(batch.notify, reader) {
-		batch.notify = append(batch.notify, reader)
-	}
+// expedite makes the records that have been added urgent, by an empty entry if they are already proposed.
+func (proposer *proposer) expedite(reader string) {
+	proposer.mutex.Lock()
+	defer proposer.mutex.Unlock()
+	proposer.requestFlush(reader, urgent, false)
 }
 
-func (proposer *proposer) requestFlush(isUrgent bool) {
-	if proposer.batch.byteCount >= fullBatchBytes || isUrgent && proposer.pacer.requestUrgentFlush() {
+// requestFlush proposes the batch, or makes sure that it is proposed in time. awaitsCycle rules out the former.
+func (proposer *proposer) requestFlush(reader string, urgency urgency, awaitsCycle bool) {
+	batch, pacer := &proposer.batch, proposer.pacer
+	interval := deferredInterval
+	if urgency == urgent || !pacer.isBusy.Load() {
+		interval, batch.delivery.IsUrgent = batchInterval, true
+		if reader != "" && !slices.Contains(batch.delivery.Readers, reader) {
+			batch.delivery.Readers = append(batch.delivery.Readers, reader)
+		}
+	}
+	if batch.byteCount >= fullBatchBytes || urgency == urgent && !awaitsCycle && pacer.requestUrgentFlush() {
 		proposer.flushLocked()
+	} else if !batch.isScheduled {
+		batch.isScheduled = true
+		pacer.scheduleFlush(interval)
 	}
 }
 
 func (proposer *proposer) flush() {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
-	if len(proposer.batch.records) > 0 {
+	if proposer.batch.isScheduled {
 		proposer.flushLocked()
 	}
 }
@@ -152,7 +171,8 @@ func (proposer *proposer) flushLocked() {
 	}
 	proposer.unapplied = append(proposer.unapplied, proposal{sequence: proposer.lastSequence, clock: clock, byteCount: flushed.byteCount, applied: flushed.applied})
 	proposer.unappliedByteCount += flushed.byteCount
-	proposer.propose(data, flushed.notify)
+	proposer.isFull.Store(proposer.unappliedByteCount > maxUnappliedBytes)
+	proposer.propose(data, flushed.delivery)
 }
 
 // readClock returns the shard clock (see request.Entry).
@@ -171,10 +191,12 @@ func (proposer *proposer) markApplied(sequence uint64) {
 		oldest := proposer.unapplied[0]
 		proposer.unapplied = proposer.unapplied[1:]
 		proposer.unappliedByteCount -= oldest.byteCount
+		proposer.leaseEndClock.Store(oldest.clock + leaseDuration.Microseconds())
 		if oldest.applied != nil {
 			close(oldest.applied)
 		}
 	}
+	proposer.isFull.Store(proposer.unappliedByteCount > maxUnappliedBytes)
 }
 
 // isBacklogged reports whether replication is too far behind for new requests. A slow
@@ -182,7 +204,7 @@ func (proposer *proposer) markApplied(sequence uint64) {
 func (proposer *proposer) isBacklogged() bool {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
-	return proposer.unappliedByteCount > maxUnappliedBytes ||
+	return proposer.isFull.Load() ||
 		proposer.unappliedByteCount > backlogBytes && len(proposer.unapplied) > backlogProposalCount &&
 			proposer.measureSince(proposer.unapplied[backlogProposalCount].clock) > backlogAge
 }

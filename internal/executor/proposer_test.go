@@ -1,25 +1,30 @@
 package executor
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/request"
+	"lengthwise/internal/testing/testutil"
 )
 
 // recordingProposer is a proposer whose proposals are decoded and kept.
 type recordingProposer struct {
 	*proposer
-	entries []*request.Entry
+	entries    []*request.Entry
+	deliveries []replication.Delivery
 }
 
 func newRecordingProposer(t *testing.T) *recordingProposer {
 	recorder := &recordingProposer{proposer: &proposer{clockOrigin: time.Now()}}
 	recorder.pacer = newPacer(recorder.flush)
-	recorder.pacer.setLeaderCount(20)
-	recorder.propose = func(data []byte, _ []string) {
+	recorder.pacer.updateLoad(20)
+	recorder.propose = func(data []byte, delivery replication.Delivery) {
+		recorder.deliveries = append(recorder.deliveries, delivery)
 		entry := &request.Entry{}
 		if err := entry.UnmarshalVT(data); err != nil {
 			t.Error(err)
@@ -60,7 +65,7 @@ func TestIdleProposerAddsNoDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := newRecordingProposer(t)
 		for count := 1; count <= 3; count++ {
-			recorder.addFragment(request.Fragment{Serial: 1}, "", false)
+			recorder.addFragment(request.Fragment{Serial: 1}, "", deferred)
 			if actual := len(recorder.listEntries()); actual != count {
 				t.Fatalf("expected %d proposals without delay, actual %d", count, actual)
 			}
@@ -75,9 +80,9 @@ func TestProposalRateIsBoundedAndOrderIsKept(t *testing.T) {
 		var expected []uint64
 		for serial := range uint64(10_000) {
 			if expected = append(expected, serial); serial%7 == 0 {
-				recorder.addRecord(newStopRecord(serial), "")
+				recorder.addRecord(newStopRecord(serial), "", urgent)
 			} else {
-				recorder.addFragment(request.Fragment{Serial: serial}, "", serial%3 == 0)
+				recorder.addFragment(request.Fragment{Serial: serial}, "", []urgency{urgent, deferred, deferred}[serial%3])
 			}
 			time.Sleep(100 * time.Microsecond)
 		}
@@ -94,7 +99,7 @@ func TestProposalRateIsBoundedAndOrderIsKept(t *testing.T) {
 func TestWaiterIsReleasedOnlyByItsOwnProposal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := newRecordingProposer(t)
-		first, second := recorder.addRecord(newStopRecord(1), ""), recorder.addRecord(newStopRecord(2), "")
+		first, second := recorder.addRecord(newStopRecord(1), "", urgent), recorder.addRecord(newStopRecord(2), "", urgent)
 		recorder.markApplied(1)
 		<-first
 		select {
@@ -125,7 +130,7 @@ func TestOnlySlowCommitsUnderLoadAreABacklog(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			recorder := newRecordingProposer(t)
 			for range testCase.commitDelay / batchInterval {
-				recorder.addFragment(request.Fragment{Events: make([]byte, testCase.fragmentBytes)}, "", false)
+				recorder.addFragment(request.Fragment{Events: make([]byte, testCase.fragmentBytes)}, "", deferred)
 				time.Sleep(batchInterval)
 			}
 			proposalCount := len(recorder.listEntries())
@@ -151,4 +156,51 @@ func TestClosedReaderIsReportedOnce(t *testing.T) {
 	if reports := readers.collectReports(); len(reports) != 1 || reports[2] == nil {
 		t.Errorf("expected a report for shard 2 only, actual %v", reports)
 	}
+}
+
+func TestBusyReplicaDefersAllButUrgentRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := newRecordingProposer(t)
+		recorder.pacer.flushAfter(func() { recorder.addFragment(request.Fragment{Serial: 1}, "gw1", deferred) })
+		recorder.addRecord(newStopRecord(2), "gw1", deferred)
+		time.Sleep(batchInterval)
+		testutil.ExpectEqual(t, "proposals before an urgent record", 1, len(recorder.listEntries()))
+		recorder.addFragment(request.Fragment{Serial: 3}, "gw2", urgent)
+		testutil.ExpectEqual(t, "proposals after it", 2, len(recorder.listEntries()))
+		testutil.ExpectEqual(t, "deliveries", "[{false []} {true [gw2]}]", fmt.Sprint(recorder.deliveries))
+
+		recorder.addRecord(newStopRecord(4), "gw1", deferred)
+		time.Sleep(deferredInterval)
+		testutil.ExpectEqual(t, "proposals without a further cycle", 3, len(recorder.listEntries()))
+	})
+}
+
+func TestUncommittedOutputSuspendsReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := newRecordingProposer(t)
+		recorder.propose = func([]byte, replication.Delivery) {}
+		const fragmentBytes = 64 << 10
+		byteCount := 0
+		for ; !recorder.isFull.Load() && byteCount < 8*maxUnappliedBytes; byteCount += fragmentBytes {
+			recorder.addFragment(request.Fragment{Events: make([]byte, fragmentBytes)}, "", deferred)
+		}
+		if byteCount > maxUnappliedBytes+fullBatchBytes {
+			t.Errorf("bytes read without a commit: expected at most %d, actual %d", maxUnappliedBytes+fullBatchBytes, byteCount)
+		}
+		recorder.markApplied(1)
+		testutil.ExpectEqual(t, "isFull after a commit", false, recorder.isFull.Load())
+	})
+}
+
+func TestLeaseCountsFromTheProposal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := newRecordingProposer(t)
+		recorder.addRecord(newStopRecord(1), "", urgent)
+		time.Sleep(leaseDuration / 2)
+		testutil.ExpectEqual(t, "lease before the commit", false, recorder.holdsLease())
+		recorder.markApplied(1)
+		testutil.ExpectEqual(t, "lease after the commit", true, recorder.holdsLease())
+		time.Sleep(leaseDuration / 2)
+		testutil.ExpectEqual(t, "lease after leaseDuration", false, recorder.holdsLease())
+	})
 }

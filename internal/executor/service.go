@@ -3,7 +3,8 @@
 // admits each request, obtains slots from the cells, runs the attempts and
 // proposes their records.
 //
-// Nothing is dispatched or delivered before its record is committed.
+// Nothing is delivered before its record is committed, and only a leader with a
+// lease dispatches a request before then.
 // Preemption, server failure and leader change share one path: close the
 // attempt, wait for a slot, and continue from the committed output.
 package executor
@@ -79,6 +80,7 @@ type Service struct {
 	workers sync.WaitGroup
 
 	isDraining atomic.Bool
+	failures   chan error
 }
 
 // New registers the service's handlers on options.Transport and starts its monitor.
@@ -86,10 +88,11 @@ func New(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	shards := options.Store.GetShards()
 	service := &Service{
-		options: options,
-		name:    options.Transport.GetName(),
-		shards:  shards,
-		leaders: make([]atomic.Pointer[leader], len(shards)),
+		options:  options,
+		name:     options.Transport.GetName(),
+		shards:   shards,
+		failures: make(chan error, 1),
+		leaders:  make([]atomic.Pointer[leader], len(shards)),
 	}
 	service.readers.counts = map[request.ID]int{}
 	service.disks.reportTimes = map[string]time.Time{}
@@ -106,6 +109,16 @@ func New(options Options) *Service {
 	service.stop = stop
 	service.workers.Go(func() { service.runMonitor(ctx) })
 	return service
+}
+
+// Failed delivers an error after which the replica must stop, so that another leads its shards.
+func (service *Service) Failed() <-chan error { return service.failures }
+
+func (service *Service) reportFailure(err error) {
+	select {
+	case service.failures <- err:
+	default:
+	}
 }
 
 // OnLeadershipAcquired implements replication.LeadershipObserver.
@@ -191,7 +204,7 @@ func (service *Service) runMonitor(ctx context.Context) {
 			service.abortStaleStreams()
 			service.advanceIdleClocks()
 			service.exchangeDiskReports()
-			service.pacer.setLeaderCount(min(len(service.options.Node.GetMembers()), len(service.shards)))
+			service.pacer.updateLoad(min(len(service.options.Node.GetMembers()), len(service.shards)))
 		case <-reportTicker.C:
 			service.exchangeReaderReports()
 		case <-ctx.Done():

@@ -71,6 +71,8 @@ func runReplica(ctx context.Context, options Options, directory dataDirectory) e
 		return fmt.Errorf("serve HTTP: %w", err)
 	case err := <-replica.node.Failed():
 		return errors.Join(err, replica.store.Err())
+	case err := <-replica.executor.Failed():
+		return errors.Join(err, replica.store.Err())
 	case <-replica.store.Failed():
 		return replica.store.Err()
 	}
