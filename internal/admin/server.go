@@ -23,6 +23,7 @@ import (
 	"lengthwise/internal/engine"
 	"lengthwise/internal/executor"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/cellservice"
 	"lengthwise/internal/telemetry"
 )
 
@@ -48,7 +49,7 @@ type Options struct {
 	Transport *transport.Transport
 	Node      *replication.Node
 	Store     *store.Store
-	Cells     *cell.Service
+	Cells     *cellservice.Service
 	Executor  *executor.Service
 	ClientAPI *api.Server
 	Recorder  *telemetry.Recorder

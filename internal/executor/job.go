@@ -10,8 +10,10 @@ import (
 
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/cellservice"
 )
 
 // restartGracePeriod extends max_wait for a request whose attempt ended before the first token.
@@ -29,7 +31,7 @@ type job struct {
 	caller string
 	// pool and ticket are nil for an inherited request whose model was removed.
 	pool   *Pool
-	ticket *cell.Ticket
+	ticket *cellservice.SlotReservation
 	// reader is the replica that received the request, or empty for an inherited one.
 	reader            string
 	acceptance        acceptance
@@ -51,6 +53,7 @@ type job struct {
 	// attemptError explains why the last attempt ended.
 	attemptError    error
 	relocationCount int
+	stallHistory    stall.History
 	// promptTokenCount is the first count that a server reported in this term, or 0.
 	promptTokenCount uint32
 
@@ -82,8 +85,8 @@ func (leader *leader) newJob(view request.View, pool *Pool, reader string) *job 
 }
 
 // describe returns the job as a cell schedules it.
-func (job *job) describe(view request.View) cell.Job {
-	description := cell.Job{
+func (job *job) describe(view request.View) cellservice.Job {
+	description := cellservice.Job{
 		ID:                  job.id,
 		Spec:                view.Spec,
 		Continuable:         job.isContinuable(),
@@ -209,7 +212,7 @@ func (job *job) commitStop(reason request.StopReason, isUnserved bool) error {
 // finish frees the slot and commits the terminal result.
 func (job *job) finish(result *request.Result, releaseReason request.StopReason) error {
 	if job.ticket != nil {
-		job.ticket.Release(releaseReason)
+		job.ticket.Release(cell.ConvertStopReason(releaseReason))
 	}
 	if err := job.waitForAcceptance(); err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/request"
-	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/cellservice"
 )
 
 var errLeadershipLost = errors.New("shard leadership lost")
@@ -25,7 +25,7 @@ type leader struct {
 	electionTime time.Time
 	state        *store.Shard
 	proposer     *proposer
-	session      *cell.Session
+	session      *cellservice.Session
 	// ctx ends with the term.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

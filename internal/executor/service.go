@@ -24,7 +24,7 @@ import (
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
-	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/cellservice"
 )
 
 const (
@@ -52,7 +52,7 @@ type Pool struct {
 type Options struct {
 	Node      *replication.Node
 	Store     *store.Store
-	Cells     *cell.Service
+	Cells     *cellservice.Service
 	Transport *transport.Transport
 	// Descriptors is charged one descriptor per running attempt.
 	Descriptors *descriptor.Budget

@@ -17,7 +17,7 @@ import (
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
-	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/cellservice"
 	"lengthwise/internal/telemetry"
 )
 
@@ -36,7 +36,7 @@ type replica struct {
 	transport *transport.Transport
 	store     *store.Store
 	node      *replication.Node
-	cells     *cell.Service
+	cells     *cellservice.Service
 	executor  *executor.Service
 	clientAPI *api.Server
 
@@ -181,7 +181,7 @@ func (replica *replica) startReplication() (err error) {
 	if replica.node, err = replication.Open(replica.buildReplicationOptions()); err != nil {
 		return err
 	}
-	replica.cells = cell.New(cell.Options{
+	replica.cells = cellservice.New(cellservice.Options{
 		Name:          replica.addresses.Name,
 		Transport:     replica.transport,
 		ShardCount:    replica.config.ShardCount,

@@ -8,27 +8,25 @@ func insertBefore(path, anchor, code string) patch { return patch{path, anchor, 
 
 // idBeforeCommit makes a shard leader apply and confirm an acceptance when it proposes it.
 var idBeforeCommit = []patch{
-	insertBefore("internal/executor/job.go", `if err := job.commit(&request.Record{Operation: &request.Record_Accept{`, `
-		record := &request.Record{Operation: &request.Record_Accept{Accept: accept}}
-		job.leader.state.ApplyUncommitted(record, func() { job.leader.proposer.addRecord(record, job.reader) })
-		onAccepted()
-		onAccepted = func() {}`),
+	{"internal/executor/acceptance.go", `job.leader.waitFor(job.leader.ctx, job.leader.proposer.addRecord(record, job.reader, urgency))`,
+		`job.leader.state.ApplyUncommitted(record, func() { job.leader.proposer.addRecord(record, job.reader, urgency) })`},
 	{path: "internal/cluster/store/mutant.go", replacement: `package store
 		import ("sync"; "time"; "lengthwise/internal/request")
 		var proposalOrder sync.Mutex
-		func (shard *Shard) ApplyUncommitted(record *request.Record, propose func()) {
+		func (shard *Shard) ApplyUncommitted(record *request.Record, propose func()) error {
 			proposalOrder.Lock()
 			defer proposalOrder.Unlock()
 			shard.mutex.Lock()
 			shard.applyRecord(&request.Entry{WallTime: time.Now().UnixMicro(), Clock: shard.clock}, record)
 			shard.mutex.Unlock()
 			propose()
+			return nil
 		}`},
 }
 
 // tokenBeforeCommit makes a shard leader show its own clients each token when it proposes it.
 var tokenBeforeCommit = []patch{
-	insertBefore("internal/executor/attempt.go", `job.leader.proposer.addFragment(`, `sink.publishUncommitted(events)`),
+	insertBefore("internal/executor/attempt.go", `job.proposeFragment(`, `sink.publishUncommitted(events)`),
 	{"internal/executor/readers.go", `*clientSubscription) Read(`, `*clientSubscription) readCommitted(`},
 	{path: "internal/executor/mutant.go", replacement: `package executor
 		import ("slices"; "sync"; "lengthwise/internal/request")

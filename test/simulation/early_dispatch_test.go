@@ -26,13 +26,11 @@ func (c *cluster) listEarlyAttempts() (attempts []simserver.AttemptRecord) {
 		s.killProcess()
 	}
 	time.Sleep(time.Second)
-	records, err := simserver.ReadAttemptLog(bytes.NewReader(c.attemptBuffer.Bytes()))
-	c.requireNoError(err)
-	for _, record := range records {
-		if record.Nonce == earlyNonce {
+	c.requireNoError(simserver.ReadAttemptLog(bytes.NewReader(c.attemptBuffer.Bytes()), func(record simserver.AttemptRecord) {
+		if record.Nonce == earlyNonce && record.Phase == simserver.PhaseStart {
 			attempts = append(attempts, record)
 		}
-	}
+	}))
 	return attempts
 }
 
