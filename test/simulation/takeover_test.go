@@ -3,7 +3,6 @@ package simulation
 import (
 	"net/http"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -24,20 +23,11 @@ func TestNewLeaderSurvivesOneStateReadError(t *testing.T) {
 		c.useEntryReplica(follower)
 		id := c.submitAndDisconnect("a", 1000, "a")
 		time.Sleep(12 * time.Second) // Two checkpoints evict the request on the followers.
-		for _, r := range c.replicas {
-			r.process.disk.failsNextTableRead.Store(true)
-		}
+		successor := c.replicas[slices.IndexFunc(c.replicas, func(r *replica) bool { return r.Name == "gw1" })]
+		successor.process.disk.failsNextTableRead.Store(true)
 		leader.killProcess(newRandom(1))
 		time.Sleep(time.Minute)
-		failedReadCount := 0
-		for _, r := range c.replicas {
-			if !r.process.disk.failsNextTableRead.Swap(false) {
-				failedReadCount++
-			}
-		}
-		if failedReadCount == 0 {
-			t.Errorf("expected a read that fails with %v, actual none", syscall.EIO)
-		}
+		testutil.ExpectEqual(t, "read error is still pending", false, successor.process.disk.failsNextTableRead.Load())
 		c.expectState(id, `["completed",2]`)
 		c.requireStatus(follower.buildShortRequest(), http.StatusOK)
 	})
