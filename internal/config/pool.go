@@ -1,15 +1,30 @@
 package config
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Pool is the set of generation servers of one model.
 type Pool struct {
 	Model string `yaml:"model"`
 	// Slots is the number of concurrent generations of each server that does not set its own.
 	Slots int `yaml:"slots,omitempty"`
+	// Engine is auto, vllm, sglang, llamacpp or generic.
+	Engine string `yaml:"engine,omitempty"`
 	// Continuation is auto, prefill or none.
-	Continuation string   `yaml:"continuation,omitempty"`
-	Servers      []Server `yaml:"servers,omitempty"`
+	Continuation string `yaml:"continuation,omitempty"`
+	// ReasoningContinuation is auto, field, markers or none. If it is empty, it is auto with continuation: auto, and otherwise none.
+	ReasoningContinuation string `yaml:"reasoning_continuation,omitempty"`
+	// ReasoningMarkers is empty, or the texts that open and close the model's reasoning.
+	ReasoningMarkers []string `yaml:"reasoning_markers,omitempty"`
+	// StreamToolCalls relays tool calls as they are generated, so that their replies cannot be continued.
+	StreamToolCalls bool `yaml:"stream_tool_calls,omitempty"`
+	// StreamInterval is the number of tokens per chunk that long replies request from the server.
+	StreamInterval int `yaml:"stream_interval,omitempty"`
+	// NativePriority lets SGLang pause long replies that the gateway cannot preempt.
+	NativePriority bool     `yaml:"native_priority,omitempty"`
+	Servers        []Server `yaml:"servers,omitempty"`
 	// ServersFile names a file that lists more servers. See DiscoverServers.
 	ServersFile string `yaml:"servers_file,omitempty"`
 	// ServersDNS is a URL whose host name resolves to more servers. See DiscoverServers.
@@ -29,4 +44,23 @@ type Pool struct {
 type Server struct {
 	URL   string `yaml:"url"`
 	Slots int    `yaml:"slots,omitempty"`
+}
+
+// maxStreamInterval keeps the gap between chunks within seconds.
+const maxStreamInterval = 64
+
+// validateEngineKeys checks the keys that select how the pool's servers are addressed.
+func (d *document) validateEngineKeys(key string, pool *Pool) {
+	pool.Engine, pool.Continuation = cmp.Or(pool.Engine, "auto"), cmp.Or(pool.Continuation, "auto")
+	d.normalizeChoice(key+".engine", &pool.Engine, "auto", "vllm", "sglang", "llamacpp", "generic")
+	d.normalizeChoice(key+".continuation", &pool.Continuation, "auto", "prefill", "none")
+	if pool.ReasoningContinuation != "" {
+		d.normalizeChoice(key+".reasoning_continuation", &pool.ReasoningContinuation, "auto", "field", "markers", "none")
+	}
+	if markers := pool.ReasoningMarkers; len(markers) > 0 && (len(markers) != 2 || markers[1] == "") {
+		d.reportError(key+".reasoning_markers", `expected an opening and a closing marker, such as ["<think>", "</think>"], found %q`, markers)
+	}
+	if pool.StreamInterval > maxStreamInterval {
+		d.reportError(key+".stream_interval", "expected 1 to %d tokens, found %d", maxStreamInterval, pool.StreamInterval)
+	}
 }

@@ -107,8 +107,7 @@ func (d *document) validateKeyPair(key, certFile, keyFile string) {
 }
 
 func (d *document) validatePool(key string, pool *Pool) {
-	pool.Continuation = cmp.Or(pool.Continuation, "auto")
-	d.normalizeChoice(key+".continuation", &pool.Continuation, "auto", "prefill", "none")
+	d.validateEngineKeys(key, pool)
 	d.validateKeyPair(key+".tls", pool.TLS.CertFile, pool.TLS.KeyFile)
 	d.validateScheduler(key+".scheduler", &pool.Scheduler)
 	if pool.APIKeyEnv != "" && !variableNamePattern.MatchString(pool.APIKeyEnv) {

@@ -6,6 +6,9 @@
 // A request.TextEvent is reply text of choice 0: choices[0].delta.content for
 // chat, choices[0].text for legacy completions. It is valid UTF-8.
 //
+// A request.ReasoningContentEvent or ReasoningEvent is reasoning text of choice 0, from
+// the delta field that GetReasoningField names. Reasoning can also be part of a ChunkEvent.
+//
 // A request.ChunkEvent is the server's chunk without id, object, created, model
 // and usage. It is one line of JSON that starts with `{"choices":[`, so a
 // renderer writes its own envelope and a comma, and then data[1:]. Every choice
@@ -28,6 +31,7 @@
 package openai
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -35,27 +39,48 @@ import (
 	"lengthwise/internal/request"
 )
 
-// ExtractText returns the reply text of choice 0, from both kinds of event.
-func ExtractText(output request.Output) string {
-	var text strings.Builder
-	text.Grow(len(output))
-	for event := range output.Events() {
-		if event.Kind == request.TextEvent {
-			text.Write(event.Data)
-			continue
-		}
-		for _, choice := range gjson.GetBytes(event.Data, "choices").ForEach {
-			if choice.Get("index").Int() == 0 {
-				text.WriteString(getChoiceText(choice))
-			}
-		}
+// GetReasoningField returns the delta field of a reasoning event, or "" for another kind.
+func GetReasoningField(kind request.EventKind) string {
+	switch kind {
+	case request.ReasoningContentEvent:
+		return "reasoning_content"
+	case request.ReasoningEvent:
+		return "reasoning"
+	default:
+		return ""
 	}
-	return text.String()
 }
 
-func getChoiceText(choice gjson.Result) string {
-	if delta := choice.Get("delta"); delta.Exists() {
-		return delta.Get("content").Str
+// AppendReasoningChunk appends the data of the ChunkEvent that is equivalent to a reasoning event.
+func AppendReasoningChunk(buffer []byte, event request.Event) []byte {
+	buffer = append(append(buffer, `{"choices":[{"index":0,"delta":{"`...), GetReasoningField(event.Kind)...)
+	buffer = gjson.AppendJSONString(append(buffer, `":`...), string(event.Data))
+	return append(buffer, `},"finish_reason":null}]}`...)
+}
+
+// ExtractText returns the reply text of choice 0.
+func ExtractText(output request.Output) string {
+	text, _ := ExtractChannels(output)
+	return text
+}
+
+// ExtractChannels returns the reply text and the reasoning of choice 0, from every kind of event.
+func ExtractChannels(output request.Output) (text, reasoning string) {
+	var textBuilder, reasoningBuilder strings.Builder
+	for event := range output.Events() {
+		switch event.Kind {
+		case request.TextEvent:
+			textBuilder.Write(event.Data)
+		case request.ChunkEvent:
+			for _, choice := range gjson.GetBytes(event.Data, "choices").ForEach {
+				if delta := choice.Get("delta"); choice.Get("index").Int() == 0 {
+					textBuilder.WriteString(cmp.Or(delta.Get("content").Str, choice.Get("text").Str))
+					reasoningBuilder.WriteString(cmp.Or(delta.Get("reasoning_content").Str, delta.Get("reasoning").Str))
+				}
+			}
+		default:
+			reasoningBuilder.Write(event.Data)
+		}
 	}
-	return choice.Get("text").Str
+	return textBuilder.String(), reasoningBuilder.String()
 }
