@@ -1,0 +1,130 @@
+// Package health checks generation servers and reads the size and use of their KV caches.
+package health
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"lengthwise/internal/base/descriptor"
+)
+
+const (
+	// connectionTimeout ends a dial that its request has abandoned, and an idle connection. Engines close one after 5 s too.
+	connectionTimeout = 5 * time.Second
+	maxBodyBytes      = 4 << 20
+)
+
+var (
+	// ErrUnreachable marks a check that got no connection, although none was refused.
+	ErrUnreachable = errors.New("no connection")
+	// ErrUnanswered marks a check that got a connection but no answer in time.
+	ErrUnanswered = errors.New("no answer")
+)
+
+// Options configures a Checker. Zero values select the defaults.
+type Options struct {
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// TLS configures connections to https servers.
+	TLS *tls.Config
+	// GetAPIKey returns the bearer token, or "".
+	GetAPIKey func() string
+	// MaxIdleCount bounds the idle connections to all servers.
+	MaxIdleCount int
+}
+
+// Checker is safe for concurrent use. Each method takes a server's base URL and returns when ctx ends, or earlier.
+type Checker struct {
+	transport *http.Transport
+	getAPIKey func() string
+}
+
+// NewChecker returns a Checker, which the caller must close.
+func NewChecker(options Options) *Checker {
+	dial := options.Dial
+	if dial == nil {
+		dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	if options.GetAPIKey == nil {
+		options.GetAPIKey = func() string { return "" }
+	}
+	return &Checker{getAPIKey: options.GetAPIKey, transport: &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, connectionTimeout)
+			defer cancel()
+			return dial(ctx, network, address)
+		},
+		TLSClientConfig: options.TLS.Clone(), TLSHandshakeTimeout: connectionTimeout,
+		MaxIdleConns: options.MaxIdleCount, MaxIdleConnsPerHost: 1, IdleConnTimeout: connectionTimeout,
+	}}
+}
+
+// Close closes the idle connections.
+func (checker *Checker) Close() { checker.transport.CloseIdleConnections() }
+
+// CheckHealth returns nil if GET /health answers with status 200. source is that of the server's last Load, if any.
+// SGLang answers /health only between two steps of its scheduler, so it is asked for /ready if it has that.
+func (checker *Checker) CheckHealth(ctx context.Context, server string, source LoadSource) error {
+	path := "/health"
+	if source == sourceSGLang {
+		path = "/ready"
+	}
+	status, _, err := checker.fetchPath(ctx, server, path)
+	switch {
+	case descriptor.IsExhaustionError(err):
+		return nil // The failure is local, so it must not eject the server.
+	case err != nil:
+		return err
+	case status == http.StatusNotFound && source == sourceSGLang:
+		return checker.CheckHealth(ctx, server, "")
+	case status != http.StatusOK:
+		return fmt.Errorf("GET %s%s: status %d, expected 200", server, path, status)
+	default:
+		return nil
+	}
+}
+
+// IsReachable reports whether the server answers, with any status, a request that does not involve its model.
+func (checker *Checker) IsReachable(ctx context.Context, server string) bool {
+	_, _, err := checker.fetchPath(ctx, server, "/v1/models")
+	return err == nil || descriptor.IsExhaustionError(err)
+}
+
+// fetchPath follows no redirect, and truncates the body at maxBodyBytes.
+func (checker *Checker) fetchPath(ctx context.Context, server, path string) (status int, body []byte, err error) {
+	var isConnected atomic.Bool
+	trace := &httptrace.ClientTrace{
+		GetConn: func(string) { isConnected.Store(false) }, GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) },
+	}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodGet, server+path, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	if key := strings.TrimSpace(checker.getAPIKey()); key != "" {
+		request.Header.Set("Authorization", "Bearer "+key)
+	}
+	response, err := checker.transport.RoundTrip(request)
+	if err == nil {
+		defer response.Body.Close()
+		status = response.StatusCode
+		body, err = io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
+	}
+	switch {
+	case err == nil:
+		return status, body, nil
+	case !isConnected.Load() && !errors.Is(err, syscall.ECONNREFUSED):
+		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
+	case isConnected.Load() && ctx.Err() != nil:
+		err = fmt.Errorf("%w: %w", ErrUnanswered, err)
+	}
+	return 0, nil, fmt.Errorf("GET %s%s: %w", server, path, err)
+}
