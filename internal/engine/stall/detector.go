@@ -45,7 +45,7 @@ type Detector struct {
 	stallCount uint64
 }
 
-// serverRecord holds the evidence about a server. It exists while the server has a stream.
+// serverRecord holds the evidence about a server. It exists while the server has a stream or a releaseWait.
 type serverRecord struct {
 	streamCount int
 	// idleDuration is the time since any of the server's streams progressed, or since the record's creation.
@@ -54,7 +54,9 @@ type serverRecord struct {
 	hasStalledStream bool
 	// largestPromptTokenCount is the size of the largest prompt that the server is prefilling.
 	largestPromptTokenCount int
-	isCheckRunning          bool
+	// releaseWait is the time for which a new request may still queue in the engine, behind the slot of a disconnected stream.
+	releaseWait    time.Duration
+	isCheckRunning bool
 }
 
 // NewDetector returns a Detector. It detects nothing until Run is called.
@@ -81,22 +83,24 @@ func (detector *Detector) AddStream(attempt Attempt) *Stream {
 		detector.servers[attempt.Server] = stream.server
 	}
 	stream.server.streamCount++
+	stream.releaseWait = stream.server.releaseWait
 	detector.streams[stream] = struct{}{}
 	return stream
 }
 
 func (detector *Detector) removeStream(stream *Stream) {
 	delete(detector.streams, stream)
-	if stream.server.streamCount--; stream.server.streamCount == 0 {
-		delete(detector.servers, stream.attempt.Server)
-	}
+	stream.server.streamCount--
 }
 
 // checkStreams advances the Detector by one tick.
 func (detector *Detector) checkStreams(ctx context.Context) {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
-	for _, server := range detector.servers {
+	for name, server := range detector.servers {
+		if server.releaseWait = max(0, server.releaseWait-tickInterval); server.releaseWait == 0 && server.streamCount == 0 {
+			delete(detector.servers, name)
+		}
 		server.idleDuration += tickInterval
 		server.largestPromptTokenCount = 0
 	}

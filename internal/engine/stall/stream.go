@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"lengthwise/internal/scheduling/latency"
 )
 
 var (
@@ -70,6 +72,8 @@ type Stream struct {
 	observedTokenCount int64
 	// idleDuration is the time since the last token, or since the start.
 	idleDuration time.Duration
+	// releaseWait is the server's releaseWait at the start.
+	releaseWait time.Duration
 	// evidenceCount is the last value of Evidence.GetServerProgressCount.
 	evidenceCount uint64
 }
@@ -81,7 +85,8 @@ func (stream *Stream) SetTokenCount(tokenCount int) { stream.tokenCount.Store(in
 func (stream *Stream) Pin() { stream.isPinned.Store(true) }
 
 // Close ends the stream's supervision. Attempt.Abort is not called afterwards.
-func (stream *Stream) Close() {
+// isDisconnect is set if the gateway closed the connection before the reply's end.
+func (stream *Stream) Close(isDisconnect bool) {
 	detector := stream.detector
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
@@ -93,6 +98,9 @@ func (stream *Stream) Close() {
 		if stream.isPrefilling() { // The reply ended within one tick.
 			detector.observeStream(stream)
 		}
+	}
+	if isDisconnect && stream.idleDuration < evidenceDelay && !stream.isPrefilling() {
+		stream.server.releaseWait = latency.MaxReleaseTime
 	}
 	detector.removeStream(stream)
 }

@@ -57,7 +57,8 @@ func (detector *Detector) computeTimeout(stream *Stream) time.Duration {
 	case isSuspected:
 		expected = prefill.Mean
 	default:
-		expected, floor = prefill.Upper, time.Duration(attempt.PromptTokenCount)*cacheMissPerToken
+		expected = prefill.Upper
+		floor = max(time.Duration(attempt.PromptTokenCount)*cacheMissPerToken, stream.releaseWait+prefill.Upper)
 	}
 	timeout := applyBackoff(max(minTimeout, expected+min(expected, minTimeout), floor), level)
 	if stream.isIrreversible() || stream.isStartingOnOnlyServer() || !model.HasPrefillSample() {
