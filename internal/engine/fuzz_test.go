@@ -7,6 +7,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
@@ -28,7 +29,7 @@ func TestPlainTextPathDoesNotAllocate(t *testing.T) {
 		}
 		sink := &countingSink{}
 		body := requestBody{stops: []string{"END"}}
-		stream := newStream(newTestPool(t, Options{}), newChatRequest(t, "").Attempt, body, true, &streamProgress{}, sink)
+		stream := newStream(newTestPool(t, Options{}), newChatRequest(t, "").Attempt, body, true, new(stall.Stream), sink)
 		allocationCount := testing.AllocsPerRun(runCount, func() {
 			if stream.Consume(fragments[0]) != nil || stream.Flush() != nil {
 				t.Fatalf("%s: cannot relay %s", engine, fragments[0])

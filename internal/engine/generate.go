@@ -14,6 +14,7 @@ import (
 
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/engine/httpstream"
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -28,17 +29,13 @@ type Attempt struct {
 	// Output holds the committed events of earlier attempts, and TokenCount their tokens.
 	Output     request.Output
 	TokenCount int
-	// FailureCount is the number of earlier attempts that ended with SERVER_FAILED.
-	// It extends the timeouts, so that a slow request does not exhaust its attempts.
-	FailureCount int
-	// RecoveredFailureCount is the number of those after which the request produced output again.
-	RecoveredFailureCount int
 	// IsLast is set if a failure would end the request.
 	IsLast bool
 	// RemainingWait is the time left until the start deadline of a request without output.
-	// RelocationCount is the number of earlier attempts that ended with ErrRelocated.
-	RemainingWait   time.Duration
-	RelocationCount int
+	RemainingWait time.Duration
+	// StallHistory is shared by a request's attempts. Evidence is the cell's knowledge of Server. Either may be nil.
+	StallHistory *stall.History
+	Evidence     stall.Evidence
 	// PromptTokenCount is Outcome.PromptTokenCount of an earlier attempt, or 0.
 	PromptTokenCount uint32
 	// IsSinkFull, if set, suspends reading and stall detection while it is true.
@@ -115,33 +112,16 @@ func (pool *Pool) runGuardedAttempt(ctx context.Context, attempt Attempt, sink S
 	return outcome
 }
 
-func (pool *Pool) newStreamProgress(attempt Attempt, abort context.CancelCauseFunc) *streamProgress {
-	progress := &streamProgress{
-		abort:              abort,
-		promptTokenCount:   int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
-		failureCount:       attempt.FailureCount,
-		recentFailureCount: attempt.FailureCount - attempt.RecoveredFailureCount,
-		isLastAttempt:      attempt.IsLast,
-		alternativeCount:   max(0, len(*pool.servers.Load())-1),
-	}
-	if attempt.RelocationCount < min(progress.alternativeCount, maxRelocationCount) {
-		progress.remainingWait = attempt.RemainingWait
-	}
-	if attempt.isProbe() { // Aborting a probe costs nothing, even on the only server.
-		progress.alternativeCount = max(1, progress.alternativeCount)
-	}
-	return progress
-}
-
 func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink) Outcome {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	continuable := attempt.Spec.Continuable && pool.CanContinue()
 	body := buildRequestBody(attempt, continuable, pool.isLlamaCpp.Load())
-	progress := pool.newStreamProgress(attempt, cancel)
-	progress.extendedTimeout.Store(!continuable || body.offersTools || attempt.isProbe())
-	pool.watchdog.addStream(progress)
-	defer pool.watchdog.removeStream(progress)
+	progress := pool.superviseAttempt(&attempt, body.offersTools, cancel)
+	defer func() { progress.Close(parent.Err() != nil) }()
+	if !continuable {
+		progress.Pin()
+	}
 
 	outcome := newStream(pool, attempt, body, continuable, progress, sink).run(ctx, pool.buildHTTPRequest(attempt, body.data))
 	if outcome.Err == nil {
@@ -151,10 +131,10 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink)
 		return Outcome{Reason: request.StopReason_PREEMPTED, PromptTokenCount: outcome.PromptTokenCount}
 	}
 	if descriptor.IsExhaustionError(outcome.Err) { // The failure is local, so it counts against neither server nor request.
-		time.Sleep(watchdogInterval)
+		time.Sleep(maintenanceInterval)
 		return Outcome{Reason: request.StopReason_PREEMPTED, Unreached: true}
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, ErrStalled) {
+	if cause := context.Cause(ctx); errors.Is(cause, stall.ErrStalled) {
 		outcome.Err = cause
 	}
 	outcome.Err = fmt.Errorf("server %s: %w", attempt.Server, outcome.Err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -65,8 +66,9 @@ func newTestPool(t testing.TB, options Options) *Pool {
 // testRequest is a Sink that commits everything, and carries a request's state across attempts.
 type testRequest struct {
 	Attempt
-	pinned      bool
-	appendTimes []time.Time
+	FailureCount int
+	pinned       bool
+	appendTimes  []time.Time
 	// onAppend, if set, runs after each Append and gives its result.
 	onAppend func() bool
 }
@@ -77,7 +79,7 @@ func newRequest(t testing.TB, endpoint request.Endpoint, body string) *testReque
 	if err != nil {
 		t.Fatalf("ParseRequest: %v", err)
 	}
-	return &testRequest{Attempt: Attempt{ID: request.NewID(0, time.Now()), Spec: parsed.BuildSpec("caller")}}
+	return &testRequest{Attempt: Attempt{StallHistory: new(stall.History), ID: request.NewID(0, time.Now()), Spec: parsed.BuildSpec("caller")}}
 }
 
 // newChatRequest takes further top-level fields, each with a leading comma.

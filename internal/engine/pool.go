@@ -23,6 +23,7 @@ import (
 	"lengthwise/internal/base/sse"
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/engine/httpstream"
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
 )
 
@@ -38,6 +39,9 @@ const (
 
 // DefaultMaxOutputBytes is the default of Options.MaxOutputBytes.
 const DefaultMaxOutputBytes = 16 << 20
+
+// maintenanceInterval is the period at which idle connections expire.
+const maintenanceInterval = 100 * time.Millisecond
 
 // Options configures a Pool. Zero values select the defaults.
 type Options struct {
@@ -83,7 +87,7 @@ type Status struct {
 type Pool struct {
 	options   Options
 	client    *httpstream.Client
-	watchdog  *watchdog
+	stalls    *stall.Detector
 	prober    *prober
 	startTime time.Time
 
@@ -104,21 +108,20 @@ func NewPool(options Options) *Pool {
 	options.MaxEventBytes = cmp.Or(options.MaxEventBytes, sse.DefaultMaxEventBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	ctx, stop := context.WithCancel(context.Background())
-	pool := &Pool{options: options, watchdog: newWatchdog(options), startTime: time.Now(), ctx: ctx, stop: stop}
+	pool := &Pool{options: options, startTime: time.Now(), ctx: ctx, stop: stop}
 	pool.client = httpstream.NewClient(httpstream.Options{
 		Dial: options.Dial, TLS: options.TLS, APIKey: options.APIKey, MaxIdleCount: options.MaxIdleCount, RunPollCycle: options.RunPollCycle,
 	})
 	pool.servers.Store(new([]string))
 	probeContext, stopProbe := context.WithCancel(ctx)
 	pool.prober = newProber(pool, stopProbe)
-	pool.goroutines.Go(func() { timing.RunPeriodically(ctx, watchdogInterval, pool.runMaintenance) })
+	pool.stalls = stall.NewDetector(stall.Options{
+		FirstTokenTimeout: options.FirstTokenTimeout, StallTimeout: options.StallTimeout, CheckHealth: pool.CheckHealth,
+	})
+	pool.goroutines.Go(func() { pool.stalls.Run(ctx) })
+	pool.goroutines.Go(func() { timing.RunPeriodically(ctx, maintenanceInterval, pool.client.CloseExpired) })
 	pool.goroutines.Go(func() { pool.prober.runInitialProbe(probeContext) })
 	return pool
-}
-
-func (pool *Pool) runMaintenance() {
-	pool.watchdog.checkStreams()
-	pool.client.CloseExpired()
 }
 
 // SetServers sets the base URLs of the pool's servers. Generate and CheckHealth accept other URLs too.
@@ -162,7 +165,8 @@ func (pool *Pool) CheckHealth(ctx context.Context, server string) error {
 func (pool *Pool) GetStatus() Status {
 	status := Status{Continuation: pool.prober.getMode(), CoalescingInterval: time.Duration(pool.coalescingInterval.Load())}
 	status.Status = pool.client.GetStatus()
-	pool.watchdog.fillStatus(&status)
+	stalls := pool.stalls.GetStatus()
+	status.StreamCount, status.StallCount, status.TokenInterval = stalls.StreamCount, stalls.StallCount, stalls.TokenInterval
 	return status
 }
 

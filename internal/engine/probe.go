@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -22,8 +23,10 @@ const (
 
 	minProbeRetryDelay = 250 * time.Millisecond
 	maxProbeRetryDelay = 30 * time.Second
-	// initialProbeWait is the start deadline of the first probe, so that one hung server delays readiness little.
-	initialProbeWait = 3 * time.Second
+	// initialProbeWait is the first token timeout of the first probe, so that one hung server of several delays readiness little.
+	initialProbeWait = 2 * time.Second
+	// maxProbeWait is that timeout for the following probes, during which the pool still takes no request.
+	maxProbeWait = 10 * time.Second
 	// After maxProbeFailureCount failures, the engine counts as not answering the probe until reprobeInterval has passed.
 	maxProbeFailureCount = 2
 	reprobeInterval      = 5 * time.Minute
@@ -98,9 +101,12 @@ func (prober *prober) runInitialProbe(ctx context.Context) {
 	retryDelay, remainingWait := minProbeRetryDelay, initialProbeWait
 	for serverIndex := 0; ctx.Err() == nil && prober.pool.IsProbing(); {
 		if servers := *prober.pool.servers.Load(); len(servers) > 0 {
+			if len(servers) == 1 {
+				remainingWait = maxProbeWait
+			}
 			outcome := prober.probeServer(ctx, servers[serverIndex%len(servers)], remainingWait)
 			if !outcome.Unreached { // A refused connection costs the server nothing.
-				retryDelay, remainingWait = min(2*retryDelay, maxProbeRetryDelay), 0
+				retryDelay, remainingWait = min(2*retryDelay, maxProbeRetryDelay), maxProbeWait
 			}
 			serverIndex += 1 + rand.N(max(1, len(servers)-1)) // Adjacent servers often fail together.
 		}
@@ -115,7 +121,7 @@ func (prober *prober) runInitialProbe(ctx context.Context) {
 // probeServer sets the mode if the probe concludes. Otherwise it records and returns the reason.
 func (prober *prober) probeServer(ctx context.Context, server string, remainingWait time.Duration) Outcome {
 	outcome := prober.classifyServer(ctx, server, remainingWait)
-	if outcome.Err == nil || outcome.Unreached || errors.Is(outcome.Err, ErrRelocated) {
+	if outcome.Err == nil || outcome.Unreached || remainingWait == initialProbeWait && errors.Is(outcome.Err, stall.ErrStalled) {
 		return outcome
 	}
 	options := &prober.pool.options
@@ -124,7 +130,7 @@ func (prober *prober) probeServer(ctx context.Context, server string, remainingW
 	if !isBusy && prober.failureCount.Add(1) >= maxProbeFailureCount {
 		prober.retryTime.Store(new(time.Now().Add(reprobeInterval)))
 	}
-	if !prober.shouldProbe() || errors.Is(outcome.Err, ErrStalled) || isBusy && prober.busyCount.Add(1) >= maxBusyProbeCount {
+	if !prober.shouldProbe() || errors.Is(outcome.Err, stall.ErrStalled) || isBusy && prober.busyCount.Add(1) >= maxBusyProbeCount {
 		prober.endPending()
 	}
 	return outcome

@@ -10,6 +10,7 @@ import (
 
 	"lengthwise/internal/base/sse"
 	"lengthwise/internal/engine/httpstream"
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -27,7 +28,7 @@ type stream struct {
 	pool     *Pool
 	attempt  Attempt
 	sink     Sink
-	progress *streamProgress
+	progress *stall.Stream
 
 	decoder sse.Decoder
 	parser  chunkParser
@@ -42,7 +43,7 @@ type stream struct {
 	requiresDone bool
 }
 
-func newStream(pool *Pool, attempt Attempt, body requestBody, continuable bool, progress *streamProgress, sink Sink) *stream {
+func newStream(pool *Pool, attempt Attempt, body requestBody, continuable bool, progress *stall.Stream, sink Sink) *stream {
 	return &stream{
 		pool: pool, attempt: attempt, sink: sink, progress: progress,
 		decoder:      sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes},
@@ -96,7 +97,6 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 	}
 	payload, err := stream.parser.parseChunk(event.Data)
 	if err != nil || payload.isEmpty() {
-		stream.progress.hasEvent.Store(true)
 		return err
 	}
 	tokenCount := max(1, stream.parser.reportedTokenCount-stream.tokenCount)
@@ -106,7 +106,7 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 	stream.tokenCount += tokenCount
 	if payload.pinned {
 		stream.pinned = true
-		stream.progress.extendedTimeout.Store(true)
+		stream.progress.Pin()
 	}
 	if stream.buffer.addPayload(payload, tokenCount) {
 		stream.parser.finishReason = "stop"
@@ -117,7 +117,7 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 
 // Flush implements httpstream.Consumer. It passes the released events to the sink.
 func (stream *stream) Flush() error {
-	stream.progress.tokenCount.Store(int64(max(stream.tokenCount, stream.parser.reportedTokenCount)))
+	stream.progress.SetTokenCount(max(stream.tokenCount, stream.parser.reportedTokenCount))
 	events, tokenCount := stream.buffer.getReleased()
 	if len(events) == 0 {
 		return nil

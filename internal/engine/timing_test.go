@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lengthwise/internal/request"
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/testing/memnet"
 	"lengthwise/internal/testing/testutil"
 )
@@ -82,7 +82,7 @@ func startPacedPool(t *testing.T, options Options, warm bool) (*Pool, func(*test
 		server <- pace
 		return state.runAttempt(t, pool, virtualServer)
 	}
-	for index := 0; warm && index < minPrefillSampleCount; index++ {
+	for index := 0; warm && index < 32; index++ {
 		requireSuccess(t, runAtPace(newChatRequest(t, ""), referencePace))
 	}
 	return pool, runAtPace
@@ -99,9 +99,6 @@ func TestStallIsDetectedInTime(t *testing.T) {
 		{name: "hang", warm: true, pace: referencePace.changeInterval(2, time.Hour), limit: 2400 * time.Millisecond},
 		{name: "hang in the pool's first request", pace: referencePace.changeInterval(2, time.Hour), limit: 2400 * time.Millisecond},
 		{name: "hang before the first token", warm: true, pace: pace{tokenCount: 1, prefill: time.Hour}, limit: 2200 * time.Millisecond},
-		{name: "crawl at 1 s a token", warm: true, pace: referencePace.changeInterval(2, time.Second), limit: 3 * time.Second},
-		{name: "crawl at 600 ms a token", warm: true, pace: referencePace.changeInterval(2, 600*time.Millisecond), limit: 4 * time.Second},
-		{name: "hang with tools", fields: `,"tools":[{}]`, warm: true, pace: referencePace.changeInterval(2, time.Hour), limit: 11 * time.Second},
 		{name: "configured stall timeout", options: Options{StallTimeout: time.Second / 2}, pace: referencePace.changeInterval(2, time.Hour), limit: time.Second},
 		{name: "configured first token timeout", options: Options{FirstTokenTimeout: time.Second / 2}, pace: pace{tokenCount: 1, prefill: time.Hour}, limit: time.Second},
 	}
@@ -111,7 +108,7 @@ func TestStallIsDetectedInTime(t *testing.T) {
 				pool, runAtPace := startPacedPool(t, testCase.options, testCase.warm)
 				startTime := time.Now()
 				outcome := runAtPace(newChatRequest(t, testCase.fields), testCase.pace)
-				if elapsed := time.Since(startTime); !errors.Is(outcome.Err, ErrStalled) || elapsed > testCase.limit {
+				if elapsed := time.Since(startTime); !errors.Is(outcome.Err, stall.ErrStalled) || elapsed > testCase.limit {
 					t.Errorf("expected ErrStalled within %s, actual %v after %s", testCase.limit, outcome.Err, elapsed)
 				}
 				t.Logf("after %s: %v", time.Since(startTime), outcome.Err)
@@ -119,57 +116,6 @@ func TestStallIsDetectedInTime(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestSlownessIsNotMistakenForStall(t *testing.T) {
-	testCases := []struct {
-		name, fields     string
-		warm             bool
-		promptTokenCount uint32
-		failureCount     int
-		pace             pace
-	}{
-		{name: "long prefill of a large prompt", warm: true, promptTokenCount: 12000, pace: pace{tokenCount: 3, prefill: 20 * time.Second}},
-		{name: "long prefill in the pool's first request", pace: pace{tokenCount: 3, prefill: 9 * time.Second}},
-		{name: "engine at 3 s a token", pace: pace{tokenCount: 50, prefill: 5 * time.Second, interval: 3 * time.Second}},
-		{name: "batch slows decoding fivefold", warm: true, pace: referencePace.changeInterval(2, 150*time.Millisecond)},
-		{name: "crawl after a failed attempt", warm: true, failureCount: 1, pace: referencePace.changeInterval(2, time.Second)},
-		{name: "crawl that cannot be continued", fields: `,"grammar":"g"`, warm: true, pace: referencePace.changeInterval(40, 5*time.Second)},
-	}
-	for _, testCase := range testCases {
-		t.Run(testCase.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				_, runAtPace := startPacedPool(t, Options{}, testCase.warm)
-				state := newChatRequest(t, testCase.fields)
-				state.Spec.PromptTokenCount, state.FailureCount = testCase.promptTokenCount, testCase.failureCount
-				requireSuccess(t, runAtPace(state, testCase.pace))
-			})
-		})
-	}
-}
-
-func TestRecoveredFailuresDoNotExtendFirstTokenTimeout(t *testing.T) {
-	for recoveredCount, expectedReason := range map[int]request.StopReason{0: request.StopReason_FINISHED, 2: request.StopReason_SERVER_FAILED} {
-		synctest.Test(t, func(t *testing.T) {
-			_, runAtPace := startPacedPool(t, Options{}, true)
-			state := newChatRequest(t, "")
-			state.FailureCount, state.RecoveredFailureCount = 2, recoveredCount
-			testutil.ExpectEqual(t, "reason", expectedReason, runAtPace(state, pace{tokenCount: 3, prefill: 15 * time.Second}).Reason)
-		})
-	}
-}
-
-func TestProcessPauseCountsAsOneTick(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		watchdog := newWatchdog(Options{})
-		progress := &streamProgress{abort: func(err error) { t.Errorf("expected no abort, actual %v", err) }}
-		watchdog.addStream(progress)
-		progress.tokenCount.Store(4)
-		watchdog.checkStreams()
-		time.Sleep(time.Minute)
-		watchdog.checkStreams()
-		testutil.ExpectEqual(t, "silence", watchdogInterval, progress.silence)
-	})
 }
 
 func TestCoalescingDelaysOnlyLongReplies(t *testing.T) {

@@ -39,7 +39,7 @@ func (pool *Pool) StartProbe() { pool.prober.start() }
 // GetVerdict returns false while IsProbing is true. A configured mode has MaxVerdictAge, because it says nothing about the engine.
 func (pool *Pool) GetVerdict() (Verdict, bool) {
 	hasVerdict := !pool.IsProbing()
-	verdict := Verdict{Continuation: pool.prober.getMode(), Age: MaxVerdictAge, Prefill: pool.watchdog.getSmallPrefill()}
+	verdict := Verdict{Continuation: pool.prober.getMode(), Age: MaxVerdictAge, Prefill: pool.stalls.EstimatePrefill(smallPromptTokenCount)}
 	if verdictTime := pool.prober.verdictTime.Load(); verdictTime != nil {
 		verdict.Age = time.Since(*verdictTime)
 	}
@@ -54,7 +54,7 @@ func (pool *Pool) AdoptVerdict(verdict Verdict, replica string) {
 		prober.start()
 	default:
 		prober.stop()
-		pool.watchdog.seedSmallPrefill(verdict.Prefill)
+		pool.stalls.AddPrefillSample(smallPromptTokenCount, verdict.Prefill)
 		prober.verdictTime.CompareAndSwap(nil, new(time.Now().Add(-verdict.Age)))
 		if verdict.Continuation != ContinuationAuto {
 			prober.setMode(verdict.Continuation, "", "verdict of replica "+replica)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
 )
 
@@ -15,9 +16,6 @@ var errPreempted = errors.New("preempted")
 // runAttempt runs the committed open attempt, and commits the result or the attempt's end.
 func (job *job) runAttempt() error {
 	outcome := job.generate()
-	if job.GetTokenCount() > job.view.TokenCount {
-		job.recoveredFailureCount = int(job.view.FailureCount)
-	}
 	job.promptTokenCount = cmp.Or(job.promptTokenCount, outcome.PromptTokenCount)
 	if outcome.Interrupted { // The server frees the slot as late as after a preemption.
 		return job.finish(outcome.Result, request.StopReason_PREEMPTED)
@@ -28,7 +26,7 @@ func (job *job) runAttempt() error {
 	if job.ctx.Err() != nil {
 		return nil
 	}
-	if errors.Is(outcome.Err, engine.ErrUnresponsive) && job.GetTokenCount() == 0 {
+	if errors.Is(outcome.Err, stall.ErrUnresponsive) && job.GetTokenCount() == 0 {
 		return job.finish(&request.Result{Failure: newUnresponsiveFailure(job.view.Spec.Model, outcome.Err)}, outcome.Reason)
 	}
 	job.attemptError = cmp.Or(outcome.Err, errPreempted)
@@ -37,7 +35,7 @@ func (job *job) runAttempt() error {
 	job.mutex.Lock()
 	job.isPreemptRequested = false
 	job.mutex.Unlock()
-	if errors.Is(outcome.Err, engine.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
+	if errors.Is(outcome.Err, stall.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
 		job.relocationCount++
 		return job.commitStop(request.StopReason_SERVER_BUSY, false)
 	}
@@ -64,19 +62,17 @@ func (job *job) generate() engine.Outcome {
 		remainingWait = job.getMaxWait() - job.leader.proposer.measureSince(view.AcceptClock)
 	}
 	return job.pool.Upstream.Generate(ctx, engine.Attempt{
-		ID:                    job.id,
-		Number:                int(view.AttemptCount),
-		Server:                view.GetLastAttempt().Server,
-		Spec:                  view.Spec,
-		Output:                view.Output,
-		TokenCount:            view.TokenCount,
-		FailureCount:          int(view.FailureCount),
-		RecoveredFailureCount: job.recoveredFailureCount,
-		IsLast:                int(view.FailureCount)+1 >= job.pool.MaxAttempts,
-		RemainingWait:         remainingWait,
-		RelocationCount:       job.relocationCount,
-		PromptTokenCount:      job.promptTokenCount,
-		IsSinkFull:            &job.leader.proposer.isFull,
+		ID:               job.id,
+		Number:           int(view.AttemptCount),
+		Server:           view.GetLastAttempt().Server,
+		Spec:             view.Spec,
+		Output:           view.Output,
+		TokenCount:       view.TokenCount,
+		IsLast:           int(view.FailureCount)+1 >= job.pool.MaxAttempts,
+		RemainingWait:    remainingWait,
+		StallHistory:     &job.stallHistory,
+		PromptTokenCount: job.promptTokenCount,
+		IsSinkFull:       &job.leader.proposer.isFull,
 	}, &attemptSink{job: job, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0})
 }
 

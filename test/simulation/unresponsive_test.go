@@ -78,15 +78,20 @@ func TestHungServerOfColdPoolDoesNotCostMaxWait(t *testing.T) {
 }
 
 func TestHungPoolEndsRequestInStartTimeout(t *testing.T) {
-	for serverCount, expected := range map[int]string{1: `["failed",2,"start_timeout"]`, 2: `["failed",4,"start_timeout"]`} {
-		runConfiguredScript(t, serverCount, enableProbe, func(c *cluster) {
+	testCases := []struct {
+		serverCount int
+		limit       time.Duration
+		expected    string
+	}{{1, 11 * time.Second, `["failed",1,"start_timeout"]`}, {2, 23 * time.Second, `["failed",2,"start_timeout"]`}}
+	for _, testCase := range testCases {
+		runConfiguredScript(t, testCase.serverCount, enableProbe, func(c *cluster) {
 			for _, s := range c.servers {
 				c.requireNoError(s.process.SetFaults(simserver.Faults{Hang: true}))
 			}
 			c.restartReplicas() // The leader then knows the pool's speed only from an adopted verdict.
 			id := c.submitAndDisconnect("a", 4, "a")
-			time.Sleep(70 * time.Second)
-			c.expectState(id, expected)
+			time.Sleep(testCase.limit)
+			c.expectState(id, testCase.expected)
 		})
 	}
 }
