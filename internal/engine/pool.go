@@ -10,18 +10,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/sse"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/engine/health"
 	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
@@ -89,6 +87,7 @@ type Pool struct {
 	client    *httpstream.Client
 	stalls    *stall.Detector
 	prober    *prober
+	checker   *health.Checker
 	startTime time.Time
 
 	servers            atomic.Pointer[[]string]
@@ -111,6 +110,9 @@ func NewPool(options Options) *Pool {
 	pool := &Pool{options: options, startTime: time.Now(), ctx: ctx, stop: stop}
 	pool.client = httpstream.NewClient(httpstream.Options{
 		Dial: options.Dial, TLS: options.TLS, APIKey: options.APIKey, MaxIdleCount: options.MaxIdleCount, RunPollCycle: options.RunPollCycle,
+	})
+	pool.checker = health.NewChecker(health.Options{
+		Dial: options.Dial, TLS: options.TLS, GetAPIKey: func() string { return options.APIKey }, MaxIdleCount: options.MaxIdleCount,
 	})
 	pool.servers.Store(new([]string))
 	probeContext, stopProbe := context.WithCancel(ctx)
@@ -145,20 +147,12 @@ func (pool *Pool) WarmConnection(server string) {
 	pool.goroutines.Go(func() { pool.client.WarmConnection(pool.ctx, server) })
 }
 
+// GetChecker returns the client for health checks and load reports.
+func (pool *Pool) GetChecker() *health.Checker { return pool.checker }
+
 // CheckHealth returns nil if GET /health on server answers with status 200 before ctx ends.
 func (pool *Pool) CheckHealth(ctx context.Context, server string) error {
-	response, err := pool.client.Send(ctx, server, httpstream.Request{Method: http.MethodGet, Path: "/health"})
-	if descriptor.IsExhaustionError(err) {
-		return nil // The failure is local, so it must not eject the server.
-	}
-	if err != nil {
-		return fmt.Errorf("check health of %s: %w", server, err)
-	}
-	response.DrainAndClose()
-	if response.Status != http.StatusOK {
-		return fmt.Errorf("check health of %s: status %d, expected 200", server, response.Status)
-	}
-	return nil
+	return pool.checker.CheckHealth(ctx, server, "")
 }
 
 // GetStatus returns a snapshot of the pool's state.
@@ -175,4 +169,5 @@ func (pool *Pool) Close() {
 	pool.stop()
 	pool.goroutines.Wait()
 	pool.client.Close()
+	pool.checker.Close()
 }

@@ -9,6 +9,7 @@ import (
 	"lengthwise/internal/engine"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
 )
 
 var errPreempted = errors.New("preempted")
@@ -30,16 +31,24 @@ func (job *job) runAttempt() error {
 		return job.finish(&request.Result{Failure: newUnresponsiveFailure(job.view.Spec.Model, outcome.Err)}, outcome.Reason)
 	}
 	job.attemptError = cmp.Or(outcome.Err, errPreempted)
-	// The cell learns of a failed server before the commit, so that it stops granting its slots.
-	job.ticket.Requeue(outcome.Reason)
+	// The flag is cleared first, because the cell may preempt the next attempt as soon as it learns of this one's end.
 	job.mutex.Lock()
 	job.isPreemptRequested = false
 	job.mutex.Unlock()
+	// The cell learns of a failed server before the commit, so that it stops granting its slots.
+	job.ticket.EndAttempt(classifyAttemptEnd(outcome))
 	if errors.Is(outcome.Err, stall.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
 		job.relocationCount++
 		return job.commitStop(request.StopReason_SERVER_BUSY, false)
 	}
 	return job.commitStop(outcome.Reason, outcome.Unreached || outcome.Reason == request.StopReason_SERVER_BUSY)
+}
+
+func classifyAttemptEnd(outcome engine.Outcome) cell.AttemptEnd {
+	if outcome.Reason == request.StopReason_PREEMPTED && outcome.Unreached {
+		return cell.EndUnused
+	}
+	return cell.ConvertStopReason(outcome.Reason)
 }
 
 func (job *job) generate() engine.Outcome {
@@ -53,7 +62,7 @@ func (job *job) generate() engine.Outcome {
 	job.mutex.Unlock()
 	descriptors := job.leader.service.options.Descriptors
 	if descriptors.Acquire(ctx) != nil {
-		return engine.Outcome{Reason: request.StopReason_PREEMPTED}
+		return engine.Outcome{Reason: request.StopReason_PREEMPTED, Unreached: true}
 	}
 	defer descriptors.Release()
 	view := job.view
