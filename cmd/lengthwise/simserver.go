@@ -51,11 +51,13 @@ func newSimServerCommand() *cobra.Command {
 	flags.Float64Var(&options.BatchSlowdown, "batch-slowdown", 0, "relative increase of the time per token when every slot is busy")
 	flags.IntVar(&options.PrefixCacheTokenCount, "prefix-cache-tokens", 0, "capacity of each server's prefix cache")
 	flags.IntVar(&options.MaxInputTokenCount, "max-input-tokens", 0, "answer 400 to longer inputs; 0 is unlimited")
-	flags.StringVar(&values.engine, "engine", "plain", "imitate the quirks of an engine: plain, vllm or sglang")
+	flags.IntVar(&options.KVTokenCount, "kv-tokens", 0, "tokens that fit in each server's memory; beyond them generations pause; 0 is unlimited")
+	flags.StringVar(&values.engine, "engine", "plain", "imitate the quirks of an engine: plain, vllm, sglang or llamacpp")
 	flags.StringVar((*string)(&values.quirks.Continuation), "continuation", "honor", "reaction to continue_final_message: honor, reject or ignore")
 	flags.DurationVar(&values.quirks.ReleaseDelay, "release-delay", 0, "time for which a slot stays busy after a disconnect (default: up to one token)")
 	flags.IntVar(&values.quirks.TokensPerChunk, "tokens-per-chunk", 1, "tokens in each chunk after the first")
 	flags.BoolVar(&values.quirks.TrailingSpaces, "trailing-spaces", false, "end each token with a space instead of starting the next with it")
+	flags.BoolVar(&values.quirks.BuffersToolCalls, "buffer-tool-calls", false, "send nothing from the start of a tool call to its end")
 	flags.IntVar(&values.joinSchedule.Count, "join-count", 0, "number of servers, the last ones, that start down and join later")
 	flags.DurationVar(&values.joinSchedule.Delay, "join-delay", 4*time.Minute, "time until the first of them joins")
 	flags.DurationVar(&values.joinSchedule.Interval, "join-interval", 10*time.Second, "time between joins")
@@ -68,7 +70,7 @@ func runSimServers(command *cobra.Command, values simServerFlags) (err error) {
 		return err
 	}
 	options.Quirks.Continuation, options.Quirks.TokensPerChunk = values.quirks.Continuation, values.quirks.TokensPerChunk
-	options.Quirks.TrailingSpaces = values.quirks.TrailingSpaces
+	options.Quirks.TrailingSpaces, options.Quirks.BuffersToolCalls = values.quirks.TrailingSpaces, values.quirks.BuffersToolCalls
 	options.Quirks.ReleaseDelay = cmp.Or(values.quirks.ReleaseDelay, options.Quirks.ReleaseDelay)
 	options.APIKey = os.Getenv("LENGTHWISE_SIM_API_KEY")
 	if values.serverCount < 1 || options.SlotCount < 1 {

@@ -33,7 +33,7 @@ type attempt struct {
 func newAttempt(s *Server, j *job, writer http.ResponseWriter, request *http.Request, arrivalTime time.Time) *attempt {
 	record := AttemptRecord{
 		Server: s.options.Name, AttemptID: rand.Uint64(), RequestID: request.Header.Get("X-Request-Id"),
-		Nonce: j.reply.Nonce, ReplyTokenCount: j.reply.TokenCount, PromptTokenCount: j.getPromptTokenCount(),
+		Nonce: j.reply.Nonce, ReplyTokenCount: j.reply.TokenCount, PromptTokenCount: j.promptTokenCount,
 		ArrivalTime: arrivalTime.UnixNano(),
 	}
 	record.AttemptNumber, _ = strconv.Atoi(request.Header.Get("X-Lengthwise-Attempt"))
@@ -42,23 +42,24 @@ func newAttempt(s *Server, j *job, writer http.ResponseWriter, request *http.Req
 	}
 	return &attempt{
 		server: s, job: j, ctx: request.Context(), writer: writer, controller: http.NewResponseController(writer),
-		record: record, encoder: newEncoder(j, record.AttemptID, s.modelJSON),
+		record: record, encoder: newEncoder(j, s.options.Quirks.Engine, record.AttemptID, s.modelJSON),
 	}
 }
 
 func (a *attempt) serveRequest() {
 	var err error
-	if a.choices, err = newChoices(a.job, a.server.options.Quirks); err != nil {
+	if a.choices, err = newChoices(a.job, &a.server.options.Quirks); err != nil {
 		a.rejectRequest(OutcomeInvalidPrefix, http.StatusBadRequest, "continue final message: "+err.Error())
 		return
 	}
-	generator := &a.choices[0].generator
-	a.record.PrefixTokenCount, a.record.PrefixChecksum = generator.GetTokenCount(), generator.GetChecksum()
+	first := &a.choices[0]
+	a.record.PrefixTokenCount, a.record.PrefixChecksum = first.getReplyTokenCount(), first.answer.GetChecksum()
+	a.record.LostReasoning = a.job.isReplyExplicit && !first.isReasoning && first.reasoning.GetRemainingCount() > 0
 	if !a.acquireSlot() {
 		return
 	}
 	outcome := a.generateTokens(a.startPrefill())
-	a.record.OutputTokenCount, a.record.Checksum = a.choices[0].tokenCount, generator.GetChecksum()
+	a.record.OutputTokenCount, a.record.Checksum = first.tokenCount, first.answer.GetChecksum()
 	if cache := a.server.prefixCache; cache != nil {
 		cache.insertText(a.job.input + a.generatedText.String())
 	}
@@ -138,7 +139,12 @@ func (a *attempt) startPrefill() time.Time {
 func (a *attempt) generateTokens(startTime time.Time) Outcome {
 	timer, disconnected := time.NewTimer(time.Hour), a.ctx.Done()
 	defer timer.Stop()
+	allocation := a.server.kvCache.addAllocation()
+	defer a.server.kvCache.removeAllocation(allocation)
 	for stepCount := 0; ; stepCount++ {
+		if !a.reserveMemory(allocation) {
+			return OutcomeDisconnected
+		}
 		a.dueTime = a.dueTime.Add(a.server.computeTokenInterval())
 		timer.Reset(time.Until(a.dueTime))
 		select {
@@ -155,13 +161,25 @@ func (a *attempt) generateTokens(startTime time.Time) Outcome {
 		if finished := a.advanceChoices(); finished {
 			return OutcomeFinished
 		}
-		if a.job.stream && stepCount%a.server.options.Quirks.TokensPerChunk == 0 {
+		if a.job.stream && stepCount%a.job.tokensPerChunk == 0 && !a.choices[0].isSilent() {
 			a.encoder.appendChunks(a.choices)
 			if a.writeBuffer(); a.controller.Flush() != nil {
 				return OutcomeDisconnected
 			}
 		}
 	}
+}
+
+// reserveMemory blocks until the next token fits in the KV cache. It returns false if the client disconnects first.
+func (a *attempt) reserveMemory(allocation *kvAllocation) bool {
+	cost, tokenCount := a.server.options.Cost, a.encoder.inputTokenCount+a.encoder.outputTokenCount
+	for !a.server.kvCache.resizeAllocation(allocation, tokenCount+1) {
+		if !timing.Sleep(a.ctx, max(cost.PerOutputToken, time.Millisecond)) {
+			return false
+		}
+		a.dueTime = time.Now().Add(cost.ComputePrefillTime(tokenCount))
+	}
+	return true
 }
 
 func (s *Server) computeTokenInterval() time.Duration {
@@ -195,6 +213,7 @@ func (a *attempt) applyFaults(startTime time.Time, stepCount int) Outcome {
 // advanceChoices generates one token for each unfinished choice and reports whether all have finished.
 func (a *attempt) advanceChoices() (finished bool) {
 	finished, a.encoder.outputTokenCount = true, 0
+	a.server.generatedTokenCount.Add(1)
 	for index := range a.choices {
 		c := &a.choices[index]
 		if c.finishReason == "" {

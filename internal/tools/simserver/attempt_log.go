@@ -56,7 +56,9 @@ type AttemptRecord struct {
 	PromptTokenCount int `json:"prompt_tokens"`
 	// PrefixTokenCount is the number of reply tokens that this attempt continues from.
 	PrefixTokenCount int `json:"prefix_tokens"`
-	// PrefixChecksum is the simtext checksum of the prefix.
+	// LostReasoning is true if the attempt continues the answer without all the reasoning before it.
+	LostReasoning bool `json:"lost_reasoning,omitempty"`
+	// PrefixChecksum is the simtext checksum of the answer's prefix.
 	PrefixChecksum uint64 `json:"prefix_checksum,string"`
 	// CachedTokenCount is the number of prompt and prefix tokens found in the prefix cache.
 	CachedTokenCount int `json:"cached_tokens,omitempty"`
@@ -78,7 +80,7 @@ type AttemptRecord struct {
 	Outcome Outcome `json:"outcome,omitempty"`
 	// OutputTokenCount is the number of tokens that this attempt generated.
 	OutputTokenCount int `json:"output_tokens,omitempty"`
-	// Checksum is the simtext checksum of the prefix and the generated tokens.
+	// Checksum is the simtext checksum of the answer, prefix included.
 	Checksum uint64 `json:"checksum,string,omitempty"`
 }
 

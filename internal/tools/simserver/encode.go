@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strconv"
 	"time"
+
+	"lengthwise/internal/tools/simtext"
 )
 
 const (
@@ -14,22 +16,24 @@ const (
 
 // encoder renders the chunks or the single response of an attempt into a reused buffer.
 type encoder struct {
-	job *job
+	job    *job
+	engine string
 	// envelope is the JSON that precedes the first choice of every chunk or response.
 	envelope []byte
 	buffer   []byte
 
 	inputTokenCount, cachedTokenCount, outputTokenCount int
+	hasFinished                                         bool
 }
 
-func newEncoder(j *job, attemptID uint64, modelJSON []byte) encoder {
+func newEncoder(j *job, engine string, attemptID uint64, modelJSON []byte) encoder {
 	idPrefix, object := "cmpl", "text_completion"
 	if j.chat {
 		if idPrefix, object = "chatcmpl", "chat.completion"; j.stream {
 			object += ".chunk"
 		}
 	}
-	return encoder{job: j, envelope: fmt.Appendf(nil, `{"id":"%s-%016x","object":%q,"created":%d,"model":%s,"choices":[`,
+	return encoder{job: j, engine: engine, envelope: fmt.Appendf(nil, `{"id":"%s-%016x","object":%q,"created":%d,"model":%s,"choices":[`,
 		idPrefix, attemptID, object, time.Now().Unix(), modelJSON)}
 }
 
@@ -64,6 +68,12 @@ func (e *encoder) closeEnvelope(includeUsage bool) {
 			e.appendInteger(`,"prompt_tokens_details":{"cached_tokens":`, e.cachedTokenCount)
 			e.appendText("}")
 		}
+		e.appendText("}")
+	}
+	if e.engine == EngineLlamaCpp && (e.job.timingsPerToken || e.hasFinished) {
+		e.appendInteger(`,"timings":{"cache_n":`, e.cachedTokenCount)
+		e.appendInteger(`,"prompt_n":`, e.inputTokenCount-e.cachedTokenCount)
+		e.appendInteger(`,"predicted_n":`, e.outputTokenCount)
 		e.appendText("}")
 	}
 	e.appendText("}")
@@ -117,11 +127,12 @@ func (e *encoder) appendChoice(c *choice) {
 		e.appendMessage(c)
 	} else {
 		e.appendText(`,"text":`)
-		e.buffer = c.appendPending(e.buffer, kindContent)
+		e.buffer = c.appendPending(e.buffer, simtext.ChannelContent)
 	}
 	e.appendLogprobs(c.logprobTokens)
 	c.logprobTokens = c.logprobTokens[:0]
 	if c.finishEncoded = c.finishReason != ""; c.finishEncoded {
+		e.hasFinished = true
 		e.appendText(`,"finish_reason":"` + c.finishReason + `"}`)
 	} else {
 		e.appendText(`,"finish_reason":null}`)
@@ -134,14 +145,18 @@ func (e *encoder) appendMessage(c *choice) {
 	} else {
 		e.appendText(`,"message":{"role":"assistant"`)
 	}
-	hasReasoning, hasArguments := len(c.pending[kindReasoning]) > 0, len(c.pending[kindArguments]) > 0
+	hasReasoning, hasArguments := len(c.pending[simtext.ChannelReasoning]) > 0, len(c.pending[simtext.ChannelArguments]) > 0
 	if hasReasoning {
-		e.appendMember(`"reasoning_content":`)
-		e.buffer = c.appendPending(e.buffer, kindReasoning)
+		key := `"reasoning_content":`
+		if e.engine == EngineVLLM {
+			key = `"reasoning":`
+		}
+		e.appendMember(key)
+		e.buffer = c.appendPending(e.buffer, simtext.ChannelReasoning)
 	}
-	if len(c.pending[kindContent]) > 0 || !hasReasoning && !hasArguments {
+	if len(c.pending[simtext.ChannelContent]) > 0 || !hasReasoning && !hasArguments {
 		e.appendMember(`"content":`)
-		e.buffer = c.appendPending(e.buffer, kindContent)
+		e.buffer = c.appendPending(e.buffer, simtext.ChannelContent)
 	}
 	if hasArguments {
 		e.appendToolCall(c)
@@ -157,12 +172,12 @@ func (e *encoder) appendToolCall(c *choice) {
 	if c.toolCallEncoded {
 		e.appendMember(`"function":{`)
 	} else {
-		e.appendMember(fmt.Sprintf(`"id":"call_%016x","type":"function","function":{"name":`, c.generator.GetChecksum()))
+		e.appendMember(fmt.Sprintf(`"id":"call_%016x","type":"function","function":{"name":`, c.answer.GetChecksum()))
 		e.buffer = appendJSONString(e.buffer, e.job.toolName)
 		c.toolCallEncoded = true
 	}
 	e.appendMember(`"arguments":`)
-	e.buffer = c.appendPending(e.buffer, kindArguments)
+	e.buffer = c.appendPending(e.buffer, simtext.ChannelArguments)
 	e.appendText("}}]")
 }
 
@@ -196,6 +211,8 @@ func appendJSONString[Text string | []byte](buffer []byte, text Text) []byte {
 		switch character := text[index]; {
 		case character == '"' || character == '\\':
 			buffer = append(buffer, '\\', character)
+		case character == '\n':
+			buffer = append(buffer, `\n`...)
 		case character < ' ':
 			buffer = fmt.Appendf(buffer, `\u%04x`, character)
 		default:

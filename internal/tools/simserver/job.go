@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"strings"
-	"unicode"
 
 	"github.com/tidwall/gjson"
 
@@ -25,25 +24,30 @@ var errUnknownModel = errors.New("unknown model")
 type job struct {
 	chat, stream                  bool
 	includeUsage, continuousUsage bool
-	logprobs, reasoning, greedy   bool
-	choiceCount, maxTokenCount    int
-	stops                         []string
-	// jsonKey, if set, wraps the text in a JSON object with this one key.
-	jsonKey string
-	// toolName, if set, is the tool whose arguments hold the tokens from toolCallIndex on.
+	logprobs, greedy              bool
+	// includesStop and hidesReasoning are vLLM's include_stop_str_in_output=true and include_reasoning=false.
+	includesStop, hidesReasoning bool
+	// timingsPerToken adds llama.cpp's timings to every chunk.
+	timingsPerToken                            bool
+	choiceCount, maxTokenCount, tokensPerChunk int
+	stops                                      []string
+	// objectOpener, if set, starts the JSON object that holds the answer from toolCallIndex on.
+	objectOpener string
+	// toolName, if set, is the tool whose arguments that object is.
 	toolName      string
 	toolCallIndex int
 
-	// input is the concatenated text of the prompt and the prefix.
+	reply           simtext.Reply
+	isReplyExplicit bool
+	// input is the concatenated text of the prompt and the prefixes.
 	input string
-	// prefix is the suffix of input that belongs to reply.
-	prefix string
-	// needsSeparator is set when the reply starts directly after the caller's own prefill.
-	needsSeparator bool
-	reply          simtext.Reply
+	// promptTokenCount excludes the prefixes.
+	promptTokenCount              int
+	prefill                       prefill
+	reasoningPrefix, answerPrefix textPrefix
+	// hasObjectPrefix is set if the prefill's content starts with objectOpener.
+	hasObjectPrefix bool
 }
-
-func (j *job) getPromptTokenCount() int { return CountPromptTokens(len(j.input) - len(j.prefix)) }
 
 // requestFields holds the top-level fields of a request body.
 type requestFields map[string]gjson.Result
@@ -61,10 +65,15 @@ func parseJob(body io.Reader, chat bool, options *Options) (*job, error) {
 		return nil, fmt.Errorf("%w: model=%q, expected %q", errUnknownModel, model, options.Model)
 	}
 	j := &job{chat: chat}
-	if err := cmp.Or(j.parseLimits(fields), j.parseInput(fields, options.Quirks)); err != nil {
+	parseInput := j.parsePrompt
+	if chat {
+		parseInput = j.parseMessages
+	}
+	quirks := &options.Quirks
+	j.parseStreamOptions(fields, quirks)
+	if err := cmp.Or(j.parseLimits(fields), j.parseExplicitReply(fields), parseInput(fields, quirks)); err != nil {
 		return nil, err
 	}
-	j.parseFormat(fields)
 	if limit, tokenCount := options.MaxInputTokenCount, CountPromptTokens(len(j.input)); limit > 0 && tokenCount > limit {
 		return nil, fmt.Errorf("this model's maximum context length is %d tokens, and the input has %d", limit, tokenCount)
 	}
@@ -93,95 +102,86 @@ func (j *job) parseLimits(fields requestFields) error {
 	return cmp.Or(choiceError, limitError, legacyLimitError)
 }
 
-func (j *job) parseFormat(fields requestFields) {
-	j.stream = fields["stream"].Bool()
+func (j *job) parseStreamOptions(fields requestFields, quirks *Quirks) {
+	j.stream, j.tokensPerChunk = fields["stream"].Bool(), quirks.TokensPerChunk
 	j.includeUsage = fields["stream_options"].Get("include_usage").Bool()
 	j.continuousUsage = j.includeUsage && fields["stream_options"].Get("continuous_usage_stats").Bool()
 	j.logprobs = fields["logprobs"].Type == gjson.True || fields["logprobs"].Type == gjson.Number
 	j.greedy = fields["temperature"].Type == gjson.Number && fields["temperature"].Num == 0
-	if !j.chat {
-		return
-	}
-	j.reasoning = fields["reasoning_effort"].Str != "" && fields["reasoning_effort"].Str != "none"
-	toolChoice, format := fields["tool_choice"], fields["response_format"]
-	if callIndex := fields["sim_tool_call_after"]; toolChoice.Str == "required" || toolChoice.IsObject() || callIndex.Exists() {
-		j.toolName = cmp.Or(toolChoice.Get("function.name").Str, fields["tools"].Get("0.function.name").Str, "tool")
-		j.toolCallIndex, j.jsonKey = int(callIndex.Int()), "text"
-	} else if strings.HasPrefix(format.Get("type").Str, "json_") {
-		j.jsonKey = cmp.Or(format.Get("json_schema.schema.properties.@keys.0").Str, "text")
+	switch quirks.Engine {
+	case EngineVLLM:
+		j.includesStop, j.hidesReasoning = fields["include_stop_str_in_output"].Bool(), fields["include_reasoning"].Type == gjson.False
+		j.tokensPerChunk = max(j.tokensPerChunk, int(fields["stream_interval"].Int()))
+	case EngineLlamaCpp:
+		j.continuousUsage, j.timingsPerToken = false, fields["timings_per_token"].Bool()
 	}
 }
 
-func (j *job) parseInput(fields requestFields, quirks Quirks) error {
-	// The open text is the part of the input at whose end a prefix of the reply may be.
-	closedText, openText := "", fields["prompt"].Str
+func (j *job) parseExplicitReply(fields requestFields) error {
+	field := fields[simtext.FieldName]
+	if !field.Exists() { // A router that drops unknown fields still forwards a JSON string in metadata.
+		field = gjson.Parse(fields["metadata"].Get(simtext.FieldName).Str)
+	}
+	if j.isReplyExplicit = field.Exists(); !j.isReplyExplicit {
+		return nil
+	}
+	j.reply = simtext.Reply{Nonce: field.Get("nonce").Uint(), TokenCount: int(field.Get("tokens").Int())}
 	if j.chat {
-		var err error
-		if closedText, openText, err = splitMessages(fields, quirks); err != nil {
-			return err
-		}
-	} else if fields["prompt"].Type != gjson.String {
-		return errors.New("prompt: expected a string")
+		j.reply.ReasoningTokenCount, j.reply.CallTokenCount = int(field.Get("reasoning_tokens").Int()), int(field.Get("call_tokens").Int())
 	}
-	j.input = closedText + openText
-
-	explicitReply := fields[simtext.FieldName]
-	if !explicitReply.Exists() { // A router that drops unknown fields still forwards a JSON string in metadata.
-		explicitReply = gjson.Parse(fields["metadata"].Get(simtext.FieldName).Str)
-	}
-	switch {
-	case explicitReply.Exists():
-		j.reply = simtext.Reply{Nonce: explicitReply.Get("nonce").Uint(), TokenCount: int(explicitReply.Get("tokens").Int())}
-		if j.reply.TokenCount < 1 {
-			return fmt.Errorf("%s.tokens=%d, expected at least 1", simtext.FieldName, j.reply.TokenCount)
-		}
-		if j.prefix = openText; !j.chat {
-			j.prefix = findReplyPrefix(j.reply, openText)
-		}
-	case j.chat:
-		j.reply = deriveReply(extractContent(fields["messages"].Get(`@reverse.#(role=="user").content`)))
-		j.prefix = findReplyPrefix(j.reply, openText)
-		j.needsSeparator = j.prefix == "" && openText != "" && !strings.HasSuffix(openText, " ")
-	default:
-		j.reply, j.prefix = deriveCompletionReply(openText)
+	if reply := j.reply; min(reply.ReasoningTokenCount, reply.CallTokenCount) < 0 || reply.GetAnswerTokenCount() < max(1, reply.CallTokenCount) {
+		return fmt.Errorf("%s.tokens=%d, expected at least 1 and call_tokens=%d more than reasoning_tokens=%d, neither of them negative",
+			simtext.FieldName, reply.TokenCount, reply.CallTokenCount, reply.ReasoningTokenCount)
 	}
 	return nil
 }
 
-// splitMessages returns the text of the complete messages and that of the message to continue.
-func splitMessages(fields requestFields, quirks Quirks) (closedText, openText string, err error) {
-	messages := fields["messages"].Array()
-	if !fields["messages"].IsArray() || len(messages) == 0 {
-		return "", "", errors.New("messages: expected a non-empty array")
+// parsePrompt reads the input of a legacy completion, at whose end a prefix of the reply may be.
+func (j *job) parsePrompt(fields requestFields, _ *Quirks) error {
+	if fields["prompt"].Type != gjson.String {
+		return errors.New("prompt: expected a string")
 	}
-	if fields["continue_final_message"].Bool() && quirks.Continuation != ContinuationIgnore {
-		if quirks.Continuation == ContinuationReject {
-			return "", "", errors.New("continue_final_message is not supported")
-		}
-		if quirks.RequireBothFlags && fields["add_generation_prompt"].Type != gjson.False {
-			return "", "", errors.New("continue_final_message=true requires add_generation_prompt=false")
-		}
-		lastIndex := len(messages) - 1
-		messages, openText = messages[:lastIndex], extractContent(messages[lastIndex].Get("content"))
-		if quirks.TrimPrefix {
-			openText = strings.TrimRightFunc(openText, unicode.IsSpace)
-		}
+	if j.input = fields["prompt"].Str; j.isReplyExplicit {
+		j.answerPrefix.text = findReplyPrefix(j.reply, j.input)
+	} else {
+		j.reply, j.answerPrefix.text = deriveCompletionReply(j.input)
 	}
-	var builder strings.Builder
-	for _, message := range messages {
-		builder.WriteString(extractContent(message.Get("content")))
-	}
-	return builder.String(), openText, nil
+	j.promptTokenCount = CountPromptTokens(len(j.input) - len(j.answerPrefix.text))
+	return nil
 }
 
-// extractContent returns the text of a string or of an array of content parts.
-func extractContent(content gjson.Result) string {
-	if !content.IsArray() {
-		return content.Str
+func (j *job) parseMessages(fields requestFields, quirks *Quirks) error {
+	closedText, open, err := splitMessages(fields, quirks)
+	if err != nil {
+		return err
 	}
-	var builder strings.Builder
-	for _, part := range content.Array() {
-		builder.WriteString(part.Get("text").Str)
+	j.input, j.promptTokenCount, j.prefill = closedText+open.reasoning+open.content, CountPromptTokens(len(closedText)), open
+	if !j.isReplyExplicit {
+		j.reply = deriveReply(extractContent(fields["messages"].Get(`@reverse.#(role=="user").content`)))
 	}
-	return builder.String()
+	effort := fields["reasoning_effort"].Str
+	enablesReasoning := effort != "" && effort != "none" || fields["chat_template_kwargs"].Get("enable_thinking").Bool()
+	if j.reply.ReasoningTokenCount == 0 && (enablesReasoning || open.isReasoningOpen || open.reasoning != "") {
+		j.reply.TokenCount, j.reply.ReasoningTokenCount = j.reply.TokenCount+defaultReasoningTokenCount, defaultReasoningTokenCount
+	}
+	j.parseFormat(fields)
+	j.applyPrefill()
+	return nil
+}
+
+func (j *job) parseFormat(fields requestFields) {
+	toolChoice, format, callIndex := fields["tool_choice"], fields["response_format"], fields["sim_tool_call_after"]
+	objectKey := simtext.ObjectKey
+	switch {
+	case j.reply.CallTokenCount > 0 || toolChoice.Str == "required" || toolChoice.IsObject() || callIndex.Exists():
+		j.toolName = cmp.Or(toolChoice.Get("function.name").Str, fields["tools"].Get("0.function.name").Str, "tool")
+		if j.toolCallIndex = int(callIndex.Int()); j.reply.CallTokenCount > 0 {
+			j.toolCallIndex = j.reply.GetAnswerTokenCount() - j.reply.CallTokenCount
+		}
+	case strings.HasPrefix(format.Get("type").Str, "json_"):
+		objectKey = cmp.Or(format.Get("json_schema.schema.properties.@keys.0").Str, objectKey)
+	default:
+		return
+	}
+	j.objectOpener = string(appendJSONString([]byte{'{'}, objectKey)) + `:"`
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"time"
 )
 
 // Defaults of Options.
@@ -34,6 +33,9 @@ type Options struct {
 	PrefixCacheTokenCount int
 	// MaxInputTokenCount, if positive, is the context limit. Longer inputs get status 400.
 	MaxInputTokenCount int
+	// KVTokenCount, if positive, is the number of prompt and output tokens that fit in memory at once.
+	// Beyond it the youngest generations pause silently, and pay for their prefill again.
+	KVTokenCount int
 	// APIKey, if set, is the bearer key of every endpoint except /health.
 	APIKey string
 	Quirks Quirks
@@ -41,63 +43,6 @@ type Options struct {
 	Faults Faults
 	// Log, if set, receives a record at the start and at the end of each attempt.
 	Log *AttemptLog
-}
-
-// ContinuationMode is a server's reaction to continue_final_message.
-type ContinuationMode string
-
-const (
-	// ContinuationHonor continues the final assistant message. It is the default.
-	ContinuationHonor ContinuationMode = "honor"
-	// ContinuationReject answers with status 400.
-	ContinuationReject ContinuationMode = "reject"
-	// ContinuationIgnore silently starts a new turn.
-	ContinuationIgnore ContinuationMode = "ignore"
-)
-
-// Quirks are behaviors in which real engines differ.
-type Quirks struct {
-	Continuation ContinuationMode
-	// RequireBothFlags rejects continue_final_message unless add_generation_prompt is false.
-	RequireBothFlags bool
-	// TrimPrefix drops the prefix's trailing whitespace, as many chat templates do.
-	TrimPrefix bool
-	// TrailingSpaces ends each token with a space instead of starting the next one with it.
-	TrailingSpaces bool
-	// TokensPerChunk merges that many tokens into each chunk after the first.
-	TokensPerChunk int
-	// EarlyHeaders sends a stream's headers before the request has a slot.
-	EarlyHeaders bool
-	// RefusalStatus is the status of RefuseWhenFull. The default is 429.
-	RefusalStatus int
-	// RefuseInStream reports the refusal as an error frame in a stream with status 200.
-	RefuseInStream bool
-	// FlatErrors omits the enclosing "error" object from error responses.
-	FlatErrors bool
-	// ReleaseDelay is how long a slot stays busy after a disconnect. By default
-	// it stays busy until the next token is due, for at most one token's time.
-	ReleaseDelay time.Duration
-	// IdleTimeout, if positive, closes idle keep-alive connections.
-	IdleTimeout time.Duration
-}
-
-// GetEngineQuirks returns the documented behavior of engine: plain, vllm or sglang.
-func GetEngineQuirks(engine string) (Quirks, error) {
-	switch engine {
-	case "plain":
-		return Quirks{}, nil
-	case "vllm":
-		return Quirks{
-			RequireBothFlags: true, TrimPrefix: true, EarlyHeaders: true,
-			RefusalStatus: http.StatusServiceUnavailable, IdleTimeout: 5 * time.Second,
-		}, nil
-	case "sglang":
-		return Quirks{
-			RefusalStatus: http.StatusServiceUnavailable, RefuseInStream: true, FlatErrors: true,
-			ReleaseDelay: 2 * time.Second, IdleTimeout: 5 * time.Second,
-		}, nil
-	}
-	return Quirks{}, fmt.Errorf("engine=%q, expected plain, vllm or sglang", engine)
 }
 
 // resolveOptions validates options, fills in the defaults and applies the time scale.
@@ -115,6 +60,8 @@ func resolveOptions(options Options) (Options, error) {
 		return options, fmt.Errorf("slots=%d, expected at least 1", options.SlotCount)
 	case options.TimeScale < 0 || math.IsNaN(options.TimeScale):
 		return options, fmt.Errorf("time_scale=%g, expected a positive number", options.TimeScale)
+	case options.KVTokenCount < 0:
+		return options, fmt.Errorf("kv_tokens=%d, expected at least 0", options.KVTokenCount)
 	case options.BatchSlowdown < 0:
 		return options, fmt.Errorf("batch_slowdown=%g, expected at least 0", options.BatchSlowdown)
 	case min(cost.Fixed, cost.PerInputToken, cost.PerOutputToken) < 0:

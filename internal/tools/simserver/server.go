@@ -6,6 +6,7 @@
 package simserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
@@ -36,6 +37,9 @@ type Server struct {
 	httpServer  *http.Server
 	slots       slotPool
 	prefixCache *prefixCache
+	kvCache     kvCache
+
+	generatedTokenCount atomic.Int64
 
 	faults       atomic.Pointer[faultState]
 	recoveryTime atomic.Pointer[time.Time]
@@ -55,7 +59,7 @@ func New(options Options) (*Server, error) {
 		return nil, fmt.Errorf("create simulated server: %w", err)
 	}
 	s.modelJSON, _ = json.Marshal(options.Model)
-	s.slots.status.SlotCount = options.SlotCount
+	s.slots.status.SlotCount, s.kvCache.capacity = options.SlotCount, options.KVTokenCount
 	if options.PrefixCacheTokenCount > 0 {
 		s.prefixCache = newPrefixCache(options.PrefixCacheTokenCount)
 	}
@@ -67,6 +71,7 @@ func New(options Options) (*Server, error) {
 	s.router.HandleFunc("POST /v1/completions", s.requireAPIKey(s.handleGeneration))
 	s.router.HandleFunc("PUT "+FaultsPath, s.requireAPIKey(s.handleFaults))
 	s.router.HandleFunc("GET "+StatusPath, s.requireAPIKey(s.handleStatus))
+	s.registerEngineRoutes()
 	return s, nil
 }
 
@@ -121,10 +126,15 @@ func (s *Server) requireAPIKey(handler http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (s *Server) handleHealth(writer http.ResponseWriter, _ *http.Request) {
+// abortIfDown closes the connection of the calling handler.
+func (s *Server) abortIfDown() {
 	if s.wasDownSince(time.Now()) {
 		panic(http.ErrAbortHandler)
 	}
+}
+
+func (s *Server) handleHealth(writer http.ResponseWriter, _ *http.Request) {
+	s.abortIfDown()
 	if s.faults.Load().Unhealthy {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
@@ -132,7 +142,7 @@ func (s *Server) handleHealth(writer http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) handleModels(writer http.ResponseWriter, _ *http.Request) {
 	writeJSON(writer, http.StatusOK, fmt.Appendf(nil,
-		`{"object":"list","data":[{"id":%s,"object":"model","created":0,"owned_by":"lengthwise"}]}`, s.modelJSON))
+		`{"object":"list","data":[{"id":%s,"object":"model","created":0,"owned_by":%q}]}`, s.modelJSON, cmp.Or(s.options.Quirks.Engine, "lengthwise")))
 }
 
 func (s *Server) handleStatus(writer http.ResponseWriter, _ *http.Request) {

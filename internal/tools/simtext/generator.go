@@ -49,3 +49,6 @@ func (g *Generator) GetRemainingCount() int {
 
 // GetChecksum returns what Verifier.GetChecksum returns for the text so far.
 func (g *Generator) GetChecksum() uint64 { return g.position.GetChecksum() }
+
+// IsInsideToken reports whether the prefix ended inside a token whose rest has not been generated.
+func (g *Generator) IsInsideToken() bool { return g.position.remainder != "" }

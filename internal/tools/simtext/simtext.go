@@ -23,6 +23,19 @@ type Reply struct {
 	Nonce uint64 `json:"nonce,string"`
 	// TokenCount is the true length of the reply, at least 1.
 	TokenCount int `json:"tokens"`
+	// ReasoningTokenCount is the number of first tokens that are reasoning. The others are the answer,
+	// which is the text of a Generator or Verifier of this Reply. It must be less than TokenCount.
+	ReasoningTokenCount int `json:"reasoning_tokens,omitempty"`
+	// CallTokenCount is the number of last tokens of the answer that are the arguments of a tool call.
+	CallTokenCount int `json:"call_tokens,omitempty"`
+}
+
+// GetAnswerTokenCount returns the number of tokens after the reasoning.
+func (reply Reply) GetAnswerTokenCount() int { return reply.TokenCount - reply.ReasoningTokenCount }
+
+// GetReasoning returns the reasoning as a text of its own.
+func (reply Reply) GetReasoning() Reply {
+	return Reply{Nonce: ^reply.Nonce, TokenCount: reply.ReasoningTokenCount}
 }
 
 // AppendField appends the JSON object member `"sim_reply":{...}` to body.
@@ -31,6 +44,12 @@ func (reply Reply) AppendField(body []byte) []byte {
 	body = strconv.AppendUint(body, reply.Nonce, 10)
 	body = append(body, `","tokens":`...)
 	body = strconv.AppendInt(body, int64(reply.TokenCount), 10)
+	if reply.ReasoningTokenCount > 0 {
+		body = strconv.AppendInt(append(body, `,"reasoning_tokens":`...), int64(reply.ReasoningTokenCount), 10)
+	}
+	if reply.CallTokenCount > 0 {
+		body = strconv.AppendInt(append(body, `,"call_tokens":`...), int64(reply.CallTokenCount), 10)
+	}
 	return append(body, '}')
 }
 
@@ -45,7 +64,8 @@ type chain struct {
 }
 
 func newChain(reply Reply) chain {
-	return chain{hash: mixBits(mixBits(reply.Nonce) ^ uint64(reply.TokenCount)), expectedCount: reply.TokenCount}
+	tokenCount := reply.GetAnswerTokenCount()
+	return chain{hash: mixBits(mixBits(reply.Nonce) ^ uint64(tokenCount)), expectedCount: tokenCount}
 }
 
 // getWordIndex returns the index of one of the variantCount words that may come next.

@@ -86,11 +86,7 @@ func (v *Verifier) acceptByte(actual byte) bool {
 			return false
 		}
 	}
-	if v.remainder[0] != actual {
-		return false
-	}
-	v.remainder = v.remainder[1:]
-	return true
+	return consumeByte(&v.remainder, actual)
 }
 
 // startWord selects the next word by its initial letter, ignoring case.
