@@ -15,6 +15,11 @@ import (
 const (
 	chatCompletionsPath = "/v1/chat/completions"
 	requestsPath        = "/v1/requests/"
+
+	toolName     = "record_note"
+	objectSchema = `{"type":"object","properties":{"` + simtext.ObjectKey + `":{"type":"string"}},"required":["` + simtext.ObjectKey + `"]}`
+	toolList     = `[{"type":"function","function":{"name":"` + toolName + `","parameters":` + objectSchema + `}}]`
+	schemaFormat = `{"type":"json_schema","json_schema":{"name":"note","schema":` + objectSchema + `}}`
 )
 
 // plannedRequest is one arrival with its body and the behavior of its clients.
@@ -35,17 +40,24 @@ func (runner *runner) planRequest(arrival workload.Arrival) *plannedRequest {
 	random := rand.New(rand.NewPCG(options.Workload.Seed, uint64(arrival.Index)))
 	nonce := rand.NewPCG(random.Uint64(), uint64(runner.startTime.UnixNano())).Uint64()
 	request := &plannedRequest{
-		runner:      runner,
-		reply:       simtext.Reply{Nonce: nonce, TokenCount: arrival.OutputTokenCount},
+		runner: runner,
+		reply: simtext.Reply{
+			Nonce: nonce, TokenCount: arrival.OutputTokenCount,
+			ReasoningTokenCount: arrival.ReasoningTokenCount, CallTokenCount: arrival.CallTokenCount,
+		},
 		readsStatus: random.Float64() < options.StatusReadShare,
 		record: &history.Request{
 			Index: int64(arrival.Index), Nonce: nonce, ScheduledTime: int64(arrival.Offset),
 			OutputTokenCount: int32(arrival.OutputTokenCount), LooksLong: arrival.LooksLong,
+			Kind: int32(arrival.Kind), CallTokenCount: int32(arrival.CallTokenCount),
 			Keyed:                    random.Float64() >= options.KeylessShare,
 			IdleFirstTokenDuration:   int64(runner.cost.ComputeFirstTokenTime(arrival.InputTokenCount)),
 			IdleCompletionDuration:   int64(runner.cost.ComputeTotalTime(arrival.InputTokenCount, arrival.OutputTokenCount)),
 			IdleContinuationDuration: int64(runner.cost.ComputeFirstTokenTime(arrival.InputTokenCount + arrival.OutputTokenCount)),
 		},
+	}
+	if request.record.IsCallOnly() { // A call is usable only when it is complete.
+		request.record.IdleFirstTokenDuration = request.record.IdleCompletionDuration
 	}
 	request.body = request.encodeBody(arrival)
 	request.planClients(arrival, random)
@@ -101,11 +113,24 @@ func (request *plannedRequest) encodeBody(arrival workload.Arrival) []byte {
 		MaxTokens int               `json:"max_tokens,omitempty"`
 		IgnoreEOS bool              `json:"ignore_eos,omitempty"`
 		Metadata  map[string]string `json:"metadata,omitempty"`
+
+		ReasoningEffort string          `json:"reasoning_effort,omitempty"`
+		Tools           json.RawMessage `json:"tools,omitempty"`
+		ResponseFormat  json.RawMessage `json:"response_format,omitempty"`
 	}{Model: options.Model, Stream: true, User: arrival.GetUserName()}
 	for _, turn := range request.runner.generator.GetHistory(arrival) {
 		body.Messages = append(body.Messages, message{"user", turn.User}, message{"assistant", turn.Assistant})
 	}
 	body.Messages = append(body.Messages, message{"user", arrival.Prompt})
+	if arrival.ReasoningTokenCount > 0 {
+		body.ReasoningEffort = "medium"
+	}
+	switch arrival.Kind {
+	case workload.KindToolCall:
+		body.Tools = json.RawMessage(toolList)
+	case workload.KindSchema:
+		body.ResponseFormat = json.RawMessage(schemaFormat)
+	}
 	if options.RealEngine {
 		body.MaxTokens, body.IgnoreEOS = arrival.OutputTokenCount, true
 		return encodeJSON(body)
@@ -119,7 +144,7 @@ func (request *plannedRequest) encodeBody(arrival workload.Arrival) []byte {
 	return append(request.reply.AppendField(encoded), '}')
 }
 
-// encodeJSON encodes a value that consists of strings, integers and booleans, which cannot fail.
+// encodeJSON encodes a value that consists of strings, integers, booleans and valid JSON, which cannot fail.
 func encodeJSON(value any) []byte {
 	encoded, _ := json.Marshal(value)
 	return encoded

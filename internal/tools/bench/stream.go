@@ -15,6 +15,7 @@ import (
 	"lengthwise/internal/tools/history"
 	"lengthwise/internal/tools/report"
 	"lengthwise/internal/tools/simtext"
+	"lengthwise/internal/tools/workload"
 )
 
 // progressBatchSize is the number of tokens per update of the counter that all streams share.
@@ -26,25 +27,30 @@ var errPlannedDisconnect = errors.New("client disconnected on purpose")
 type streamVerifier struct {
 	request *plannedRequest
 	record  *history.Client
-	text    simtext.Verifier
-	digest  xxhash.Digest
+	message simtext.MessageVerifier
+	// contentDigest covers the content, and otherDigest the reasoning and the tool call.
+	contentDigest, otherDigest xxhash.Digest
 	// lastEventID is -1 before the first event with an ID.
 	lastEventID int
 	// disconnectTokenCount is the token count at which readEvents returns errPlannedDisconnect, or 0.
-	disconnectTokenCount int32
-	reportedTokenCount   int32
-	lastTokenTime        int64
-	hasText, hasFinished bool
+	disconnectTokenCount          int32
+	reportedTokenCount            int32
+	lastTokenTime                 int64
+	hasText, hasCall, hasFinished bool
 }
 
 func newStreamVerifier(request *plannedRequest, record *history.Client) streamVerifier {
-	return streamVerifier{request: request, record: record, text: simtext.NewVerifier(request.reply), digest: *xxhash.New(), lastEventID: -1}
+	return streamVerifier{
+		request: request, record: record, contentDigest: *xxhash.New(), otherDigest: *xxhash.New(), lastEventID: -1,
+		message: simtext.NewMessageVerifier(request.reply, workload.Kind(request.record.Kind) == workload.KindSchema),
+	}
 }
 
 // readEvents consumes a response body and returns the error that ended it, which is io.EOF for a complete body.
 func (stream *streamVerifier) readEvents(response *response) error {
 	defer func() {
-		stream.record.TextDigest = stream.digest.Sum64()
+		stream.record.TextDigest, stream.record.OtherDigest = stream.contentDigest.Sum64(), stream.otherDigest.Sum64()
+		stream.record.AnswerChecksum = stream.message.GetAnswerChecksum()
 		stream.reportTokens()
 	}()
 	var decoder sse.Decoder
@@ -69,8 +75,9 @@ func (stream *streamVerifier) readEvents(response *response) error {
 // selectPollInterval polls the middle of a long reply. Its first and last tokens, and all of a short reply, are timed exactly.
 func (stream *streamVerifier) selectPollInterval() time.Duration {
 	const exactHeadTokenCount, exactTailTokenCount, tokensPerPoll = 256, 32, 4
-	runner, tokenCount := stream.request.runner, stream.record.TokenCount
-	if runner.options.ExactGaps || tokenCount < exactHeadTokenCount || tokenCount >= stream.request.record.OutputTokenCount-exactTailTokenCount {
+	runner, request, tokenCount := stream.request.runner, stream.request.record, stream.record.TokenCount
+	tailIndex := request.OutputTokenCount - request.CallTokenCount - exactTailTokenCount
+	if runner.options.ExactGaps || tokenCount < exactHeadTokenCount || tokenCount >= tailIndex {
 		return 0
 	}
 	return tokensPerPoll * runner.cost.PerOutputToken
@@ -86,8 +93,8 @@ func (stream *streamVerifier) handleEvent(event *sse.Event, now int64) {
 	stream.checkEventID(event.ID)
 	if isDone {
 		stream.handleCompletion(now)
-	} else if content, ok := extractPlainContent(event.Data); ok {
-		stream.appendText(content, now)
+	} else if channel, text, ok := extractPlainText(event.Data); ok {
+		stream.appendText(channel, text, now)
 	} else {
 		stream.handleChunk(event.Data, now)
 	}
@@ -104,15 +111,24 @@ func (stream *streamVerifier) checkEventID(text []byte) {
 	stream.lastEventID = max(stream.lastEventID, eventID)
 }
 
-// extractPlainContent is the fast path for a chunk whose delta ends with unescaped content and has no finish reason.
-func extractPlainContent(data []byte) ([]byte, bool) {
-	_, rest, _ := bytes.Cut(data, []byte(`{"content":"`))
-	content, rest, _ := bytes.Cut(rest, []byte(`"`))
+// extractPlainText is the fast path for a chunk that has no finish reason and whose delta is one unescaped text.
+func extractPlainText(data []byte) (channel simtext.Channel, text []byte, ok bool) {
+	_, rest, _ := bytes.Cut(data, []byte(`"delta":{"`))
+	key, rest, _ := bytes.Cut(rest, []byte(`":"`))
+	switch string(key) {
+	case "content":
+		channel = simtext.ChannelContent
+	case "reasoning_content", "reasoning":
+		channel = simtext.ChannelReasoning
+	default:
+		return 0, nil, false
+	}
+	text, rest, _ = bytes.Cut(rest, []byte(`"`))
 	switch string(rest) {
 	case `},"finish_reason":null}]}`, `},"logprobs":null,"finish_reason":null}]}`:
-		return content, bytes.IndexByte(content, '\\') < 0
+		return channel, text, bytes.IndexByte(text, '\\') < 0
 	}
-	return nil, false
+	return 0, nil, false
 }
 
 func (stream *streamVerifier) handleChunk(data []byte, now int64) {
@@ -126,42 +142,75 @@ func (stream *streamVerifier) handleChunk(data []byte, now int64) {
 		return
 	}
 	choice := chunk.Get("choices.0")
-	stream.appendText([]byte(choice.Get("delta.content").String()), now)
-	if choice.Get("finish_reason").Type == gjson.String {
+	delta := choice.Get("delta")
+	stream.appendText(simtext.ChannelReasoning, []byte(cmp.Or(delta.Get("reasoning_content").Str, delta.Get("reasoning").Str)), now)
+	stream.appendText(simtext.ChannelContent, []byte(delta.Get("content").Str), now)
+	for _, call := range delta.Get("tool_calls").Array() {
+		stream.handleCallDelta(call, now)
+	}
+	if reason := choice.Get("finish_reason"); reason.Type == gjson.String {
 		if stream.hasFinished {
 			stream.recordDefect(errors.New("stream has a second finish_reason"))
+		} else if stream.hasCall != (reason.Str == "tool_calls") && !stream.request.runner.options.RealEngine {
+			stream.recordDefect(fmt.Errorf("finish_reason=%q, expected tool_calls exactly after a tool call", reason.Str))
 		}
 		stream.hasFinished = true
 	}
 }
 
-func (stream *streamVerifier) appendText(text []byte, now int64) {
+// handleCallDelta requires one call, whose ID and name are in its first delta and in no other.
+func (stream *streamVerifier) handleCallDelta(call gjson.Result, now int64) {
+	index, id, name := call.Get("index").Int(), call.Get("id").Str, call.Get("function.name").Str
+	isValid := index == 0 && id != "" && name == toolName
+	if stream.hasCall {
+		isValid = index == 0 && id == "" && name == ""
+	}
+	if !isValid && !stream.request.runner.options.RealEngine {
+		stream.recordDefect(fmt.Errorf("tool call delta has index=%d, id=%q and name=%q, expected one call of %s", index, id, name, toolName))
+	}
+	stream.hasCall = true
+	_, _ = stream.otherDigest.WriteString(id) // Documented never to fail.
+	stream.appendText(simtext.ChannelArguments, []byte(call.Get("function.arguments").Str), now)
+}
+
+func (stream *streamVerifier) appendText(channel simtext.Channel, text []byte, now int64) {
 	if len(text) == 0 {
 		return
 	}
 	record := stream.record
 	if !stream.hasText {
 		stream.recordFirstToken(now)
-	} else if gap := now - stream.lastTokenTime; gap > record.LongestGapDuration {
-		record.LongestGapDuration, record.LongestGapEndTime = gap, now
+	} else if gap := now - stream.lastTokenTime; gap > record.LongestGapDuration && !stream.isCallDue() {
+		record.LongestGapDuration, record.LongestGapEndTime, record.LongestGapTokenCount = gap, now, record.TokenCount
 	}
 	stream.lastTokenTime = now
-	_, _ = stream.digest.Write(text) // Documented never to fail.
+	digest := &stream.otherDigest
+	if channel == simtext.ChannelContent {
+		digest = &stream.contentDigest
+	}
+	_, _ = digest.Write(text) // Documented never to fail.
 	if stream.request.runner.options.RealEngine {
 		record.TokenCount++
 	} else {
-		stream.recordDefect(stream.text.AppendBytes(text))
-		record.TokenCount = int32(stream.text.GetTokenCount())
+		stream.recordDefect(stream.message.AppendBytes(channel, text))
+		record.TokenCount = int32(stream.message.GetTokenCount())
 	}
 	if record.TokenCount-stream.reportedTokenCount >= progressBatchSize {
 		stream.reportTokens()
 	}
 }
 
+// isCallDue reports whether only a tool call remains. A gateway may withhold it until it is complete, so its gaps are not timed.
+func (stream *streamVerifier) isCallDue() bool {
+	request := stream.request.record
+	return request.CallTokenCount > 0 && stream.record.TokenCount >= request.OutputTokenCount-request.CallTokenCount
+}
+
 func (stream *streamVerifier) recordFirstToken(now int64) {
 	stream.hasText, stream.record.FirstTokenTime = true, now
 	request := stream.request.record
-	if stream.record == request.Clients[0] && !stream.record.StoppedReading && report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort {
+	isShort := report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort
+	if isShort && stream.record == request.Clients[0] && !stream.record.StoppedReading && !request.IsCallOnly() {
 		stream.request.runner.progress.addShortWait(time.Duration(now - request.ScheduledTime - request.IdleFirstTokenDuration))
 	}
 }
@@ -177,7 +226,7 @@ func (stream *streamVerifier) handleCompletion(now int64) {
 		stream.recordFirstToken(now)
 	}
 	if !stream.request.runner.options.RealEngine {
-		stream.recordDefect(stream.text.CheckComplete())
+		stream.recordDefect(stream.message.CheckComplete())
 	}
 	if !stream.hasFinished {
 		stream.recordDefect(errors.New("stream ended without a finish_reason"))

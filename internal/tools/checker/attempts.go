@@ -9,20 +9,24 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"lengthwise/internal/request"
+	"lengthwise/internal/tools/report"
 	"lengthwise/internal/tools/simserver"
 )
 
 // attempt is the compact form of one attempt's log records.
 type attempt struct {
-	id, requestIDHash uint64
-	server            unique.Handle[string]
+	id, requestIDHash, checksum uint64
+	server                      unique.Handle[string]
 	// arrivalTime is in Unix nanoseconds inside an AttemptIndex, and relative to the start of the run outside it.
 	arrivalTime int64
 	// queueDuration runs from the arrival to the start; the other durations run from the start.
 	queueDuration, prefillDuration, runDuration, slotDuration int64
-	number, prefixTokenCount, outputTokenCount                int32
+	shard, number, prefixTokenCount, outputTokenCount         int32
 	// ended is false if the server was killed before it logged the end.
 	started, ended, disconnected, foundServerFull, hasInvalidPrefix bool
+	// lostWithLeader is set only outside an AttemptIndex.
+	isShortReply, lostWithLeader bool
 }
 
 func (attempt *attempt) getStartTime() int64 { return attempt.arrivalTime + attempt.queueDuration }
@@ -31,6 +35,8 @@ func (attempt *attempt) getEndTime() int64   { return attempt.getStartTime() + a
 // AttemptIndex holds the servers' attempts by request. The zero value is empty.
 type AttemptIndex struct {
 	byNonce map[uint64][]attempt
+	// shortCloses caches the result of listShortCloses.
+	shortCloses map[int32][]shortClose
 }
 
 // ReadFile adds the records of an attempt log.
@@ -51,6 +57,7 @@ func (index *AttemptIndex) AddRecord(record simserver.AttemptRecord) {
 	if index.byNonce == nil {
 		index.byNonce = map[uint64][]attempt{}
 	}
+	index.shortCloses = nil
 	attempts, added := index.byNonce[record.Nonce], convertRecord(&record)
 	if position := slices.IndexFunc(attempts, func(other attempt) bool { return other.id == added.id }); position < 0 {
 		index.byNonce[record.Nonce] = append(attempts, added)
@@ -65,7 +72,12 @@ func convertRecord(record *simserver.AttemptRecord) attempt {
 		arrivalTime: record.ArrivalTime, number: int32(record.AttemptNumber),
 		prefixTokenCount: int32(record.PrefixTokenCount), outputTokenCount: int32(record.OutputTokenCount),
 		started: record.StartTime != 0, ended: record.Phase == simserver.PhaseEnd, foundServerFull: record.Full,
-		disconnected: record.Outcome == simserver.OutcomeDisconnected, hasInvalidPrefix: record.Outcome == simserver.OutcomeInvalidPrefix,
+		disconnected: record.Outcome == simserver.OutcomeDisconnected, checksum: record.Checksum,
+		hasInvalidPrefix: record.Outcome == simserver.OutcomeInvalidPrefix || record.LostReasoning,
+		isShortReply:     report.ClassifyLength(record.ReplyTokenCount) == report.ClassShort,
+	}
+	if id, ok := request.ParseID(record.RequestID); ok {
+		result.shard = int32(id.Shard())
 	}
 	if !result.started {
 		return result
@@ -86,7 +98,9 @@ func convertRecord(record *simserver.AttemptRecord) attempt {
 func (index *AttemptIndex) findAttempts(nonce uint64, startUnixNanos int64) []attempt {
 	attempts := slices.Clone(index.byNonce[nonce])
 	for position := range attempts {
-		attempts[position].arrivalTime -= startUnixNanos
+		current := &attempts[position]
+		current.lostWithLeader = current.disconnected && index.wasLostWithLeader(current)
+		current.arrivalTime -= startUnixNanos
 	}
 	slices.SortFunc(attempts, func(left, right attempt) int {
 		return cmp.Or(cmp.Compare(left.arrivalTime, right.arrivalTime), cmp.Compare(left.number, right.number))

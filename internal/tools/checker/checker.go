@@ -14,7 +14,10 @@ import (
 	"lengthwise/internal/tools/simserver"
 )
 
-const maxExampleCount = 5
+const (
+	maxExampleCount          = 5
+	defaultQuantumTokenCount = 256
+)
 
 // Options states the gateway's configuration and the run's faults. Zero values mean the defaults.
 type Options struct {
@@ -25,7 +28,9 @@ type Options struct {
 	Tolerance time.Duration
 	// SlotCount is the number of slots of each server. The default is 16.
 	SlotCount int
-	// FaultsInjected permits explicit errors, and attempts that are missing from the logs.
+	// QuantumTokenCount is the number of first tokens within which a reply outranks every arrival. The default is 256.
+	QuantumTokenCount int
+	// FaultsInjected permits explicit errors, abandoned first attempts, and attempts that are missing from the logs.
 	FaultsInjected bool
 	// Outages lists the periods without a majority, including the recovery. They do not count toward MaxWait.
 	Outages []Interval
@@ -39,12 +44,13 @@ type Interval struct{ Start, End time.Time }
 
 // Checker is a history.Recorder that checks each request as it arrives.
 type Checker struct {
-	options   Options
-	attempts  *AttemptIndex
-	header    *history.Header
-	collector *report.Collector
-	usage     *usageTracker
-	result    Result
+	options    Options
+	attempts   *AttemptIndex
+	header     *history.Header
+	collector  *report.Collector
+	usage      *usageTracker
+	overtaking overtakingTracker
+	result     Result
 }
 
 // New returns a checker. If attempts is empty, only the clients' observations are checked.
@@ -53,6 +59,7 @@ func New(attempts *AttemptIndex, options Options) *Checker {
 	options.MaxPause = cmp.Or(options.MaxPause, time.Minute)
 	options.Tolerance = cmp.Or(options.Tolerance, 250*time.Millisecond)
 	options.SlotCount = cmp.Or(options.SlotCount, simserver.DefaultSlotCount)
+	options.QuantumTokenCount = cmp.Or(options.QuantumTokenCount, defaultQuantumTokenCount)
 	checker := &Checker{options: options, attempts: attempts}
 	checker.result = Result{ExplicitErrorCounts: map[string]int{}, HasServerLogs: len(attempts.byNonce) > 0, FaultsInjected: options.FaultsInjected}
 	for index, promise := range promises {
@@ -112,6 +119,7 @@ func (checker *Checker) RecordRequest(request *history.Request) error {
 func (checker *Checker) startRun(header *history.Header) {
 	options := header.BuildReportOptions()
 	options.MaxPause, options.MaxSlowdown = checker.options.MaxPause, checker.options.MaxSlowdown
+	options.FaultsInjected = checker.options.FaultsInjected
 	options.WarmUp, options.End = cmp.Or(checker.options.MeasureFrom, options.WarmUp), checker.options.MeasureUntil
 	checker.header, checker.collector, checker.usage = header, report.NewCollector(options), newUsageTracker(checker.options.SlotCount)
 }
@@ -122,6 +130,7 @@ func (checker *Checker) checkRequest(request *history.Request) {
 		acceptance: request.FindAcceptance(),
 		attempts:   checker.attempts.findAttempts(request.Nonce, checker.header.StartUnixNanos),
 	}
+	subject.separateAbandonedAttempts()
 	for index, promise := range promises {
 		if err := promise.check(subject); err != nil {
 			checker.result.Verdicts[index].addViolation(subject, err)
@@ -129,10 +138,15 @@ func (checker *Checker) checkRequest(request *history.Request) {
 	}
 	checker.result.countRequest(subject)
 	checker.usage.addRequest(subject)
+	if !checker.options.FaultsInjected {
+		checker.overtaking.addRequest(subject)
+	}
 	if sample, ok := request.BuildSample(); ok {
 		if len(subject.attempts) > 0 {
 			sample.PreemptionCount, sample.LongestPause = subject.measurePauses()
 		}
+		stall, stallEndTime := subject.measureStall(request.Clients[0])
+		sample.Stall, sample.StallEndOffset = time.Duration(stall), time.Duration(stallEndTime)
 		checker.collector.Add(sample)
 	}
 }
@@ -143,6 +157,10 @@ func (checker *Checker) BuildResult() *Result {
 	var evidence report.Evidence
 	if result.HasServerLogs {
 		evidence.Pool = checker.usage.computeUsage()
+	}
+	if !checker.options.FaultsInjected {
+		evidence.OvertakenCount = new(0)
+		*evidence.OvertakenCount, result.OvertakenExamples = checker.overtaking.findOvertakenRequests()
 	}
 	evidence.BrokenPromiseCount = new(result.CountViolations())
 	result.Report = checker.collector.BuildReport(evidence)

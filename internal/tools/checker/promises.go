@@ -7,8 +7,6 @@ import (
 	"math"
 	"net/http"
 
-	"github.com/cespare/xxhash/v2"
-
 	"lengthwise/internal/tools/history"
 )
 
@@ -27,7 +25,8 @@ var promises = [PromiseCount]struct {
 		return cmp.Or(request.checkStreams(), request.checkSingleText())
 	}},
 	{"a retry never starts a second generation", func(request *observedRequest) error {
-		return cmp.Or(request.checkSingleID(), request.checkAttemptPairs(), request.checkAttemptsKeepDeliveredTokens())
+		return cmp.Or(request.checkSingleID(), request.checkAttemptPairs(), request.checkAttemptsKeepDeliveredTokens(),
+			request.checkAbandonedAttempts())
 	}},
 	{"overload is refused up front, never accepted and dropped", func(request *observedRequest) error {
 		return cmp.Or(request.checkRefusals(), request.checkNotDropped())
@@ -101,7 +100,7 @@ func (request *observedRequest) checkStreams() error {
 	}
 	for _, attempt := range request.attempts {
 		if attempt.hasInvalidPrefix {
-			return fmt.Errorf("attempt %d continued from a corrupt prefix", attempt.number)
+			return fmt.Errorf("attempt %d continued from a corrupt prefix or without its reasoning", attempt.number)
 		}
 	}
 	return nil
@@ -113,7 +112,7 @@ func (request *observedRequest) checkSingleText() error {
 		return nil
 	}
 	for index, client := range request.Clients {
-		if client.IsTerminal() && client.TextDigest != terminal.TextDigest {
+		if client.IsTerminal() && (client.TextDigest != terminal.TextDigest || client.OtherDigest != terminal.OtherDigest) {
 			return fmt.Errorf("client %d received a different text (%d tokens) than another client (%d tokens)", index, client.TokenCount, terminal.TokenCount)
 		}
 	}
@@ -132,10 +131,7 @@ func (request *observedRequest) checkSingleID() error {
 	if len(request.attempts) == 0 {
 		return nil
 	}
-	expectedHash := request.attempts[0].requestIDHash
-	if request.acceptance != nil {
-		expectedHash = xxhash.Sum64String(request.acceptance.RequestId)
-	}
+	expectedHash := request.findAcceptedIDHash()
 	for _, attempt := range request.attempts {
 		if attempt.requestIDHash != expectedHash {
 			return fmt.Errorf("server %s received the request under another ID", attempt.server.Value())
@@ -177,21 +173,28 @@ func (request *observedRequest) checkAttemptsKeepDeliveredTokens() error {
 }
 
 func (request *observedRequest) checkRefusals() error {
-	alwaysRefused := request.Clients[0].Ending == history.Ending_REFUSED
 	for exchange := range request.IterateExchanges {
 		switch {
 		case exchange.HttpStatus != http.StatusTooManyRequests:
-			alwaysRefused = false
 		case !exchange.HasRetryAfter:
 			return errors.New("a 429 has no valid Retry-After")
 		case request.acceptance != nil && exchange.SendTime > request.acceptance.ResponseTime:
 			return fmt.Errorf("replica %d refused a retry of an accepted request", exchange.UrlIndex)
 		}
 	}
-	if alwaysRefused && len(request.attempts) > 0 {
+	if request.isAlwaysRefused() && len(request.attempts) > 0 {
 		return fmt.Errorf("the request was refused but reached server %s", request.attempts[0].server.Value())
 	}
 	return nil
+}
+
+func (request *observedRequest) isAlwaysRefused() bool {
+	for exchange := range request.IterateExchanges {
+		if exchange.HttpStatus != http.StatusTooManyRequests {
+			return false
+		}
+	}
+	return request.Clients[0].Ending == history.Ending_REFUSED
 }
 
 func (request *observedRequest) checkNotDropped() error {

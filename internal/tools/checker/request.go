@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lengthwise/internal/tools/history"
-	"lengthwise/internal/tools/report"
 )
 
 // observedRequest joins what the clients and the servers observed of one request.
@@ -16,8 +15,8 @@ type observedRequest struct {
 	options *Options
 	// acceptance is the exchange that first returned an ID, or nil.
 	acceptance *history.Exchange
-	// attempts is in arrival order.
-	attempts []attempt
+	// attempts is in arrival order. It excludes abandoned, the attempts of an acceptance that never committed.
+	attempts, abandoned []attempt
 }
 
 func formatDuration(nanoseconds int64) string {
@@ -66,22 +65,6 @@ func (request *observedRequest) countTokensDeliveredBy(deliveryTime int64) int32
 		}
 	}
 	return tokenCount
-}
-
-// mayBePause reports whether a preemption can explain the client's longest gap: the
-// reply is not short, and during the gap it continued an attempt that the gateway had closed.
-func (request *observedRequest) mayBePause(client *history.Client) bool {
-	if report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort {
-		return false
-	}
-	tolerance := int64(request.options.Tolerance)
-	gapStart, gapEnd := client.LongestGapEndTime-client.LongestGapDuration-tolerance, client.LongestGapEndTime+tolerance
-	for previous, current := range request.iterateStartedAttempts {
-		if previous != nil && previous.disconnected && current.getStartTime() >= gapStart && current.getStartTime() <= gapEnd {
-			return true
-		}
-	}
-	return len(request.attempts) == 0
 }
 
 // findTerminalClient returns the first client that received the terminal result, or nil.

@@ -51,6 +51,8 @@ type Result struct {
 	// ContinuationCount and RestartCount count the attempts after a request's first, with and without a prefix.
 	ContinuationCount int `json:"continuation_count"`
 	RestartCount      int `json:"restart_count"`
+	// AbandonedCount counts the attempts of an acceptance that never committed.
+	AbandonedCount int `json:"abandoned_count"`
 	// UnloggedCount counts completed requests that have no attempt in the server logs.
 	UnloggedCount int `json:"unlogged_count"`
 
@@ -59,6 +61,9 @@ type Result struct {
 	// LongestGap is the longest time between two tokens. LongestStall leaves out the gaps that a preemption can explain.
 	LongestGap   Maximum `json:"longest_gap"`
 	LongestStall Maximum `json:"longest_stall"`
+
+	// OvertakenExamples describes the first few replies that stopped within their first quantum while a later arrival started.
+	OvertakenExamples []string `json:"overtaken_examples,omitempty"`
 
 	Report *report.Report `json:"report"`
 }
@@ -86,11 +91,11 @@ func (result *Result) countRequest(request *observedRequest) {
 			continue
 		}
 		result.LongestGap.update(client.LongestGapDuration, request)
-		if !request.mayBePause(client) {
-			result.LongestStall.update(client.LongestGapDuration, request)
-		}
+		stall, _ := request.measureStall(client)
+		result.LongestStall.update(stall, request)
 	}
-	result.AttemptCount += len(request.attempts)
+	result.AttemptCount += len(request.attempts) + len(request.abandoned)
+	result.AbandonedCount += len(request.abandoned)
 	for previous, current := range request.iterateStartedAttempts {
 		if current.prefixTokenCount > 0 {
 			result.ContinuationCount++
@@ -167,11 +172,15 @@ func (result *Result) String() string {
 	}
 	fmt.Fprintf(&text, "clients: %d duplicates, %d retries and resumptions, %d status reads\n", result.DuplicateCount, result.RetryCount, result.StatusReadCount)
 	if result.HasServerLogs {
-		fmt.Fprintf(&text, "servers: %d attempts, %d continuations, %d restarts, %d sent to a full server, %d requests not logged\n",
-			result.AttemptCount, result.ContinuationCount, result.RestartCount, result.Report.Pool.SlotOverflowCount, result.UnloggedCount)
+		fmt.Fprintf(&text, "servers: %d attempts, %d continuations, %d restarts, %d abandoned, %d sent to a full server, %d requests not logged\n",
+			result.AttemptCount, result.ContinuationCount, result.RestartCount, result.AbandonedCount,
+			result.Report.Pool.SlotOverflowCount, result.UnloggedCount)
 	} else {
 		text.WriteString("servers: no logs, so promises 3 to 5 were checked only as far as clients can see\n")
 	}
 	fmt.Fprintf(&text, "longest wait for a start: %s\nlongest stall: %s\nlongest gap, pauses included: %s\n", result.LongestWait, result.LongestStall, result.LongestGap)
+	for _, example := range result.OvertakenExamples {
+		fmt.Fprintf(&text, "overtaken in its first quantum: %s\n", example)
+	}
 	return text.String()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lengthwise/internal/tools/report"
+	"lengthwise/internal/tools/workload"
 )
 
 // Recorder receives a history: one header, then its requests in any order. Calls are never concurrent.
@@ -101,6 +102,11 @@ func (request *Request) FindAcceptance() *Exchange {
 	return first
 }
 
+// IsCallOnly reports whether the whole reply is a tool call.
+func (request *Request) IsCallOnly() bool {
+	return request.CallTokenCount > 0 && request.CallTokenCount == request.OutputTokenCount
+}
+
 // IterateExchanges yields the exchanges of every client.
 func (request *Request) IterateExchanges(yield func(*Exchange) bool) {
 	for _, client := range request.Clients {
@@ -120,12 +126,17 @@ func (request *Request) BuildSample() (report.Sample, bool) {
 		Offset:           time.Duration(request.ScheduledTime),
 		OutputTokenCount: int(request.OutputTokenCount),
 		LooksLong:        request.LooksLong,
+		Kind:             workload.Kind(request.Kind),
+		IsCallOnly:       request.IsCallOnly(),
 		Outcome:          report.Failed,
 		FirstToken:       time.Duration(client.FirstTokenTime - request.ScheduledTime),
 		Completion:       time.Duration(client.EndTime - request.ScheduledTime),
 		IdleFirstToken:   time.Duration(request.IdleFirstTokenDuration),
 		IdleCompletion:   time.Duration(request.IdleCompletionDuration),
 		LongestPause:     time.Duration(max(0, client.LongestGapDuration-request.IdleContinuationDuration)),
+	}
+	if report.ClassifyLength(sample.OutputTokenCount) == report.ClassShort && !client.StoppedReading {
+		sample.Stall, sample.StallEndOffset = time.Duration(client.LongestGapDuration), time.Duration(client.LongestGapEndTime)
 	}
 	if len(client.Exchanges) > 0 {
 		sample.SendLag = time.Duration(client.Exchanges[0].SendTime - request.ScheduledTime)

@@ -304,9 +304,13 @@ type Request struct {
 	// The first client is the one whose latency is reported. The others send duplicates with its key.
 	Clients []*Client `protobuf:"bytes,10,rep,name=clients,proto3" json:"clients,omitempty"`
 	// Read after every client has ended.
-	StatusRead    *StatusRead `protobuf:"bytes,11,opt,name=status_read,json=statusRead,proto3" json:"status_read,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StatusRead *StatusRead `protobuf:"bytes,11,opt,name=status_read,json=statusRead,proto3" json:"status_read,omitempty"`
+	// The value of workload.Kind.
+	Kind int32 `protobuf:"varint,12,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The number of last tokens that are a tool call. A gateway may withhold them until the call is complete.
+	CallTokenCount int32 `protobuf:"varint,13,opt,name=call_token_count,json=callTokenCount,proto3" json:"call_token_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -416,6 +420,20 @@ func (x *Request) GetStatusRead() *StatusRead {
 	return nil
 }
 
+func (x *Request) GetKind() int32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Request) GetCallTokenCount() int32 {
+	if x != nil {
+		return x.CallTokenCount
+	}
+	return 0
+}
+
 // Client reads one stream, over as many exchanges as it needs.
 type Client struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -425,8 +443,9 @@ type Client struct {
 	FirstTokenTime int64                  `protobuf:"varint,4,opt,name=first_token_time,json=firstTokenTime,proto3" json:"first_token_time,omitempty"`
 	EndTime        int64                  `protobuf:"varint,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
 	TokenCount     int32                  `protobuf:"varint,6,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
-	TextDigest     uint64                 `protobuf:"fixed64,7,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
-	// The longest time between two tokens, and the time at which it ended.
+	// The digest of the content.
+	TextDigest uint64 `protobuf:"fixed64,7,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
+	// The longest time between two tokens before any tool call, and the time at which it ended.
 	LongestGapDuration int64 `protobuf:"varint,8,opt,name=longest_gap_duration,json=longestGapDuration,proto3" json:"longest_gap_duration,omitempty"`
 	LongestGapEndTime  int64 `protobuf:"varint,9,opt,name=longest_gap_end_time,json=longestGapEndTime,proto3" json:"longest_gap_end_time,omitempty"`
 	// Describes the first gap, repetition, splice or malformed event in the stream.
@@ -435,6 +454,12 @@ type Client struct {
 	EventAfterEnd bool `protobuf:"varint,11,opt,name=event_after_end,json=eventAfterEnd,proto3" json:"event_after_end,omitempty"`
 	// The client stopped reading on purpose, so its latencies say nothing about the target.
 	StoppedReading bool `protobuf:"varint,12,opt,name=stopped_reading,json=stoppedReading,proto3" json:"stopped_reading,omitempty"`
+	// The number of tokens before the longest gap.
+	LongestGapTokenCount int32 `protobuf:"varint,13,opt,name=longest_gap_token_count,json=longestGapTokenCount,proto3" json:"longest_gap_token_count,omitempty"`
+	// The digest of the reasoning, and of the tool call's ID, name and arguments.
+	OtherDigest uint64 `protobuf:"fixed64,14,opt,name=other_digest,json=otherDigest,proto3" json:"other_digest,omitempty"`
+	// The simtext checksum of the answer, as in the servers' logs.
+	AnswerChecksum uint64 `protobuf:"fixed64,15,opt,name=answer_checksum,json=answerChecksum,proto3" json:"answer_checksum,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -551,6 +576,27 @@ func (x *Client) GetStoppedReading() bool {
 		return x.StoppedReading
 	}
 	return false
+}
+
+func (x *Client) GetLongestGapTokenCount() int32 {
+	if x != nil {
+		return x.LongestGapTokenCount
+	}
+	return 0
+}
+
+func (x *Client) GetOtherDigest() uint64 {
+	if x != nil {
+		return x.OtherDigest
+	}
+	return 0
+}
+
+func (x *Client) GetAnswerChecksum() uint64 {
+	if x != nil {
+		return x.AnswerChecksum
+	}
+	return 0
 }
 
 // Exchange is one HTTP request and its response.
@@ -770,7 +816,7 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	" \x01(\x05R\x0epartitionIndex\x12'\n" +
 	"\x0fpartition_count\x18\v \x01(\x05R\x0epartitionCount\x12\x12\n" +
 	"\x04urls\x18\f \x03(\tR\x04urls\x12\x14\n" +
-	"\x05plain\x18\r \x01(\bR\x05plain\"\xe9\x03\n" +
+	"\x05plain\x18\r \x01(\bR\x05plain\"\xa7\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x03R\x05index\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12%\n" +
@@ -785,7 +831,9 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	"\aclients\x18\n" +
 	" \x03(\v2\x1a.lengthwise.history.ClientR\aclients\x12?\n" +
 	"\vstatus_read\x18\v \x01(\v2\x1e.lengthwise.history.StatusReadR\n" +
-	"statusRead\"\xf7\x03\n" +
+	"statusRead\x12\x12\n" +
+	"\x04kind\x18\f \x01(\x05R\x04kind\x12(\n" +
+	"\x10call_token_count\x18\r \x01(\x05R\x0ecallTokenCount\"\xfa\x04\n" +
 	"\x06Client\x12:\n" +
 	"\texchanges\x18\x01 \x03(\v2\x1c.lengthwise.history.ExchangeR\texchanges\x122\n" +
 	"\x06ending\x18\x02 \x01(\x0e2\x1a.lengthwise.history.EndingR\x06ending\x12\x1d\n" +
@@ -802,7 +850,10 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	"\rstream_defect\x18\n" +
 	" \x01(\tR\fstreamDefect\x12&\n" +
 	"\x0fevent_after_end\x18\v \x01(\bR\reventAfterEnd\x12'\n" +
-	"\x0fstopped_reading\x18\f \x01(\bR\x0estoppedReading\"\xa3\x02\n" +
+	"\x0fstopped_reading\x18\f \x01(\bR\x0estoppedReading\x125\n" +
+	"\x17longest_gap_token_count\x18\r \x01(\x05R\x14longestGapTokenCount\x12!\n" +
+	"\fother_digest\x18\x0e \x01(\x06R\votherDigest\x12'\n" +
+	"\x0fanswer_checksum\x18\x0f \x01(\x06R\x0eanswerChecksum\"\xa3\x02\n" +
 	"\bExchange\x12\x1b\n" +
 	"\turl_index\x18\x01 \x01(\x05R\burlIndex\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12#\n" +

@@ -227,6 +227,16 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallTokenCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallTokenCount))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Kind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.StatusRead != nil {
 		size, err := m.StatusRead.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -337,6 +347,23 @@ func (m *Client) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnswerChecksum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AnswerChecksum))
+		i--
+		dAtA[i] = 0x79
+	}
+	if m.OtherDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OtherDigest))
+		i--
+		dAtA[i] = 0x71
+	}
+	if m.LongestGapTokenCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongestGapTokenCount))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.StoppedReading {
 		i--
@@ -691,6 +718,12 @@ func (m *Request) SizeVT() (n int) {
 		l = m.StatusRead.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Kind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	if m.CallTokenCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallTokenCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -741,6 +774,15 @@ func (m *Client) SizeVT() (n int) {
 	}
 	if m.StoppedReading {
 		n += 2
+	}
+	if m.LongestGapTokenCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LongestGapTokenCount))
+	}
+	if m.OtherDigest != 0 {
+		n += 9
+	}
+	if m.AnswerChecksum != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1532,6 +1574,44 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kind |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallTokenCount", wireType)
+			}
+			m.CallTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallTokenCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1845,6 +1925,45 @@ func (m *Client) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StoppedReading = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestGapTokenCount", wireType)
+			}
+			m.LongestGapTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongestGapTokenCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherDigest", wireType)
+			}
+			m.OtherDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnswerChecksum", wireType)
+			}
+			m.AnswerChecksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AnswerChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

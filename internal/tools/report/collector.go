@@ -21,6 +21,8 @@ type Options struct {
 	WarmUp time.Duration
 	// End is the offset at which the measured period ends. The default is the end of the run.
 	End time.Duration
+	// FaultsInjected adds Report.Minutes. The faults workload implies it.
+	FaultsInjected bool
 	// MaxPause and MaxSlowdown are the gateway's configured bounds. The defaults are 60 s and 3.
 	MaxPause    time.Duration
 	MaxSlowdown float64
@@ -40,6 +42,7 @@ type Collector struct {
 	options    Options
 	classes    [classCount]classValues
 	intervals  []intervalValues
+	minutes    []minuteValues
 	sendLags   []float32
 	tokenCount int
 }
@@ -60,12 +63,17 @@ func NewCollector(options Options) *Collector {
 	options.TimeScale = cmp.Or(options.TimeScale, 1)
 	options.MaxPause = cmp.Or(options.MaxPause, time.Duration(float64(time.Minute)/options.TimeScale))
 	options.MaxSlowdown = cmp.Or(options.MaxSlowdown, 3)
+	options.FaultsInjected = options.FaultsInjected || options.Workload == workload.Faults
 	return &Collector{options: options}
 }
 
 // getSeriesInterval returns the width of one Point.
 func (options *Options) getSeriesInterval() time.Duration {
 	return time.Duration(float64(5*time.Second) / options.TimeScale)
+}
+
+func (options *Options) isMeasured(offset time.Duration) bool {
+	return offset >= options.WarmUp && (options.End == 0 || offset < options.End)
 }
 
 // permitsRefusal reports whether the workload expects such requests to be refused, so that a refusal is no infinite wait.
@@ -100,8 +108,12 @@ func (collector *Collector) Add(sample Sample) {
 		interval.reportSlowdowns = append(interval.reportSlowdowns, slowdown)
 	}
 
-	if sample.Offset < collector.options.WarmUp || (collector.options.End > 0 && sample.Offset >= collector.options.End) {
+	collector.addStall(sample, class)
+	if !collector.options.isMeasured(sample.Offset) {
 		return
+	}
+	if minute := collector.getMinute(sample.Offset); minute != nil && hasWait && class == ClassShort {
+		minute.shortAddedWaits = append(minute.shortAddedWaits, addedWait)
 	}
 	if sample.SendLag > 0 {
 		collector.sendLags = append(collector.sendLags, float32(sample.SendLag.Seconds()))
@@ -158,7 +170,7 @@ func (collector *Collector) BuildReport(evidence Evidence) *Report {
 	report := &Report{
 		Workload: options.Workload, Label: options.Label, TimeScale: options.TimeScale,
 		WarmUpSeconds: options.WarmUp.Seconds(), Pool: evidence.Pool,
-		TokenCount: collector.tokenCount, SendLag: SummarizeValues(collector.sendLags),
+		TokenCount: collector.tokenCount, SendLag: SummarizeValues(collector.sendLags), Minutes: collector.buildMinutes(),
 	}
 	for class := range classCount {
 		values, figures := &collector.classes[class], report.GetClass(class)

@@ -31,10 +31,10 @@ func WriteHTML(writer io.Writer, reports ...*Report) error {
 	for _, report := range reports {
 		content.Runs = append(content.Runs, runSection{
 			Title:          report.FormatTitle(),
-			ShortWait:      report.formatShortWait(),
+			ShortWait:      formatP99Wait(report.Short.AddedWait),
 			ReportSlowdown: UnitRatio.Format(report.Reports.Slowdown.P99),
 			Verdict:        FormatVerdict(report.MeetsGuards()),
-			Tables:         [][][]string{report.buildClassRows(), report.buildGuardRows()},
+			Tables:         report.buildTables(),
 		})
 	}
 	functions := template.FuncMap{"selectColor": func(runIndex int) int { return runIndex % colorCount }}

@@ -26,6 +26,8 @@ type Report struct {
 	Pool   *PoolUsage `json:"pool,omitempty"`
 	Guards []Guard    `json:"guards"`
 	Series []Point    `json:"series"`
+	// Minutes is empty unless faults were injected.
+	Minutes []MinuteFigures `json:"minutes,omitempty"`
 }
 
 // ClassFigures holds the figures of one length class. A failed request has an infinite

@@ -69,6 +69,8 @@ type Sample struct {
 	// LongestPause is the longest time without a slot after the start.
 	LongestPause    time.Duration
 	PreemptionCount int
+	// Stall is the longest time without a token that no preemption can explain. It ended at StallEndOffset.
+	Stall, StallEndOffset time.Duration
 	// SendLag is the load generator's own delay after Offset. The latencies include it.
 	SendLag time.Duration
 }

@@ -45,11 +45,18 @@ func (report *Report) FormatTitle() string {
 	return title
 }
 
-func (report *Report) formatShortWait() string {
-	if report.Short.AddedWait.Count == 0 {
+func formatP99Wait(waits Distribution) string {
+	if waits.Count == 0 {
 		return "not measured"
 	}
-	return UnitSeconds.Format(report.Short.AddedWait.P99)
+	return UnitSeconds.Format(waits.P99)
+}
+
+func (report *Report) buildTables() [][][]string {
+	if len(report.Minutes) == 0 {
+		return [][][]string{report.buildClassRows(), report.buildGuardRows()}
+	}
+	return [][][]string{report.buildClassRows(), report.buildMinuteRows(), report.buildGuardRows()}
 }
 
 // buildClassRows returns a header and one row per class that has requests.
@@ -91,7 +98,7 @@ func (report *Report) buildGuardRows() [][]string {
 func (report *Report) WriteTable(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "workload: %s\n\n", report.FormatTitle())
-	for _, rows := range [][][]string{report.buildClassRows(), report.buildGuardRows()} {
+	for _, rows := range report.buildTables() {
 		for _, row := range rows {
 			fmt.Fprintln(table, strings.Join(row, "\t"))
 		}
@@ -101,6 +108,6 @@ func (report *Report) WriteTable(writer io.Writer) error {
 		fmt.Fprintf(table, "load generator lag, included in the waits: p50 %s, p99 %s, max %s\n",
 			UnitSeconds.Format(lag.P50), UnitSeconds.Format(lag.P99), UnitSeconds.Format(lag.Max))
 	}
-	fmt.Fprintf(table, "short p99 added wait: %s (guards: %s)\n", report.formatShortWait(), FormatVerdict(report.MeetsGuards()))
+	fmt.Fprintf(table, "short p99 added wait: %s (guards: %s)\n", formatP99Wait(report.Short.AddedWait), FormatVerdict(report.MeetsGuards()))
 	return table.Flush()
 }
