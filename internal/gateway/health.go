@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"lengthwise/internal/admin"
@@ -25,11 +26,18 @@ func (replica *replica) CheckReady() error {
 	switch {
 	case replica.isDraining.Load():
 		return errDraining
-	case replica.pools.isProbing():
+	case replica.isEveryPoolProbing():
 		return cmp.Or(replica.executor.CheckReady(), replica.cells.CheckReady(), errProbing)
 	default:
 		return cmp.Or(replica.executor.CheckReady(), replica.cells.CheckReady())
 	}
+}
+
+// isEveryPoolProbing ignores single pools, because the probe of a pool without a live server never ends.
+func (replica *replica) isEveryPoolProbing() bool {
+	return !slices.ContainsFunc(replica.pools.getModels(), func(model string) bool {
+		return !replica.pools.getExecutorPool(model).Upstream.IsProbing()
+	})
 }
 
 func (replica *replica) startMonitors() error {
