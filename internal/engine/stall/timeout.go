@@ -134,7 +134,7 @@ func buildStallError(stream *Stream) error {
 	err := fmt.Errorf("%w: no token for %s after %d tokens", ErrStalled, stream.idleDuration, stream.observedTokenCount)
 	switch {
 	case stream.hasOutput():
-		if !stream.isPrefilling() && stream.server.isProgressing() {
+		if !stream.isPrefilling() && !stream.isIrreversible() && stream.server.isProgressing() {
 			return fmt.Errorf("%w, so %w", err, ErrRelocated)
 		}
 		return err

@@ -1,0 +1,179 @@
+package stall
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	second        = time.Second
+	forever       = 24 * time.Hour
+	fastPrefill   = 100 * time.Millisecond
+	tokenInterval = 25 * time.Millisecond
+)
+
+// timeline describes what a server sends for one stream: nothing during prefill, tokens during decode,
+// nothing during gap, and tokens for one more second.
+type timeline struct{ start, prefill, decode, gap time.Duration }
+
+func (timeline timeline) countTokens(now time.Duration) int {
+	decoding := now - timeline.start - cmp.Or(timeline.prefill, fastPrefill)
+	if decoding < 0 {
+		return 0
+	}
+	return 1 + int((min(decoding, timeline.decode)+max(0, decoding-timeline.decode-timeline.gap))/tokenInterval)
+}
+
+func (timeline timeline) isComplete(now time.Duration) bool {
+	return now >= timeline.start+cmp.Or(timeline.prefill, fastPrefill)+timeline.decode+timeline.gap+second
+}
+
+// neighbor is another stream of the first attempt's server.
+type neighbor struct {
+	timeline
+	promptTokenCount int
+	mayBuffer        bool
+	// disconnectTime, if positive, is when the gateway closes the stream.
+	disconnectTime time.Duration
+}
+
+// scenario follows one request through its attempts.
+type scenario struct {
+	name    string
+	options Options
+	// samplePrefill is the duration of the 64 earlier prefills, which had the request's size. The default is fastPrefill.
+	samplePrefill time.Duration
+	// sampleInterval, if positive, is the token interval of earlier replies.
+	sampleInterval time.Duration
+	// maxWait is the time from the first attempt's start to the start deadline. The default is 10 s.
+	maxWait      time.Duration
+	isCold       bool
+	attempt      Attempt
+	isOnlyServer bool
+	isPinned     bool
+	// attempts has each attempt's timeline. Later attempts are healthy. Each runs on a new server, unless isOnlyServer.
+	attempts  []timeline
+	neighbors []neighbor
+	// The cell reports other replicas' progress until remoteProgressEnd, or a suspected server from the start.
+	remoteProgressEnd time.Duration
+	isSuspected       bool
+	isUnreachable     bool
+	suspensionEnd     time.Duration
+	expected          string
+}
+
+// scenarioRun holds the clock and the streams of one scenario. It implements Evidence.
+type scenarioRun struct {
+	scenario
+	detector        *Detector
+	now             time.Duration
+	neighborStreams []*Stream
+}
+
+func (run *scenarioRun) GetServerProgressCount() uint64 {
+	return uint64(min(run.now, run.remoteProgressEnd) / second)
+}
+
+func (run *scenarioRun) IsServerSuspected() bool { return run.isSuspected }
+
+func (run *scenarioRun) advanceTick(ctx context.Context, stream *Stream, timeline timeline) {
+	for index, neighbor := range run.neighbors {
+		if run.now == neighbor.start {
+			run.neighborStreams[index] = run.detector.AddStream(Attempt{
+				Server: "server0", PromptTokenCount: neighbor.promptTokenCount, MayBuffer: neighbor.mayBuffer,
+				HasAlternative: !run.isOnlyServer, Abort: func(error) {},
+			})
+		}
+	}
+	run.now += tickInterval
+	for index, neighbor := range run.neighbors {
+		if other := run.neighborStreams[index]; other != nil {
+			other.SetTokenCount(neighbor.countTokens(run.now))
+			if neighbor.isComplete(run.now) || run.now == neighbor.disconnectTime {
+				other.Close(run.now == neighbor.disconnectTime)
+			}
+		}
+	}
+	if stream != nil && run.now > run.suspensionEnd {
+		stream.SetTokenCount(timeline.countTokens(run.now))
+	}
+	run.detector.checkStreams(ctx)
+	run.detector.healthChecks.Wait()
+}
+
+// runAttempt returns the attempt's abort cause, or nil if it completes.
+func (run *scenarioRun) runAttempt(ctx context.Context, attempt *Attempt, timeline timeline) (cause error) {
+	attempt.Abort = func(err error) { cause = err }
+	stream := run.detector.AddStream(*attempt)
+	defer stream.Close(false)
+	if run.isPinned {
+		stream.Pin()
+	}
+	for cause == nil && (!timeline.isComplete(run.now) || run.now <= run.suspensionEnd) {
+		run.advanceTick(ctx, stream, timeline)
+	}
+	attempt.HasOutput = stream.hasOutput()
+	return cause
+}
+
+// listOutcomes returns each attempt's outcome and duration.
+func (run *scenarioRun) listOutcomes(ctx context.Context) (outcomes []string) {
+	for run.now < run.attempts[0].start {
+		run.advanceTick(ctx, nil, timeline{})
+	}
+	attempt, deadline := run.attempt, run.now+cmp.Or(run.maxWait, 10*second)
+	attempt.Server, attempt.HasAlternative, attempt.History, attempt.Evidence = "server0", !run.isOnlyServer, new(History), run
+	attempt.IsReadSuspended = func() bool { return run.now <= run.suspensionEnd }
+	for index := 0; ; index++ {
+		var timeline timeline
+		if index < len(run.attempts) {
+			timeline = run.attempts[index]
+		}
+		timeline.start, attempt.RemainingWait = run.now, deadline-run.now
+		cause := run.runAttempt(ctx, &attempt, timeline)
+		switch elapsed := run.now - timeline.start; {
+		case cause == nil:
+			return append(outcomes, "completed")
+		case errors.Is(cause, ErrUnresponsive):
+			return append(outcomes, fmt.Sprint("unresponsive ", elapsed))
+		case errors.Is(cause, ErrRelocated):
+			outcomes = append(outcomes, fmt.Sprint("relocated ", elapsed))
+		case attempt.HasOutput && (run.isPinned || attempt.IsLast):
+			return append(outcomes, fmt.Sprint("lost ", elapsed))
+		default:
+			outcomes = append(outcomes, fmt.Sprint("failed ", elapsed))
+		}
+		if !run.isOnlyServer {
+			attempt.Server, attempt.Evidence = fmt.Sprint("server", index+1), nil
+		}
+	}
+}
+
+func runScenarios(t *testing.T, scenarios []scenario) {
+	for _, scenario := range scenarios {
+		t.Run(scenario.name, func(t *testing.T) {
+			scenario.options.CheckHealth = func(context.Context, string) error {
+				if scenario.isUnreachable {
+					return context.DeadlineExceeded
+				}
+				return nil
+			}
+			run := &scenarioRun{scenario: scenario, detector: NewDetector(scenario.options)}
+			run.neighborStreams = make([]*Stream, len(scenario.neighbors))
+			for index := 0; index < 64 && !scenario.isCold; index++ {
+				run.detector.AddPrefillSample(scenario.attempt.PromptTokenCount, cmp.Or(scenario.samplePrefill, fastPrefill))
+				if scenario.sampleInterval > 0 {
+					run.detector.model.AddTokenSample(nil, scenario.sampleInterval, 1)
+				}
+			}
+			if actual := strings.Join(run.listOutcomes(t.Context()), ", "); actual != scenario.expected {
+				t.Errorf("attempts: expected %q, actual %q", scenario.expected, actual)
+			}
+		})
+	}
+}
