@@ -6,7 +6,7 @@
 // no part in a shard until enough peers have reported their log positions, and
 // it does not campaign until it has caught up. See docs/replication.md.
 //
-// Usage: Open (before Transport.Start), Start, then Propose, ReadBarrier,
+// Usage: Open (before Transport.Start), Start, then ProposeEntry, ReadBarrier,
 // GetLeader, IsCurrent, SetLeadershipEligible, AddMember, RemoveMember,
 // GetMembers, GetStatus and Failed from any goroutine, and finally Close.
 package replication
@@ -36,7 +36,7 @@ var (
 	ErrInvalidMembership = errors.New("invalid membership change")
 )
 
-// StateMachine is the replicated state of one shard. Apply, OpenSnapshot and
+// StateMachine is the replicated state of one shard. Apply and
 // Restore are never called concurrently for one shard.
 type StateMachine interface {
 	// Apply receives every committed index in order, starting at 1. data is nil
@@ -48,7 +48,7 @@ type StateMachine interface {
 	// Replay starts after it, and the log is never truncated past it. It may be
 	// called concurrently with the other methods and must not block.
 	GetDurableIndex() uint64
-	// OpenSnapshot quickly captures the state as of the last applied index.
+	// OpenSnapshot captures the state as of the last applied index. It runs concurrently with the other methods.
 	OpenSnapshot() (Snapshot, error)
 	// Restore atomically and durably replaces the state with a snapshot. reader
 	// returns io.EOF only after a complete snapshot. On error the old state stays.

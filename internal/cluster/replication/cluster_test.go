@@ -200,13 +200,13 @@ func (r *testReplica) swapLeaderTerm(shard int, expected, term uint64) {
 	m.lastProposal = testEntry{Term: term}
 }
 
-func (r *testReplica) proposeIfLeader(shard int, notify ...string) {
+func (r *testReplica) proposeIfLeader(shard int, delivery Delivery) {
 	m := r.disk.stateMachines[shard]
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.lastProposal.Term != 0 {
 		m.lastProposal.Counter++
-		r.node.Propose(shard, m.lastProposal.Term, encodeProposal(m.lastProposal), notify)
+		r.node.ProposeEntry(shard, m.lastProposal.Term, encodeProposal(m.lastProposal), delivery)
 	}
 }
 
@@ -220,10 +220,10 @@ func (r *testReplica) sleepUnlessClosed(duration time.Duration) bool {
 }
 
 func (r *testReplica) proposeUntilClosed() {
-	for r.sleepUnlessClosed(proposalInterval) {
+	for round := 0; r.sleepUnlessClosed(proposalInterval); round++ {
 		for shard := range r.cluster.histories {
 			if !r.cluster.idle.Load() {
-				r.proposeIfLeader(shard)
+				r.proposeIfLeader(shard, Delivery{IsUrgent: (round+shard)%3 == 0})
 			}
 		}
 	}

@@ -113,7 +113,7 @@ func (s *shard) updateRole(termChanged bool) {
 		}
 	}
 	if isLeader && s.leadership == nil {
-		s.leadership = &leadership{term: s.log.term, heartbeatCommit: s.log.commit}
+		s.leadership = &leadership{term: s.log.term, heartbeatCommit: s.log.commit, urgent: urgentState{fallbackTime: never}}
 		s.resetFollowers()
 	}
 	if status.Lead != s.leaderID || termChanged {
@@ -193,6 +193,7 @@ func (s *shard) transferLeadership(id uint64) {
 		l.nextTransferTime = s.node.now + electionTimeout + rebalanceInterval
 		s.submitProposals()
 		s.raft.TransferLeader(id)
+		s.node.scheduleUrgentBatch(s.node.peers[id])
 		s.markPending()
 	}
 }

@@ -50,22 +50,40 @@ func (n *Node) waitUntilClosed(ctx context.Context, done <-chan struct{}) error 
 	}
 }
 
-// runEventLoop drives all shards. It never waits for the disk, the network or a
-// state machine.
-func (n *Node) runEventLoop() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	tick := event{run: n.handleTick}
-	for {
+// The event loop is whichever goroutine holds loopMutex. It drives all shards, and never waits
+// for the disk, the network or a state machine. A wake-up costs more than an iteration, so
+// peer readers, the log writer and timers run it themselves.
+
+// runPostedEvents serves the producers that may hold locks, and therefore cannot use runInline.
+func (n *Node) runPostedEvents() {
+	for n.ctx.Err() == nil {
 		select {
 		case <-n.events.signal:
-		case <-ticker.C:
-			n.events.pushWithoutSignal(tick)
+			n.runInline()
 		case <-n.ctx.Done():
+		}
+	}
+}
+
+// runInline queues events, and handles them unless another goroutine is running the loop.
+func (n *Node) runInline(events ...event) {
+	const maxIterationCount = 2 // The caller has other work.
+	if n.ctx.Err() != nil {
+		return
+	}
+	n.events.pushWithoutSignal(events...)
+	for range maxIterationCount {
+		if !n.loopMutex.TryLock() {
+			return // The holder checks the queue after it unlocks.
+		}
+		if n.ctx.Err() == nil {
+			n.events.drain(n.handleEvents)
+		}
+		if n.loopMutex.Unlock(); n.events.isEmpty() {
 			return
 		}
-		n.events.drain(n.handleEvents)
 	}
+	n.events.push()
 }
 
 // handleEvents is one iteration. It produces at most one log write and,
@@ -80,40 +98,75 @@ func (n *Node) handleEvents(events []event) {
 			n.handlePeerMessage(n.getPeer(e.from), e.kind, e.payload)
 		}
 	}
+	if n.now >= n.tickTime {
+		n.handleTick()
+	}
 	for _, s := range n.pendingShards {
 		s.processReady()
 	}
 	n.pendingShards = n.pendingShards[:0]
-	n.flushWrite()
-	n.flushBatches()
+	n.flushIfDue()
+	n.scheduleTimer()
+	n.sendScheduledBatches()
+	n.submitWrite()
 }
 
+// scheduleTimer checks the urgent entries and sets the timer to the earliest deadline.
+func (n *Node) scheduleTimer() {
+	deadline := min(n.tickTime, n.flush.dueTime)
+	for _, s := range n.shards {
+		if s.leadership != nil {
+			s.checkUrgentCommit()
+			deadline = min(deadline, s.leadership.urgent.fallbackTime)
+		}
+	}
+	if deadline != n.timerDeadline {
+		n.timerDeadline = deadline
+		n.timer.Reset(deadline - n.now)
+	}
+}
+
+func (n *Node) handleTimer() { n.runInline(event{run: func() { n.timerDeadline = never }}) }
+
+// requestTick ensures a tick within tickInterval. Without one, ticks happen only at heartbeats.
+func (n *Node) requestTick() { n.tickTime = min(n.tickTime, n.now+tickInterval) }
+
 func (n *Node) handleTick() {
-	n.tickCount++
-	isHeartbeatTick := n.tickCount%heartbeatTicks == 0
+	isHeartbeatTick := n.now >= n.heartbeatTime
+	if isHeartbeatTick {
+		n.heartbeatTime = n.now + heartbeatInterval
+		n.heartbeatCount++
+	}
+	n.tickTime = n.heartbeatTime
 	for _, s := range n.shards {
 		if s.raft != nil {
 			s.handleTick(isHeartbeatTick)
 		}
 	}
-	if flags := n.computeFlags(); flags != n.flags || isHeartbeatTick {
+	if flags := n.computeFlags(); flags != n.flags {
 		n.flags = flags
 		for _, p := range n.peers {
 			n.scheduleBatch(p)
 		}
 	}
 	if isHeartbeatTick {
-		n.advanceRecovery()
-		if !n.isRecovering() {
-			n.raiseClusterVersionIfSupported()
-		}
-		for _, p := range n.peers {
-			n.pollPeer(p)
-		}
-		n.truncateLog()
-		n.counters.logBytes.Store(n.retention.byteCount)
+		n.handleHeartbeatTick()
 	}
-	if n.tickCount%recoveryWarningTicks == 0 {
+}
+
+func (n *Node) handleHeartbeatTick() {
+	n.advanceRecovery()
+	if !n.isRecovering() {
+		n.raiseClusterVersionIfSupported()
+	}
+	for _, p := range n.peers {
+		n.deferBatch(p)
+		n.pollPeer(p)
+		p.acknowledgementLatency -= p.acknowledgementLatency / latencyDecayDivisor
+	}
+	n.truncateLog()
+	n.counters.logBytes.Store(n.retention.byteCount)
+	if n.heartbeatCount%recoveryWarningHeartbeats == 0 {
 		n.warnIfRecoveryIsBlocked()
 	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,20 +16,41 @@ type leadership struct {
 	term uint64
 	// announced is true once the term's first entry has been passed to the applier.
 	announced bool
-	proposals []*raftpb.Entry
-	notifyIDs []uint64
+	queued    proposalQueue
+	urgent    urgentState
 	followers map[uint64]*follower
-	// The commit index at the previous tick and at the previous heartbeat.
-	tickCommit, heartbeatCommit uint64
+	// voters are the followers that vote, fastest first.
+	voters []*follower
+	// heartbeatCommit is the commit index at the previous heartbeat.
+	heartbeatCommit uint64
 	// successorID has been preferred over this replica since successorTime.
 	successorID      uint64
 	successorTime    time.Duration
 	nextTransferTime time.Duration
 }
 
+// proposalQueue holds the proposals that Raft has not yet accepted.
+type proposalQueue struct {
+	entries   []*raftpb.Entry
+	byteCount int
+	isUrgent  bool
+	readers   []string
+	// isRefused suspends attempts until the next tick, because Raft copies entries before it refuses them.
+	isRefused bool
+}
+
 type follower struct {
-	// The follower gets commit notices until sentCommit reaches noticeIndex.
-	sentCommit, noticeIndex uint64
+	peer *peer
+	// sentCommit is the highest commit index in any message, including deferred ones.
+	sentCommit uint64
+	// The follower learns of commits at once until notifiedCommit reaches noticeIndex.
+	notifiedCommit, noticeIndex uint64
+	// urgentIndex is the last index that was sent urgently. awaitedIndex, unless 0,
+	// was sent urgently at awaitedTime and exceeds acknowledgedIndex.
+	urgentIndex, awaitedIndex, acknowledgedIndex uint64
+	awaitedTime                                  time.Duration
+	// isProbing is true until the follower accepts an append, and again after each rejection.
+	isProbing bool
 	// probeExpected lets one empty append pass, with which Raft detects lost messages.
 	probeExpected bool
 	// loadCount is the number of appends queued for the loader goroutine.
@@ -57,62 +79,80 @@ func (l *leadership) requestNotice(id, index uint64) {
 	}
 }
 
-func (l *leadership) recordResponse(response *raftpb.Message) {
-	if response.GetType() == raftpb.MsgHeartbeatResp || response.GetReject() {
-		if f := l.getFollower(response.GetFrom()); f != nil {
-			f.probeExpected = true
-		}
+func (l *leadership) recordResponse(response *raftpb.Message, now time.Duration) {
+	switch f := l.getFollower(response.GetFrom()); {
+	case f == nil:
+	case response.GetReject():
+		f.probeExpected, f.isProbing = true, true
+	case response.GetType() == raftpb.MsgHeartbeatResp:
+		f.probeExpected = true
+	case response.GetType() == raftpb.MsgAppResp:
+		f.isProbing = false
+		f.recordAcknowledgement(response.GetIndex(), now)
 	}
 }
 
 func (s *shard) resetFollowers() {
-	s.leadership.followers = make(map[uint64]*follower)
+	l := s.leadership
+	l.followers, l.voters = make(map[uint64]*follower), nil
 	for _, member := range s.membership.Members {
-		if id := computeRaftID(member.Name); id != s.node.id {
-			s.leadership.followers[id] = &follower{}
+		if member.Name == s.node.options.Name {
+			continue
+		}
+		f := &follower{peer: s.node.getPeer(member.Name), isProbing: true}
+		if l.followers[f.peer.id] = f; !member.Learner {
+			l.voters = append(l.voters, f)
 		}
 	}
 }
 
-func (s *shard) queueProposal(term uint64, data []byte, notify []string) {
-	l := s.leadership
-	if l == nil || l.term != term {
+func (s *shard) queueProposal(term uint64, data []byte, delivery Delivery) {
+	if s.leadership == nil || s.leadership.term != term {
 		return
 	}
-	if len(data) > MaxProposalBytes {
-		s.logger.Error("ending term after an oversized proposal", "size", len(data), "limit", MaxProposalBytes)
-		s.stepMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &s.node.id, Term: new(term + 1)})
+	q := &s.leadership.queued
+	if q.byteCount += len(data); len(data) > MaxProposalBytes || q.byteCount > maxUncommittedBytes {
+		s.logger.Error("ending term: a proposal or the proposals that await a commit are too large",
+			"size", len(data), "size_limit", MaxProposalBytes, "queued_bytes", q.byteCount, "queued_bytes_limit", maxUncommittedBytes)
+		s.endTerm()
 		return
 	}
-	l.proposals = append(l.proposals, &raftpb.Entry{Data: data})
-	for _, name := range notify {
-		l.notifyIDs = append(l.notifyIDs, computeRaftID(name))
+	q.entries = append(q.entries, &raftpb.Entry{Data: data})
+	if delivery.IsUrgent {
+		q.isUrgent, q.readers = true, append(q.readers, delivery.Readers...)
 	}
 	s.markPending()
 }
 
-// submitProposals appends the queued proposals with one message per follower.
-// Raft refuses them during a transfer. They then stay queued, so that an
-// aborted transfer leaves no gap.
+func (s *shard) endTerm() {
+	s.stepMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &s.node.id, Term: new(s.leadership.term + 1)})
+	s.drainReady()
+}
+
+// submitProposals appends the queued proposals with one message per follower. Raft refuses them
+// during a transfer and above maxUncommittedBytes. They then stay queued, so that no gap arises.
 func (s *shard) submitProposals() {
 	l := s.leadership
-	if l == nil || len(l.proposals) == 0 || s.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: l.proposals}) != nil {
+	if l == nil || len(l.queued.entries) == 0 || l.queued.isRefused {
 		return
 	}
-	s.drainReady()
-	for _, id := range l.notifyIDs {
-		l.requestNotice(id, s.log.getLastIndex())
+	q := l.queued
+	if l.queued.isRefused = s.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: q.entries}) != nil; l.queued.isRefused {
+		return
 	}
-	clear(l.proposals)
-	l.proposals, l.notifyIDs = l.proposals[:0], l.notifyIDs[:0]
+	if s.drainReady(); q.isUrgent && s.leadership == l {
+		s.replicateUrgently()
+	}
+	for _, name := range q.readers {
+		l.requestNotice(computeRaftID(name), s.log.getLastIndex())
+	}
+	clear(q.entries)
+	l.queued = proposalQueue{entries: q.entries[:0], readers: q.readers[:0]}
 }
 
 func (s *shard) handleLeaderTick(isHeartbeatTick bool) {
 	l := s.leadership
-	for _, f := range l.followers {
-		f.noticeIndex = max(f.noticeIndex, l.tickCommit)
-	}
-	l.tickCommit = s.log.commit
+	l.queued.isRefused = false
 	if isHeartbeatTick {
 		s.reconcileMembership()
 		s.balanceLeadership()
@@ -137,7 +177,9 @@ func (s *shard) sendAppend(message *raftpb.Message) {
 	f.probeExpected, f.sentCommit = false, message.GetCommit()
 	reads := s.log.locatePlaceholders(message.Entries)
 	if len(reads) == 0 && f.loadCount == 0 {
-		s.sendMessage(message)
+		if s.sendMessage(message); f.isProbing {
+			s.node.scheduleUrgentBatch(f.peer)
+		}
 		return
 	}
 	f.loadCount, f.loadIndex = f.loadCount+1, message.GetIndex()
@@ -158,20 +200,45 @@ func (n *Node) loadMessages(loads []messageLoad) {
 			load.follower.loadCount--
 			if err == nil {
 				load.shard.sendMessage(load.message)
+				n.scheduleUrgentBatch(load.follower.peer)
 			}
 		})
 	}
 }
 
-func (s *shard) sendCommitNotices() {
+// notifyReaders sends a batch, and with it a commit notice, to the followers that wait for one.
+func (s *shard) notifyReaders() {
 	if s.leadership == nil {
 		return
 	}
-	for id, f := range s.leadership.followers {
-		if f.sentCommit < min(f.noticeIndex, s.log.commit) {
-			f.sentCommit = s.log.commit
-			s.sendMessage(&raftpb.Message{Type: messageCommitNotice.Enum(), To: new(id), Term: &s.leadership.term, Commit: new(s.log.commit)})
+	for _, f := range s.leadership.followers {
+		if f.notifiedCommit < min(f.noticeIndex, s.log.commit) {
+			s.node.scheduleBatch(f.peer)
 		}
+	}
+}
+
+func (s *shard) isCommitNoticeDue(p *peer) bool {
+	f := s.leadership.getFollower(p.id)
+	return f != nil && f.sentCommit < s.log.commit
+}
+
+func (n *Node) isCommitNoticeDue(p *peer) bool {
+	return slices.ContainsFunc(n.shards, func(s *shard) bool { return s.isCommitNoticeDue(p) })
+}
+
+// addCommitNotices completes a batch with the commit indexes that its appends do not carry.
+func (n *Node) addCommitNotices(p *peer) {
+	for _, s := range n.shards {
+		f := s.leadership.getFollower(p.id)
+		if f == nil {
+			continue
+		}
+		if f.sentCommit < s.log.commit {
+			notice := &raftpb.Message{Type: messageCommitNotice.Enum(), Term: &s.leadership.term, Commit: new(s.log.commit)}
+			n.queueMessage(p, shardMessage{s, notice})
+		}
+		f.sentCommit, f.notifiedCommit = s.log.commit, s.log.commit
 	}
 }
 

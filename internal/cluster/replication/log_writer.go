@@ -10,22 +10,36 @@ import (
 	"lengthwise/internal/cluster/transport"
 )
 
-// logWrite is the output of one event loop iteration: records, and the
-// responses that may be sent once those and all earlier records are synced.
+// logWrite holds records, and the responses that may be sent once those and all earlier records are synced.
 type logWrite struct {
 	records   []record
-	responses []shardMessage
-	queueTime time.Duration
+	responses []heldResponse
+	// isUrgent submits the write at the end of the iteration instead of the next flush.
+	isUrgent, endsFlush bool
+	// waitingPeers get their acknowledgements as soon as the write is synced.
+	waitingPeers []*peer
 	// firstRetainedSequence, if not 0, makes all earlier records obsolete.
 	firstRetainedSequence uint64
+}
+
+type heldResponse struct {
+	shardMessage
+	queueTime time.Duration
+}
+
+func (w *logWrite) isEmpty() bool { return len(w.records)+len(w.responses) == 0 }
+
+func (w *logWrite) addWaitingPeer(p *peer) {
+	w.waitingPeers, w.isUrgent = append(w.waitingPeers, p), true
 }
 
 // recordWriter syncs records. Tests wrap the diskLog to delay or fail writes.
 type recordWriter interface{ writeRecords([]record) error }
 
-// queueRecord adds a record to this iteration's atomic write and returns its sequence.
+// queueRecord adds a record to the pending atomic write and returns its sequence.
 func (n *Node) queueRecord(header, body []byte) uint64 {
 	n.lastSequence++
+	n.requestFlush(flushInterval)
 	n.pendingWrite.records = append(n.pendingWrite.records, record{n.lastSequence, header, body})
 	n.retention.addRecord(n.lastSequence, len(header)+len(body), n.now)
 	return n.lastSequence
@@ -54,9 +68,16 @@ func (s *shard) appendEntry(entry *raftpb.Entry) {
 	}
 }
 
-func (n *Node) flushWrite() {
-	if len(n.pendingWrite.records)+len(n.pendingWrite.responses) > 0 {
-		n.pendingWrite.queueTime = n.now
+// holdResponse sends or steps response once the pending write is synced.
+func (s *shard) holdResponse(response *raftpb.Message) {
+	n, write := s.node, &s.node.pendingWrite
+	write.responses = append(write.responses, heldResponse{shardMessage{s, response}, n.now})
+	write.isUrgent = write.isUrgent || response.GetType() != raftpb.MsgAppResp || response.GetReject()
+	n.requestFlush(flushInterval)
+}
+
+func (n *Node) submitWrite() {
+	if n.pendingWrite.isUrgent {
 		n.writes.push(n.pendingWrite)
 		n.pendingWrite = logWrite{}
 	}
@@ -81,7 +102,7 @@ func (n *Node) commitWrites(writes []logWrite) {
 		n.diskMonitor.endSync(duration)
 		n.counters.addSync(records, duration)
 	}
-	n.events.push(completions...)
+	n.runInline(completions...)
 }
 
 func (n *Node) completeWrite(write logWrite) {
@@ -94,8 +115,17 @@ func (n *Node) completeWrite(write logWrite) {
 	for _, response := range write.responses {
 		if response.message.GetTo() == n.id {
 			response.shard.stepResponse(response.message)
-		} else if p := n.peers[response.message.GetTo()]; p != nil && p.restartTime <= write.queueTime {
-			n.queueMessage(p, response)
+		} else if p := n.peers[response.message.GetTo()]; p != nil && p.restartTime <= response.queueTime {
+			n.queueMessage(p, response.shardMessage)
 		}
+	}
+	for _, p := range write.waitingPeers {
+		if p.hasDeferredMessages {
+			n.scheduleBatch(p)
+		}
+	}
+	if write.endsFlush {
+		n.sendDeferredBatches()
+		n.flush.isSyncing = false
 	}
 }

@@ -51,8 +51,14 @@ type Node struct {
 	counters       counters
 
 	// The remaining fields belong to the event loop.
+	loopMutex      sync.Mutex
 	now            time.Duration
-	tickCount      uint64
+	timer          *time.Timer
+	timerDeadline  time.Duration
+	tickTime       time.Duration
+	heartbeatTime  time.Duration
+	heartbeatCount uint64
+	flush          flushState
 	identity       *schema.Identity // nil until the cluster is founded or joined
 	flags          uint64
 	peers          map[uint64]*peer
@@ -129,8 +135,12 @@ func newNode(options Options, disk *diskLog, replay *logReplay) *Node {
 		lastSequence: replay.lastSequence, syncedSequence: replay.lastSequence, retention: replay.retention,
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.timer, n.flush.gatherTimer = time.AfterFunc(never, n.handleTimer), time.AfterFunc(never, n.finishGathering)
 	n.closeOnce = sync.OnceValue(func() error {
 		n.cancel()
+		n.loopMutex.Lock() // No iteration starts after the cancellation.
+		n.timer.Stop()
+		n.loopMutex.Unlock()
 		n.goroutines.Wait()
 		return n.disk.close()
 	})
@@ -151,7 +161,7 @@ func generateID() uint64 { return rand.Uint64() | 1 }
 func (n *Node) registerHandlers() {
 	for _, kind := range []transport.Kind{kindBatch, kindPoll, kindReport, kindMembershipChange} {
 		n.options.Transport.HandleMessage(kind, func(from string, payload []byte) {
-			n.postEvent(event{from: from, kind: kind, payload: payload})
+			n.runInline(event{from: from, kind: kind, payload: payload})
 		})
 	}
 	n.options.Transport.HandleStream(kindSnapshot, n.handleSnapshotStream)
@@ -160,10 +170,11 @@ func (n *Node) registerHandlers() {
 	})
 }
 
-// Start starts the node's goroutines. Call it once, before Close.
+// Start starts the node's goroutines. Call it once, before Transport.Start and Close.
 func (n *Node) Start(observer LeadershipObserver) {
 	n.observer = observer
-	n.goroutines.Go(n.runEventLoop)
+	n.goroutines.Go(n.runPostedEvents)
+	n.events.push() // The first iteration starts the timer.
 	n.goroutines.Go(func() { n.writes.consumeUntilDone(n.ctx, n.commitWrites) })
 	n.goroutines.Go(func() { n.loads.consumeUntilDone(n.ctx, n.loadMessages) })
 	n.goroutines.Go(func() { n.deletions.consumeUntilDone(n.ctx, n.deleteRecords) })
@@ -196,12 +207,12 @@ func (n *Node) reportFailure(err error) {
 // therefore ends the term.
 func (n *Node) ProposeEntry(shard int, term uint64, data []byte, delivery Delivery) {
 	s := n.shards[shard]
-	n.postFunction(func() { s.queueProposal(term, data, delivery.Readers) })
-}
-
-// Propose is ProposeEntry for an urgent entry.
-func (n *Node) Propose(shard int, term uint64, data []byte, notify []string) {
-	n.ProposeEntry(shard, term, data, Delivery{IsUrgent: true, Readers: notify})
+	proposal := event{run: func() { s.queueProposal(term, data, delivery) }}
+	if delivery.IsUrgent {
+		n.postEvent(proposal)
+	} else if n.ctx.Err() == nil {
+		n.gatherProposal(proposal)
+	}
 }
 
 // GetLeader returns the shard's leader, or "" if it is unknown, and the term.
@@ -220,4 +231,8 @@ func (n *Node) IsCurrent(shard int) bool {
 
 // SetLeadershipEligible with false transfers all leadership and takes none,
 // unless no eligible replica can lead.
-func (n *Node) SetLeadershipEligible(eligible bool) { n.ineligible.Store(!eligible) }
+func (n *Node) SetLeadershipEligible(eligible bool) {
+	if n.ineligible.Swap(!eligible) == eligible {
+		n.postFunction(n.requestTick)
+	}
+}

@@ -37,10 +37,12 @@ type peer struct {
 	report     *schema.Report
 	reportTime time.Duration
 
-	batch           []shardMessage
-	batchBytes      int
-	batchScheduled  bool
-	nextWarningTime time.Duration
+	batch                                              []shardMessage
+	batchBytes                                         int
+	batchScheduled, isBatchUrgent, hasDeferredMessages bool
+	// acknowledgementLatency is the moving average of the time that the peer takes to acknowledge an urgent batch.
+	acknowledgementLatency time.Duration
+	nextWarningTime        time.Duration
 }
 
 func (p *peer) isReachable() bool { return p != nil && p.connected && p.confirmed }
@@ -102,6 +104,10 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 	case kind == kindMembershipChange:
 		return n.handleMembershipChange(p, input.remaining)
 	default:
+		// The first release expects every acknowledgement at once.
+		if header.flags&flagUrgent != 0 || header.getSupportedVersion() == 1 {
+			n.pendingWrite.addWaitingPeer(p)
+		}
 		return n.handleBatch(p, &input)
 	}
 	return nil
@@ -174,6 +180,19 @@ func (n *Node) queueMessage(p *peer, item shardMessage) {
 	}
 	p.batch = append(p.batch, item)
 	p.batchBytes += size
+	switch message := item.message; {
+	case len(message.Context) > 0 || message.GetReject():
+		n.scheduleBatch(p)
+	case message.GetType() == raftpb.MsgHeartbeatResp: // This replica's next heartbeat carries it.
+	case message.GetType() == raftpb.MsgApp, message.GetType() == raftpb.MsgAppResp, message.GetType() == raftpb.MsgHeartbeat:
+		n.deferBatch(p)
+	default:
+		n.scheduleBatch(p)
+	}
+}
+
+func (n *Node) scheduleUrgentBatch(p *peer) {
+	p.isBatchUrgent = true
 	n.scheduleBatch(p)
 }
 
@@ -185,10 +204,11 @@ func (n *Node) scheduleBatch(p *peer) {
 	}
 }
 
-func (n *Node) flushBatches() {
+func (n *Node) sendScheduledBatches() {
 	for _, p := range n.pendingPeers {
+		n.addCommitNotices(p)
 		n.sendBatch(p)
-		p.batchScheduled = false
+		p.batchScheduled, p.isBatchUrgent, p.hasDeferredMessages = false, false, false
 	}
 	n.pendingPeers = n.pendingPeers[:0]
 }
@@ -213,8 +233,12 @@ func (n *Node) sendControlMessage(p *peer, kind transport.Kind, body []byte) {
 
 // encodeEnvelope returns a buffer with spare capacity for bodySize bytes.
 func (n *Node) encodeEnvelope(p *peer, bodySize int) []byte {
+	flags := n.flags | transport.LatestVersion<<supportedVersionShift
+	if p.isBatchUrgent {
+		flags |= flagUrgent
+	}
 	return appendEnvelope(make([]byte, 0, maxEnvelopeSize+bodySize), envelope{
-		clusterVersion: n.clusterVersion.Load(), flags: n.flags | transport.LatestVersion<<supportedVersionShift,
+		clusterVersion: n.clusterVersion.Load(), flags: flags,
 		clusterID: n.identity.GetClusterId(), incarnation: n.incarnation, sendTime: uint64(n.now),
 		echoIncarnation: p.received.incarnation, echoTime: p.received.sendTime,
 	})

@@ -55,3 +55,9 @@ func (q *queue[Item]) consumeUntilDone(ctx context.Context, consume func([]Item)
 		}
 	}
 }
+
+func (q *queue[Item]) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.items) == 0
+}

@@ -15,7 +15,7 @@ import (
 // peers, so their reports bound what it can have promised. See
 // journal/recovery-rule.md.
 
-const recoveryWarningTicks = uint64(10 * time.Second / tickInterval)
+const recoveryWarningHeartbeats = uint64(10 * time.Second / heartbeatInterval)
 
 func (n *Node) isRecovering() bool {
 	return slices.ContainsFunc(n.shards, func(s *shard) bool { return s.published.recovering.Load() })

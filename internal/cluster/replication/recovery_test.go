@@ -81,7 +81,7 @@ func TestLeaderDiscardsAcknowledgementsOfLostEntries(t *testing.T) {
 					slow.syncDelay.Store(int64(acknowledgementLifetime / 2))
 				}
 				expected := c.histories[0].getLength()
-				leader.proposeIfLeader(0)
+				leader.proposeIfLeader(0, Delivery{IsUrgent: true})
 				time.Sleep(50 * time.Millisecond)
 				crashReplicas(forgetful)
 				forgetful.disk = c.createDisk()
@@ -193,7 +193,7 @@ func TestLeaderWithStateAheadOfCommitIndexSendsSnapshot(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 2, shardCount: 1, retentionBytes: 16 << 10}, func(c *testCluster) {
 		time.Sleep(5 * time.Second)
 		c.pauseClients()
-		c.replicas[0].proposeIfLeader(0) // no later record stores this entry's commit
+		c.replicas[0].proposeIfLeader(0, Delivery{IsUrgent: true}) // no later record stores this entry's commit
 		time.Sleep(10 * time.Millisecond)
 		c.replicas[0].disk.stateMachines[0].saveCheckpoint()
 		crashReplicas(c.replicas...)

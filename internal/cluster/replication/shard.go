@@ -17,8 +17,12 @@ const (
 	maxAppendBytes      = 512 << 10
 	maxInflightBytes    = 4 << 20
 	maxInflightMessages = 1024
-	maxApplyingBytes    = 8 << 20
-	leaderCacheBytes    = 2 << 20
+	maxApplyingBytes    = 2 << 20
+	// Raft refuses proposals above maxUncommittedBytes. As many bytes again may wait for it before the term ends.
+	maxUncommittedBytes = 2 * MaxProposalBytes
+	// Synced entries leave memory above leaderCacheBytes if they are applied, and otherwise above maxCacheBytes.
+	leaderCacheBytes = 2 << 20
+	maxCacheBytes    = maxInflightBytes
 )
 
 // noticeContext marks the heartbeat that stands for a commit notice, so that
@@ -79,7 +83,7 @@ func (s *shard) startRaft() {
 		HeartbeatTick: 1, ElectionTick: int(electionTimeout / heartbeatInterval),
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyingBytes,
-		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
 		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)},
 	})
 	if err != nil {
@@ -125,7 +129,7 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		if p.confirmed {
-			s.leadership.recordResponse(message)
+			s.leadership.recordResponse(message, s.node.now)
 			s.stepResponse(message)
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -170,12 +174,22 @@ func (s *shard) handleTick(isHeartbeatTick bool) {
 	s.updateFreshness()
 	s.requestReadIndex()
 	s.log.evictEntries(s.appliedIndex, s.node.syncedSequence, cacheBytes)
+	s.log.evictEntries(s.log.commit, s.node.syncedSequence, maxCacheBytes) // A catch-up receives faster than it applies.
+	s.requestTickIfWaiting()
+}
+
+// requestTickIfWaiting keeps the ticks frequent while a timeout may expire soon.
+func (s *shard) requestTickIfWaiting() {
+	if s.leaderID == raft.None || !s.published.current.Load() || s.node.now-s.freshness.contactTime > electionTimeout/2 {
+		s.node.requestTick()
+	}
 }
 
 func (s *shard) processReady() {
 	s.submitProposals()
 	s.drainReady()
-	s.sendCommitNotices()
+	s.notifyReaders()
+	s.requestTickIfWaiting()
 	s.pending = false
 }
 
@@ -199,6 +213,9 @@ func (s *shard) persistReady(ready *raft.Ready) {
 	voteChanged := false
 	if state := ready.HardState; state != nil {
 		voteChanged = state.GetTerm() != s.log.term || state.GetVote() != s.log.vote
+		if s.leadership != nil {
+			s.node.requestFlush(flushInterval) // for the commit notices
+		}
 		s.log.term, s.log.vote, s.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 		s.published.commitIndex.Store(s.log.commit)
 	}
@@ -248,7 +265,7 @@ func (s *shard) deferResponses(responses []*raftpb.Message) {
 		case isPreVote, response.GetType() == raftpb.MsgStorageAppendResp:
 			s.stepMessage(response)
 		default:
-			s.node.pendingWrite.responses = append(s.node.pendingWrite.responses, shardMessage{s, response})
+			s.holdResponse(response)
 		}
 	}
 }

@@ -54,39 +54,15 @@ func (s *shard) cancelSnapshotTransfer(id uint64) {
 	}
 }
 
-// openSnapshot captures the state machine after the entries dispatched so far.
-func (s *shard) openSnapshot(ctx context.Context) (Snapshot, *schema.SnapshotHeader, error) {
-	var (
-		snapshot Snapshot
-		header   *schema.SnapshotHeader
-	)
-	result := make(chan error)
-	s.node.postFunction(func() {
-		index := s.dispatchedIndex
-		if s.leadership != nil {
-			// After a restart the state can be ahead of the commit index, which may
-			// not advance without the recipient. A leader's log has those entries.
-			index = max(index, s.applier.appliedIndex.Load())
-		}
-		header = &schema.SnapshotHeader{ClusterId: s.node.identity.ClusterId, Shard: uint32(s.number), Base: s.log.buildBase(index)}
-		s.applier.queueFunction(func() {
-			var err error
-			snapshot, err = s.applier.stateMachine.OpenSnapshot()
-			select {
-			case result <- err:
-			case <-ctx.Done():
-				if err == nil {
-					snapshot.Close()
-				}
-			}
-		})
-	})
-	select {
-	case err := <-result:
-		return snapshot, header, err
-	case <-ctx.Done():
-		return nil, nil, ctx.Err()
+// buildSnapshotHeader runs on the event loop. After a restart index can exceed the commit index,
+// which may not advance without the recipient. A leader's log has those entries.
+func (s *shard) buildSnapshotHeader(index, term uint64) (*schema.SnapshotHeader, error) {
+	if s.leadership == nil || s.leadership.term != term || index < s.log.base.Index || index > s.log.getLastIndex() {
+		return nil, fmt.Errorf("term=%d has ended, or snapshot index=%d is not in the log", term, index)
 	}
+	return &schema.SnapshotHeader{
+		ClusterId: s.node.identity.ClusterId, Shard: uint32(s.number), LeaderTerm: term, Base: s.log.buildBase(index),
+	}, nil
 }
 
 func (s *shard) sendSnapshot(ctx context.Context, recipient string, term uint64) error {
@@ -95,15 +71,18 @@ func (s *shard) sendSnapshot(ctx context.Context, recipient string, term uint64)
 		return err
 	}
 	defer n.snapshotSlots.Release(1)
-	snapshot, header, err := s.openSnapshot(ctx)
+	snapshot, err := s.applier.stateMachine.OpenSnapshot()
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	if snapshot.Index() != header.Base.Index {
-		return fmt.Errorf("snapshot index=%d, expected %d", snapshot.Index(), header.Base.Index)
+	var header *schema.SnapshotHeader
+	if err := n.callOnLoop(func() (err error) {
+		header, err = s.buildSnapshotHeader(snapshot.Index(), term)
+		return err
+	}); err != nil {
+		return err
 	}
-	header.LeaderTerm = term
 	connection, err := n.options.Transport.OpenStream(ctx, recipient, kindSnapshot)
 	if err != nil {
 		return err

@@ -1,12 +1,17 @@
 package replication
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Points in time are durations since Open on the monotonic clock.
 const (
-	tickInterval      = 20 * time.Millisecond
-	heartbeatTicks    = 5
-	heartbeatInterval = heartbeatTicks * tickInterval
+	never = time.Duration(math.MaxInt64)
+
+	heartbeatInterval = 100 * time.Millisecond
+	// tickInterval applies while a shard is waiting for a leader or an answer.
+	tickInterval = 20 * time.Millisecond
 
 	// electionTimeout applies when the transport reports no failure.
 	electionTimeout = time.Second

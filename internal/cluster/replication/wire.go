@@ -30,6 +30,7 @@ var errTruncated = errors.New("encoded value is truncated")
 const (
 	flagEligible = 1 << iota // the sender accepts leadership
 	flagCurrent              // all of the sender's shards are current
+	flagUrgent               // the sender waits until the recipient has synced its log and acknowledged
 )
 
 // envelope starts every message between replicas. An incarnation is a random

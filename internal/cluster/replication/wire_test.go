@@ -39,7 +39,7 @@ func TestCommitReachesNotifiedReplicaFirst(t *testing.T) {
 		c.pauseClients()
 		index := c.histories[0].getLength() + 1
 		hasApplied := func(replica int) bool { return c.replicas[replica].disk.stateMachines[0].getLength() == index }
-		c.replicas[0].proposeIfLeader(0, c.replicas[1].name)
+		c.replicas[0].proposeIfLeader(0, Delivery{IsUrgent: true, Readers: getNames(c.replicas[1])})
 		if time.Sleep(7 * time.Millisecond); !hasApplied(1) || hasApplied(2) {
 			c.t.Errorf("after three network delays: expected applied=true,false, actual %t,%t", hasApplied(1), hasApplied(2))
 		}
@@ -52,7 +52,7 @@ func TestCommitReachesNotifiedReplicaFirst(t *testing.T) {
 func TestOversizedProposalEndsTerm(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 1, shardCount: 1}, func(c *testCluster) {
 		node := c.replicas[0].node
-		node.Propose(0, 1, make([]byte, MaxProposalBytes+1), nil)
+		node.ProposeEntry(0, 1, make([]byte, MaxProposalBytes+1), Delivery{})
 		c.requireProgress(c.replicas...)
 		if _, term := node.GetLeader(0); term == 1 {
 			c.t.Error("expected a term after 1, actual 1")
