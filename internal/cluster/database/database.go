@@ -46,7 +46,7 @@ func Open(directory string, options *pebble.Options, logger *slog.Logger, onCorr
 			onCorruption(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
 	}
-	if err := createDirectory(options.FS, directory); err != nil {
+	if err := CreateDirectory(options.FS, directory); err != nil {
 		return nil, fmt.Errorf("create directory %s: %w", directory, err)
 	}
 	opened, err := pebble.Open(directory, options)
@@ -71,17 +71,22 @@ func isDamaged(err error) bool {
 		!isSystemError && !strings.Contains(err.Error(), "lock held") && !strings.Contains(err.Error(), "format major version")
 }
 
-// createDirectory syncs the parent of each directory that it creates, so that
+// CreateDirectory syncs the parent of each directory that it creates, so that
 // the path survives a power loss.
-func createDirectory(fileSystem vfs.FS, directory string) error {
+func CreateDirectory(fileSystem vfs.FS, directory string) error {
 	parent := fileSystem.PathDir(directory)
 	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
 		return nil // Pebble reports any other error.
 	}
-	if err := errors.Join(createDirectory(fileSystem, parent), fileSystem.MkdirAll(directory, 0o700)); err != nil {
+	if err := errors.Join(CreateDirectory(fileSystem, parent), fileSystem.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
-	handle, err := fileSystem.OpenDir(parent)
+	return SyncDirectory(fileSystem, parent)
+}
+
+// SyncDirectory makes the creation and removal of the directory's files durable.
+func SyncDirectory(fileSystem vfs.FS, directory string) error {
+	handle, err := fileSystem.OpenDir(directory)
 	if err != nil {
 		return err
 	}
