@@ -181,15 +181,7 @@ func (replica *replica) startReplication() (err error) {
 	if replica.node, err = replication.Open(replica.buildReplicationOptions()); err != nil {
 		return err
 	}
-	replica.cells = cellservice.New(cellservice.Options{
-		Name:          replica.addresses.Name,
-		Transport:     replica.transport,
-		ShardCount:    replica.config.ShardCount,
-		GetLeader:     replica.node.GetLeader,
-		CheckHealth:   replica.pools.checkHealth,
-		LoadViewDelay: replica.config.Scheduler.LoadViewDelay,
-		Logger:        replica.options.Logger,
-	})
+	replica.cells = replica.newCellService()
 	replica.addCleanup(replica.cells.Close)
 	replica.executor = executor.New(executor.Options{
 		Node:            replica.node,
