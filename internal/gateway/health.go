@@ -41,7 +41,6 @@ func (replica *replica) isEveryPoolProbing() bool {
 }
 
 func (replica *replica) startMonitors() error {
-	replica.transport.HandleMessage(kindCPUPressure, replica.coalescing.handleReport)
 	replica.startWorker(replica.monitorHealth)
 	replica.startWorker(replica.logReadinessChanges)
 	replica.startTopologyMonitors()
