@@ -274,9 +274,11 @@ type Accept struct {
 	Spec      *Spec                  `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	KeyDigest []byte                 `protobuf:"bytes,3,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
 	// If set, attempt 1 starts on this server.
-	Server        string `protobuf:"bytes,4,opt,name=server,proto3" json:"server,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Server string `protobuf:"bytes,4,opt,name=server,proto3" json:"server,omitempty"`
+	// The key was unknown to the leader at this applied index, so a replica must check only later uses of it.
+	KeyLookupIndex uint64 `protobuf:"varint,5,opt,name=key_lookup_index,json=keyLookupIndex,proto3" json:"key_lookup_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
@@ -335,6 +337,13 @@ func (x *Accept) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *Accept) GetKeyLookupIndex() uint64 {
+	if x != nil {
+		return x.KeyLookupIndex
+	}
+	return 0
 }
 
 // Start opens the next attempt of a waiting request.
@@ -729,13 +738,14 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\x06finish\x18\x05 \x01(\v2\x1a.lengthwise.request.FinishH\x00R\x06finish\x124\n" +
 	"\x06delete\x18\x06 \x01(\v2\x1a.lengthwise.request.DeleteH\x00R\x06delete\x12:\n" +
 	"\bsettings\x18\a \x01(\v2\x1c.lengthwise.request.SettingsH\x00R\bsettingsB\v\n" +
-	"\toperation\"}\n" +
+	"\toperation\"\xa7\x01\n" +
 	"\x06Accept\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x03 \x01(\fR\tkeyDigest\x12\x16\n" +
-	"\x06server\x18\x04 \x01(\tR\x06server\"Q\n" +
+	"\x06server\x18\x04 \x01(\tR\x06server\x12(\n" +
+	"\x10key_lookup_index\x18\x05 \x01(\x04R\x0ekeyLookupIndex\"Q\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +

@@ -140,6 +140,7 @@ func (m *Accept) CloneVT() *Accept {
 	r := new(Accept)
 	r.Spec = m.Spec.CloneVT()
 	r.Server = m.Server
+	r.KeyLookupIndex = m.KeyLookupIndex
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -558,6 +559,11 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyLookupIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyLookupIndex))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Server) > 0 {
 		i -= len(m.Server)
@@ -1048,6 +1054,9 @@ func (m *Accept) SizeVT() (n int) {
 	l = len(m.Server)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeyLookupIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyLookupIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1852,6 +1861,25 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Server = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyLookupIndex", wireType)
+			}
+			m.KeyLookupIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyLookupIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3285,6 +3313,25 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Server = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyLookupIndex", wireType)
+			}
+			m.KeyLookupIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyLookupIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

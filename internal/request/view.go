@@ -17,7 +17,7 @@ type Subscription interface {
 	// Updates receives a value after the result of Read has changed.
 	Updates() <-chan struct{}
 	// SetInlineReader registers read, which must not block, to be called after a
-	// change on the goroutine that made it. If it returns true, Updates gets no value.
+	// change, on any goroutine and possibly concurrently. If it returns true, Updates gets no value.
 	SetInlineReader(read func() bool)
 	// Close releases the subscription.
 	Close()

@@ -1,13 +1,10 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"lengthwise/internal/request"
 )
 
 // message is a protobuf value of the database.
@@ -45,43 +42,6 @@ func scanRange(reader pebble.Reader, lower, upper []byte, visit func(key, value 
 		}
 	}
 	return errors.Join(err, iterator.Close())
-}
-
-// readRequest assembles a stored request from its segments. It returns nil if there are none.
-func readRequest(reader pebble.Reader, space keyspace, id request.ID) (*requestState, error) {
-	var (
-		state requestState
-		spec  *request.Spec
-	)
-	lower, upper := space.buildRequestBounds(id)
-	err := scanRange(reader, lower, upper, func(key, value []byte) error {
-		if isBodyKey(key) {
-			spec.Body = bytes.Clone(value)
-			return nil
-		}
-		var segment Segment
-		if err := segment.UnmarshalVT(value); err != nil {
-			return err
-		}
-		if spec == nil {
-			spec = segment.Summary.Spec
-		}
-		segment.Summary.Spec = spec
-		state.view.Summary = segment.Summary
-		state.view.Output = append(state.view.Output, segment.Output...)
-		state.view.TokenCount = int(segment.TokenCount)
-		state.expiryClock, state.isDeleted = segment.ExpiryClock, segment.Deleted
-		state.segmentCount++
-		return nil
-	})
-	if err != nil {
-		return nil, fmt.Errorf("read request %s: %w", id, err)
-	}
-	if spec == nil {
-		return nil, nil
-	}
-	state.storedByteCount = len(state.view.Output)
-	return &state, nil
 }
 
 // writeBatch is an atomic write that reports its first error at commit.

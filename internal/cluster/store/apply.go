@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"time"
@@ -12,7 +13,9 @@ import (
 const firstProgressTokenCount = 256
 
 // Apply applies the committed log entry at index. Empty data only advances the index.
+// It writes nothing to disk, and waits for a checkpoint only if the backlog is at its limit.
 func (shard *Shard) Apply(index, term uint64, data []byte) error {
+	shard.store.backlog.waitUntilBelowLimit(shard.store.Failed())
 	entry, err := shard.codec.Decode(data)
 	if err == nil {
 		err = shard.applyEntry(index, entry)
@@ -27,30 +30,23 @@ func (shard *Shard) Apply(index, term uint64, data []byte) error {
 	return nil
 }
 
-// deliverUpdates tells the subscribers about the entry that was just applied. It holds no mutex.
-func (shard *Shard) deliverUpdates() {
-	for _, subscriber := range shard.pendingUpdates {
-		if subscriber.inlineReader == nil || !subscriber.inlineReader() {
-			subscriber.signalUpdate()
-		}
-	}
-	clear(shard.pendingUpdates)
-	shard.pendingUpdates = shard.pendingUpdates[:0]
-}
-
 func (shard *Shard) applyEntry(index uint64, entry *request.Entry) error {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if entry.Clock > shard.clock {
 		shard.clock, shard.clockTime = entry.Clock, time.Now()
 	}
+	var byteCount int64
 	for _, record := range entry.Records {
+		byteCount += estimateRetainedBytes(record)
 		if err := shard.applyRecord(entry, record); err != nil {
 			// The entry is half applied, so the store must write no further checkpoint.
 			shard.store.fail(err)
 			return err
 		}
 	}
+	shard.unwrittenByteCount += byteCount
+	shard.store.backlog.add(byteCount)
 	shard.appliedIndex = index
 	shard.signalApplied()
 	return nil
@@ -96,7 +92,11 @@ func (shard *Shard) updateLive(serial uint64, transition func(*requestState) boo
 	if transition(state) {
 		state.isDirty = true
 		for _, subscriber := range state.subscribers {
-			shard.pendingUpdates = append(shard.pendingUpdates, *subscriber)
+			if subscriber.inlineReader.Load() == nil {
+				subscriber.signalUpdate()
+			} else if !subscriber.isUpdatePending.Swap(true) {
+				shard.pendingUpdates = append(shard.pendingUpdates, subscriber)
+			}
 		}
 	}
 	state.mutex.Unlock()
@@ -106,16 +106,35 @@ func (shard *Shard) applyAccept(entry *request.Entry, record *request.Accept) er
 	if state := shard.requests[request.ID(record.Id)]; state != nil && state.expiryClock == 0 {
 		return nil
 	}
-	if len(record.KeyDigest) > 0 {
-		if existing, err := shard.findKeyLocked(request.KeyDigest(record.KeyDigest)); existing != nil || err != nil {
-			return err
-		}
+	if isKnown, err := shard.isKeyKnown(record); isKnown || err != nil {
+		return err
 	}
 	shard.lastSerial++
-	view := request.NewView(entry, record, shard.lastSerial)
-	shard.addLive(&requestState{view: view, isDirty: true})
-	shard.store.options.OnProgress(Progress{Summary: view.Summary})
+	state := &requestState{view: request.NewView(entry, record, shard.lastSerial), isDirty: true}
+	if record.Spec.KeepsBody {
+		state.keptBody = record.Spec.Body
+		shard.store.isPackFormat.Store(true) // Format 1 cannot keep a body.
+	}
+	shard.addLive(state)
+	shard.store.options.OnProgress(Progress{Summary: state.view.Summary})
 	return nil
+}
+
+// isKeyKnown reads the database only if the leader's lookup is older than the keys in memory. That happens
+// for a few entries after a restart or a snapshot, and for every entry of a leader that runs the first release.
+func (shard *Shard) isKeyKnown(accept *request.Accept) (bool, error) {
+	if len(accept.KeyDigest) == 0 {
+		return false, nil
+	}
+	digest := request.KeyDigest(accept.KeyDigest)
+	record := cmp.Or(shard.keys[digest], shard.writtenKeys[digest])
+	if record == nil && accept.KeyLookupIndex < shard.evictedKeyIndex {
+		var err error
+		if record, err = shard.store.readKey(shard.space, digest); err != nil {
+			return false, err
+		}
+	}
+	return record != nil && !hasExpired(record.ExpiryClock, shard.clock), nil
 }
 
 // applyUnbuffered applies fragment, and buffers the attempt's following ones unless the request has a subscriber.
@@ -164,6 +183,9 @@ func (shard *Shard) applyFinish(entry *request.Entry, record *request.Finish, st
 	}
 	state.expiryClock = shard.computeExpiry(record.ResultRetention)
 	delete(shard.live, view.Serial)
+	if !view.Spec.KeepsBody {
+		delete(shard.bodyChunks, request.ID(view.Id))
+	}
 	if len(view.KeyDigest) > 0 {
 		shard.keys[request.KeyDigest(view.KeyDigest)] = &KeyRecord{
 			Id: view.Id, Fingerprint: view.Spec.Fingerprint, ExpiryClock: shard.computeExpiry(record.KeyRetention),
@@ -178,6 +200,7 @@ func (shard *Shard) applyDelete(record *request.Delete) {
 	if state := shard.requests[id]; state != nil && state.expiryClock == 0 {
 		return
 	}
+	delete(shard.bodyChunks, id)
 	shard.requests[id] = &requestState{
 		view:        request.View{Summary: &request.Summary{Id: record.Id, Spec: &request.Spec{Caller: record.Caller}}},
 		expiryClock: shard.computeExpiry(record.Retention),

@@ -10,9 +10,13 @@ import (
 
 // capture is an immutable copy of what changed in a shard since its last checkpoint.
 type capture struct {
-	space      keyspace
-	checkpoint *Checkpoint
-	changes    []requestChange
+	requestReader
+	checkpoint       *Checkpoint
+	isPackFormat     bool
+	backlogByteCount int64
+	// live includes the requests that did not change.
+	live    []*requestState
+	changes []requestChange
 	// keys holds the key records of finished requests.
 	keys map[request.KeyDigest]*KeyRecord
 }
@@ -21,6 +25,7 @@ type capture struct {
 type requestChange struct {
 	state        *requestState
 	view         request.View // Output holds only the bytes that are not stored yet.
+	keptBody     []byte
 	segmentIndex uint32
 	expiryClock  int64
 	isDeleted    bool
@@ -35,10 +40,13 @@ func (shard *Shard) writeCheckpoint(writer *writeBatch) (uint64, error) {
 		return index, err
 	}
 	// Removals come first, so that a key that expired and was used again keeps its new record.
-	writer.recordError(removeExpired(shard.store.database, writer, captured.space, captured.checkpoint))
+	writer.recordError(captured.removeExpired(writer))
 	captured.writeRequests(writer)
 	captured.writeKeys(writer)
-	writer.setMessage(captured.space.buildCheckpointKey(), captured.checkpoint)
+	writer.setMessage(captured.space.buildTableKey(checkpointTable), captured.checkpoint)
+	if captured.isPackFormat {
+		captured.packs.commit(writer, captured.space, captured.live)
+	}
 
 	// A removed result must answer "expired" from the moment that the batch is visible.
 	shard.mutex.Lock()
@@ -63,7 +71,10 @@ func (shard *Shard) captureChanges() (*capture, uint64, error) {
 	}
 	shard.flushAllBuffers()
 	captured := &capture{
-		space: shard.space,
+		requestReader:    requestReader{shard.store.database, shard.space, shard.packs},
+		isPackFormat:     shard.store.selectFormat(),
+		backlogByteCount: shard.unwrittenByteCount,
+		live:             make([]*requestState, 0, len(shard.live)),
 		checkpoint: &Checkpoint{
 			AppliedIndex:  shard.appliedIndex,
 			Clock:         shard.clock,
@@ -75,6 +86,7 @@ func (shard *Shard) captureChanges() (*capture, uint64, error) {
 		changes: make([]requestChange, 0, len(shard.requests)),
 		keys:    map[request.KeyDigest]*KeyRecord{},
 	}
+	shard.unwrittenByteCount = 0
 	for _, state := range shard.requests {
 		captured.addRequest(state)
 	}
@@ -91,6 +103,7 @@ func (captured *capture) addRequest(state *requestState) {
 	defer state.mutex.Unlock()
 	if state.expiryClock == 0 {
 		captured.checkpoint.LiveIds = append(captured.checkpoint.LiveIds, state.view.Id)
+		captured.live = append(captured.live, state)
 	}
 	if !state.isDirty {
 		return
@@ -99,68 +112,101 @@ func (captured *capture) addRequest(state *requestState) {
 	view := state.view
 	view.Output = state.getUnstoredOutput()
 	captured.changes = append(captured.changes, requestChange{
-		state: state, view: view, segmentIndex: state.segmentCount, expiryClock: state.expiryClock, isDeleted: state.isDeleted,
+		state: state, view: view, keptBody: state.keptBody, segmentIndex: state.segmentCount,
+		expiryClock: state.expiryClock, isDeleted: state.isDeleted,
 	})
 }
 
 func (captured *capture) writeRequests(writer *writeBatch) {
 	// The memtable inserts sorted keys faster.
 	slices.SortFunc(captured.changes, func(left, right requestChange) int { return bytes.Compare(left.view.Id, right.view.Id) })
-	var (
-		list        ExpiryList
-		expiryClock int64
-	)
-	for _, change := range captured.changes {
-		change.write(writer, captured.space)
-		if change.expiryClock != 0 {
-			list.Ids = append(list.Ids, change.view.Id)
-			list.SegmentCounts = append(list.SegmentCounts, change.segmentIndex+1)
-			expiryClock = max(expiryClock, change.expiryClock)
+	var results, transientResults expiryGroup
+	for index := range captured.changes {
+		change := &captured.changes[index]
+		captured.writeChange(writer, change)
+		switch {
+		case change.expiryClock == 0:
+		case change.view.Spec.Transient:
+			captured.addResult(writer, &transientResults, change)
+		default:
+			captured.addResult(writer, &results, change)
 		}
 	}
-	captured.writeExpiryList(writer, requestTable, expiryClock, &list)
+	captured.writeExpiryGroup(writer, requestTable, &results)
+	captured.writeExpiryGroup(writer, transientList, &transientResults)
 }
 
-func (change *requestChange) write(writer *writeBatch, space keyspace) {
-	id := request.ID(change.view.Id)
+func (captured *capture) writeChange(writer *writeBatch, change *requestChange) {
+	id, files := request.ID(change.view.Id), &change.state.files
 	isFirst, isLive := change.segmentIndex == 0, change.expiryClock == 0
 	switch {
 	case change.isDeleted:
-		writer.deleteRange(space.buildRequestBounds(id))
-	case isFirst && isLive:
-		writer.setBytes(space.buildSegmentKey(id, bodySegment), change.view.Spec.Body)
-	case !isFirst && !isLive:
-		writer.deleteKey(space.buildSegmentKey(id, bodySegment))
+		writer.recordError(captured.scheduleErasure(id))
+		writer.deleteRange(captured.space.buildRequestBounds(id))
+		writer.deleteKey(captured.space.buildKeptBodyKey(id))
+	case isFirst && isLive && !captured.isPackFormat:
+		files.hasBodyKey = true
+		writer.setBytes(captured.space.buildSegmentKey(id, bodySegment), change.view.Spec.Body)
+	case !isLive && files.hasBodyKey:
+		writer.deleteKey(captured.space.buildSegmentKey(id, bodySegment))
 	}
 	var spec *request.Spec
-	if isFirst {
+	switch {
+	case !isFirst:
+	case !captured.isPackFormat:
 		spec = change.view.Spec.WithBody(nil)
+	case isLive:
+		spec = change.view.Spec
+	default:
+		spec = change.view.Spec.WithBody(change.keptBody)
 	}
-	writer.setMessage(space.buildSegmentKey(id, change.segmentIndex), &Segment{
+	segment := &Segment{
 		Summary:     change.view.WithSpec(spec),
 		Output:      change.view.Output,
 		TokenCount:  uint32(change.view.TokenCount),
 		ExpiryClock: change.expiryClock,
 		Deleted:     change.isDeleted,
-	})
+	}
+	if captured.isPackFormat {
+		writer.recordError(captured.packs.moveContent(segment))
+		files.addSegment(segment)
+	}
+	writer.setMessage(captured.space.buildSegmentKey(id, change.segmentIndex), segment)
+}
+
+// expiryGroup is an ExpiryList that is being built.
+type expiryGroup struct {
+	list        ExpiryList
+	expiryClock int64
+	// firstFile is the first result file that its requests need, or 0.
+	firstFile uint32
+}
+
+func (captured *capture) addResult(writer *writeBatch, group *expiryGroup, change *requestChange) {
+	group.list.Ids = append(group.list.Ids, change.view.Id)
+	group.list.SegmentCounts = append(group.list.SegmentCounts, change.segmentIndex+1)
+	group.expiryClock = max(group.expiryClock, change.expiryClock)
+	group.firstFile = selectEarlierFile(group.firstFile, change.state.files.firstResultFile)
+	if chunks := change.view.Spec.BodyChunks; len(chunks) > 0 {
+		writer.setBytes(captured.space.buildKeptBodyKey(request.ID(change.view.Id)), chunks)
+		group.list.KeptBodyIds = append(group.list.KeptBodyIds, change.view.Id)
+	}
 }
 
 func (captured *capture) writeKeys(writer *writeBatch) {
-	var (
-		list        ExpiryList
-		expiryClock int64
-	)
+	var group expiryGroup
 	for digest, record := range captured.keys {
 		writer.setMessage(captured.space.buildKeyRecordKey(digest), record)
-		list.KeyDigests = append(list.KeyDigests, digest[:])
-		expiryClock = max(expiryClock, record.ExpiryClock)
+		group.list.KeyDigests = append(group.list.KeyDigests, digest[:])
+		group.expiryClock = max(group.expiryClock, record.ExpiryClock)
 	}
-	captured.writeExpiryList(writer, keyTable, expiryClock, &list)
+	captured.writeExpiryGroup(writer, keyTable, &group)
 }
 
-func (captured *capture) writeExpiryList(writer *writeBatch, table byte, expiryClock int64, list *ExpiryList) {
-	if expiryClock != 0 {
-		writer.setMessage(captured.space.buildExpiryKey(expiryClock, captured.checkpoint.AppliedIndex, table), list)
+func (captured *capture) writeExpiryGroup(writer *writeBatch, table byte, group *expiryGroup) {
+	if group.expiryClock != 0 {
+		writer.setMessage(captured.space.buildExpiryKey(group.expiryClock, captured.checkpoint.AppliedIndex, table), &group.list)
+		captured.packs.results.addHold(group.firstFile, group.expiryClock)
 	}
 }
 
@@ -172,17 +218,20 @@ func (shard *Shard) releaseCaptured(captured *capture) {
 		}
 		state := change.state
 		state.mutex.Lock()
-		state.segmentCount++
+		state.segmentCount, state.keptBody = state.segmentCount+1, nil
 		state.storedByteCount += len(change.view.Output)
 		state.evict()
 		state.mutex.Unlock()
 	}
+	shard.store.backlog.release(captured.backlogByteCount)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
+	shard.writtenKeys, shard.evictedKeyIndex = captured.keys, shard.writtenIndex
 	shard.writtenIndex = captured.checkpoint.AppliedIndex
 	for _, change := range captured.changes {
 		if id := request.ID(change.view.Id); change.expiryClock != 0 && shard.requests[id] == change.state {
 			delete(shard.requests, id)
+			delete(shard.bodyChunks, id)
 		}
 	}
 	for digest, record := range captured.keys {

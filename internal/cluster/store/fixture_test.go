@@ -39,6 +39,10 @@ func (log *testLog) advanceClock(duration int64) {
 }
 
 func (log *testLog) addAccept(key string) request.ID {
+	return log.addEditedAccept(key, func(*request.Accept) {})
+}
+
+func (log *testLog) addEditedAccept(key string, edit func(*request.Accept)) request.ID {
 	log.idCount++
 	id := request.NewID(0, time.UnixMilli(int64(log.idCount)))
 	accept := &request.Accept{Id: id[:], Spec: &request.Spec{Caller: testCaller, Body: []byte(testBody)}, Server: "server"}
@@ -46,6 +50,7 @@ func (log *testLog) addAccept(key string) request.ID {
 		digest := request.DigestKey(testCaller, key)
 		accept.KeyDigest = digest[:]
 	}
+	edit(accept)
 	log.add(&request.Record{Operation: &request.Record_Accept{Accept: accept}})
 	return id
 }
@@ -71,23 +76,31 @@ func (log *testLog) addDelete(id request.ID) {
 // testReplica is a one-shard store that checkpoints only on demand.
 type testReplica struct {
 	*Shard
-	t  testing.TB
-	fs *vfs.MemFS
+	t              testing.TB
+	fs             *vfs.MemFS
+	clusterVersion int
 }
 
 func buildTestOptions(fs vfs.FS) Options {
-	return Options{Directory: "/", FS: fs, ShardCount: 1, CheckpointInterval: time.Hour, MemoryBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler)}
+	return Options{
+		Directory: "/", FS: fs, ShardCount: 1, CheckpointInterval: time.Hour, MemoryBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler),
+		GetClusterVersion: func() int { return packFormat },
+	}
 }
 
-func newTestReplica(t testing.TB) *testReplica {
-	replica := &testReplica{t: t, fs: vfs.NewCrashableMem()}
+func newTestReplica(t testing.TB) *testReplica { return newReplicaAtVersion(t, packFormat) }
+
+func newReplicaAtVersion(t testing.TB, clusterVersion int) *testReplica {
+	replica := &testReplica{t: t, fs: vfs.NewCrashableMem(), clusterVersion: clusterVersion}
 	replica.open()
 	t.Cleanup(func() { testutil.RequireNoError(t, replica.store.Close()) })
 	return replica
 }
 
 func (replica *testReplica) open() {
-	opened, err := Open(buildTestOptions(replica.fs))
+	options := buildTestOptions(replica.fs)
+	options.GetClusterVersion = func() int { return replica.clusterVersion }
+	opened, err := Open(options)
 	testutil.RequireNoError(replica.t, err)
 	replica.Shard = opened.GetShards()[0]
 }
@@ -145,11 +158,11 @@ func (replica *testReplica) findKeyID(key string) (id request.ID) {
 	return id
 }
 
-// listStoredValues returns every value in the database.
+// listStoredValues returns every value in the database and the content of every pack file.
 func (replica *testReplica) listStoredValues() (values []string) {
 	testutil.RequireNoError(replica.t, scanRange(replica.store.database, nil, nil, func(_, value []byte) error {
 		values = append(values, string(value))
 		return nil
 	}))
-	return values
+	return append(values, testutil.ReadFiles(replica.t, replica.fs, replica.store.getPackRoot())...)
 }

@@ -12,15 +12,22 @@ import (
 //
 //	v                                       format version
 //	g shard                                 the shard's current generation
+//	s shard generation b id                 Spec.BodyChunks of a finished request that keeps its body
 //	s shard generation c                    Checkpoint
 //	s shard generation e clock index table  ExpiryList
 //	s shard generation k digest             KeyRecord of a finished request
-//	s shard generation r id segment         Segment; segment bodySegment is the request body
+//	s shard generation p                    PackState
+//	s shard generation r id segment         Segment; in format 1, segment bodySegment is the request body
 const (
+	keptBodyTable   = 'b'
+	packTable       = 'p'
 	checkpointTable = 'c'
 	expiryTable     = 'e'
 	keyTable        = 'k'
 	requestTable    = 'r'
+
+	// transientList replaces requestTable in the key of an ExpiryList whose requests are erased.
+	transientList = 't'
 
 	bodySegment = math.MaxUint32 - 1
 )
@@ -52,8 +59,10 @@ func (space keyspace) buildBounds() (lower, upper []byte) {
 	return space.buildPrefix(), space.withGeneration(space.generation + 1).buildPrefix()
 }
 
-func (space keyspace) buildCheckpointKey() []byte {
-	return append(space.buildPrefix(), checkpointTable)
+func (space keyspace) buildTableKey(table byte) []byte { return append(space.buildPrefix(), table) }
+
+func (space keyspace) buildKeptBodyKey(id request.ID) []byte {
+	return append(space.buildTableKey(keptBodyTable), id[:]...)
 }
 
 func (space keyspace) buildExpiryPrefix(clock int64) []byte {
@@ -82,4 +91,15 @@ func (space keyspace) buildKey(suffix []byte) []byte {
 
 func isBodyKey(key []byte) bool {
 	return binary.BigEndian.Uint32(key[len(key)-4:]) == bodySegment
+}
+
+// isSegmentKey takes a key without the keyspace prefix.
+func isSegmentKey(suffix []byte) bool { return suffix[0] == requestTable && !isBodyKey(suffix) }
+
+// parseResultListKey returns the clock of an ExpiryList of requests. It takes a key without the keyspace prefix.
+func parseResultListKey(suffix []byte) (clock int64, isResultList bool) {
+	if suffix[0] != expiryTable || suffix[len(suffix)-1] == keyTable {
+		return 0, false
+	}
+	return int64(binary.BigEndian.Uint64(suffix[1:])), true
 }

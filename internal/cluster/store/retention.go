@@ -3,21 +3,27 @@ package store
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"lengthwise/internal/request"
 )
 
 // removeExpired adds to writer the removal of every result and key that has
-// expired at checkpoint.Clock, and advances checkpoint.LastExpiredId.
-func removeExpired(reader pebble.Reader, writer *writeBatch, space keyspace, checkpoint *Checkpoint) error {
+// expired at the captured clock, and advances the checkpoint's LastExpiredId.
+func (captured *capture) removeExpired(writer *writeBatch) error {
+	reader, space, checkpoint := captured.database, captured.space, captured.checkpoint
+	captured.packs.results.releaseHolds(checkpoint.Clock)
 	return scanRange(reader, space.buildExpiryPrefix(0), space.buildExpiryPrefix(checkpoint.Clock+1), func(key, value []byte) error {
 		var list ExpiryList
 		if err := list.UnmarshalVT(value); err != nil {
 			return err
 		}
 		writer.deleteKey(key)
+		for _, id := range list.KeptBodyIds {
+			writer.deleteKey(space.buildKeptBodyKey(request.ID(id)))
+		}
 		for index, id := range list.Ids {
+			if key[len(key)-1] == transientList {
+				writer.recordError(captured.scheduleErasure(request.ID(id)))
+			}
 			for segment := range list.SegmentCounts[index] {
 				writer.deleteKey(space.buildSegmentKey(request.ID(id), segment))
 			}
@@ -38,4 +44,14 @@ func removeExpired(reader pebble.Reader, writer *writeBatch, space keyspace, che
 		}
 		return nil
 	})
+}
+
+// scheduleErasure makes the next cleanup overwrite the pack records of a request whose segments are being removed.
+func (captured *capture) scheduleErasure(id request.ID) error {
+	stored, err := captured.readSegments(id)
+	for _, segment := range stored.segments {
+		captured.packs.results.addErasures(segment.SummaryLocation, segment.OutputLocation, segment.KeptBodyLocation)
+		captured.packs.prompts.addErasures(segment.PromptLocation)
+	}
+	return err
 }

@@ -24,11 +24,13 @@ type Shard struct {
 	writePermit chan struct{}
 	// codec and pendingUpdates belong to the goroutine that calls Apply.
 	codec          request.EntryCodec
-	pendingUpdates []Subscription
+	pendingUpdates []*Subscription
 
 	// mutex guards the fields below. It is taken before any requestState.mutex.
 	mutex sync.Mutex
 	shardState
+	// unwrittenByteCount estimates the memory that the next checkpoint releases.
+	unwrittenByteCount int64
 	// applySignal, if not nil, is closed when appliedIndex advances.
 	applySignal chan struct{}
 }
@@ -36,6 +38,7 @@ type Shard struct {
 // shardState is the part of a shard that a snapshot replaces.
 type shardState struct {
 	space        keyspace
+	packs        *packSet
 	appliedIndex uint64
 	// writtenIndex is the appliedIndex of the last checkpoint, which is durable after the next flush.
 	writtenIndex uint64
@@ -52,36 +55,43 @@ type shardState struct {
 	// requests and keys hold the live requests and those finished since the last checkpoint.
 	requests map[request.ID]*requestState
 	keys     map[request.KeyDigest]*KeyRecord
+	// writtenKeys holds the keys of the last checkpoint. Keys of requests that finished by evictedKeyIndex are only on disk.
+	writtenKeys     map[request.KeyDigest]*KeyRecord
+	evictedKeyIndex uint64
+	// bodyChunks holds Spec.BodyChunks of those requests that need a body in the body store.
+	bodyChunks map[request.ID][]byte
 }
 
 // loadShardState reads the last checkpoint of space and its live requests.
-func loadShardState(reader pebble.Reader, space keyspace) (shardState, error) {
+func loadShardState(reader pebble.Reader, space keyspace, packs *packSet) (shardState, error) {
 	var checkpoint Checkpoint
-	if _, err := readValue(reader, space.buildCheckpointKey(), checkpoint.UnmarshalVT); err != nil {
+	if _, err := readValue(reader, space.buildTableKey(checkpointTable), checkpoint.UnmarshalVT); err != nil {
 		return shardState{}, err
 	}
 	loaded := shardState{
-		space:         space,
-		appliedIndex:  checkpoint.AppliedIndex,
-		writtenIndex:  checkpoint.AppliedIndex,
-		clock:         checkpoint.Clock,
-		clockTime:     time.Now(),
-		lastSerial:    checkpoint.LastSerial,
-		lastExpiredID: checkpoint.LastExpiredId,
-		settings:      checkpoint.Settings,
-		live:          map[uint64]*requestState{},
-		requests:      map[request.ID]*requestState{},
-		keys:          map[request.KeyDigest]*KeyRecord{},
+		space:           space,
+		evictedKeyIndex: checkpoint.AppliedIndex,
+		packs:           packs,
+		bodyChunks:      map[request.ID][]byte{},
+		appliedIndex:    checkpoint.AppliedIndex,
+		writtenIndex:    checkpoint.AppliedIndex,
+		clock:           checkpoint.Clock,
+		clockTime:       time.Now(),
+		lastSerial:      checkpoint.LastSerial,
+		lastExpiredID:   checkpoint.LastExpiredId,
+		settings:        checkpoint.Settings,
+		live:            map[uint64]*requestState{},
+		requests:        map[request.ID]*requestState{},
+		keys:            map[request.KeyDigest]*KeyRecord{},
 	}
 	for _, id := range checkpoint.LiveIds {
-		state, err := readRequest(reader, space, request.ID(id))
+		state, err := requestReader{reader, space, packs}.readState(request.ID(id))
 		if err != nil {
 			return shardState{}, err
 		}
 		if state == nil {
 			return shardState{}, fmt.Errorf("%w: live request %s has no segment", database.ErrCorrupt, request.ID(id))
 		}
-		state.evict()
 		loaded.addLive(state)
 	}
 	loaded.buffers.reset(len(loaded.live))
@@ -94,6 +104,9 @@ func (shard *shardState) addLive(state *requestState) {
 	shard.requests[request.ID(summary.Id)] = state
 	if len(summary.KeyDigest) > 0 {
 		shard.keys[request.KeyDigest(summary.KeyDigest)] = &KeyRecord{Id: summary.Id, Fingerprint: summary.Spec.Fingerprint}
+	}
+	if len(summary.Spec.BodyChunks) > 0 {
+		shard.bodyChunks[request.ID(summary.Id)] = summary.Spec.BodyChunks
 	}
 }
 
@@ -127,30 +140,38 @@ func (shard *Shard) CountLive() int {
 }
 
 // FindKey returns the record of an idempotency key, or nil if the key is unknown or has expired.
+// Expiry is compared with the applied clock, so the result does not depend on when this replica removes expired records.
 func (shard *Shard) FindKey(digest request.KeyDigest) (*KeyRecord, error) {
 	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	return shard.findKeyLocked(digest)
-}
-
-// findKeyLocked compares expiry with the applied clock, so its result does not
-// depend on when this replica checkpoints or removes expired records.
-func (shard *Shard) findKeyLocked(digest request.KeyDigest) (*KeyRecord, error) {
-	record, found := shard.keys[digest]
-	if !found {
-		record = &KeyRecord{}
-		err := shard.store.guardRead(func() (err error) {
-			found, err = readValue(shard.store.database, shard.space.buildKeyRecordKey(digest), record.UnmarshalVT)
-			return err
-		})
-		if err != nil {
+	record, space := shard.keys[digest], shard.space
+	shard.mutex.Unlock()
+	if record == nil { // A record leaves memory only after the database has it.
+		var err error
+		if record, err = shard.store.readKey(space, digest); err != nil {
 			return nil, err
 		}
 	}
-	if !found || hasExpired(record.ExpiryClock, shard.clock) {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if space != shard.space {
+		return nil, errStateReplaced
+	}
+	if record == nil || hasExpired(record.ExpiryClock, shard.clock) {
 		return nil, nil
 	}
 	return record, nil
+}
+
+// readKey returns nil if the database has no record of digest.
+func (store *Store) readKey(space keyspace, digest request.KeyDigest) (record *KeyRecord, err error) {
+	err = store.guardRead(func() error {
+		_, err := readValue(store.database, space.buildKeyRecordKey(digest), func(value []byte) error {
+			record = &KeyRecord{}
+			return record.UnmarshalVT(value)
+		})
+		return err
+	})
+	return record, err
 }
 
 // GetClockOrigin returns the local time at which the shard clock was 0. A new

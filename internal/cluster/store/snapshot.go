@@ -2,29 +2,29 @@ package store
 
 import (
 	"bufio"
-	"encoding/binary"
-	"fmt"
+	"errors"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"lengthwise/internal/cluster/replication"
+	"lengthwise/internal/request"
 )
 
-const (
-	snapshotBufferBytes = 64 << 10
-	restoreBatchBytes   = 1 << 20
-)
+const snapshotBufferBytes = 64 << 10
 
 // snapshot streams one shard: the format version, its keys without the keyspace prefix, and an empty item.
 type snapshot struct {
-	*pebble.Snapshot
-	space keyspace
-	index uint64
+	requestReader
+	shard  *Shard
+	index  uint64
+	format []byte
+	// liveIDs is filled from the checkpoint, whose key precedes the segments.
+	liveIDs map[request.ID]bool
 }
 
-// OpenSnapshot implements replication.StateMachine.
+// OpenSnapshot implements replication.StateMachine. It writes a checkpoint, and may run concurrently with Apply.
 func (shard *Shard) OpenSnapshot() (replication.Snapshot, error) {
 	shard.writePermit <- struct{}{}
 	defer func() { <-shard.writePermit }()
@@ -32,10 +32,19 @@ func (shard *Shard) OpenSnapshot() (replication.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &snapshot{Snapshot: shard.store.database.NewSnapshot(), space: shard.space, index: index}, nil
+	shard.packs.snapshotCount.Add(1)
+	return &snapshot{
+		requestReader: requestReader{shard.store.database.NewSnapshot(), shard.space, shard.packs},
+		shard:         shard, index: index, format: shard.store.getFormat(), liveIDs: map[request.ID]bool{},
+	}, nil
 }
 
 func (source *snapshot) Index() uint64 { return source.index }
+
+func (source *snapshot) Close() error {
+	source.packs.snapshotCount.Add(-1)
+	return source.database.(*pebble.Snapshot).Close()
+}
 
 func (source *snapshot) WriteTo(destination io.Writer) (int64, error) {
 	writer := bufio.NewWriterSize(destination, snapshotBufferBytes)
@@ -45,11 +54,22 @@ func (source *snapshot) WriteTo(destination io.Writer) (int64, error) {
 		byteCount += int64(size)
 		return err
 	}
-	if err := writeItem(versionKey, []byte{formatVersion}); err != nil {
+	if err := writeItem(versionKey, source.format); err != nil {
 		return byteCount, err
 	}
 	lower, upper := source.space.buildBounds()
-	if err := scanRange(source.Snapshot, lower, upper, func(key, value []byte) error { return writeItem(key[len(lower):], value) }); err != nil {
+	err := scanRange(source.database, lower, upper, func(key, value []byte) error {
+		if key = key[len(lower):]; key[0] == packTable {
+			return nil
+		}
+		value, err := source.convertValue(key, value)
+		if err != nil {
+			source.shard.checkRead(source.requestReader, err)
+			return err
+		}
+		return writeItem(key, value)
+	})
+	if err != nil {
 		return byteCount, err
 	}
 	if err := writeItem(nil, nil); err != nil {
@@ -58,69 +78,33 @@ func (source *snapshot) WriteTo(destination io.Writer) (int64, error) {
 	return byteCount, writer.Flush()
 }
 
-// Restore implements replication.StateMachine. Subscriptions to live requests fail afterwards.
-func (shard *Shard) Restore(index uint64, source io.Reader) error {
-	shard.writePermit <- struct{}{}
-	defer func() { <-shard.writePermit }()
-	previousSpace := shard.space
-	restored, err := receiveSnapshot(shard.store.database, previousSpace.withGeneration(previousSpace.generation+1), source)
-	if err == nil && restored.appliedIndex != index {
-		err = fmt.Errorf("snapshot has applied index %d", restored.appliedIndex)
-	}
-	if err == nil {
-		err = shard.activateGeneration(restored)
-	}
-	if err != nil {
-		return fmt.Errorf("restore shard %d at index %d: %w", shard.index, index, err)
-	}
-	writer := newWriteBatch(shard.store.database)
-	writer.deleteRange(previousSpace.buildBounds())
-	return writer.commit()
-}
-
-// receiveSnapshot writes the stream into space and loads the result.
-func receiveSnapshot(database *pebble.DB, space keyspace, source io.Reader) (shardState, error) {
-	reader := bufio.NewReaderSize(source, snapshotBufferBytes)
-	writer := newWriteBatch(database)
-	writer.deleteRange(space.buildBounds())
-	var item SnapshotItem
-	readItem := func() { writer.recordError(protodelim.UnmarshalOptions{MaxSize: -1}.UnmarshalFrom(reader, &item)) }
-	readItem()
-	writer.recordError(checkFormatVersion(item.Value))
-	for readItem(); writer.err == nil && len(item.Key) > 0; readItem() {
-		if writer.batch.Len() >= restoreBatchBytes {
-			if err := writer.commit(); err != nil {
-				return shardState{}, err
-			}
+// convertValue replaces the locations of a segment with their data. key has no keyspace prefix.
+func (source *snapshot) convertValue(key, value []byte) ([]byte, error) {
+	if key[0] == checkpointTable {
+		var checkpoint Checkpoint
+		err := checkpoint.UnmarshalVT(value)
+		for _, id := range checkpoint.LiveIds {
+			source.liveIDs[request.ID(id)] = true
 		}
-		writer.setBytes(space.buildKey(item.Key), item.Value)
+		return value, err
 	}
-	if err := writer.commit(); err != nil {
-		return shardState{}, err
+	if !isSegmentKey(key) {
+		return value, nil
 	}
-	return loadShardState(database, space)
-}
-
-// activateGeneration durably makes restored the shard's state.
-func (shard *Shard) activateGeneration(restored shardState) error {
-	writer := newWriteBatch(shard.store.database)
-	writer.setBytes(buildGenerationKey(shard.index), binary.BigEndian.AppendUint32(nil, restored.space.generation))
-	err := writer.commit()
-	if err == nil {
-		err = shard.store.flush()
+	stored := &Segment{}
+	if err := stored.UnmarshalVT(value); err != nil || len(stored.SummaryLocation) == 0 {
+		return value, err
 	}
-	if err != nil {
-		shard.store.fail(err) // Memory and disk may now name different generations.
-		return err
+	output, err := readRecord(&source.packs.results, stored.OutputLocation)
+	if err := errors.Join(err, source.readSummary(stored)); err != nil {
+		return nil, err
 	}
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	shard.visitLive(func(state *requestState) {
-		state.isReplaced = true
-		state.wakeSubscribers()
-	})
-	shard.shardState = restored
-	shard.advanceDurableIndex(restored.appliedIndex)
-	shard.signalApplied()
-	return nil
+	if spec := stored.Summary.Spec; spec != nil {
+		if spec.Body, err = source.readBody(stored, source.liveIDs[request.ID(stored.Summary.Id)]); err != nil {
+			return nil, err
+		}
+	}
+	return (&Segment{
+		Summary: stored.Summary, Output: output, TokenCount: stored.TokenCount, ExpiryClock: stored.ExpiryClock, Deleted: stored.Deleted,
+	}).MarshalVT()
 }

@@ -11,20 +11,31 @@ import (
 // so the body and the checkpointed output are evicted unless it has a subscriber.
 type requestState struct {
 	mutex sync.Mutex
-	// view lacks the body and the first evictedByteCount bytes of output while isEvicted.
+	// view lacks the body and the output of the first evictedSegmentCount segments, unless that is 0.
 	view        request.View
 	subscribers []*Subscription
 	// isDirty reports a change since the last checkpoint captured the request.
-	isDirty   bool
-	isEvicted bool
+	isDirty bool
 	// isDeleted marks a tombstone.
 	isDeleted bool
 	// isReplaced reports that a snapshot replaced the shard's state, so view no longer advances.
-	isReplaced       bool
-	evictedByteCount int
-	storedByteCount  int
-	segmentCount     uint32
-	expiryClock      int64
+	isReplaced          bool
+	segmentCount        uint32
+	evictedSegmentCount uint32
+	// storedByteCount is the size of the prefix of view.Output that segments hold.
+	storedByteCount int
+	expiryClock     int64
+	// keptBody holds the body of a request with Spec.KeepsBody until its first checkpoint.
+	keptBody []byte
+	// files belongs to the holder of the shard's writePermit.
+	files requestFiles
+}
+
+// requestFiles names the pack files that a stored request needs. Each field is 0 if there is no such file.
+type requestFiles struct {
+	firstResultFile, promptFile uint32
+	// hasBodyKey reports a body that was stored in format 1.
+	hasBodyKey bool
 }
 
 // wakeSubscribers requires that the caller holds mutex.
@@ -40,32 +51,32 @@ func (state *requestState) evict() {
 	if len(state.subscribers) > 0 {
 		return
 	}
-	if !state.isEvicted {
-		state.view.Summary = state.view.WithSpec(state.view.Spec.WithBody(nil))
-	}
 	var capacity int
-	if state.isEvicted && state.view.Status == request.Status_RUNNING {
+	if state.evictedSegmentCount == 0 {
+		state.view.Summary = state.view.WithSpec(state.view.Spec.WithBody(nil))
+	} else if state.view.Status == request.Status_RUNNING {
 		// A long reply adds about as much in each checkpoint interval.
 		capacity = len(state.view.Output) * 9 / 8
 	}
 	state.view.Output = append(make(request.Output, 0, capacity), state.getUnstoredOutput()...)
-	state.isEvicted, state.evictedByteCount = true, state.storedByteCount
+	state.evictedSegmentCount, state.storedByteCount = state.segmentCount, 0
 }
 
-// reload undoes evict with the values of stored. The caller holds mutex.
-func (state *requestState) reload(stored request.View) {
-	if !state.isEvicted {
+// reload undoes evict. The caller holds mutex.
+func (state *requestState) reload(evicted content) {
+	if state.evictedSegmentCount == 0 {
 		return
 	}
 	if !state.view.IsFinished() {
-		state.view.Summary = state.view.WithSpec(stored.Spec)
+		state.view.Summary = state.view.WithSpec(state.view.Spec.WithBody(evicted.body))
 	}
-	state.view.Output = slices.Concat(stored.Output[:state.evictedByteCount], state.view.Output)
-	state.isEvicted, state.evictedByteCount = false, 0
+	// The output may be shared, so the first append must copy it.
+	state.view.Output = append(slices.Clip(evicted.output), state.view.Output...)
+	state.evictedSegmentCount, state.storedByteCount = 0, state.storedByteCount+len(evicted.output)
 }
 
 func (state *requestState) getUnstoredOutput() request.Output {
-	return state.view.Output[state.storedByteCount-state.evictedByteCount:]
+	return state.view.Output[state.storedByteCount:]
 }
 
 // hasExpired reports whether expiryClock, which is 0 for live requests, has passed at clock.

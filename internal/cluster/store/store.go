@@ -3,10 +3,10 @@
 // enforces retention.
 //
 // Applying an entry only changes memory, because the log already made it
-// durable. A periodic checkpoint writes the changes to a Pebble database, so a
-// short request costs one write and its prompt is never stored twice. All
-// reads reflect the locally applied log; callers add a read barrier where they
-// need a linearizable answer.
+// durable. A periodic checkpoint appends the changes to pack files and indexes
+// them in a Pebble database, so that no compaction rewrites a token and a
+// deletion can overwrite it in place. All reads reflect the locally applied
+// log; callers add a read barrier where they need a linearizable answer.
 package store
 
 import (
@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,8 +30,10 @@ import (
 )
 
 const (
-	// formatVersion identifies the keys and values of the database and of snapshots.
-	formatVersion = 1
+	// The format versions of the database and of snapshots. Format 1 has all data in the database, where it stays readable.
+	// It is written until every replica runs a release that knows packFormat, which has the same number as that cluster version.
+	inlineFormat = 1
+	packFormat   = 2
 
 	// flushTimeout stops a replica whose tables cannot be written. Pebble would retry for ever, while the log grows.
 	flushTimeout = 2 * time.Minute
@@ -49,7 +52,7 @@ type Progress struct {
 	TokenCount     int
 }
 
-// IsAcceptance reports whether this is the request's first Progress, the only one whose spec always has the body.
+// IsAcceptance reports whether this is the request's first Progress, the only one whose spec always has the body or its chunks.
 func (progress Progress) IsAcceptance() bool {
 	return progress.TokenCount == 0 && !progress.Summary.IsFinished()
 }
@@ -62,8 +65,10 @@ type Options struct {
 	Logger     *slog.Logger
 	// CheckpointInterval bounds the log that a restart replays and the output held in memory.
 	CheckpointInterval time.Duration
-	// MemoryBytes is the size of the block cache. A memtable is at most a quarter of it.
+	// MemoryBytes is the size of the block cache, and of the backlog that starts a checkpoint early. A memtable is at most a quarter of it.
 	MemoryBytes int64
+	// GetClusterVersion selects the format. It is not called before the first Apply or Restore. The default returns 1.
+	GetClusterVersion func() int
 	// OnApply receives the term and sequence number of each applied proposal. It must not block.
 	OnApply func(shard int, term, sequence uint64)
 	// OnProgress is called during Apply. It must neither block nor call the store.
@@ -75,6 +80,10 @@ type Store struct {
 	options  Options
 	database *pebble.DB
 	shards   []*Shard
+	backlog  backlog
+	loader   loader
+	// isPackFormat never becomes false again.
+	isPackFormat atomic.Bool
 	// failure is cancelled, with the cause, by the first unrecoverable error or by Close.
 	failure context.Context
 	fail    context.CancelCauseFunc
@@ -86,6 +95,11 @@ type Store struct {
 // Open loads the last checkpoint of every shard. It wraps database.ErrCorrupt if the files are damaged.
 func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	if options.GetClusterVersion == nil {
+		options.GetClusterVersion = func() int { return inlineFormat }
+	}
 	if options.OnApply == nil {
 		options.OnApply = func(int, uint64, uint64) {}
 	}
@@ -93,6 +107,8 @@ func Open(options Options) (*Store, error) {
 		options.OnProgress = func(Progress) {}
 	}
 	store := &Store{options: options}
+	store.backlog.initialize(options.MemoryBytes)
+	store.loader.initialize()
 	store.failure, store.fail = context.WithCancelCause(context.Background())
 	var err error
 	if store.database, err = database.Open(options.Directory, buildDatabaseOptions(options), options.Logger, store.fail); err != nil {
@@ -106,7 +122,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func buildDatabaseOptions(options Options) *pebble.Options {
-	memoryBytes := cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	memoryBytes := options.MemoryBytes
 	databaseOptions := &pebble.Options{
 		FS: options.FS,
 		// The replicated log is the write-ahead log.
@@ -126,22 +142,41 @@ func buildDatabaseOptions(options Options) *pebble.Options {
 }
 
 func (store *Store) loadShards() error {
-	if _, err := readValue(store.database, versionKey, checkFormatVersion); err != nil {
+	if _, err := readValue(store.database, versionKey, store.adoptFormat); err != nil {
 		return err
 	}
 	writer := newWriteBatch(store.database)
-	writer.setBytes(versionKey, []byte{formatVersion})
+	writer.setBytes(versionKey, store.getFormat())
 	for index := range store.options.ShardCount {
 		writer.recordError(store.loadShard(index, writer))
 	}
 	return writer.commit()
 }
 
-func checkFormatVersion(encoded []byte) error {
-	if len(encoded) != 1 || encoded[0] != formatVersion {
-		return fmt.Errorf("state format version is %v, expected %d: upgrade this replica", encoded, formatVersion)
+// adoptFormat takes the format version of the database or of a snapshot.
+func (store *Store) adoptFormat(encoded []byte) error {
+	if len(encoded) != 1 || encoded[0] < inlineFormat || encoded[0] > packFormat {
+		return fmt.Errorf("state format version is %v, expected %d to %d: upgrade this replica", encoded, inlineFormat, packFormat)
+	}
+	if encoded[0] == packFormat {
+		store.isPackFormat.Store(true)
 	}
 	return nil
+}
+
+// selectFormat returns true if data must be written in packFormat.
+func (store *Store) selectFormat() bool {
+	if store.options.GetClusterVersion() >= packFormat {
+		store.isPackFormat.Store(true)
+	}
+	return store.isPackFormat.Load()
+}
+
+func (store *Store) getFormat() []byte {
+	if store.isPackFormat.Load() {
+		return []byte{packFormat}
+	}
+	return []byte{inlineFormat}
 }
 
 // loadShard also adds to writer the removal of generations left by an interrupted restore.
@@ -160,8 +195,12 @@ func (store *Store) loadShard(index int, writer *writeBatch) error {
 	}
 	writer.deleteRange(upper, space.withGeneration(math.MaxUint32).buildPrefix())
 
+	packs, err := store.recoverPacks(space)
+	if err != nil {
+		return err
+	}
 	shard := &Shard{store: store, index: index, writePermit: make(chan struct{}, 1)}
-	shard.shardState, err = loadShardState(store.database, space)
+	shard.shardState, err = loadShardState(store.database, space, packs)
 	shard.durableIndex.Store(shard.appliedIndex)
 	store.shards = append(store.shards, shard)
 	return err
@@ -170,12 +209,15 @@ func (store *Store) loadShard(index int, writer *writeBatch) error {
 // GetShards returns the shards by index. The caller must not modify the slice.
 func (store *Store) GetShards() []*Shard { return store.shards }
 
-// GetDiskBytes returns the size of the database's files.
+// GetDiskBytes returns the size of the database and the pack files.
 func (store *Store) GetDiskBytes() (byteCount uint64) {
 	_ = store.guardRead(func() error { // A closed store reports 0.
 		byteCount = store.database.Metrics().DiskSpaceUsage()
 		return nil
 	})
+	for _, shard := range store.shards {
+		byteCount += uint64(shard.getReader().packs.byteCount.Load())
+	}
 	return byteCount
 }
 
@@ -194,51 +236,6 @@ func (store *Store) guardRead(read func() error) error {
 		return err
 	}
 	return read()
-}
-
-// runCheckpoints spreads the shards' checkpoints over the interval, which avoids a burst of CPU and allocation.
-func (store *Store) runCheckpoints() {
-	interval := cmp.Or(store.options.CheckpointInterval, defaultCheckpointInterval)
-	ticker := time.NewTicker(interval / time.Duration(len(store.shards)))
-	defer ticker.Stop()
-	waitForTick := func() {
-		select {
-		case <-ticker.C:
-		case <-store.Failed():
-		}
-	}
-	for store.Err() == nil {
-		if err := store.checkpointShards(waitForTick); err != nil {
-			store.fail(err)
-		}
-	}
-}
-
-// checkpointShards writes and flushes a checkpoint of every shard. It calls wait before each.
-func (store *Store) checkpointShards(wait func()) error {
-	writtenIndexes := make([]uint64, len(store.shards))
-	writer, hasChanges := newWriteBatch(store.database), false
-	for index, shard := range store.shards {
-		wait()
-		shard.writePermit <- struct{}{}
-		writtenIndex, err := shard.writeCheckpoint(writer)
-		<-shard.writePermit
-		if err != nil {
-			return err
-		}
-		writtenIndexes[index] = writtenIndex
-		hasChanges = hasChanges || writtenIndex > shard.GetDurableIndex()
-	}
-	if !hasChanges {
-		return nil
-	}
-	if err := store.flush(); err != nil {
-		return err
-	}
-	for index, shard := range store.shards {
-		shard.advanceDurableIndex(writtenIndexes[index])
-	}
-	return nil
 }
 
 // flush blocks until every committed batch is durable.

@@ -114,15 +114,23 @@ func (x *Checkpoint) GetLiveIds() [][]byte {
 // concatenation of all segments; the last segment has the current values of the other fields.
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only the first segment's summary has a spec. Its body is stored under a separate key.
+	// Only the first segment's summary has a spec. Format 1 stores its body under a separate key.
 	Summary    *request.Summary `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
 	Output     []byte           `protobuf:"bytes,2,opt,name=output,proto3" json:"output,omitempty"`
 	TokenCount uint32           `protobuf:"varint,3,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
 	// Shard clock at which the result expires, or 0 while the request is live.
-	ExpiryClock   int64 `protobuf:"varint,4,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
-	Deleted       bool  `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiryClock int64 `protobuf:"varint,4,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
+	Deleted     bool  `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// In format 2, the database has these encoded packfile.Location values instead of summary and
+	// output. A snapshot has the data itself, and the body in the first segment's spec.
+	SummaryLocation []byte `protobuf:"bytes,6,opt,name=summary_location,json=summaryLocation,proto3" json:"summary_location,omitempty"`
+	OutputLocation  []byte `protobuf:"bytes,7,opt,name=output_location,json=outputLocation,proto3" json:"output_location,omitempty"`
+	// The body of a request that was live at its first checkpoint, in the prompt files.
+	PromptLocation []byte `protobuf:"bytes,8,opt,name=prompt_location,json=promptLocation,proto3" json:"prompt_location,omitempty"`
+	// Instead, a body that is kept as long as the result, in the result files.
+	KeptBodyLocation []byte `protobuf:"bytes,9,opt,name=kept_body_location,json=keptBodyLocation,proto3" json:"kept_body_location,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -190,6 +198,158 @@ func (x *Segment) GetDeleted() bool {
 	return false
 }
 
+func (x *Segment) GetSummaryLocation() []byte {
+	if x != nil {
+		return x.SummaryLocation
+	}
+	return nil
+}
+
+func (x *Segment) GetOutputLocation() []byte {
+	if x != nil {
+		return x.OutputLocation
+	}
+	return nil
+}
+
+func (x *Segment) GetPromptLocation() []byte {
+	if x != nil {
+		return x.PromptLocation
+	}
+	return nil
+}
+
+func (x *Segment) GetKeptBodyLocation() []byte {
+	if x != nil {
+		return x.KeptBodyLocation
+	}
+	return nil
+}
+
+// PackState describes a replica's own pack files of one shard. It is not part of a snapshot.
+type PackState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       *SeriesState           `protobuf:"bytes,1,opt,name=results,proto3" json:"results,omitempty"`
+	Prompts       *SeriesState           `protobuf:"bytes,2,opt,name=prompts,proto3" json:"prompts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackState) Reset() {
+	*x = PackState{}
+	mi := &file_internal_cluster_store_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackState) ProtoMessage() {}
+
+func (x *PackState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_store_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackState.ProtoReflect.Descriptor instead.
+func (*PackState) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PackState) GetResults() *SeriesState {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *PackState) GetPrompts() *SeriesState {
+	if x != nil {
+		return x.Prompts
+	}
+	return nil
+}
+
+type SeriesState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the data that the database refers to.
+	EndFile   uint32 `protobuf:"varint,1,opt,name=end_file,json=endFile,proto3" json:"end_file,omitempty"`
+	EndOffset uint32 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// Maps a file to the shard clock until which it and all later files hold results.
+	Holds map[uint32]int64 `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Locations that nothing refers to any more and that must be overwritten.
+	Erasures      [][]byte `protobuf:"bytes,4,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeriesState) Reset() {
+	*x = SeriesState{}
+	mi := &file_internal_cluster_store_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeriesState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeriesState) ProtoMessage() {}
+
+func (x *SeriesState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_store_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeriesState.ProtoReflect.Descriptor instead.
+func (*SeriesState) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SeriesState) GetEndFile() uint32 {
+	if x != nil {
+		return x.EndFile
+	}
+	return 0
+}
+
+func (x *SeriesState) GetEndOffset() uint32 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *SeriesState) GetHolds() map[uint32]int64 {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *SeriesState) GetErasures() [][]byte {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
 // KeyRecord maps an idempotency key to its request.
 type KeyRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -203,7 +363,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_internal_cluster_store_store_proto_msgTypes[2]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +375,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_store_store_proto_msgTypes[2]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +388,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyRecord) GetId() []byte {
@@ -259,13 +419,15 @@ type ExpiryList struct {
 	// Number of segments of the request at the same index in ids.
 	SegmentCounts []uint32 `protobuf:"varint,2,rep,packed,name=segment_counts,json=segmentCounts,proto3" json:"segment_counts,omitempty"`
 	KeyDigests    [][]byte `protobuf:"bytes,3,rep,name=key_digests,json=keyDigests,proto3" json:"key_digests,omitempty"`
+	// Those of ids that have a key in the table of kept bodies.
+	KeptBodyIds   [][]byte `protobuf:"bytes,4,rep,name=kept_body_ids,json=keptBodyIds,proto3" json:"kept_body_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExpiryList) Reset() {
 	*x = ExpiryList{}
-	mi := &file_internal_cluster_store_store_proto_msgTypes[3]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +439,7 @@ func (x *ExpiryList) String() string {
 func (*ExpiryList) ProtoMessage() {}
 
 func (x *ExpiryList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_store_store_proto_msgTypes[3]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +452,7 @@ func (x *ExpiryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryList.ProtoReflect.Descriptor instead.
 func (*ExpiryList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExpiryList) GetIds() [][]byte {
@@ -314,6 +476,13 @@ func (x *ExpiryList) GetKeyDigests() [][]byte {
 	return nil
 }
 
+func (x *ExpiryList) GetKeptBodyIds() [][]byte {
+	if x != nil {
+		return x.KeptBodyIds
+	}
+	return nil
+}
+
 // SnapshotItem is one key and value of a snapshot stream. An empty key ends the stream.
 type SnapshotItem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -325,7 +494,7 @@ type SnapshotItem struct {
 
 func (x *SnapshotItem) Reset() {
 	*x = SnapshotItem{}
-	mi := &file_internal_cluster_store_store_proto_msgTypes[4]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +506,7 @@ func (x *SnapshotItem) String() string {
 func (*SnapshotItem) ProtoMessage() {}
 
 func (x *SnapshotItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_store_store_proto_msgTypes[4]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +519,7 @@ func (x *SnapshotItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotItem.ProtoReflect.Descriptor instead.
 func (*SnapshotItem) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotItem) GetKey() []byte {
@@ -380,24 +549,42 @@ const file_internal_cluster_store_store_proto_rawDesc = "" +
 	"lastSerial\x12&\n" +
 	"\x0flast_expired_id\x18\x04 \x01(\fR\rlastExpiredId\x128\n" +
 	"\bsettings\x18\x05 \x01(\v2\x1c.lengthwise.request.SettingsR\bsettings\x12\x19\n" +
-	"\blive_ids\x18\x06 \x03(\fR\aliveIds\"\xb6\x01\n" +
+	"\blive_ids\x18\x06 \x03(\fR\aliveIds\"\xe1\x02\n" +
 	"\aSegment\x125\n" +
 	"\asummary\x18\x01 \x01(\v2\x1b.lengthwise.request.SummaryR\asummary\x12\x16\n" +
 	"\x06output\x18\x02 \x01(\fR\x06output\x12\x1f\n" +
 	"\vtoken_count\x18\x03 \x01(\rR\n" +
 	"tokenCount\x12!\n" +
 	"\fexpiry_clock\x18\x04 \x01(\x03R\vexpiryClock\x12\x18\n" +
-	"\adeleted\x18\x05 \x01(\bR\adeleted\"`\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\x12)\n" +
+	"\x10summary_location\x18\x06 \x01(\fR\x0fsummaryLocation\x12'\n" +
+	"\x0foutput_location\x18\a \x01(\fR\x0eoutputLocation\x12'\n" +
+	"\x0fprompt_location\x18\b \x01(\fR\x0epromptLocation\x12,\n" +
+	"\x12kept_body_location\x18\t \x01(\fR\x10keptBodyLocation\"}\n" +
+	"\tPackState\x127\n" +
+	"\aresults\x18\x01 \x01(\v2\x1d.lengthwise.store.SeriesStateR\aresults\x127\n" +
+	"\aprompts\x18\x02 \x01(\v2\x1d.lengthwise.store.SeriesStateR\aprompts\"\xdd\x01\n" +
+	"\vSeriesState\x12\x19\n" +
+	"\bend_file\x18\x01 \x01(\rR\aendFile\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\rR\tendOffset\x12>\n" +
+	"\x05holds\x18\x03 \x03(\v2(.lengthwise.store.SeriesState.HoldsEntryR\x05holds\x12\x1a\n" +
+	"\berasures\x18\x04 \x03(\fR\berasures\x1a8\n" +
+	"\n" +
+	"HoldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"`\n" +
 	"\tKeyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12!\n" +
-	"\fexpiry_clock\x18\x03 \x01(\x03R\vexpiryClock\"f\n" +
+	"\fexpiry_clock\x18\x03 \x01(\x03R\vexpiryClock\"\x8a\x01\n" +
 	"\n" +
 	"ExpiryList\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\x12%\n" +
 	"\x0esegment_counts\x18\x02 \x03(\rR\rsegmentCounts\x12\x1f\n" +
 	"\vkey_digests\x18\x03 \x03(\fR\n" +
-	"keyDigests\"6\n" +
+	"keyDigests\x12\"\n" +
+	"\rkept_body_ids\x18\x04 \x03(\fR\vkeptBodyIds\"6\n" +
 	"\fSnapshotItem\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05valueB#Z!lengthwise/internal/cluster/storeb\x06proto3"
@@ -414,24 +601,30 @@ func file_internal_cluster_store_store_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_store_store_proto_rawDescData
 }
 
-var file_internal_cluster_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_store_store_proto_goTypes = []any{
 	(*Checkpoint)(nil),       // 0: lengthwise.store.Checkpoint
 	(*Segment)(nil),          // 1: lengthwise.store.Segment
-	(*KeyRecord)(nil),        // 2: lengthwise.store.KeyRecord
-	(*ExpiryList)(nil),       // 3: lengthwise.store.ExpiryList
-	(*SnapshotItem)(nil),     // 4: lengthwise.store.SnapshotItem
-	(*request.Settings)(nil), // 5: lengthwise.request.Settings
-	(*request.Summary)(nil),  // 6: lengthwise.request.Summary
+	(*PackState)(nil),        // 2: lengthwise.store.PackState
+	(*SeriesState)(nil),      // 3: lengthwise.store.SeriesState
+	(*KeyRecord)(nil),        // 4: lengthwise.store.KeyRecord
+	(*ExpiryList)(nil),       // 5: lengthwise.store.ExpiryList
+	(*SnapshotItem)(nil),     // 6: lengthwise.store.SnapshotItem
+	nil,                      // 7: lengthwise.store.SeriesState.HoldsEntry
+	(*request.Settings)(nil), // 8: lengthwise.request.Settings
+	(*request.Summary)(nil),  // 9: lengthwise.request.Summary
 }
 var file_internal_cluster_store_store_proto_depIdxs = []int32{
-	5, // 0: lengthwise.store.Checkpoint.settings:type_name -> lengthwise.request.Settings
-	6, // 1: lengthwise.store.Segment.summary:type_name -> lengthwise.request.Summary
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 0: lengthwise.store.Checkpoint.settings:type_name -> lengthwise.request.Settings
+	9, // 1: lengthwise.store.Segment.summary:type_name -> lengthwise.request.Summary
+	3, // 2: lengthwise.store.PackState.results:type_name -> lengthwise.store.SeriesState
+	3, // 3: lengthwise.store.PackState.prompts:type_name -> lengthwise.store.SeriesState
+	7, // 4: lengthwise.store.SeriesState.holds:type_name -> lengthwise.store.SeriesState.HoldsEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_store_store_proto_init() }
@@ -445,7 +638,7 @@ func file_internal_cluster_store_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_store_store_proto_rawDesc), len(file_internal_cluster_store_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,8 +73,8 @@ func TestRetentionRemovesPromptThenResultThenKey(t *testing.T) {
 	replica.losePower()
 	replica.expectError(id, request.ErrExpired)
 	replica.expectError(request.NewID(0, time.Now()), request.ErrNotFound)
-	if values := replica.listStoredValues(); len(values) != 2 || len(replica.requests)+len(replica.keys) != 0 {
-		t.Errorf("expected only the version and the checkpoint, actual %q", values)
+	if values := replica.listStoredValues(); len(values) != 3 || len(replica.requests)+len(replica.keys) != 0 {
+		t.Errorf("expected only the version, the checkpoint and the pack state, actual %q", values)
 	}
 }
 
@@ -102,7 +102,7 @@ func TestDeleteErasesResultAndKeepsKey(t *testing.T) {
 func TestUnknownFormatVersionIsNotCorruption(t *testing.T) {
 	replica := newTestReplica(t)
 	writer := newWriteBatch(replica.store.database)
-	writer.setBytes(versionKey, []byte{formatVersion + 1})
+	writer.setBytes(versionKey, []byte{packFormat + 1})
 	testutil.RequireNoError(t, errors.Join(writer.commit(), replica.store.flush()))
 	_, err := Open(buildTestOptions(replica.fs.CrashClone(vfs.CrashCloneCfg{})))
 	if err == nil || errors.Is(err, database.ErrCorrupt) || !strings.Contains(err.Error(), "format version") {
@@ -110,7 +110,7 @@ func TestUnknownFormatVersionIsNotCorruption(t *testing.T) {
 	}
 }
 
-func encodeSnapshot(t *testing.T, source *testReplica) (index uint64, encoded []byte) {
+func encodeSnapshot(t testing.TB, source *testReplica) (index uint64, encoded []byte) {
 	opened, err := source.OpenSnapshot()
 	testutil.RequireNoError(t, err)
 	var buffer bytes.Buffer
@@ -145,20 +145,27 @@ func TestRestoreIsAtomic(t *testing.T) {
 }
 
 // TestStateDependsOnlyOnLog compares a replica that stays in memory with two
-// that checkpoint, lose power and exchange snapshots at random points.
+// that checkpoint, change their format, lose power and exchange snapshots at random points.
 func TestStateDependsOnlyOnLog(t *testing.T) {
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		reference, replicas := newTestReplica(t), []*testReplica{newTestReplica(t), newTestReplica(t)}
+		reference, replicas := newTestReplica(t), []*testReplica{newReplicaAtVersion(t, 1), newReplicaAtVersion(t, 1)}
 		var (
 			log testLog
 			ids []request.ID
+			// absentIndexes holds an index, often an old one, at which each key was unknown.
+			absentIndexes = map[string]uint64{}
 		)
-		for range 300 {
+		for step := range 300 {
+			replicas[0].clusterVersion = 1 + min(step/(1+20*int(seed)), 1) // The other replica learns it from a snapshot.
 			serial := reference.lastSerial - random.Uint64N(min(reference.lastSerial, 4)+1)
 			switch choice := random.IntN(20); {
 			case choice < 4 || len(ids) == 0:
-				ids = append(ids, log.addAccept(fmt.Sprint("key", random.IntN(20))))
+				key := fmt.Sprint("key", random.IntN(20))
+				ids = append(ids, log.addEditedAccept(key, func(accept *request.Accept) {
+					accept.Spec.Transient = step%3 == 0
+					accept.KeyLookupIndex = absentIndexes[key]
+				}))
 			case choice < 14:
 				log.addText(strings.Repeat(fmt.Sprint(" ", random.IntN(1000)), 1+random.IntN(20)), serial)
 			case choice < 17:
@@ -170,6 +177,9 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 			}
 			reference.catchUp(&log)
 			reference.ListLive() // Flushes its buffers.
+			if key := fmt.Sprint("key", random.IntN(20)); reference.findKeyID(key) == (request.ID{}) {
+				absentIndexes[key] = reference.GetAppliedIndex()
+			}
 			side := random.IntN(2)
 			replica := replicas[side]
 			replica.catchUp(&log)

@@ -1,10 +1,10 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"lengthwise/internal/request"
 )
@@ -13,36 +13,34 @@ var errStateReplaced = fmt.Errorf("a snapshot replaced the shard's state: %w", r
 
 // Subscription implements request.Subscription. While it is open, the whole request stays in memory.
 type Subscription struct {
-	state   *requestState
-	updates chan struct{}
-	// inlineReader is guarded by state.mutex.
-	inlineReader func() bool
+	state        *requestState
+	updates      chan struct{}
+	inlineReader atomic.Pointer[func() bool]
+	// isUpdatePending is set from a change until its delivery begins.
+	isUpdatePending atomic.Bool
 }
 
 // Subscribe follows caller's request as of the locally applied log. It returns
 // request.ErrNotFound or request.ErrExpired if there is none.
 func (shard *Shard) Subscribe(caller string, id request.ID) (*Subscription, error) {
-	state, space, err := shard.findRequest(id)
+	state, reader, err := shard.findRequest(id)
 	if err != nil {
 		return nil, err
 	}
 	subscription := &Subscription{state: state, updates: make(chan struct{}, 1)}
-	isEvicted, err := shard.attach(subscription, caller)
+	evictedSegmentCount, err := shard.attach(subscription, caller)
 	if err != nil {
 		return nil, err
 	}
-	if isEvicted {
-		stored, err := shard.loadRequest(space, id)
+	if evictedSegmentCount > 0 {
+		evicted, err := shard.loadContent(reader, id, evictedSegmentCount)
 		if err != nil {
 			subscription.Close()
 			return nil, err
 		}
 		state.mutex.Lock()
 		defer state.mutex.Unlock()
-		if stored.isDeleted {
-			return nil, request.ErrExpired
-		}
-		state.reload(stored.view)
+		state.reload(evicted)
 	}
 	return subscription, nil
 }
@@ -67,62 +65,32 @@ func (shard *Shard) FindCaller(id request.ID) (string, error) {
 	return state.view.Spec.Caller, nil
 }
 
-// findRequest looks in memory, then in the database. It also returns the keyspace of the lookup.
-func (shard *Shard) findRequest(id request.ID) (state *requestState, space keyspace, err error) {
-	shard.mutex.Lock()
-	state, space = shard.requests[id], shard.space
-	shard.mutex.Unlock()
-	if state != nil {
-		return state, space, nil
-	}
-	if state, err = shard.loadRequest(space, id); err == nil && state.expiryClock == 0 {
-		// The request was accepted and checkpointed after the lookup in memory.
-		return shard.findRequest(id)
-	}
-	return state, space, err
-}
-
-// loadRequest reads a request from the database, or explains its absence.
-func (shard *Shard) loadRequest(space keyspace, id request.ID) (*requestState, error) {
-	var state *requestState
-	err := shard.store.guardRead(func() (err error) {
-		state, err = readRequest(shard.store.database, space, id)
-		return err
-	})
-	if err != nil {
-		return nil, errors.Join(request.ErrUnavailable, err)
-	}
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	switch {
-	case space != shard.space:
-		return nil, errStateReplaced
-	case state == nil && bytes.Compare(id[:], shard.lastExpiredID) <= 0:
-		return nil, request.ErrExpired
-	case state == nil:
-		return nil, request.ErrNotFound
-	}
-	return state, nil
-}
-
 // attach registers the subscription, which prevents further eviction and buffering.
-func (shard *Shard) attach(subscription *Subscription, caller string) (isEvicted bool, err error) {
+func (shard *Shard) attach(subscription *Subscription, caller string) (evictedSegmentCount uint32, err error) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	state := subscription.state
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if state.view.Spec.Caller != caller {
-		return false, request.ErrNotFound
-	}
-	if state.isDeleted || hasExpired(state.expiryClock, shard.clock) {
-		return false, request.ErrExpired
+	if err := shard.checkAccess(state, caller); err != nil {
+		return 0, err
 	}
 	if shard.live[state.view.Serial] == state {
 		shard.flushBuffer(state)
 	}
 	state.subscribers = append(state.subscribers, subscription)
-	return state.isEvicted, nil
+	return state.evictedSegmentCount, nil
+}
+
+// checkAccess requires that the caller holds the mutexes of the shard and of state.
+func (shard *Shard) checkAccess(state *requestState, caller string) error {
+	if state.view.Spec.Caller != caller {
+		return request.ErrNotFound
+	}
+	if state.isDeleted || hasExpired(state.expiryClock, shard.clock) {
+		return request.ErrExpired
+	}
+	return nil
 }
 
 // Read implements request.Subscription.
@@ -141,18 +109,11 @@ func (subscription *Subscription) Read() (request.View, error) {
 // Updates implements request.Subscription.
 func (subscription *Subscription) Updates() <-chan struct{} { return subscription.updates }
 
-func (subscription *Subscription) signalUpdate() {
-	select {
-	case subscription.updates <- struct{}{}:
-	default:
-	}
-}
+func (subscription *Subscription) signalUpdate() { signal(subscription.updates) }
 
 // SetInlineReader implements request.Subscription.
 func (subscription *Subscription) SetInlineReader(read func() bool) {
-	subscription.state.mutex.Lock()
-	defer subscription.state.mutex.Unlock()
-	subscription.inlineReader = read
+	subscription.inlineReader.Store(&read)
 }
 
 // Close implements request.Subscription.

@@ -1,0 +1,205 @@
+// Package packfile stores checksummed records in numbered, append-only files.
+// A record is written once and never moved. It leaves the disk when its file is
+// removed, or when it is overwritten with zeros. The caller keeps the index and
+// decides when. See journal/state-store.md.
+package packfile
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lengthwise/internal/cluster/database"
+)
+
+const (
+	fileSuffix = ".pack"
+	// bufferBytes is the size of one read of a scan and of one write.
+	bufferBytes = 1 << 20
+)
+
+// Directory holds one series of files. It is created by the first write. A
+// Directory keeps no file open between calls, and is safe for concurrent use.
+type Directory struct {
+	FS   vfs.FS
+	Path string
+}
+
+func (directory Directory) buildPath(file uint32) string {
+	return directory.FS.PathJoin(directory.Path, fmt.Sprintf("%06d%s", file, fileSuffix))
+}
+
+// ListFiles returns the file numbers in ascending order.
+func (directory Directory) ListFiles() ([]uint32, error) {
+	names, err := directory.FS.List(directory.Path)
+	var files []uint32
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 10, 32); err == nil {
+			files = append(files, uint32(number))
+		}
+	}
+	slices.Sort(files)
+	return files, ignoreMissing(err)
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// GetFileSize returns 0 for a file that does not exist.
+func (directory Directory) GetFileSize(file uint32) (int64, error) {
+	info, err := directory.FS.Stat(directory.buildPath(file))
+	if err != nil {
+		return 0, ignoreMissing(err)
+	}
+	return info.Size(), nil
+}
+
+// AppendData appends the data of the records at locations to destination. It
+// wraps database.ErrCorrupt if a record is missing, damaged or erased.
+func (directory Directory) AppendData(destination []byte, locations ...Location) ([]byte, error) {
+	size := HeaderSize
+	for _, location := range locations {
+		size += int(location.Size) - HeaderSize
+	}
+	destination = slices.Grow(destination, max(size, 0))
+	err := visitByFile(locations, func(file uint32, locations []Location) error {
+		handle, err := directory.FS.Open(directory.buildPath(file))
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %w", database.ErrCorrupt, err)
+		} else if err != nil {
+			return err
+		}
+		defer handle.Close()
+		for _, location := range locations {
+			record := destination[len(destination):][:location.Size]
+			count, err := handle.ReadAt(record, int64(location.Offset))
+			if err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+			if !isIntact(record[:count]) {
+				return fmt.Errorf("%w: file %s has no intact record at offset=%d", database.ErrCorrupt, directory.buildPath(file), location.Offset)
+			}
+			destination = append(destination, record[HeaderSize:]...)
+		}
+		return nil
+	})
+	return destination, err
+}
+
+// visitByFile calls visit for each run of locations in one file.
+func visitByFile(locations []Location, visit func(file uint32, locations []Location) error) error {
+	for len(locations) > 0 {
+		count := 1
+		for count < len(locations) && locations[count].File == locations[0].File {
+			count++
+		}
+		if err := visit(locations[0].File, locations[:count]); err != nil {
+			return err
+		}
+		locations = locations[count:]
+	}
+	return nil
+}
+
+// Scan syncs a file, which a killed process may not have done, and calls visit for each intact record. data is
+// valid only during the call. Scan returns false if the file also has bytes that are neither intact nor erased.
+func (directory Directory) Scan(file uint32, visit func(location Location, data []byte)) (isClean bool, err error) {
+	fileSize, err := directory.GetFileSize(file)
+	if err != nil {
+		return false, err
+	}
+	isClean = true
+	err = directory.modifyFile(file, func(handle vfs.File) error {
+		reader := bufio.NewReaderSize(io.NewSectionReader(handle, 0, fileSize), int(min(fileSize, bufferBytes)))
+		var record []byte
+		for offset := int64(0); offset < fileSize; offset += int64(len(record)) {
+			header, err := reader.Peek(HeaderSize)
+			if err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+			if err != nil || decodeDataSize(header) == 0 || offset+int64(HeaderSize+decodeDataSize(header)) > fileSize {
+				isClean = false
+				return nil
+			}
+			size := HeaderSize + decodeDataSize(header)
+			record = slices.Grow(record[:0], size)[:size]
+			if _, err := io.ReadFull(reader, record); err != nil {
+				return err
+			}
+			if isIntact(record) {
+				visit(Location{File: file, Offset: uint32(offset), Size: uint32(size)}, record[HeaderSize:])
+			} else if !slices.Equal(record, buildErasedRecord(uint32(size))) {
+				isClean = false
+			}
+		}
+		return nil
+	})
+	return isClean, err
+}
+
+// modifyFile opens a file for modify and syncs it afterwards. It does nothing if the file has been removed.
+func (directory Directory) modifyFile(file uint32, modify func(vfs.File) error) error {
+	path := directory.buildPath(file)
+	if _, err := directory.FS.Stat(path); err != nil {
+		return ignoreMissing(err)
+	}
+	handle, err := directory.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(modify(handle), handle.SyncData(), handle.Close())
+}
+
+// Erase durably overwrites the records at locations with zeros. It sorts locations.
+func (directory Directory) Erase(locations []Location) error {
+	slices.SortFunc(locations, func(left, right Location) int {
+		return cmp.Or(cmp.Compare(left.File, right.File), cmp.Compare(left.Offset, right.Offset))
+	})
+	return visitByFile(locations, func(file uint32, locations []Location) error {
+		return directory.modifyFile(file, func(handle vfs.File) error {
+			for _, location := range locations {
+				if _, err := handle.WriteAt(buildErasedRecord(location.Size), int64(location.Offset)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// EraseTail durably overwrites a file with zeros from offset on.
+func (directory Directory) EraseTail(file, offset uint32) error {
+	fileSize, err := directory.GetFileSize(file)
+	if err != nil || fileSize <= int64(offset) {
+		return err
+	}
+	return directory.modifyFile(file, func(handle vfs.File) error {
+		_, err := handle.WriteAt(make([]byte, fileSize-int64(offset)), int64(offset))
+		return err
+	})
+}
+
+// RemoveFiles durably removes those of the given files that exist.
+func (directory Directory) RemoveFiles(files ...uint32) error {
+	if len(files) == 0 {
+		return nil
+	}
+	for _, file := range files {
+		if err := ignoreMissing(directory.FS.Remove(directory.buildPath(file))); err != nil {
+			return err
+		}
+	}
+	return ignoreMissing(database.SyncDirectory(directory.FS, directory.Path))
+}

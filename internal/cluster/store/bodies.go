@@ -1,0 +1,65 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"lengthwise/internal/request"
+)
+
+// ReadKeptBody returns the spec of caller's request with its Body or BodyChunks. It returns the
+// errors of Subscribe, and request.ErrNotFound if the request does not have Spec.KeepsBody.
+func (shard *Shard) ReadKeptBody(caller string, id request.ID) (*request.Spec, error) {
+	state, reader, err := shard.findRequest(id)
+	if err != nil {
+		return nil, err
+	}
+	shard.mutex.Lock()
+	state.mutex.Lock()
+	spec, body, err := state.view.Spec, state.keptBody, shard.checkAccess(state, caller)
+	state.mutex.Unlock()
+	shard.mutex.Unlock()
+	switch {
+	case err != nil:
+		return nil, err
+	case !spec.KeepsBody:
+		return nil, request.ErrNotFound
+	case len(body) > 0 || len(spec.BodyChunks) > 0:
+		return spec.WithBody(body), nil
+	}
+	err = shard.runLoad(reader, func() error {
+		stored, err := reader.readSegments(id)
+		if err != nil {
+			return err
+		}
+		if len(stored.segments) == 0 || stored.segments[0].Deleted {
+			return request.ErrExpired
+		}
+		body, err = reader.readBody(stored.segments[0], false)
+		return err
+	})
+	return spec.WithBody(body), err
+}
+
+// ListRecentBodies returns Spec.BodyChunks of the live requests, and of those with Spec.KeepsBody that finished since the last checkpoint.
+func (shard *Shard) ListRecentBodies() [][]byte {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	return slices.Collect(maps.Values(shard.bodyChunks))
+}
+
+// VisitBodies calls visit with Spec.BodyChunks of every request that needs its body. The argument is valid only during the call.
+func (shard *Shard) VisitBodies(visit func(chunks []byte)) error {
+	reader := shard.getReader()
+	// A request leaves memory only after the database has it.
+	for _, chunks := range shard.ListRecentBodies() {
+		visit(chunks)
+	}
+	return shard.runLoad(reader, func() error {
+		lower, upper := reader.space.buildTableKey(keptBodyTable), reader.space.buildTableKey(keptBodyTable+1)
+		return scanRange(reader.database, lower, upper, func(_, chunks []byte) error {
+			visit(chunks)
+			return nil
+		})
+	})
+}

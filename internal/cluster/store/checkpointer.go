@@ -1,0 +1,88 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// urgentCheckpointDelay separates two shards' checkpoints while the backlog is large.
+const urgentCheckpointDelay = time.Millisecond
+
+// runCheckpoints spreads the shards' checkpoints over the interval, which avoids a burst of CPU, allocation and disk writes.
+func (store *Store) runCheckpoints() {
+	interval := cmp.Or(store.options.CheckpointInterval, defaultCheckpointInterval)
+	ticker := time.NewTicker(interval / time.Duration(len(store.shards)))
+	defer ticker.Stop()
+	waitForTurn := func() {
+		if store.backlog.isLarge() {
+			time.Sleep(urgentCheckpointDelay)
+			return
+		}
+		select {
+		case <-ticker.C:
+		case <-store.backlog.becameLarge:
+		case <-store.Failed():
+		}
+	}
+	for store.Err() == nil {
+		if err := store.checkpointShards(waitForTurn); err != nil {
+			store.fail(err)
+		}
+	}
+}
+
+// checkpointShards writes and flushes a checkpoint of every shard, and then frees pack files. It calls wait before each shard.
+func (store *Store) checkpointShards(wait func()) error {
+	// A stalled write cannot be interrupted, so a timer stops the replica.
+	watchdog := time.AfterFunc(time.Hour, func() {
+		store.fail(fmt.Errorf("write state in %s: not complete after %s", store.options.Directory, flushTimeout))
+	})
+	defer watchdog.Stop()
+	writtenIndexes := make([]uint64, len(store.shards))
+	writer, hasChanges := newWriteBatch(store.database), false
+	for index, shard := range store.shards {
+		watchdog.Stop()
+		wait()
+		watchdog.Reset(flushTimeout)
+		err := shard.runUnlessBusy(func() (err error) {
+			writtenIndexes[index], err = shard.writeCheckpoint(writer)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		hasChanges = hasChanges || writtenIndexes[index] > shard.GetDurableIndex()
+	}
+	if hasChanges {
+		if err := store.flush(); err != nil {
+			return err
+		}
+	}
+	for index, shard := range store.shards {
+		shard.advanceDurableIndex(writtenIndexes[index])
+		if err := shard.runUnlessBusy(shard.cleanUpPacks); err != nil {
+			return fmt.Errorf("free the pack files of shard %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// runUnlessBusy calls write with writePermit. It skips a shard that is receiving a snapshot, which can take minutes.
+func (shard *Shard) runUnlessBusy(write func() error) error {
+	select {
+	case shard.writePermit <- struct{}{}:
+		defer func() { <-shard.writePermit }()
+		return write()
+	default:
+		return nil
+	}
+}
+
+// cleanUpPacks requires that the caller holds writePermit. It does nothing while a restart or an open snapshot could need the data.
+func (shard *Shard) cleanUpPacks() error {
+	if shard.writtenIndex > shard.GetDurableIndex() || shard.packs.snapshotCount.Load() > 0 {
+		return nil
+	}
+	return shard.packs.cleanUp()
+}

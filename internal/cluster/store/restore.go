@@ -1,0 +1,115 @@
+package store
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+)
+
+const restoreBatchBytes = 1 << 20
+
+// Restore implements replication.StateMachine. Subscriptions to live requests fail afterwards.
+func (shard *Shard) Restore(index uint64, source io.Reader) error {
+	shard.writePermit <- struct{}{}
+	defer func() { <-shard.writePermit }()
+	if err := shard.replaceState(index, source); err != nil {
+		return fmt.Errorf("restore shard %d at index %d: %w", shard.index, index, err)
+	}
+	return nil
+}
+
+func (shard *Shard) replaceState(index uint64, source io.Reader) error {
+	store, previousSpace := shard.store, shard.space
+	writer := newWriteBatch(store.database)
+	// Nothing else would release this shard's part of the backlog during the transfer.
+	if _, err := shard.writeCheckpoint(writer); err != nil {
+		return err
+	}
+	restored, err := store.receiveSnapshot(previousSpace.withGeneration(previousSpace.generation+1), source)
+	if err == nil && restored.appliedIndex != index {
+		err = fmt.Errorf("snapshot has applied index %d", restored.appliedIndex)
+	}
+	if err != nil {
+		if removeErr := store.removeOtherPacks(previousSpace); removeErr != nil {
+			store.fail(removeErr) // The next restore would write into the same files.
+		}
+		return err
+	}
+	if err := shard.activateGeneration(restored); err != nil {
+		return err
+	}
+	writer.deleteRange(previousSpace.buildBounds())
+	if err := errors.Join(writer.commit(), store.removeOtherPacks(restored.space)); err != nil {
+		store.fail(err) // The next start removes the previous generation.
+	}
+	return nil
+}
+
+// receiveSnapshot writes the stream into space and loads the result.
+func (store *Store) receiveSnapshot(space keyspace, source io.Reader) (shardState, error) {
+	reader := bufio.NewReaderSize(source, snapshotBufferBytes)
+	writer, packs := newWriteBatch(store.database), store.openPacks(space, nil)
+	writer.deleteRange(space.buildBounds())
+	var item SnapshotItem
+	readItem := func() { writer.recordError(protodelim.UnmarshalOptions{MaxSize: -1}.UnmarshalFrom(reader, &item)) }
+	readItem()
+	writer.recordError(store.adoptFormat(item.Value))
+	isPackFormat := store.selectFormat()
+	for readItem(); writer.err == nil && len(item.Key) > 0; readItem() {
+		if isPackFormat && isSegmentKey(item.Key) {
+			var segment Segment
+			if writer.recordError(segment.UnmarshalVT(item.Value)); writer.err == nil {
+				writer.recordError(packs.moveContent(&segment))
+				writer.setMessage(space.buildKey(item.Key), &segment)
+			}
+		} else {
+			writer.setBytes(space.buildKey(item.Key), item.Value)
+		}
+		if clock, isResultList := parseResultListKey(item.Key); isResultList && isPackFormat {
+			packs.results.addHold(1, clock)
+		}
+		if writer.batch.Len() >= restoreBatchBytes {
+			writer.recordError(writer.commit())
+		}
+	}
+	writer.recordError(errors.Join(packs.results.writer.Sync(), packs.prompts.writer.Sync()))
+	if err := writer.commit(); err != nil {
+		return shardState{}, err
+	}
+	restored, err := loadShardState(store.database, space, packs)
+	if err != nil || !isPackFormat {
+		return restored, err
+	}
+	packs.commit(writer, space, slices.Collect(maps.Values(restored.live)))
+	return restored, writer.commit()
+}
+
+// activateGeneration durably makes restored the shard's state.
+func (shard *Shard) activateGeneration(restored shardState) error {
+	writer := newWriteBatch(shard.store.database)
+	writer.setBytes(buildGenerationKey(shard.index), binary.BigEndian.AppendUint32(nil, restored.space.generation))
+	err := writer.commit()
+	if err == nil {
+		err = shard.store.flush()
+	}
+	if err != nil {
+		shard.store.fail(err) // Memory and disk may now name different generations.
+		return err
+	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.visitLive(func(state *requestState) {
+		state.isReplaced = true
+		state.wakeSubscribers()
+	})
+	shard.shardState = restored
+	shard.advanceDurableIndex(restored.appliedIndex)
+	shard.signalApplied()
+	return nil
+}
