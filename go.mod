@@ -13,6 +13,7 @@ require (
 	github.com/prometheus/client_model v0.6.3
 	github.com/prometheus/common v0.72.0
 	github.com/prometheus/procfs v0.22.0
+	github.com/restic/chunker v0.6.0
 	github.com/spf13/cobra v1.10.2
 	github.com/tidwall/gjson v1.22.4
 	github.com/tidwall/sjson v1.2.14

@@ -1,0 +1,136 @@
+// Package bodystore keeps large request bodies out of the replicated log.
+//
+// A body is cut into content-defined chunks, named by a digest that includes
+// the caller, so the turns of a conversation share their common chunks and two
+// callers share none. The shard leader sends new chunks to every voter, and the
+// log record, which lists the digests, is proposed once a majority has synced
+// them. Each replica fetches the chunks that its state machine refers to and that
+// it lacks, and erases those that nothing has used for a while. See journal/body-store.md.
+package bodystore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lengthwise/internal/cluster/packfile"
+	"lengthwise/internal/cluster/transport"
+)
+
+const (
+	kindPut    transport.Kind = 160 + iota // records; the reply lists the digests that are still missing
+	kindFetch                              // digests; the reply holds the first records that exist
+	kindRepair                             // no payload; the reply follows a complete repair
+)
+
+const (
+	defaultMaxInlineBytes = 16 << 10
+	defaultRetention      = 2 * time.Minute
+	// RequiredClusterVersion is the first version in which every replica has a body store.
+	RequiredClusterVersion = 2
+
+	// maxPayloadBytes is the size at which a call takes no further record.
+	maxPayloadBytes = 1 << 20
+	// callTimeout ends a call to a peer that is connected but does not answer.
+	callTimeout   = 3 * time.Second
+	retryInterval = 20 * time.Millisecond
+)
+
+var (
+	// ErrLost reports that every voter has answered and none has one of a body's chunks.
+	ErrLost = errors.New("no replica has the request body")
+
+	errClosed    = errors.New("body store is closed")
+	errRepairing = errors.New("this replica is fetching request bodies from its peers")
+)
+
+// Cluster is implemented by replication.Node.
+type Cluster interface {
+	GetClusterVersion() int
+	GetVoters() []string
+	IsCurrent(shard int) bool
+	ReadBarrier(ctx context.Context, shard int) error
+}
+
+// Shard lists the chunk digests of the bodies that must be kept. It is implemented by store.Shard.
+type Shard interface {
+	// ListRecentBodies includes every live request, and reads only memory.
+	ListRecentBodies() [][]byte
+	VisitBodies(visit func(chunks []byte)) error
+}
+
+// Options configures a Store. Zero values select the defaults; the first four fields are required.
+type Options struct {
+	Directory string
+	Transport *transport.Transport
+	Cluster   Cluster
+	Shards    []Shard
+	FS        vfs.FS
+	Logger    *slog.Logger
+	// MaxInlineBytes is the size of the largest body that stays in the log. The default is 16 KiB.
+	MaxInlineBytes int
+	// Retention is the least time that a chunk outlives its last use, for the conversation's
+	// next turn. The chunk leaves the disk within three times as long. The default is 2 minutes.
+	Retention time.Duration
+}
+
+// Store is one replica's body store. It is safe for concurrent use.
+type Store struct {
+	options Options
+	chunks  *chunkStore
+	// ctx ends with Close.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+	// senders maps a replica's name to the *batcher of its kindPut calls.
+	senders sync.Map
+	// isRepaired is set once the replica has had every body that it needed.
+	isRepaired atomic.Bool
+}
+
+// Open registers handlers on options.Transport, and indexes the existing files in the background.
+func Open(options Options) (*Store, error) {
+	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.Default())
+	options.MaxInlineBytes, options.Retention = cmp.Or(options.MaxInlineBytes, defaultMaxInlineBytes), cmp.Or(options.Retention, defaultRetention)
+	store := &Store{options: options}
+	store.ctx, store.cancel = context.WithCancelCause(context.Background())
+	var err error
+	if store.chunks, err = openChunkStore(store.ctx, packfile.Directory{FS: options.FS, Path: options.Directory}, options.Logger); err != nil {
+		return nil, err
+	}
+	options.Transport.HandleCall(kindPut, func(ctx context.Context, _ string, records []byte) ([]byte, error) {
+		return store.chunks.writes.submit(ctx, records)
+	})
+	options.Transport.HandleCall(kindFetch, store.handleFetch)
+	options.Transport.HandleCall(kindRepair, store.handleRepair)
+	store.workers.Go(func() {
+		store.chunks.indexFiles()
+		store.runMaintenance()
+	})
+	return store, nil
+}
+
+// CheckReady returns an error until the replica has fetched what it lacked at its start. Taking
+// the next replica down before then could leave a body on too few.
+func (store *Store) CheckReady() error {
+	if !store.isRepaired.Load() {
+		return errRepairing
+	}
+	return nil
+}
+
+// GetDiskBytes returns the size of the files.
+func (store *Store) GetDiskBytes() uint64 { return store.chunks.getDiskBytes() }
+
+// Close waits for the running write. No call of Commit may be running.
+func (store *Store) Close() {
+	store.cancel(errClosed)
+	store.workers.Wait()
+	store.chunks.writes.permits <- struct{}{}
+}

@@ -1,0 +1,132 @@
+package bodystore
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/restic/chunker"
+)
+
+// The chunk boundaries are not part of any format: other values only lose the sharing with existing chunks.
+const (
+	polynomial = chunker.Pol(0x3DA3358B4DC173)
+	// A chunk has at least 2^smallChunkBits bytes, and twice that on average.
+	smallChunkBits = 12
+	// From largeChunkOffset on chunks are larger, which keeps the log record of an image small.
+	largeChunkBits   = 15
+	largeChunkOffset = 1 << 20
+	maxChunkFactor   = 8
+)
+
+const digestSize = 16
+
+// digest names a chunk: the truncated SHA-256 of the caller and the content.
+type digest [digestSize]byte
+
+// record is a digest followed by a Zstandard frame of the chunk, as stored and sent. Without
+// the frame it is a reference, which asks the recipient to keep a chunk that it should have.
+type record []byte
+
+func (record record) getDigest() digest { return digest(record) }
+
+func (record record) isReference() bool { return len(record) == digestSize }
+
+// codec holds the buffers of one goroutine's compression.
+type codec struct {
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+}
+
+var codecs = sync.Pool{New: func() any {
+	// Both constructors fail only for invalid options.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(maxChunkFactor<<largeChunkBits), zstd.WithEncoderCRC(false))
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	return &codec{encoder, decoder}
+}}
+
+// splitBody iterates over the chunks of body.
+func splitBody(body []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var splitter chunker.BaseChunker
+		for offset, currentBits := 0, 0; offset < len(body); {
+			bits := smallChunkBits
+			if offset >= largeChunkOffset {
+				bits = largeChunkBits
+			}
+			if bits != currentBits {
+				currentBits = bits
+				splitter.Reset(polynomial, chunker.WithBaseAverageBits(bits), chunker.WithBaseBoundaries(1<<bits, maxChunkFactor<<bits))
+			}
+			size := splitter.NextSplitPoint(body[offset:])
+			if size < 0 {
+				size = len(body) - offset
+			}
+			if !yield(body[offset : offset+size]) {
+				return
+			}
+			offset += size
+		}
+	}
+}
+
+func computeDigest(caller string, chunk []byte) digest {
+	hash := sha256.New()
+	hash.Write(append(binary.AppendUvarint(nil, uint64(len(caller))), caller...))
+	hash.Write(chunk)
+	return digest(hash.Sum(nil))
+}
+
+func compressChunk(name digest, chunk []byte) record {
+	compressor := codecs.Get().(*codec)
+	defer codecs.Put(compressor)
+	return compressor.encoder.EncodeAll(chunk, append(make([]byte, 0, digestSize+len(chunk)*3/4), name[:]...))
+}
+
+// appendChunk appends the verified content of stored to body.
+func appendChunk(body []byte, caller string, stored record) ([]byte, error) {
+	decompressor := codecs.Get().(*codec)
+	defer codecs.Put(decompressor)
+	extended, err := decompressor.decoder.DecodeAll(stored[digestSize:], body)
+	if err == nil && computeDigest(caller, extended[len(body):]) != stored.getDigest() {
+		err = errors.New("the content has another digest")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: chunk %x: %w", ErrLost, stored.getDigest(), err)
+	}
+	return extended, nil
+}
+
+// splitDigests iterates over concatenated digests.
+func splitDigests(digests []byte) iter.Seq[digest] {
+	return func(yield func(digest) bool) {
+		for name := range slices.Chunk(digests, digestSize) {
+			if len(name) < digestSize || !yield(digest(name)) {
+				return
+			}
+		}
+	}
+}
+
+// appendRecord extends a payload. The concatenation of two payloads is a payload.
+func appendRecord(payload []byte, added record) []byte {
+	return append(binary.AppendUvarint(payload, uint64(len(added))), added...)
+}
+
+// splitRecords returns slices of payload.
+func splitRecords(payload []byte) (records []record, err error) {
+	for len(payload) > 0 {
+		size, start := binary.Uvarint(payload)
+		if start <= 0 || size < digestSize || size > uint64(len(payload)-start) {
+			return nil, fmt.Errorf("record size=%d, expected %d to %d", size, digestSize, len(payload))
+		}
+		records, payload = append(records, payload[start:][:size]), payload[start+int(size):]
+	}
+	return records, nil
+}

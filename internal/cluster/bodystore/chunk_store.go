@@ -1,0 +1,232 @@
+package bodystore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/cluster/packfile"
+)
+
+// chunkStore holds this replica's chunks in pack files, with an index in memory. Damage
+// loses only the chunks that it touches, and the repair fetches those again.
+type chunkStore struct {
+	ctx       context.Context
+	directory packfile.Directory
+	logger    *slog.Logger
+	startTime time.Time
+	// writes is the group commit of payloads. The holder of its one permit owns writer.
+	writes *batcher
+	writer *packfile.Writer
+	// existingFiles were written before this start. isIndexed is set once index covers them.
+	existingFiles []uint32
+	isIndexed     atomic.Bool
+
+	mutex sync.Mutex
+	// index holds only chunks that are durable.
+	index map[digest]indexEntry
+	files map[uint32]*fileState
+}
+
+// indexEntry has no pointers, so that the garbage collector skips the index. Times count from startTime.
+type indexEntry struct {
+	location packfile.Location
+	useTime  time.Duration
+}
+
+type storedChunk struct {
+	name     digest
+	location packfile.Location
+}
+
+type fileState struct {
+	// chunks lists the records that have not been erased.
+	chunks    []storedChunk
+	size      int64
+	sweepTime time.Duration
+	// isDamaged reports bytes outside chunks, which only the removal of the file erases.
+	isDamaged bool
+}
+
+func openChunkStore(ctx context.Context, directory packfile.Directory, logger *slog.Logger) (*chunkStore, error) {
+	files, err := directory.ListFiles()
+	if err != nil {
+		return nil, fmt.Errorf("list request bodies in %s: %w", directory.Path, err)
+	}
+	chunks := &chunkStore{
+		ctx: ctx, directory: directory, logger: logger, startTime: time.Now(),
+		writer: packfile.NewWriter(directory, slices.Max(append([]uint32{0}, files...))), existingFiles: files,
+		index: map[digest]indexEntry{}, files: map[uint32]*fileState{},
+	}
+	chunks.writes = newBatcher(ctx, 1, chunks.writePayload)
+	return chunks, nil
+}
+
+func (chunks *chunkStore) readClock() time.Duration { return time.Since(chunks.startTime) }
+
+func (chunks *chunkStore) indexFiles() {
+	for _, file := range chunks.existingFiles {
+		if chunks.ctx.Err() != nil {
+			return
+		}
+		var found []storedChunk
+		isClean, err := chunks.directory.Scan(file, func(location packfile.Location, data []byte) {
+			if len(data) > digestSize {
+				found = append(found, storedChunk{record(data).getDigest(), location})
+			}
+		})
+		if err != nil {
+			chunks.logger.Warn("request bodies are unreadable and will be fetched again", "file", file, "error", err)
+			found = nil
+		}
+		chunks.addChunks(found)
+		if err != nil || !isClean || len(found) == 0 {
+			chunks.markDamaged(file)
+		}
+	}
+	chunks.isIndexed.Store(true)
+}
+
+// getFile requires that the caller holds mutex.
+func (chunks *chunkStore) getFile(file uint32) *fileState {
+	if chunks.files[file] == nil {
+		chunks.files[file] = &fileState{sweepTime: chunks.readClock()}
+	}
+	return chunks.files[file]
+}
+
+func (chunks *chunkStore) markDamaged(file uint32) {
+	chunks.mutex.Lock()
+	defer chunks.mutex.Unlock()
+	chunks.getFile(file).isDamaged = true
+}
+
+// addChunks indexes durable records. A chunk that has only moved keeps its time of use.
+func (chunks *chunkStore) addChunks(added []storedChunk) {
+	chunks.mutex.Lock()
+	defer chunks.mutex.Unlock()
+	now := chunks.readClock()
+	for _, chunk := range added {
+		entry, isMoved := chunks.index[chunk.name]
+		if entry.location = chunk.location; !isMoved {
+			entry.useTime = now
+		}
+		chunks.index[chunk.name] = entry
+		file := chunks.getFile(chunk.location.File)
+		file.chunks, file.size = append(file.chunks, chunk), int64(chunk.location.Offset+chunk.location.Size)
+	}
+}
+
+// markUsed renews the chunks that are stored, and returns the digests of the others.
+func (chunks *chunkStore) markUsed(digests []byte) (missing []byte) {
+	chunks.mutex.Lock()
+	defer chunks.mutex.Unlock()
+	now := chunks.readClock()
+	for name := range splitDigests(digests) {
+		if entry, isStored := chunks.index[name]; isStored {
+			chunks.index[name] = indexEntry{entry.location, now}
+		} else {
+			missing = append(missing, name[:]...)
+		}
+	}
+	return missing
+}
+
+// writePayload stores the new chunks of payload, and returns the digests of its references that are missing.
+func (chunks *chunkStore) writePayload(payload []byte) (missing []byte, err error) {
+	records, err := splitRecords(payload)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		references []byte
+		added      []record
+		isAdded    = map[digest]bool{}
+	)
+	for _, received := range records {
+		if received.isReference() {
+			references = append(references, received...)
+		} else if name := received.getDigest(); !isAdded[name] && chunks.markUsed(name[:]) != nil {
+			isAdded[name], added = true, append(added, received)
+		}
+	}
+	if err := chunks.writeRecords(added); err != nil {
+		return nil, err
+	}
+	return chunks.markUsed(references), nil
+}
+
+// writeRecords requires that the caller holds the permit of writes.
+func (chunks *chunkStore) writeRecords(records []record) error {
+	written := make([]storedChunk, len(records))
+	for index, added := range records {
+		written[index] = storedChunk{added.getDigest(), chunks.writer.Add(added)}
+	}
+	if err := chunks.writer.Sync(); err != nil {
+		for _, chunk := range written {
+			chunks.markDamaged(chunk.location.File)
+		}
+		return err
+	}
+	chunks.addChunks(written)
+	return nil
+}
+
+// readRecords returns the stored ones of the named chunks, in order, and stops after maxBytes.
+func (chunks *chunkStore) readRecords(digests []byte, maxBytes int) (records []record, err error) {
+	for name := range splitDigests(digests) {
+		stored, err := chunks.readRecord(name)
+		if err != nil {
+			return records, err
+		}
+		if stored != nil {
+			records = append(records, stored)
+		}
+		if maxBytes -= len(stored); maxBytes <= 0 {
+			break
+		}
+	}
+	return records, nil
+}
+
+// readRecord returns nil for a chunk that is not stored or turns out to be damaged.
+func (chunks *chunkStore) readRecord(name digest) (record, error) {
+	for {
+		chunks.mutex.Lock()
+		entry, isStored := chunks.index[name]
+		chunks.mutex.Unlock()
+		if !isStored {
+			return nil, nil
+		}
+		data, err := chunks.directory.AppendData(nil, entry.location)
+		if err == nil {
+			return data, nil
+		} else if !errors.Is(err, database.ErrCorrupt) {
+			return nil, err
+		}
+		chunks.mutex.Lock()
+		isDamaged := chunks.index[name].location == entry.location // Otherwise a sweep has just moved or erased it.
+		if isDamaged {
+			delete(chunks.index, name)
+		}
+		chunks.mutex.Unlock()
+		if isDamaged {
+			chunks.logger.Warn("a chunk of a request body is damaged and will be fetched again", "error", err)
+		}
+	}
+}
+
+func (chunks *chunkStore) getDiskBytes() (byteCount uint64) {
+	chunks.mutex.Lock()
+	defer chunks.mutex.Unlock()
+	for _, file := range chunks.files {
+		byteCount += uint64(file.size)
+	}
+	return byteCount
+}

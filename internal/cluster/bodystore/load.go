@@ -1,0 +1,111 @@
+package bodystore
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/request"
+)
+
+// Load returns the body of spec. It fetches the chunks that this replica lacks,
+// and repeats that until it has them, ctx ends or the result is ErrLost.
+func (store *Store) Load(ctx context.Context, spec *request.Spec) (body []byte, err error) {
+	if len(spec.BodyChunks) == 0 {
+		return spec.Body, nil
+	}
+	records := map[digest]record{}
+	collect := func(found []record) error {
+		for _, stored := range found {
+			records[stored.getDigest()] = stored
+		}
+		return nil
+	}
+	local, _ := store.chunks.readRecords(spec.BodyChunks, math.MaxInt) // After a read error the peers have the rest.
+	_ = collect(local)
+	for missing := removeFound(spec.BodyChunks, local); len(missing) > 0; {
+		if missing, err = store.fetchChunks(ctx, missing, collect); errors.Is(err, ErrLost) {
+			return nil, err
+		} else if err != nil && !timing.Sleep(ctx, retryInterval) {
+			return nil, errors.Join(context.Cause(ctx), err)
+		}
+	}
+	for name := range splitDigests(spec.BodyChunks) {
+		if body, err = appendChunk(body, spec.Caller, records[name]); err != nil {
+			return nil, err
+		}
+	}
+	return body, nil
+}
+
+// removeFound returns, once each, the digests that are not those of found.
+func removeFound(digests []byte, found []record) (missing []byte) {
+	isCovered := make(map[digest]bool, len(found))
+	for _, stored := range found {
+		isCovered[stored.getDigest()] = true
+	}
+	for name := range splitDigests(digests) {
+		if !isCovered[name] {
+			isCovered[name], missing = true, append(missing, name[:]...)
+		}
+	}
+	return missing
+}
+
+// fetchChunks asks one voter after another, and passes their records to collect. It returns the digests that are still missing.
+func (store *Store) fetchChunks(ctx context.Context, missing []byte, collect func([]record) error) ([]byte, error) {
+	// This replica comes last: it has more only if it was still indexing its files.
+	name := store.options.Transport.GetName()
+	peers := slices.DeleteFunc(store.options.Cluster.GetVoters(), func(voter string) bool { return voter == name })
+	rand.Shuffle(len(peers), func(left, right int) { peers[left], peers[right] = peers[right], peers[left] })
+	failure := ErrLost
+	for _, peer := range append(peers, name) {
+		for len(missing) > 0 {
+			found, err := store.callFetch(ctx, peer, missing)
+			if err != nil {
+				failure = err
+			}
+			if len(found) == 0 {
+				break
+			}
+			if err := collect(found); err != nil {
+				return missing, err
+			}
+			missing = removeFound(missing, found)
+		}
+	}
+	if len(missing) == 0 {
+		return nil, nil
+	}
+	return missing, failure
+}
+
+func (store *Store) callFetch(ctx context.Context, peer string, digests []byte) ([]record, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	payload, err := store.options.Transport.CallBulk(ctx, peer, kindFetch, digests)
+	if err != nil {
+		return nil, err
+	}
+	return splitRecords(payload)
+}
+
+// handleFetch answers that it has none of the chunks only if that is certain.
+func (store *Store) handleFetch(_ context.Context, _ string, digests []byte) (payload []byte, err error) {
+	isIndexed := store.chunks.isIndexed.Load()
+	records, err := store.chunks.readRecords(digests, maxPayloadBytes)
+	for _, stored := range records {
+		payload = appendRecord(payload, stored)
+	}
+	switch {
+	case len(payload) > 0:
+		return payload, nil
+	case !isIndexed:
+		return nil, errRepairing
+	default:
+		return nil, err
+	}
+}

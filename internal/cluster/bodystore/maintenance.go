@@ -1,0 +1,147 @@
+package bodystore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lengthwise/internal/base/timing"
+)
+
+const (
+	// repairInterval bounds the time that a replica lacks the body of a live request without asking for it.
+	repairInterval = time.Second
+	// fetchedChunkCount is the number of digests in one call of a repair.
+	fetchedChunkCount = 1024
+	// collectionsPerRetention sets the interval of the collections. A file is swept in every sweepPeriod-th of them.
+	collectionsPerRetention = 4
+	sweepPeriod             = 6
+)
+
+func (store *Store) runMaintenance() {
+	store.workers.Go(func() { timing.RunPeriodically(store.ctx, store.getCollectionInterval(), store.collectGarbage) })
+	for !store.isCurrent() || store.repairAll(store.ctx) != nil {
+		if !timing.Sleep(store.ctx, retryInterval) {
+			return
+		}
+	}
+	store.isRepaired.Store(true)
+	timing.RunPeriodically(store.ctx, repairInterval, func() {
+		_ = store.fetchMissing(store.ctx, store.markRecent()) // The next pass repeats it.
+	})
+}
+
+func (store *Store) getCollectionInterval() time.Duration {
+	return store.options.Retention / collectionsPerRetention
+}
+
+func (store *Store) isCurrent() bool {
+	for index := range store.options.Shards {
+		if !store.options.Cluster.IsCurrent(index) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForBarriers returns once this replica has applied every request that was committed before the call.
+func (store *Store) waitForBarriers(ctx context.Context) error {
+	for index := range store.options.Shards {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		err := store.options.Cluster.ReadBarrier(ctx, index)
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markRecent renews the chunks of the live requests, and returns the digests of the missing ones.
+func (store *Store) markRecent() (missing []byte) {
+	for index, shard := range store.options.Shards {
+		if store.options.Cluster.IsCurrent(index) { // A lagging shard lists requests that have ended.
+			for _, digests := range shard.ListRecentBodies() {
+				missing = append(missing, store.chunks.markUsed(digests)...)
+			}
+		}
+	}
+	return missing
+}
+
+// markAll is markRecent for every body that must be kept.
+func (store *Store) markAll() (missing []byte, err error) {
+	for _, shard := range store.options.Shards {
+		if err := shard.VisitBodies(func(digests []byte) { missing = append(missing, store.chunks.markUsed(digests)...) }); err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
+}
+
+func (store *Store) repairAll(ctx context.Context) error {
+	missing, err := store.markAll()
+	return errors.Join(err, store.fetchMissing(ctx, missing))
+}
+
+// fetchMissing returns nil if this replica then has each chunk that any voter has.
+func (store *Store) fetchMissing(ctx context.Context, missing []byte) (failure error) {
+	storeRecords := func(found []record) error {
+		var payload []byte
+		for _, fetched := range found {
+			payload = appendRecord(payload, fetched)
+		}
+		_, err := store.chunks.writes.submit(ctx, payload)
+		return err
+	}
+	for group := range slices.Chunk(removeFound(missing, nil), fetchedChunkCount*digestSize) {
+		if _, err := store.fetchChunks(ctx, store.chunks.markUsed(group), storeRecords); err != nil && !errors.Is(err, ErrLost) {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// collectGarbage marks the chunks that are needed, sweeps the files that are due, and repairs the kept bodies.
+func (store *Store) collectGarbage() {
+	now := store.chunks.readClock()
+	files := store.chunks.rotateAndListFiles(now - sweepPeriod*store.getCollectionInterval())
+	// A lagging replica may be part of the majority of a request that it has not applied yet.
+	if !store.isCurrent() || len(files) > 0 && store.waitForBarriers(store.ctx) != nil {
+		return
+	}
+	missing, err := store.markAll()
+	if err == nil {
+		for _, file := range files {
+			err = errors.Join(err, store.chunks.sweepFile(file, now-store.options.Retention))
+		}
+	}
+	if err != nil && store.ctx.Err() == nil {
+		store.options.Logger.Warn("unused request bodies were not erased", "error", err)
+	}
+	ctx, cancel := context.WithTimeout(store.ctx, store.getCollectionInterval())
+	defer cancel()
+	_ = store.fetchMissing(ctx, missing) // The next collection repeats it.
+}
+
+// WaitUntilReplicated returns once a majority of the current voters has every body that
+// was accepted before the call. That must hold before each change of the membership.
+func (store *Store) WaitUntilReplicated(ctx context.Context) error {
+	if store.options.Cluster.GetClusterVersion() < RequiredClusterVersion {
+		return nil
+	}
+	return store.runOnMajority(ctx, uploadTimeout, func(ctx context.Context, voter string) error {
+		_, err := store.options.Transport.Call(ctx, voter, kindRepair, nil)
+		return err
+	})
+}
+
+func (store *Store) handleRepair(ctx context.Context, _ string, _ []byte) ([]byte, error) {
+	if err := store.CheckReady(); err != nil {
+		return nil, err
+	}
+	if err := store.waitForBarriers(ctx); err != nil {
+		return nil, err
+	}
+	return nil, store.repairAll(ctx)
+}
