@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,19 +24,27 @@ type TraceRow struct {
 	InputTokenCount, OutputTokenCount int
 }
 
-var traceColumns = [...]struct {
-	name     string
-	maxValue float64
-}{{"arrival_ms", 9e12}, {"input_tokens", 1e8}, {"output_tokens", 1e6}}
+// traceColumn is a required column of a trace file.
+type traceColumn struct {
+	name      string
+	maxValue  float64
+	isInteger bool
+}
+
+var traceColumns = [...]traceColumn{{"arrival_ms", 9e12, false}, {"input_tokens", 1e8, true}, {"output_tokens", 1e6, true}}
+
+// groupedNumberPattern matches a number whose separator could be a decimal mark or a thousands separator.
+var groupedNumberPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 
 // LoadTrace reads a plain or gzip CSV file whose header names the columns
-// arrival_ms, input_tokens and output_tokens. It returns the rows in arrival order.
+// arrival_ms, input_tokens and output_tokens. The delimiter is a comma, semicolon, tab or vertical bar.
+// Lines above the header and empty rows are ignored. It returns the rows in arrival order.
 func LoadTrace(path string) ([]TraceRow, error) {
 	content, err := readTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read trace %s: %w", path, err)
 	}
-	rows, err := parseTrace(csv.NewReader(bytes.NewReader(content)))
+	rows, err := parseTrace(content)
 	if err != nil {
 		return nil, fmt.Errorf("parse trace %s: %w", path, err)
 	}
@@ -45,37 +55,84 @@ func LoadTrace(path string) ([]TraceRow, error) {
 	return rows, nil
 }
 
-func parseTrace(reader *csv.Reader) ([]TraceRow, error) {
-	header, err := reader.Read()
-	if err != nil {
-		return nil, fmt.Errorf("header line: %w", err)
-	}
-	var fieldIndexes [len(traceColumns)]int
-	for index, column := range traceColumns {
-		fieldIndexes[index] = slices.IndexFunc(header, func(name string) bool { return strings.EqualFold(strings.TrimSpace(name), column.name) })
-		if fieldIndexes[index] < 0 {
-			return nil, fmt.Errorf("header line has no column %q", column.name)
+// traceReader reads the rows below the header.
+type traceReader struct {
+	*csv.Reader
+	// fieldIndexes holds the position of each of traceColumns.
+	fieldIndexes [len(traceColumns)]int
+}
+
+// findHeader returns a reader positioned after the first line that has every column, under the delimiter that gives one.
+func findHeader(content []byte) (*traceReader, error) {
+	const maxHeaderRowCount = 100
+	missingIndex := 0
+	for _, delimiter := range ",;\t|" {
+		reader := &traceReader{Reader: csv.NewReader(bytes.NewReader(content))}
+		reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes = delimiter, -1, true
+		for range maxHeaderRowCount {
+			names, _ := reader.Read() // A malformed line, or the end of the file, has no column.
+			for index, column := range traceColumns {
+				reader.fieldIndexes[index] = slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(trimField(name), column.name) })
+			}
+			index := slices.Index(reader.fieldIndexes[:], -1)
+			if index < 0 {
+				reader.FieldsPerRecord = len(names)
+				return reader, nil
+			}
+			missingIndex = max(missingIndex, index)
 		}
 	}
-	var rows []TraceRow
+	return nil, fmt.Errorf("header line has no column %q", traceColumns[missingIndex].name)
+}
+
+func trimField(field string) string {
+	return strings.TrimSpace(strings.Trim(strings.TrimSpace(field), `"`))
+}
+
+func parseTrace(content []byte) (rows []TraceRow, err error) {
+	if !bytes.Contains(content, []byte("\n")) {
+		content = bytes.ReplaceAll(content, []byte("\r"), []byte("\n"))
+	}
+	reader, err := findHeader(content)
+	if err != nil {
+		return nil, err
+	}
 	for {
 		fields, err := reader.Read()
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF):
 			return rows, nil
-		} else if err != nil {
+		case fields != nil && trimField(strings.Join(fields, "")) == "":
+			continue
+		case err != nil:
 			return nil, err
 		}
 		var values [len(traceColumns)]float64
 		for index, column := range traceColumns {
-			text := strings.TrimSpace(fields[fieldIndexes[index]])
-			values[index], err = strconv.ParseFloat(text, 64)
-			if inRange := values[index] >= 0 && values[index] <= column.maxValue; err != nil || !inRange {
+			if values[index], err = column.parseValue(trimField(fields[reader.fieldIndexes[index]]), reader.Comma); err != nil {
 				line, _ := reader.FieldPos(0)
-				return nil, fmt.Errorf("line %d: %s=%q, expected a number from 0 to %g", line, column.name, text, column.maxValue)
+				return nil, fmt.Errorf("line %d: %w", line, err)
 			}
 		}
 		rows = append(rows, TraceRow{time.Duration(values[0] * float64(time.Millisecond)), int(values[1]), max(1, int(values[2]))})
 	}
+}
+
+// parseValue accepts a decimal point, and in a file with semicolons also a decimal comma.
+func (column traceColumn) parseValue(text string, delimiter rune) (float64, error) {
+	if groupedNumberPattern.MatchString(text) && (column.isInteger || delimiter == ';') {
+		return 0, fmt.Errorf("%s=%q is ambiguous, expected no thousands separator and another number of decimals", column.name, text)
+	}
+	number := text
+	if delimiter == ';' {
+		number = strings.Replace(text, ",", ".", 1)
+	}
+	value, err := strconv.ParseFloat(number, 64)
+	if isValid := value >= 0 && value <= column.maxValue && (!column.isInteger || value == math.Trunc(value)); err != nil || !isValid {
+		kind := map[bool]string{false: "a number", true: "an integer"}[column.isInteger]
+		return 0, fmt.Errorf("%s=%q, expected %s from 0 to %g without thousands separators", column.name, text, kind, column.maxValue)
+	}
+	return value, nil
 }
 
 // computeMeanGap returns the mean time between rows in seconds.
