@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -20,6 +21,11 @@ type plot struct {
 	Lines          []line
 	XTicks, YTicks []tick
 	WarmUpWidth    float64
+}
+
+// HasInfiniteValues reports whether the legend needs the mark of an infinite value.
+func (plot plot) HasInfiniteValues() bool {
+	return slices.ContainsFunc(plot.Lines, func(line line) bool { return len(line.InfiniteXs) > 0 })
 }
 
 type line struct {

@@ -118,7 +118,10 @@ func TestHTMLEscapesLabelsAndPlotsInfiniteValues(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for text, expectedCount := range map[string]int{"<svg": len(plotDefinitions), "<circle": 1, "<script": 0, "NaN": 0, "Inf": 0, "http": 0} {
+	for text, expectedCount := range map[string]int{
+		"<svg": len(plotDefinitions), "<circle": 1, "<script": 0, "NaN": 0, "Inf": 0, "http": 0,
+		"</i>, &lt;script&gt;": len(plotDefinitions), "</i>infinite": 1,
+	} {
 		if actualCount := strings.Count(output.String(), text); actualCount != expectedCount {
 			t.Errorf("occurrences of %q: expected %d, actual %d", text, expectedCount, actualCount)
 		}
