@@ -75,9 +75,7 @@ func (client *client) switchTarget() {
 
 // performExchange sends one request and reads its response. It returns true if another exchange is due.
 func (client *client) performExchange(ctx context.Context) bool {
-	target := client.getTarget()
-	message := client.encodeRequest(target)
-	connection, err := target.acquireConnection(ctx)
+	call, err := client.getTarget().prepareCall(ctx, client.buildRequest())
 	client.runner.waitForSendTime(ctx, client.sendTime)
 	exchange := &history.Exchange{UrlIndex: int32(client.targetIndex), SendTime: client.runner.getTime()}
 	client.record.Exchanges = append(client.record.Exchanges, exchange)
@@ -85,8 +83,8 @@ func (client *client) performExchange(ctx context.Context) bool {
 	if err != nil {
 		return client.handleFailure(exchange, err)
 	}
-	defer target.releaseConnection(connection)
-	response, err := connection.sendRequest(message, client.runner.options.SilenceTimeout)
+	defer call.release()
+	response, err := call.send(client.runner.options.SilenceTimeout)
 	if err != nil {
 		return client.handleFailure(exchange, err) && client.canRepeat()
 	}
@@ -100,27 +98,27 @@ func (client *client) performExchange(ctx context.Context) bool {
 // canRepeat reports whether a request that may have been accepted can be sent again without a second generation.
 func (client *client) canRepeat() bool { return client.request.record.Keyed || client.requestID != "" }
 
-// encodeRequest resumes a keyed stream by its key or by its ID with equal probability, to exercise both.
-func (client *client) encodeRequest(target *target) []byte {
-	var headers string
+// buildRequest resumes a keyed stream by its key or by its ID with equal probability, to exercise both.
+func (client *client) buildRequest() httpRequest {
+	header := http.Header{}
 	if client.stream.lastEventID >= 0 {
-		headers = fmt.Sprintf("Last-Event-ID: %d\r\n", client.stream.lastEventID)
+		header.Set("Last-Event-ID", strconv.Itoa(client.stream.lastEventID))
 	}
 	keyed := client.request.record.Keyed
 	if client.requestID != "" && (!keyed || client.random.IntN(2) == 0) {
-		return target.encodeRequest(http.MethodGet, requestsPath+url.PathEscape(client.requestID)+"/stream", headers, nil)
+		return httpRequest{method: http.MethodGet, path: requestsPath + url.PathEscape(client.requestID) + "/stream", header: header}
 	}
 	if keyed {
-		headers += fmt.Sprintf("Idempotency-Key: bench-%016x\r\n", client.request.reply.Nonce)
+		header.Set("Idempotency-Key", fmt.Sprintf("bench-%016x", client.request.reply.Nonce))
 	}
 	if client.runner.options.SendPrediction {
 		prediction := "short"
 		if client.request.record.LooksLong {
 			prediction = "long"
 		}
-		headers += "X-Predicted-Length: " + prediction + "\r\n"
+		header.Set("X-Predicted-Length", prediction)
 	}
-	return target.encodeRequest(http.MethodPost, chatCompletionsPath, headers, client.request.body)
+	return httpRequest{method: http.MethodPost, path: chatCompletionsPath, header: header, body: client.request.body}
 }
 
 func (client *client) handleStream(ctx context.Context, exchange *history.Exchange, response *response) bool {
@@ -130,10 +128,11 @@ func (client *client) handleStream(ctx context.Context, exchange *history.Exchan
 	}
 	if client.stopReadingDuration > 0 {
 		timing.Sleep(ctx, client.stopReadingDuration)
-		client.stopReadingDuration, response.connection.socket.lastReadTime = 0, time.Now()
+		client.stopReadingDuration = 0
+		response.body.restartSilenceTimeout()
 	}
 	previousEventID := client.stream.lastEventID
-	err := client.stream.readEvents(response)
+	err := client.stream.readEvents(response.body)
 	if client.record.IsTerminal() {
 		return false
 	}

@@ -99,6 +99,9 @@ func (gateway *scriptedGateway) ServeHTTP(writer http.ResponseWriter, request *h
 func serveReplicas(t *testing.T, options Options, handler http.Handler) Options {
 	network, server := memnet.New(memnet.Options{Latency: time.Millisecond}), &http.Server{Handler: handler}
 	t.Cleanup(func() { server.Close() })
+	server.Protocols = &http.Protocols{}
+	server.Protocols.SetHTTP1(!options.HTTP2)
+	server.Protocols.SetUnencryptedHTTP2(options.HTTP2)
 	options.Dial, options.URLs = network.NewDialer("client"), []string{"http://first", "HTTP://second:80/v1/"}
 	for _, address := range []string{"first:80", "second:80"} {
 		listener, err := network.Listen(address)
@@ -150,7 +153,10 @@ func TestClientRecoversWhereItSafelyCan(t *testing.T) {
 		{"drain timeout", Options{DrainTimeout: time.Second}, []responder{stallStream}, history.Ending_UNFINISHED, 1},
 		{"retry timeout", Options{RetryTimeout: time.Millisecond}, []responder{unavailable, unavailable}, history.Ending_UNFINISHED, 2},
 	}
-	for _, testCase := range testCases {
+	for index, testCase := range slices.Repeat(testCases, 2) {
+		if testCase.options.HTTP2 = index >= len(testCases); testCase.options.HTTP2 {
+			testCase.name += " over HTTP/2"
+		}
 		client := runScript(t, testCase.options, testCase.responders...).Clients[0]
 		if client.Ending != testCase.expectedEnding || len(client.Exchanges) != testCase.expectedExchangeCount || client.StreamDefect != "" {
 			t.Errorf("%s: expected %s after %d exchanges, actual %v", testCase.name, testCase.expectedEnding, testCase.expectedExchangeCount, client)

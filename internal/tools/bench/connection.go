@@ -2,7 +2,10 @@ package bench
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +16,7 @@ const readBufferSize = 2048
 
 // connection is an HTTP/1.1 client connection that the request's own goroutine writes and reads.
 // Unlike http.Transport, it can be opened before the send time and needs no further goroutines.
+// It is not the gateway's client, which repeats a request after a reset and cannot return from polling to exact reads.
 type connection struct {
 	socket *socket
 	// stream is socket, or the TLS connection over it.
@@ -23,13 +27,12 @@ type connection struct {
 	reusable         bool
 }
 
-// response is an HTTP response whose body is read through the response itself.
-type response struct {
-	statusCode int
-	header     http.Header
-	body       io.Reader
-	keepAlive  bool
+// http1Call is one exchange on a connection, and the body of its response.
+type http1Call struct {
+	target     *target
 	connection *connection
+	message    []byte
+	response   *http.Response
 }
 
 func newConnection(socket *socket, stream net.Conn) *connection {
@@ -38,29 +41,43 @@ func newConnection(socket *socket, stream net.Conn) *connection {
 
 func (connection *connection) close() { connection.socket.Close() }
 
-// sendRequest writes message and reads the response headers. A silenceTimeout of 0 means none.
-func (connection *connection) sendRequest(message []byte, silenceTimeout time.Duration) (*response, error) {
+// encodeRequest returns the bytes of a whole HTTP/1.1 request.
+func (target *target) encodeRequest(request httpRequest) []byte {
+	message := bytes.NewBuffer(make([]byte, 0, 512+len(request.body)))
+	fmt.Fprintf(message, "%s %s%s HTTP/1.1\r\nHost: %s\r\n", request.method, target.pathPrefix, request.path, target.host)
+	_ = request.header.Write(message) // A bytes.Buffer does not fail.
+	if len(request.body) > 0 {
+		fmt.Fprintf(message, "Content-Length: %d\r\n", len(request.body))
+	}
+	return append(append(message.Bytes(), "\r\n"...), request.body...)
+}
+
+func (call *http1Call) send(silenceTimeout time.Duration) (*response, error) {
+	connection := call.connection
 	connection.reusable = false
 	if err := connection.socket.startExchange(silenceTimeout); err != nil {
 		return nil, err
 	}
-	if _, err := connection.stream.Write(message); err != nil {
-		return nil, err
-	}
-	parsed, err := http.ReadResponse(connection.reader, nil) //nolint:bodyclose // Closing would drain the stream; releaseConnection closes the socket.
+	_, writeError := connection.stream.Write(call.message)
+	// A target may refuse a large body and close before the write ends, so its answer takes precedence.
+	parsed, err := http.ReadResponse(connection.reader, nil) //nolint:bodyclose // Closing would drain the stream; release closes the socket.
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(writeError, err)
 	}
-	return &response{statusCode: parsed.StatusCode, header: parsed.Header, body: parsed.Body, keepAlive: !parsed.Close, connection: connection}, nil
+	call.message, call.response, parsed.Close = nil, parsed, parsed.Close || writeError != nil
+	return &response{statusCode: parsed.StatusCode, header: parsed.Header, body: call}, nil
 }
 
-func (response *response) Read(buffer []byte) (int, error) {
-	byteCount, err := response.body.Read(buffer)
-	response.connection.reusable = response.keepAlive && errors.Is(err, io.EOF)
+func (call *http1Call) release() { call.target.releaseConnection(call.connection) }
+
+func (call *http1Call) Read(buffer []byte) (int, error) {
+	byteCount, err := call.response.Body.Read(buffer)
+	call.connection.reusable = !call.response.Close && errors.Is(err, io.EOF)
 	return byteCount, err
 }
 
-func (response *response) readBody() ([]byte, error) {
-	const maxBodySize = 64 << 20
-	return io.ReadAll(io.LimitReader(response, maxBodySize))
+func (call *http1Call) getLastReadTime() time.Time { return call.connection.socket.lastReadTime }
+func (call *http1Call) restartSilenceTimeout()     { call.connection.socket.lastReadTime = time.Now() }
+func (call *http1Call) setPollInterval(interval time.Duration) {
+	call.connection.socket.setPollInterval(interval)
 }

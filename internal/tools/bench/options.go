@@ -35,6 +35,8 @@ type Options struct {
 	APIKey string
 	TLS    *tls.Config
 	Dial   DialFunc
+	// HTTP2 multiplexes the requests on shared HTTP/2 connections, as a load balancer can. Without TLS it uses prior knowledge (h2c).
+	HTTP2 bool
 	// Label names the system under test in reports.
 	Label string
 	// Cost is an idle server's cost before division by the workload's TimeScale. The default is the reference server's.

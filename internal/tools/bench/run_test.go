@@ -99,9 +99,19 @@ func TestCancelledRunBreaksNoPromise(t *testing.T) {
 }
 
 func TestRunOverTLSWithAPIKey(t *testing.T) {
-	server := httptest.NewTLSServer(newServer(t, simserver.Options{APIKey: "secret", TimeScale: 1000}))
+	t.Run("HTTP/1.1", func(t *testing.T) { runOverTLS(t, false) })
+	t.Run("HTTP/2", func(t *testing.T) { runOverTLS(t, true) })
+}
+
+func runOverTLS(t *testing.T, usesHTTP2 bool) {
+	server := httptest.NewUnstartedServer(newServer(t, simserver.Options{APIKey: "secret", TimeScale: 1000}))
+	server.EnableHTTP2 = usesHTTP2
+	server.StartTLS()
 	defer server.Close()
-	options := Options{Workload: smallWorkload, Plain: true, URLs: []string{server.URL}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}
+	options := Options{
+		Workload: smallWorkload, Plain: true, HTTP2: usesHTTP2,
+		URLs: []string{server.URL}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
+	}
 	if err := CheckReachable(t.Context(), options); err == nil || !strings.Contains(err.Error(), "API key") {
 		t.Errorf("expected an error about the API key, actual %v", err)
 	}

@@ -60,12 +60,12 @@ func (client *client) readStatus(ctx context.Context, requestID string) *history
 }
 
 func (target *target) fetchResource(ctx context.Context, path string, silenceTimeout time.Duration) (statusCode int, body []byte, err error) {
-	connection, err := target.acquireConnection(ctx)
+	call, err := target.prepareCall(ctx, httpRequest{method: http.MethodGet, path: path})
 	if err != nil {
 		return 0, nil, err
 	}
-	defer target.releaseConnection(connection)
-	response, err := connection.sendRequest(target.encodeRequest(http.MethodGet, path, "", nil), silenceTimeout)
+	defer call.release()
+	response, err := call.send(silenceTimeout)
 	if err != nil {
 		return 0, nil, err
 	}

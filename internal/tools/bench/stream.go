@@ -47,18 +47,18 @@ func newStreamVerifier(request *plannedRequest, record *history.Client) streamVe
 }
 
 // readEvents consumes a response body and returns the error that ended it, which is io.EOF for a complete body.
-func (stream *streamVerifier) readEvents(response *response) error {
+func (stream *streamVerifier) readEvents(body responseBody) error {
 	defer func() {
 		stream.record.TextDigest, stream.record.OtherDigest = stream.contentDigest.Sum64(), stream.otherDigest.Sum64()
 		stream.record.AnswerChecksum = stream.message.GetAnswerChecksum()
 		stream.reportTokens()
 	}()
 	var decoder sse.Decoder
-	buffer, socket := make([]byte, readBufferSize), response.connection.socket
+	buffer := make([]byte, readBufferSize)
 	for {
-		socket.setPollInterval(stream.selectPollInterval())
-		byteCount, readErr := response.Read(buffer)
-		now := int64(socket.lastReadTime.Sub(stream.request.runner.startTime))
+		body.setPollInterval(stream.selectPollInterval())
+		byteCount, readErr := body.Read(buffer)
+		now := int64(body.getLastReadTime().Sub(stream.request.runner.startTime))
 		for decoder.Feed(buffer[:byteCount]); decoder.Next(); {
 			stream.handleEvent(decoder.Event(), now)
 			if stream.disconnectTokenCount > 0 && stream.record.TokenCount >= stream.disconnectTokenCount {

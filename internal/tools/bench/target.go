@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -22,11 +23,12 @@ const (
 
 // target is one base URL and its pool of idle connections.
 type target struct {
-	address, pathPrefix string
-	// commonHeaders holds the header lines of every request.
-	commonHeaders string
-	tlsConfig     *tls.Config
-	dial          DialFunc
+	scheme, host, address, pathPrefix string
+	commonHeader                      http.Header
+	tlsConfig                         *tls.Config
+	dial                              DialFunc
+	// http2Transport replaces idleConnections if it is set.
+	http2Transport *http.Transport
 
 	mutex sync.Mutex
 	// idleConnections is ordered from least to most recently used.
@@ -42,32 +44,27 @@ func newTarget(baseURL string, options Options) (*target, error) {
 	}
 	path := strings.TrimRight(parsed.EscapedPath(), "/")
 	result := &target{
-		address:       net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme])),
-		pathPrefix:    strings.TrimSuffix(strings.TrimSuffix(path, chatCompletionsPath), "/v1"),
-		commonHeaders: "Host: " + parsed.Host + "\r\nUser-Agent: lengthwise-bench\r\n",
-		dial:          options.Dial,
+		address:    net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme])),
+		pathPrefix: strings.TrimSuffix(strings.TrimSuffix(path, chatCompletionsPath), "/v1"),
+		scheme:     parsed.Scheme, host: parsed.Host,
+		commonHeader: http.Header{"User-Agent": {"lengthwise-bench"}},
+		dial:         options.Dial,
 	}
 	if result.dial == nil {
 		result.dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	if options.APIKey != "" {
-		result.commonHeaders += "Authorization: Bearer " + options.APIKey + "\r\n"
+		result.commonHeader.Set("Authorization", "Bearer "+options.APIKey)
 	}
 	if parsed.Scheme == "https" {
 		result.tlsConfig = cmp.Or(options.TLS, &tls.Config{}).Clone()
 		result.tlsConfig.ServerName = cmp.Or(result.tlsConfig.ServerName, parsed.Hostname())
-		result.tlsConfig.NextProtos = []string{"http/1.1"}
+		result.tlsConfig.NextProtos = nil
+	}
+	if options.HTTP2 {
+		result.http2Transport = result.newHTTP2Transport(options.SilenceTimeout)
 	}
 	return result, nil
-}
-
-// encodeRequest returns a whole HTTP request. Each line of headers ends in CRLF.
-func (target *target) encodeRequest(method, path, headers string, body []byte) []byte {
-	message := fmt.Appendf(make([]byte, 0, 512+len(body)), "%s %s%s HTTP/1.1\r\n%s%s", method, target.pathPrefix, path, target.commonHeaders, headers)
-	if len(body) > 0 {
-		message = fmt.Appendf(message, "Content-Type: application/json\r\nContent-Length: %d\r\n", len(body))
-	}
-	return append(append(message, "\r\n"...), body...)
 }
 
 // acquireConnection returns an idle or new connection, which is closed if ctx ends before its release.
@@ -127,6 +124,9 @@ func (target *target) releaseConnection(released *connection) {
 }
 
 func (target *target) closeIdleConnections(minIdleTime time.Duration) {
+	if target.http2Transport != nil {
+		target.http2Transport.CloseIdleConnections()
+	}
 	target.mutex.Lock()
 	idle, expiredCount := target.idleConnections, 0
 	for expiredCount < len(idle) && time.Since(idle[expiredCount].socket.lastReadTime) >= minIdleTime {
