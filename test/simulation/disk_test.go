@@ -28,7 +28,7 @@ type faultyDisk struct {
 	syncLatency       atomic.Int64
 	isFailing, isFull atomic.Bool
 	// failsNextTableRead makes one read of a state table return EIO.
-	failsNextTableRead atomic.Bool
+	failsNextTableRead, hasFailedRead atomic.Bool
 	// beforeSync, if set, runs between a file's writes and their sync.
 	beforeSync atomic.Pointer[func(filePath string)]
 }
@@ -40,11 +40,12 @@ func newFaultyDisk(files *vfs.MemFS, syncLatency time.Duration) *faultyDisk {
 	return disk
 }
 
-// interceptOperation delays and fails only the write-ahead log. Pebble retries a failed
+// interceptOperation delays and fails only the syncs of the write-ahead log. Pebble retries a failed
 // table without delay, and ends the whole process after a failed manifest write.
 func (disk *faultyDisk) interceptOperation(operation errorfs.Op) error {
 	isTableRead := operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, stateDirectory) && path.Ext(operation.Path) == ".sst"
 	if isTableRead && disk.failsNextTableRead.CompareAndSwap(true, false) {
+		disk.hasFailedRead.Store(true)
 		return syscall.EIO
 	}
 	if operation.Kind != errorfs.OpFileSync && operation.Kind != errorfs.OpFileSyncData {

@@ -1,12 +1,16 @@
 package simulation
 
 import (
+	"context"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lengthwise/internal/base/timing"
 )
 
 // repairFunc ends a fault.
@@ -36,6 +40,7 @@ var (
 		{name: "membership-change", injectIntoReplica: (*replica).removeMember, losesData: true},
 		{name: "slow-disk", injectIntoReplica: (*replica).delaySyncs},
 		{name: "failing-disk", injectIntoReplica: (*replica).failSyncs},
+		{name: "state-read-errors", injectIntoReplica: (*replica).failStateReads},
 		{name: "nearly-full-disk", injectIntoReplica: (*replica).fillDisk},
 		{name: "partition", injectIntoReplica: (*replica).disconnectFromPeers},
 		{name: "partition-one-peer", injectIntoReplica: (*replica).disconnectFromOnePeer},
@@ -122,6 +127,33 @@ func (r *replica) failSyncs(random *rand.Rand) repairFunc {
 	return func() {
 		restart := r.cutPower(random)
 		restart()
+	}
+}
+
+// failStateReads fails one table read per interval, half of the time on a restarted process, whose cache is empty.
+// A process exits if the read belongs to its start or to a checkpoint. The repair starts it again.
+func (r *replica) failStateReads(random *rand.Rand) repairFunc {
+	const exitTimeout = 3 * time.Second
+	if random.IntN(2) == 0 {
+		restart := r.killProcess(random)
+		restart()
+	}
+	running, interval := r.process, drawElement(random, 20*time.Millisecond, time.Second)
+	ctx, cancel := context.WithCancel(r.cluster.ctx)
+	var injector sync.WaitGroup
+	injector.Go(func() {
+		timing.RunPeriodically(ctx, interval, func() { running.disk.failsNextTableRead.Store(true) })
+		running.disk.failsNextTableRead.Store(false)
+	})
+	return func() {
+		cancel()
+		injector.Wait()
+		select {
+		case <-running.exited:
+			r.startProcess()
+		case <-time.After(exitTimeout):
+			running.disk.hasFailedRead.Store(false)
+		}
 	}
 }
 

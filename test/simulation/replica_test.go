@@ -56,7 +56,8 @@ func (r *replica) startProcess() {
 	c.network.SetSilent(r.Name, false)
 	c.processes.Go(func() {
 		defer close(started.exited)
-		if err := gateway.Run(ctx, started.buildOptions()); err != nil && !started.wasKilled() && !started.disk.isFailing.Load() {
+		err := gateway.Run(ctx, started.buildOptions())
+		if err != nil && !started.wasKilled() && !started.disk.isFailing.Load() && !started.disk.hasFailedRead.Load() {
 			c.checkNoError(fmt.Errorf("%s exited without a fault: %w", r.Name, err))
 		}
 	})
