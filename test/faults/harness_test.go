@@ -44,14 +44,16 @@ type injection struct {
 	startTime, repairTime, recoveryTime time.Time
 }
 
-func startHarness(t *testing.T, random *rand.Rand) *harness {
-	h := &harness{t: t, random: random, disks: make([]syncInterceptor, *replicaCount)}
+// startHarness runs the gateways from gatewayBinary, or from the current build if that is empty.
+func startHarness(t *testing.T, gatewayBinary string) *harness {
+	h := &harness{t: t, random: rand.New(rand.NewPCG(*seed, 0)), disks: make([]syncInterceptor, *replicaCount)}
 	directory := h.createOutputDirectory()
 	h.mountResizableDisk(directory)
 	namespaces, err := createNetwork(*replicaCount)
 	h.requireNoError(err)
 	h.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Directory: directory, GatewayCount: *replicaCount, ServerCount: *serverCount, ServerHost: serverHost, TimeScale: *timeScale,
+		GatewayBinary: gatewayBinary,
 		ClusterSecret: "fault-suite-cluster-secret-0123456789", APIKeys: "faults:" + apiKey,
 		ServerArguments: []string{"--tokens-per-chunk", strconv.Itoa(*tokensPerChunk)},
 		EditConfig: func(generated *config.Config) {

@@ -36,6 +36,9 @@ type loadGenerator struct {
 	runs          sync.WaitGroup
 	runCount      atomic.Uint64
 	acceptedCount atomic.Int64
+	// completedDigests maps the ID of each completed request to the digest of its text, if keepsDigests is set.
+	completedDigests sync.Map
+	keepsDigests     atomic.Bool
 }
 
 func newLoadGenerator(t *testing.T, cluster *devcluster.Cluster) *loadGenerator {
@@ -49,8 +52,11 @@ func (*loadGenerator) RecordHeader(*history.Header) error { return nil }
 
 // RecordRequest implements history.Recorder.
 func (generator *loadGenerator) RecordRequest(request *history.Request) error {
-	if request.FindAcceptance() != nil {
+	if acceptance := request.FindAcceptance(); acceptance != nil {
 		generator.acceptedCount.Add(1)
+		if client := request.Clients[0]; client.Ending == history.Ending_COMPLETED && generator.keepsDigests.Load() {
+			generator.completedDigests.Store(acceptance.RequestId, client.TextDigest)
+		}
 	}
 	return nil
 }

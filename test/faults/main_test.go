@@ -9,7 +9,6 @@ package faults
 import (
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"regexp"
@@ -72,6 +71,9 @@ func runInNamespaces() error {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	if *oldBinary != "" {
+		t.Skip("-old-binary selects TestRollingUpgrade, and one process has the network of one cluster")
+	}
 	pattern, err := regexp.Compile(*faultPattern)
 	if err != nil {
 		t.Fatal(err)
@@ -81,7 +83,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Fatalf("-faults=%q matches %d kinds, -replicas=%d, -servers=%d: expected at least 1, 5 and 4",
 			*faultPattern, len(kinds), *replicaCount, *serverCount)
 	}
-	h := startHarness(t, rand.New(rand.NewPCG(*seed, 0)))
+	h := startHarness(t, "")
 	stopArrivals := h.load.startBaseLoad()
 	time.Sleep(warmUpDuration)
 	h.saveOldData()

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -42,6 +43,7 @@ func (c *Cluster) newGateway(index int) *Gateway {
 	}
 	dataDirectory := filepath.Join(c.Directory, replica.Name, "data")
 	process := c.newProcess(replica.Name, "serve", "--config", c.ConfigPath, "--node", replica.Name, "--data-dir", dataDirectory)
+	process.SetBinary(cmp.Or(c.options.GatewayBinary, c.options.Binary))
 	if prepareThread := c.options.PrepareGatewayThread; prepareThread != nil {
 		process.prepareThread = func() error { return prepareThread(index) }
 	}

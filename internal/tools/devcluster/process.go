@@ -36,6 +36,9 @@ type execution struct {
 // Start starts the process, unless it is running. It does not wait for readiness.
 func (p *Process) Start() error { return p.StartWith(nil, nil) }
 
+// SetBinary selects the executable of later starts. It must not overlap a call of Start.
+func (p *Process) SetBinary(path string) { p.arguments[0] = path }
+
 // StartWith is Start with further arguments and NAME=value pairs, for this start only.
 func (p *Process) StartWith(arguments, environment []string) error {
 	if p.IsRunning() {
@@ -110,12 +113,6 @@ func (p *Process) Kill() {
 		_ = run.command.Process.Kill() // It fails only if the process has exited.
 		<-run.exited
 	}
-}
-
-// Restart kills the process if it is running, and starts it again.
-func (p *Process) Restart() error {
-	p.Kill()
-	return p.Start()
 }
 
 // Terminate sends SIGTERM, and SIGKILL after timeout. It returns nil if the exit status is 0.

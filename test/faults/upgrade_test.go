@@ -1,0 +1,79 @@
+//go:build faults && linux
+
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/tools/devcluster"
+)
+
+// checkpointDuration is long enough for every replica to move its first results from the log to the state.
+const checkpointDuration = 10 * time.Second
+
+var oldBinary = flag.String("old-binary", "", "run only the rolling upgrade, from this older lengthwise executable")
+
+// TestRollingUpgrade replaces one replica after another under load, with a crash halfway. At the
+// end every replica restarts, and must still return each result that was completed before the last upgrade.
+func TestRollingUpgrade(t *testing.T) {
+	if *oldBinary == "" {
+		t.Skip("-old-binary is not set")
+	}
+	h := startHarness(t, *oldBinary)
+	newBinary, err := devcluster.FindBinary()
+	h.requireNoError(err)
+	h.load.keepsDigests.Store(true)
+	stopArrivals := h.load.startBaseLoad()
+	h.load.startReportBurst()
+	time.Sleep(checkpointDuration)
+	killLeader := targetGateways((*harness).selectLeader, (*harness).killGateways)
+	for index, gateway := range selectRandom(h.random, h.Gateways, len(h.Gateways)) {
+		gateway.SetBinary(newBinary)
+		h.runFault(faultKind{"upgrade", func(h *harness) repairFunc { return h.terminateGateways(gatewaySet{gateway}) }, crashStallTarget})
+		if index == len(h.Gateways)/2-1 {
+			h.runFault(faultKind{"kill-leader-in-upgrade", killLeader, crashStallTarget})
+		}
+	}
+	h.load.keepsDigests.Store(false)
+	h.runFault(faultKind{"kill-leader", killLeader, crashStallTarget})
+	h.runFault(faultKind{name: "kill-all", inject: targetGateways((*harness).selectAll, (*harness).killGateways)})
+	stopArrivals()
+	h.checkStoredResults()
+	h.load.runs.Wait()
+	h.checkHistories()
+}
+
+func (h *harness) checkStoredResults() {
+	var resultCount int
+	for requestID, digest := range h.load.completedDigests.Range {
+		resultCount++
+		for _, gateway := range h.Gateways {
+			h.requireNoError(h.checkStoredResult(gateway, requestID.(string), digest.(uint64)))
+		}
+	}
+	if h.logEvent("every replica has %d earlier results", resultCount); resultCount == 0 {
+		h.t.Error("no request completed before the last upgrade")
+	}
+}
+
+func (h *harness) checkStoredResult(gateway *devcluster.Gateway, requestID string, expectedDigest uint64) error {
+	request, err := http.NewRequestWithContext(h.t.Context(), http.MethodGet, gateway.URL+"/v1/requests/"+requestID, nil)
+	h.requireNoError(err)
+	request.Header.Set("Authorization", "Bearer "+apiKey)
+	response, err := http.DefaultClient.Do(request)
+	h.requireNoError(err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if gjson.GetBytes(body, "status").Str != "completed" || xxhash.Sum64String(gjson.GetBytes(body, "output_text").Str) != expectedDigest {
+		return fmt.Errorf("%s has %.300s for request %s, expected the text that was streamed", gateway.Name, body, requestID)
+	}
+	return err
+}
