@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/database"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
@@ -31,9 +32,10 @@ type Options struct {
 	BindIP string
 	Logger *slog.Logger
 
-	// Replication and Store hold the operator steps and tuning of those packages. The wiring sets their other fields.
+	// Replication, Store and Bodies hold the operator steps and tuning of those packages. The wiring sets their other fields.
 	Replication replication.Options
 	Store       store.Options
+	Bodies      bodystore.Options
 
 	// These default to the operating system's.
 	Descriptors *descriptor.Budget
