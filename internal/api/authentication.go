@@ -17,12 +17,13 @@ type credential struct {
 
 type authenticator []credential
 
-func newAuthenticator(callersByKey map[string]string) authenticator {
+// SetAPIKeys replaces Options.APIKeys for later calls. An empty map turns authentication off.
+func (server *Server) SetAPIKeys(callersByKey map[string]string) {
 	var credentials authenticator
 	for key, caller := range callersByKey {
 		credentials = append(credentials, credential{sha256.Sum256([]byte(key)), caller})
 	}
-	return credentials
+	server.authenticator.Store(&credentials)
 }
 
 // findCaller compares key with every credential in constant time.
@@ -49,24 +50,37 @@ func requireCaller(next handler) handler {
 }
 
 func (call *call) identifyCaller() (string, error) {
-	header := call.request.Header
-	if len(call.server.authenticator) == 0 {
-		if isSentByWebPage(header) {
-			return "", newError(http.StatusForbidden, "browser_request_refused",
-				"Requests from web pages (with an Origin or Sec-Fetch-Site header) are refused while no API keys are configured.")
+	header, credentials := call.request.Header, *call.server.authenticator.Load()
+	if len(credentials) == 0 {
+		if isSentByWebPage(header) && !call.isOriginListed() {
+			return "", newError(http.StatusForbidden, "browser_request_refused", "Requests from web pages (with an Origin or "+
+				"Sec-Fetch-Site header) are refused while no API keys are configured, unless cors.origins names their origin.")
 		}
 		return AnonymousCaller, nil
 	}
-	scheme, key, _ := strings.Cut(header.Get("Authorization"), " ")
-	isBearer := strings.EqualFold(scheme, "Bearer")
-	if caller, ok := call.server.authenticator.findCaller(strings.TrimSpace(key)); ok && isBearer {
-		return caller, nil
+	keys := listPresentedKeys(header)
+	for _, key := range keys {
+		if caller, ok := credentials.findCaller(key); ok {
+			return caller, nil
+		}
 	}
 	call.writer.Header().Set("WWW-Authenticate", "Bearer")
-	if !isBearer {
-		return "", newError(http.StatusUnauthorized, "missing_api_key", "Missing API key; expected the header 'Authorization: Bearer KEY'.")
+	if len(keys) == 0 {
+		return "", newError(http.StatusUnauthorized, "missing_api_key",
+			"Missing API key; expected the header 'Authorization: Bearer KEY' or 'X-Api-Key: KEY'.")
 	}
 	return "", newError(http.StatusUnauthorized, "invalid_api_key", "The API key is not valid.")
+}
+
+// listPresentedKeys returns up to two keys, because Anthropic's SDKs send both headers if the environment sets both.
+func listPresentedKeys(header http.Header) (keys []string) {
+	if scheme, key, _ := strings.Cut(header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		keys = append(keys, strings.TrimSpace(key))
+	}
+	if key := header.Get("X-Api-Key"); key != "" {
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 // isSentByWebPage also covers DNS rebinding: browsers add Origin to every POST and DELETE, same-origin ones included.

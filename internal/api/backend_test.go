@@ -16,15 +16,18 @@ type fakeBackend struct {
 	idsByKey map[[2]string]request.ID
 	latest   *fakeRequest
 	// err, if set, is the result of every Backend call.
-	err error
+	err         error
+	isUpgrading bool
 	// onSubmit, if set, runs for each new request before Submit returns.
 	onSubmit func(*fakeRequest)
 }
 
 type fakeRequest struct {
-	id    request.ID
-	spec  *request.Spec
-	mutex sync.Mutex
+	id   request.ID
+	spec *request.Spec
+	// isAttachable is guarded by the backend's mutex.
+	isAttachable bool
+	mutex        sync.Mutex
 	// committed is the result of Get, and local that of Subscription.Read.
 	committed, local request.View
 	isLagging        bool
@@ -61,6 +64,29 @@ func (backend *fakeBackend) Submit(_ context.Context, spec *request.Spec, key st
 		backend.onSubmit(stored)
 	}
 	return stored.id, nil
+}
+
+func (backend *fakeBackend) AttachRetry(_ context.Context, spec *request.Spec) (request.ID, bool) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	for id, stored := range backend.requests {
+		if stored.isAttachable && bytes.Equal(stored.spec.Fingerprint, spec.Fingerprint) {
+			stored.isAttachable = false
+			return id, true
+		}
+	}
+	return request.ID{}, false
+}
+
+func (backend *fakeBackend) EndDelivery(id request.ID, isDelivered bool) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	backend.requests[id].isAttachable = !isDelivered
+}
+
+func (backend *fakeBackend) GetKeptBody(ctx context.Context, caller string, id request.ID) ([]byte, error) {
+	view, err := backend.Get(ctx, caller, id)
+	return view.GetSpec().GetBody(), err
 }
 
 func (backend *fakeBackend) getLatest() *fakeRequest {
@@ -104,6 +130,13 @@ func (backend *fakeBackend) Cancel(_ context.Context, caller string, id request.
 
 func (backend *fakeBackend) Delete(_ context.Context, caller string, id request.ID) error {
 	return backend.updateRequest(caller, id, func(*fakeRequest) { backend.requests[id] = nil })
+}
+
+func (backend *fakeBackend) GetClusterVersion() int {
+	if backend.isUpgrading {
+		return 1
+	}
+	return 2
 }
 
 func (backend *fakeBackend) CheckReady() error { return backend.err }

@@ -1,13 +1,13 @@
 package api
 
 import (
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"strconv"
 	"time"
 
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/request"
 )
 
@@ -18,6 +18,7 @@ var errAborted = errors.New("response aborted")
 type call struct {
 	server     *Server
 	backend    Backend
+	protocol   Protocol
 	writer     http.ResponseWriter
 	request    *http.Request
 	connection clientConnection
@@ -27,10 +28,10 @@ type call struct {
 	reservedBytes int64
 }
 
-func (server *Server) adaptHandler(route string, handle handler) http.HandlerFunc {
+func (server *Server) adaptHandler(route string, protocol Protocol, handle handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		call := &call{
-			server: server, backend: server.options.Backend, writer: writer, request: httpRequest,
+			server: server, backend: server.options.Backend, protocol: protocol, writer: writer, request: httpRequest,
 			connection:    httpRequest.Context().Value(connectionKey{}).(clientConnection),
 			observation:   Observation{Route: route, StartTime: time.Now(), Traceparent: parseTraceparent(httpRequest.Header)},
 			hasUnreadBody: httpRequest.ContentLength != 0,
@@ -63,6 +64,9 @@ func (call *call) runHandler(handle handler) {
 		exceedsCallLimit = call.server.multiplexedCallCount.Add(1) > int64(limits.MaxConnections)
 		defer call.server.multiplexedCallCount.Add(-1)
 	}
+	if call.applyCORS() {
+		handle = answerPreflight
+	}
 	var err error
 	if call.connection.exceedsLimit || call.server.isDraining.Load() {
 		call.writer.Header().Set("Connection", "close")
@@ -88,7 +92,11 @@ func (call *call) runHandler(handle handler) {
 
 func (call *call) setRequestID(id request.ID) {
 	call.observation.ID = id
-	call.writer.Header().Set("X-Request-Id", id.String())
+	text := id.String()
+	call.writer.Header().Set("X-Request-Id", text)
+	if call.protocol == (messagesProtocol{}) {
+		call.writer.Header().Set("Request-Id", text)
+	}
 }
 
 // getView performs a linearizable read of the call's request.
@@ -125,21 +133,15 @@ func (call *call) recordView(view request.View) {
 	}
 }
 
-func (call *call) writeValue(value any) error {
-	body, err := json.Marshal(value)
-	if err != nil {
-		return newError(http.StatusInternalServerError, "encoding_failed", "Cannot encode the response: %v.", err)
-	}
-	return call.writeResult(body)
-}
+func (call *call) writeValue(value any) error { return call.writeResult(jsonwrite.Encode(value)) }
 
 func (call *call) writeResult(body []byte) error { return call.writeJSON(http.StatusOK, body) }
 
+// writeJSON does not modify body, which other calls may share.
 func (call *call) writeJSON(status int, body []byte) error {
-	body = append(body, '\n')
 	header := call.writer.Header()
 	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", strconv.Itoa(len(body)))
+	header.Set("Content-Length", strconv.Itoa(len(body)+len("\n")))
 	refusesBody := call.hasUnreadBody && status != http.StatusOK && !call.isMultiplexed()
 	if refusesBody {
 		header.Set("Connection", "close")
@@ -147,6 +149,9 @@ func (call *call) writeJSON(status int, body []byte) error {
 	}
 	call.writeHeader(status)
 	if _, err := call.writer.Write(body); err != nil {
+		return err
+	}
+	if _, err := io.WriteString(call.writer, "\n"); err != nil {
 		return err
 	}
 	if refusesBody {

@@ -54,7 +54,7 @@ func (call *call) writeError(err error) error {
 		call.writer.Header().Set("Retry-After-Ms", strconv.FormatInt(max(retryAfter.Milliseconds(), 1), 10))
 	}
 	call.observation.ErrorCode = apiError.Code
-	return call.writeJSON(apiError.Status, apiError.EncodeBody())
+	return call.writeJSON(apiError.Status, call.protocol.EncodeError(apiError))
 }
 
 // convertError returns nil if err only reports that the client has disconnected.

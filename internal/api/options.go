@@ -18,6 +18,8 @@ type Backend interface {
 	// Submit returns after the request is committed. For a known idempotencyKey it
 	// returns the existing ID, request.ErrKeyConflict or request.ErrExpired.
 	Submit(ctx context.Context, spec *request.Spec, idempotencyKey string) (request.ID, error)
+	// GetKeptBody returns the body of a finished request with Spec.KeepsBody.
+	GetKeptBody(ctx context.Context, caller string, id request.ID) ([]byte, error)
 	// Subscribe follows a request on the local replica.
 	Subscribe(ctx context.Context, caller string, id request.ID) (request.Subscription, error)
 	// Get is a linearizable read.
@@ -26,6 +28,8 @@ type Backend interface {
 	Cancel(ctx context.Context, caller string, id request.ID) error
 	// Delete cancels a request and erases its result.
 	Delete(ctx context.Context, caller string, id request.ID) error
+	// GetClusterVersion returns the version whose stored formats every replica knows.
+	GetClusterVersion() int
 	// CheckReady returns nil if this replica can accept and run a request.
 	CheckReady() error
 }
@@ -38,8 +42,10 @@ type Options struct {
 	// GetModels returns the configured models. It is called for every request.
 	GetModels func() []string
 	// APIKeys maps each bearer key to its caller. A caller may have several keys.
-	// Without any, every client is AnonymousCaller and calls from web pages are refused.
+	// Without any, every client is AnonymousCaller and calls from unlisted web pages are refused. See Server.SetAPIKeys.
 	APIKeys map[string]string
+	// AllowedOrigins lists the origins of the web pages that may call the API, in the form of an Origin header, or AnyOrigin.
+	AllowedOrigins []string
 	// TLS enables HTTPS.
 	TLS *tls.Config
 	// KeepAliveInterval is the longest idle time on a stream. The default is 1 s.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lengthwise/internal/api/completion"
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -55,11 +56,7 @@ func requireID(next handler) handler {
 }
 
 func getRequest(call *call) error {
-	view, err := call.getView()
-	if err != nil {
-		return err
-	}
-	return call.writeValue(buildRequestStatus(call.observation.ID, view))
+	return call.writeView(call.getView, func(id request.ID, view request.View) []byte { return jsonwrite.Encode(buildRequestStatus(id, view)) })
 }
 
 func streamRequest(call *call) error {

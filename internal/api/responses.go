@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/binary"
 	"net/http"
 	"strconv"
 
@@ -14,33 +15,48 @@ import (
 	"lengthwise/internal/request"
 )
 
-func parseResponseBody(body []byte) (submission, error) {
-	parsed, err := responses.ParseRequest(body)
-	if err != nil {
-		return submission{}, err
+// responsesProtocol is the Responses API. Its presentation has InstructionSize as a varint, except in the legacy format, and then Settings.
+type responsesProtocol struct{ openAIEnvelope }
+
+func (responsesProtocol) ParseRequest(body []byte, options ParseOptions) (Submission, error) {
+	parsed, err := responses.ParseRequest(body, options.Responses)
+	switch {
+	case err != nil:
+		return Submission{}, err
+	case len(parsed.Missing) > 0:
+		return Submission{Missing: parsed.Missing}, nil
+	case options.IsUpgrading && parsed.HasToolAliases:
+		return Submission{}, newUpgradeError("A custom or namespace tool")
 	}
-	return submission{
-		parsed: parsed.Chat, fingerprint: fingerprint.Compute("RESPONSES", parsed.Body),
-		presentation: append(presentation{formatResponses}, parsed.Settings...), background: parsed.Background,
+	prefix := []byte{formatLegacyResponses}
+	if !options.IsUpgrading {
+		prefix = binary.AppendUvarint([]byte{formatResponses}, uint64(parsed.Presentation.InstructionSize))
+	}
+	return Submission{
+		Chat: parsed.Chat, Fingerprint: fingerprint.Compute("RESPONSES", parsed.Body),
+		Presentation: append(prefix, parsed.Presentation.Settings...), Background: parsed.Background, KeepsBody: !parsed.Chat.Transient,
 	}, nil
 }
 
-func createResponse(call *call) error {
-	accepted, err := call.submitRequest(parseResponseBody)
-	switch {
-	case err != nil:
-		return err
-	case call.observation.Stream:
-		return call.streamStored(accepted.resumeAfter, newRenderer)
-	case accepted.spec.Background && accepted.hasKey:
-		return call.writeResponseObject(call.readLocalView)
-	case accepted.spec.Background: // This must not fail: an SDK would retry and start a second generation.
-		return call.writeResponseObject(func() (request.View, error) {
-			return request.View{Summary: &request.Summary{Spec: accepted.spec}}, nil
-		})
-	default:
-		return call.writeResponseObject(call.waitForSuccess)
+func (responsesProtocol) NewRenderer(id request.ID, spec *request.Spec) eventstream.Renderer {
+	return responses.NewRenderer(id, spec, decodeResponsePresentation(spec))
+}
+
+func (responsesProtocol) EncodeResult(id request.ID, view request.View) []byte {
+	return responses.BuildResponse(id, view, decodeResponsePresentation(view.Spec))
+}
+
+func isResponse(spec *request.Spec) bool {
+	return getFormat(spec) == formatResponses || getFormat(spec) == formatLegacyResponses
+}
+
+func decodeResponsePresentation(spec *request.Spec) responses.Presentation {
+	parameters := spec.Presentation[1:]
+	if getFormat(spec) == formatLegacyResponses {
+		return responses.Presentation{IsLegacy: true, Settings: parameters}
 	}
+	instructionSize, byteCount := binary.Uvarint(parameters)
+	return responses.Presentation{InstructionSize: int(instructionSize), Settings: parameters[byteCount:]}
 }
 
 func getResponse(call *call) error {
@@ -49,10 +65,10 @@ func getResponse(call *call) error {
 		return err
 	}
 	if !stream {
-		return call.writeResponseObject(call.getView)
+		return call.writeResponseObject()
 	}
 	return call.streamRetrieved(resumeAfter, func(id request.ID, spec *request.Spec) (eventstream.Renderer, error) {
-		if _, err := getResponseSettings(spec); err != nil {
+		if err := checkIsResponse(spec); err != nil {
 			return nil, err
 		}
 		return newRenderer(id, spec)
@@ -63,7 +79,7 @@ func cancelResponse(call *call) error {
 	if err := call.backend.Cancel(call.request.Context(), call.observation.Caller, call.observation.ID); err != nil {
 		return err
 	}
-	return call.writeResponseObject(call.getView)
+	return call.writeResponseObject()
 }
 
 func deleteResponse(call *call) error { return call.deleteObject("response") }
@@ -75,30 +91,28 @@ func requireResponse(next handler) handler {
 		if err != nil {
 			return err
 		}
-		if _, err := getResponseSettings(view.Spec); err != nil {
+		if err := checkIsResponse(view.Spec); err != nil {
 			return err
 		}
 		return next(call)
 	})
 }
 
-func (call *call) writeResponseObject(readView func() (request.View, error)) error {
-	view, err := readView()
-	if err != nil {
-		return err
-	}
-	settings, err := getResponseSettings(view.Spec)
-	if err != nil {
-		return err
-	}
-	return call.writeResult(responses.BuildResponse(call.observation.ID, view, settings))
+func (call *call) writeResponseObject() error {
+	return call.writeView(func() (request.View, error) {
+		view, err := call.getView()
+		if err != nil {
+			return view, err
+		}
+		return view, checkIsResponse(view.Spec)
+	}, responsesProtocol{}.EncodeResult)
 }
 
-func getResponseSettings(spec *request.Spec) ([]byte, error) {
-	if presentation(spec.GetPresentation()).getFormat() != formatResponses {
-		return nil, newError(http.StatusNotFound, "request_not_found", "The request was not created by /v1/responses; use /v1/requests/{id}.")
+func checkIsResponse(spec *request.Spec) error {
+	if !isResponse(spec) {
+		return newError(http.StatusNotFound, "request_not_found", "The request was not created by /v1/responses; use /v1/requests/{id}.")
 	}
-	return spec.Presentation[1:], nil
+	return nil
 }
 
 // parseRetrieveParameters also reads the body of the GET, where the official Go SDK sends stream.

@@ -16,36 +16,42 @@ const (
 type handler func(*call) error
 
 func (server *Server) buildMux() *http.ServeMux {
+	chat, legacy := completionProtocol{endpoint: request.Endpoint_CHAT}, completionProtocol{endpoint: request.Endpoint_COMPLETIONS}
 	routes := []struct {
-		pattern string
-		handle  handler
+		pattern  string
+		protocol Protocol
+		handle   handler
 	}{
-		{"POST /v1/chat/completions", requireCaller(newCompletionHandler(request.Endpoint_CHAT))},
-		{"POST /v1/completions", requireCaller(newCompletionHandler(request.Endpoint_COMPLETIONS))},
-		{"GET /v1/requests/{id}", requireCaller(requireID(getRequest))},
-		{"DELETE /v1/requests/{id}", requireCaller(requireID(deleteRequest))},
-		{"GET /v1/requests/{id}/stream", requireCaller(requireID(streamRequest))},
-		{"POST /v1/requests/{id}/cancel", requireCaller(requireID(cancelRequest))},
-		{"POST /v1/responses", requireCaller(createResponse)},
-		{"GET /v1/responses/{id}", requireCaller(requireID(getResponse))},
-		{"DELETE /v1/responses/{id}", requireCaller(requireResponse(deleteResponse))},
-		{"POST /v1/responses/{id}/cancel", requireCaller(requireResponse(cancelResponse))},
-		{"GET /v1/models", requireCaller(listModels)},
-		{"GET /v1/models/{model...}", requireCaller(getModel)},
-		{healthRoute, checkHealth},
-		{"GET /readyz", checkReadiness},
+		{"POST /v1/chat/completions", chat, requireCaller(createRequest)},
+		{"POST /v1/completions", legacy, requireCaller(createRequest)},
+		{"POST /v1/messages", messagesProtocol{}, requireCaller(createRequest)},
+		{"GET /v1/requests/{id}", chat, requireCaller(requireID(getRequest))},
+		{"DELETE /v1/requests/{id}", chat, requireCaller(requireID(deleteRequest))},
+		{"GET /v1/requests/{id}/stream", chat, requireCaller(requireID(streamRequest))},
+		{"POST /v1/requests/{id}/cancel", chat, requireCaller(requireID(cancelRequest))},
+		{"POST /v1/responses", responsesProtocol{}, requireCaller(createRequest)},
+		{"GET /v1/responses/{id}", responsesProtocol{}, requireCaller(requireID(getResponse))},
+		{"DELETE /v1/responses/{id}", responsesProtocol{}, requireCaller(requireResponse(deleteResponse))},
+		{"POST /v1/responses/{id}/cancel", responsesProtocol{}, requireCaller(requireResponse(cancelResponse))},
+		{"GET /v1/models", chat, requireCaller(listModels)},
+		{"GET /v1/models/{model...}", chat, requireCaller(getModel)},
+		{healthRoute, chat, checkHealth},
+		{"GET /readyz", chat, checkReadiness},
 	}
 	mux := http.NewServeMux()
-	methodsByPath := map[string][]string{}
+	methodsByPath, protocolsByPath := map[string][]string{}, map[string]Protocol{}
 	for _, route := range routes {
-		mux.Handle(route.pattern, server.adaptHandler(route.pattern, route.handle))
+		mux.Handle(route.pattern, server.adaptHandler(route.pattern, route.protocol, route.handle))
 		method, routePath, _ := strings.Cut(route.pattern, " ")
-		methodsByPath[routePath] = append(methodsByPath[routePath], method)
+		methodsByPath[routePath], protocolsByPath[routePath] = append(methodsByPath[routePath], method), route.protocol
 	}
 	for routePath, methods := range methodsByPath {
-		mux.Handle(routePath, server.adaptHandler(unmatchedRoute, newMethodRejection(strings.Join(methods, ", "))))
+		mux.Handle(routePath, server.adaptHandler(unmatchedRoute, protocolsByPath[routePath], newMethodRejection(strings.Join(methods, ", "))))
 	}
-	mux.Handle("/", server.adaptHandler(unmatchedRoute, rejectPath))
+	mux.Handle("/v1/messages/{operation...}", server.adaptHandler(unmatchedRoute, messagesProtocol{}, rejectPath))
+	for _, pattern := range []string{"/", "POST /v1/responses/compact", "POST /v1/responses/input_tokens"} {
+		mux.Handle(pattern, server.adaptHandler(unmatchedRoute, chat, rejectPath))
+	}
 	return mux
 }
 
@@ -63,7 +69,14 @@ func newMethodRejection(allowedMethods string) handler {
 	}
 }
 
+// rejectPath tells a wrong base URL from an endpoint that the gateway lacks.
 func rejectPath(call *call) error {
-	return newError(http.StatusNotFound, "unknown_url",
-		"Unknown URL: %.16s %.128s. Paths are in lower case, and the base URL ends in /v1.", call.request.Method, call.request.URL.Path)
+	method, urlPath := call.request.Method, call.request.URL.Path
+	endpoint, hasVersion := strings.CutPrefix(urlPath, "/v1/")
+	if hasVersion && !strings.HasPrefix(endpoint, "v1/") && endpoint == strings.ToLower(endpoint) {
+		return newError(http.StatusNotFound, "unsupported_endpoint", "The gateway does not support %.16s %.128s. It serves text generation: "+
+			"/v1/chat/completions, /v1/completions, /v1/responses, /v1/messages, /v1/requests and /v1/models.", method, urlPath)
+	}
+	return newError(http.StatusNotFound, "unknown_url", "Unknown URL: %.16s %.128s. Paths are in lower case and start with one /v1: "+
+		"the base URL ends in /v1 for OpenAI's SDKs, and has no path for Anthropic's.", method, urlPath)
 }

@@ -1,4 +1,4 @@
-// Package api serves the OpenAI-compatible client API over HTTP/1.1 and HTTP/2. It holds no
+// Package api serves the client API over HTTP/1.1 and HTTP/2. It holds no
 // request state: every response is rendered from a Backend's committed state, so
 // any replica can answer any call and resume any stream.
 package api
@@ -22,7 +22,8 @@ type Server struct {
 	options          Options
 	httpServer       *http.Server
 	mux              *http.ServeMux
-	authenticator    authenticator
+	authenticator    atomic.Pointer[authenticator]
+	results          *resultRenderer
 	cancelCalls      context.CancelFunc
 	goroutines       sync.WaitGroup
 	idleScanner      idleScanner
@@ -47,7 +48,8 @@ type Server struct {
 func NewServer(options Options) *Server {
 	options.applyDefaults()
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &Server{options: options, authenticator: newAuthenticator(options.APIKeys), cancelCalls: cancel, uploadPacer: newUploadPacer()}
+	server := &Server{options: options, results: newResultRenderer(), cancelCalls: cancel, uploadPacer: newUploadPacer()}
+	server.SetAPIKeys(options.APIKeys)
 	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
 	server.largeBodyParsers = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
 	server.goroutines.Go(func() { server.idleScanner.run(ctx, options.KeepAliveInterval/2) })

@@ -21,6 +21,7 @@ var streamingBodies = map[string]string{
 	chatPath:          `{"model":"sim","messages":[{"role":"user","content":"Hi"}],"stream":true,"stream_options":{"include_usage":true}}`,
 	"/v1/completions": `{"model":"sim","prompt":"Hi","stream":true}`,
 	"/v1/responses":   `{"model":"sim","input":"Hi","stream":true}`,
+	"/v1/messages":    `{"model":"sim","max_tokens":99,"messages":[{"role":"user","content":"Hi"}],"stream":true}`,
 }
 
 func TestChatStreamHasExpectedBytes(t *testing.T) {

@@ -4,8 +4,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"lengthwise/internal/api/completion"
-	"lengthwise/internal/api/fingerprint"
+	"lengthwise/internal/api/responses"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -14,106 +13,105 @@ import (
 // A spec can be several times larger than the body, because a Response repeats parameters in escaped form.
 const maxSpecBytes = 56 << 20
 
-// submission is a parsed request body of any endpoint.
-type submission struct {
-	parsed       *openai.Request
-	fingerprint  []byte
-	presentation presentation
-	background   bool
-}
-
-// acceptance is what a call needs after Submit.
-type acceptance struct {
-	// spec holds only the fields that rendering uses, so that the call does not retain the body.
-	spec        *request.Spec
-	resumeAfter int
-	hasKey      bool
-}
-
-func newCompletionHandler(endpoint request.Endpoint) handler {
-	parseBody := func(body []byte) (submission, error) {
-		parsed, err := openai.ParseRequest(endpoint, body)
-		if err != nil {
-			return submission{}, err
-		}
-		return submission{
-			parsed: parsed, fingerprint: fingerprint.Compute(endpoint.String(), parsed.Body),
-			presentation: newCompletionPresentation(parsed.IncludeUsage),
-		}, nil
-	}
-	return func(call *call) error {
-		accepted, err := call.submitRequest(parseBody)
-		if err != nil {
-			return err
-		}
-		if call.observation.Stream {
-			return call.streamStored(accepted.resumeAfter, newRenderer)
-		}
-		view, err := call.waitForSuccess()
-		if err != nil {
-			return err
-		}
-		return call.writeResult(completion.BuildResult(call.observation.ID, view))
-	}
-}
-
-func (call *call) submitRequest(parseBody func([]byte) (submission, error)) (acceptance, error) {
-	defer call.releaseBody()
+// createRequest answers the POST of any protocol.
+func createRequest(call *call) error {
 	key, resumeAfter, err := parseRetryHeaders(call.request.Header)
 	if err != nil {
-		return acceptance{}, err
+		return err
 	}
-	submitted, err := call.readSubmission(parseBody)
+	spec, err := call.submitRequest(key)
 	if err != nil {
-		return acceptance{}, err
+		return err
 	}
-	if err := call.selectModel(submitted.parsed.Model); err != nil {
-		return acceptance{}, err
+	switch {
+	case call.observation.Stream:
+		return call.streamStored(resumeAfter, newRenderer)
+	case !spec.Background:
+		return call.writeView(call.waitForSuccess, call.protocol.EncodeResult)
+	case key != "":
+		return call.writeView(call.readLocalView, call.protocol.EncodeResult)
+	default: // This must not fail: a client would retry and start a second generation.
+		return call.writeResult(call.protocol.EncodeResult(call.observation.ID, request.View{Summary: &request.Summary{Spec: spec}}))
 	}
-	call.observation.Stream = submitted.parsed.Stream
+}
+
+// submitRequest stores the call's request or finds it. It returns the spec without its body, which the call must not retain.
+func (call *call) submitRequest(key string) (*request.Spec, error) {
+	defer call.releaseBody()
+	isUpgrading := call.backend.GetClusterVersion() < 2
+	submitted, err := call.readSubmission(isUpgrading)
+	if err != nil {
+		return nil, err
+	}
+	if err := call.selectModel(submitted.Chat.Model); err != nil {
+		return nil, err
+	}
+	call.observation.Stream = submitted.Chat.Stream
 	spec := call.buildSpec(submitted)
+	if !isUpgrading { // An older replica would drop these fields.
+		spec.KeepsBody = submitted.KeepsBody
+		spec.LowPriority, spec.Transient = submitted.Chat.LowPriority, submitted.Chat.Transient
+	}
 	if size := spec.SizeVT(); size > maxSpecBytes {
-		return acceptance{}, newError(http.StatusRequestEntityTooLarge, "request_too_large",
+		return nil, newError(http.StatusRequestEntityTooLarge, "request_too_large",
 			"The request takes %d bytes in stored form; expected at most %d.", size, maxSpecBytes)
 	}
-	var id request.ID
+	id, err := call.storeRequest(spec, key)
+	if err != nil {
+		return nil, err
+	}
+	call.setRequestID(id)
+	return spec.WithBody(nil), nil
+}
+
+func (call *call) storeRequest(spec *request.Spec, key string) (id request.ID, err error) {
 	err = call.server.uploadPacer.runSubmission(call.request.Context(), len(spec.Body), func() (err error) {
 		id, err = call.backend.Submit(call.request.Context(), spec, key)
 		return err
 	})
-	if err != nil {
-		return acceptance{}, err
-	}
-	call.setRequestID(id)
-	renderingSpec := &request.Spec{Model: spec.Model, Endpoint: spec.Endpoint, Presentation: spec.Presentation, Background: spec.Background}
-	return acceptance{spec: renderingSpec, resumeAfter: resumeAfter, hasKey: key != ""}, nil
+	return id, err
 }
 
-// readSubmission parses large bodies on at most a quarter of the processors, so
-// that they do not delay other calls. See journal/large-request-bodies.md.
-func (call *call) readSubmission(parseBody func([]byte) (submission, error)) (submission, error) {
+// readSubmission parses the body a second time if it refers to stored responses.
+func (call *call) readSubmission(isUpgrading bool) (Submission, error) {
 	body, err := call.readBody()
 	if err != nil {
-		return submission{}, err
+		return Submission{}, err
 	}
-	if len(body) > smallBodyBytes {
+	options := ParseOptions{IsUpgrading: isUpgrading, Responses: responses.Options{MaxBytes: int(call.server.options.Limits.MaxBodyBytes)}}
+	submitted, err := call.parseBody(body, options)
+	if err != nil || len(submitted.Missing) == 0 {
+		return submitted, err
+	}
+	if options.Responses.Histories, err = call.loadHistories(submitted.Missing); err != nil {
+		return Submission{}, err
+	}
+	return call.parseBody(body, options)
+}
+
+// parseBody parses large bodies on at most a quarter of the processors, so
+// that they do not delay other calls. See journal/large-request-bodies.md.
+func (call *call) parseBody(body []byte, options ParseOptions) (Submission, error) {
+	if len(body) > smallBodyBytes || call.reservedBytes > 2*smallBodyBytes {
 		if err := call.server.largeBodyParsers.Acquire(call.request.Context(), 1); err != nil {
-			return submission{}, err
+			return Submission{}, err
 		}
 		defer call.server.largeBodyParsers.Release(1)
 	}
-	return parseBody(body)
+	return call.protocol.ParseRequest(body, options)
 }
 
-func (call *call) buildSpec(submitted submission) *request.Spec {
+func (call *call) buildSpec(submitted Submission) *request.Spec {
 	caller := call.observation.Caller
-	survival := call.server.options.Predict(submitted.parsed.Model, submitted.parsed.BuildPredictorInput(caller))
-	spec := submitted.parsed.BuildSpec(caller)
-	spec.Fingerprint = submitted.fingerprint
-	spec.Presentation = submitted.presentation
-	spec.Background = submitted.background
+	survival := call.server.options.Predict(submitted.Chat.Model, submitted.Chat.BuildPredictorInput(caller))
+	spec := submitted.Chat.BuildSpec(caller)
+	spec.Fingerprint = submitted.Fingerprint
+	spec.Presentation = submitted.Presentation
 	spec.Survival = survival[:]
 	spec.Traceparent = call.observation.Traceparent
+	if spec.Background = submitted.Background; spec.Background { // A client can follow it at any time.
+		spec.Traits &^= uint32(openai.TraitUnstreamed)
+	}
 	return spec
 }
 

@@ -45,15 +45,12 @@ func (service *Service) Submit(ctx context.Context, spec *request.Spec, idempote
 
 // Subscribe follows caller's request on this replica.
 func (service *Service) Subscribe(ctx context.Context, caller string, id request.ID) (request.Subscription, error) {
-	if id.Shard() >= len(service.shards) {
-		return nil, request.ErrNotFound
-	}
-	if !service.options.Node.IsCurrent(id.Shard()) {
-		return nil, errNotCurrent
+	if err := service.checkShard(id); err != nil {
+		return nil, err
 	}
 	shard := service.shards[id.Shard()]
 	subscription, err := shard.Subscribe(caller, id)
-	if errors.Is(err, request.ErrNotFound) || errors.Is(err, request.ErrExpired) {
+	if isAbsent(err) {
 		// Absence from a lagging copy proves nothing.
 		if err = service.waitForBarrier(ctx, id.Shard()); err == nil {
 			subscription, err = shard.Subscribe(caller, id)
@@ -75,7 +72,7 @@ func (service *Service) Subscribe(ctx context.Context, caller string, id request
 
 // Get returns the state of caller's request, including everything committed before the call.
 func (service *Service) Get(ctx context.Context, caller string, id request.ID) (request.View, error) {
-	if _, err := service.readView(ctx, caller, id); err != nil {
+	if err := service.checkShard(id); err != nil {
 		return request.View{}, err
 	}
 	// Even a terminal result needs the barrier, because it may have been deleted.
@@ -83,6 +80,15 @@ func (service *Service) Get(ctx context.Context, caller string, id request.ID) (
 		return request.View{}, err
 	}
 	return service.readView(ctx, caller, id)
+}
+
+// GetKeptBody returns the body of caller's finished request with Spec.KeepsBody.
+func (service *Service) GetKeptBody(ctx context.Context, caller string, id request.ID) ([]byte, error) {
+	view, err := service.readView(ctx, caller, id)
+	if err == nil && (!view.Spec.KeepsBody || len(view.Spec.Body) == 0) {
+		err = request.ErrNotFound
+	}
+	return view.GetSpec().GetBody(), err
 }
 
 // Cancel ends caller's request as failed, unless it has already ended.
@@ -103,6 +109,24 @@ func (service *Service) sendCancel(ctx context.Context, cancel *Cancel) error {
 	}
 	_, err = service.runCommand(ctx, &Command{Shard: uint32(id.Shard()), Operation: &Command_Cancel{Cancel: cancel}})
 	return err
+}
+
+// GetClusterVersion returns the version whose stored formats every replica knows.
+func (service *Service) GetClusterVersion() int { return service.options.Node.GetClusterVersion() }
+
+// checkShard returns nil if id names a shard that this replica follows.
+func (service *Service) checkShard(id request.ID) error {
+	if id.Shard() >= len(service.shards) {
+		return request.ErrNotFound
+	}
+	if !service.options.Node.IsCurrent(id.Shard()) {
+		return errNotCurrent
+	}
+	return nil
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, request.ErrNotFound) || errors.Is(err, request.ErrExpired)
 }
 
 // readView returns the locally applied state of caller's request.

@@ -8,8 +8,30 @@ import (
 	"lengthwise/internal/request"
 )
 
-// statefulParameters select a grammar, a search or a treatment of the prompt
-// that would restart or change if the reply's prefix became part of the prompt.
+// Traits is the bit set in Spec.Traits: the parameters that affect how a reply can be interrupted.
+// Whether they prevent a continuation depends on the engine. The values are part of the disk format.
+type Traits uint32
+
+const (
+	// TraitUnstreamed means that the client waits for the whole reply.
+	TraitUnstreamed Traits = 1 << iota
+	// TraitConstrained means that only the grammar of response_format or of a forced call rules out Spec.Continuable.
+	TraitConstrained
+	// TraitOutputPenalty is a presence or frequency penalty, and TraitRepetitionPenalty a repetition penalty.
+	TraitOutputPenalty
+	TraitRepetitionPenalty
+	// TraitSamplerState is any other parameter whose effect depends on the output so far.
+	TraitSamplerState
+
+	// HistoryTraits are the traits with which a continuation can sample differently from the uninterrupted reply.
+	HistoryTraits = TraitOutputPenalty | TraitRepetitionPenalty | TraitSamplerState
+)
+
+// HasTrait reports whether spec has any of traits.
+func HasTrait(spec *request.Spec, traits Traits) bool { return Traits(spec.Traits)&traits != 0 }
+
+// statefulParameters select an engine's own grammar, a search or a treatment of the
+// prompt that would restart or change if the reply's prefix became part of the prompt.
 var statefulParameters = []string{
 	"guided_json", "guided_regex", "guided_choice", "guided_grammar", "structured_outputs", "structural_tag",
 	"grammar", "json_schema", "regex", "ebnf", "use_beam_search",
@@ -19,17 +41,46 @@ var statefulParameters = []string{
 // stopModifiers change how the server matches stop strings, which the gateway must reproduce across a cut.
 var stopModifiers = []string{"include_stop_str_in_output", "no_stop_trim", "min_tokens"}
 
-// areParametersContinuable reports whether a second generation, given the first
-// one's text, produces a valid remainder. Offering tools does not prevent that; forcing a call does.
-func areParametersContinuable(endpoint request.Endpoint, object *objectReader) bool {
+// historyParameters lists the sampling parameters that depend on earlier output, with their neutral values.
+var historyParameters = []struct {
+	name          string
+	neutralNumber float64
+	trait         Traits
+}{
+	{"frequency_penalty", 0, TraitOutputPenalty}, {"presence_penalty", 0, TraitOutputPenalty},
+	{"repetition_penalty", 1, TraitRepetitionPenalty},
+	{"thinking_token_budget", -1, TraitSamplerState}, {"thinking_budget_tokens", -1, TraitSamplerState},
+	{"repetition_detection", 0, TraitSamplerState}, {"mirostat", 0, TraitSamplerState}, {"bad_words", 0, TraitSamplerState},
+	{"logits_processors", 0, TraitSamplerState}, {"custom_logit_processor", 0, TraitSamplerState},
+}
+
+// classifyParameters reports whether a second generation on any engine, given the first one's text, produces
+// a valid remainder. Offering tools does not prevent that. isExtensible tells whether the prompt allows it.
+func classifyParameters(endpoint request.Endpoint, object *objectReader, isExtensible bool) (isContinuable bool, traits Traits) {
+	isConstrained := hasResponseFormat(object) || forcesCall(object.getValue("tool_choice")) || forcesCall(object.getValue("function_call"))
+	isContinuable = isExtensible && allowsPrefix(endpoint, object)
+	if isContinuable && isConstrained {
+		isContinuable, traits = false, TraitConstrained
+	}
+	if !object.getBool("stream") {
+		traits |= TraitUnstreamed
+	}
+	for _, parameter := range historyParameters {
+		value := object.getValue(parameter.name)
+		if value.Exists() && value.Raw != "[]" && (value.Type != gjson.Number || value.Num != parameter.neutralNumber) {
+			traits |= parameter.trait
+		}
+	}
+	return isContinuable, traits
+}
+
+func allowsPrefix(endpoint request.Endpoint, object *objectReader) bool {
 	isEnabled := func(name string) bool {
 		value := object.getValue(name)
 		return value.Exists() && value.Type != gjson.False && value.Raw != `""`
 	}
 	switch {
-	case hasResponseFormat(object), object.getValue("best_of").Int() > 1,
-		forcesCall(object.getValue("tool_choice")), forcesCall(object.getValue("function_call")),
-		slices.ContainsFunc(statefulParameters, isEnabled),
+	case object.getValue("best_of").Int() > 1, slices.ContainsFunc(statefulParameters, isEnabled),
 		object.hasField("stop") && slices.ContainsFunc(stopModifiers, isEnabled), isEnabled("stop_regex"):
 		return false
 	case endpoint == request.Endpoint_COMPLETIONS:
@@ -45,7 +96,7 @@ func hasResponseFormat(object *objectReader) bool {
 	}
 	format := readObject("response_format", object.getValue("response_format"))
 	formatType := format.requireString("type")
-	object.recordError(format.err)
+	object.RecordError(format.err)
 	return formatType != "text"
 }
 

@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"math"
-	"strconv"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/tidwall/gjson"
 )
@@ -17,8 +16,6 @@ const (
 	MaxNestingDepth = 64
 	// MaxFieldCount bounds the fields of the request object, a message or a content part.
 	MaxFieldCount = 256
-
-	maxQuotedBytes = 64
 )
 
 // ValidateJSON checks that body is one UTF-8 JSON object within MaxNestingDepth.
@@ -62,137 +59,27 @@ func ExceedsNestingDepth(body []byte) bool {
 		case '}', ']':
 			depth--
 		case '"':
-			for index++; index < len(body) && body[index] != '"'; index++ {
-				if body[index] == '\\' {
-					index++
-				}
-			}
+			index = findStringEnd(body, index)
 		}
 	}
 	return false
 }
 
-type field struct {
-	name  string
-	value gjson.Result
-}
-
-// objectReader reads the typed fields of one JSON object and keeps the first error.
-// A null field is treated as absent.
-type objectReader struct {
-	path   string
-	fields []field
-	err    *Error
-}
-
-// readObject refuses duplicate keys, because the gateway and the server could each use a different value.
-func readObject(path string, value gjson.Result) *objectReader {
-	object := &objectReader{path: path}
-	if !value.IsObject() {
-		object.err = newValueError(path, "an object", value)
-		return object
-	}
-	for key, member := range value.ForEach {
-		if object.find(key.Str).Exists() {
-			param := object.buildPath(truncateText(key.Str, maxQuotedBytes))
-			object.err = NewInvalidRequestError(param, "duplicate_parameter", "Duplicate parameter: '%s'.", param)
-			break
+// findStringEnd returns the index of the quote that closes the string at start, or len(body).
+func findStringEnd(body []byte, start int) int {
+	for index := start; ; {
+		offset := bytes.IndexByte(body[index+1:], '"')
+		if offset < 0 {
+			return len(body)
 		}
-		if len(object.fields) == MaxFieldCount {
-			object.err = NewInvalidRequestError(path, "invalid_value", "An object has more than %d fields.", MaxFieldCount)
-			break
-		}
-		object.fields = append(object.fields, field{key.Str, member})
-	}
-	return object
-}
-
-func newValueError(param, expected string, actual gjson.Result) *Error {
-	if !actual.Exists() {
-		return NewInvalidRequestError(param, "missing_required_parameter",
-			"Missing required parameter: '%s'; expected %s.", param, expected)
-	}
-	return NewInvalidRequestError(param, "invalid_value",
-		"Invalid value for '%s': expected %s, got %s.", param, expected, truncateText(actual.Raw, maxQuotedBytes))
-}
-
-func (object *objectReader) buildPath(name string) string {
-	if object.path == "" {
-		return name
-	}
-	return object.path + "." + name
-}
-
-func buildElementPath(path string, index int) string { return path + "[" + strconv.Itoa(index) + "]" }
-
-func (object *objectReader) find(name string) gjson.Result {
-	for index := range object.fields {
-		if object.fields[index].name == name {
-			return object.fields[index].value
+		index += 1 + offset
+		if backslashCount := index - len(bytes.TrimRight(body[:index], `\`)); backslashCount%2 == 0 {
+			return index
 		}
 	}
-	return gjson.Result{}
 }
 
-func (object *objectReader) getValue(name string) gjson.Result {
-	if value := object.find(name); value.Type != gjson.Null {
-		return value
-	}
-	return gjson.Result{}
-}
-
-func (object *objectReader) hasField(name string) bool { return object.getValue(name).Exists() }
-
-func (object *objectReader) recordError(err *Error) {
-	if object.err == nil {
-		object.err = err
-	}
-}
-
-func (object *objectReader) rejectField(name, expected string) {
-	object.recordError(newValueError(object.buildPath(name), expected, object.getValue(name)))
-}
-
-func (object *objectReader) getBool(name string) bool {
-	value := object.getValue(name)
-	if value.Exists() && !value.IsBool() {
-		object.rejectField(name, "a boolean")
-	}
-	return value.Type == gjson.True
-}
-
-func (object *objectReader) getString(name string) string {
-	value := object.getValue(name)
-	if value.Exists() && value.Type != gjson.String {
-		object.rejectField(name, "a string")
-	}
-	return value.Str
-}
-
-func (object *objectReader) requireString(name string) string {
-	text := object.getValue(name).Str
-	if text == "" {
-		object.rejectField(name, "a non-empty string")
-	}
-	return text
-}
-
-// getInteger returns 0 for an absent or invalid field.
-func (object *objectReader) getInteger(name string, minimum, maximum int) int {
-	value := object.getValue(name)
-	if value.Exists() && (!isNumberInRange(value, minimum, maximum) || value.Num != math.Trunc(value.Num)) {
-		object.rejectField(name, "an integer from "+strconv.Itoa(minimum)+" to "+strconv.Itoa(maximum))
-		return 0
-	}
-	return int(value.Num)
-}
-
-func (object *objectReader) checkNumber(name string, minimum, maximum int) {
-	if value := object.getValue(name); value.Exists() && !isNumberInRange(value, minimum, maximum) {
-		object.rejectField(name, "a number from "+strconv.Itoa(minimum)+" to "+strconv.Itoa(maximum))
-	}
-}
-
-func isNumberInRange(value gjson.Result, minimum, maximum int) bool {
-	return value.Type == gjson.Number && value.Num >= float64(minimum) && value.Num <= float64(maximum)
+// ParseBody returns the root of a body that passed ValidateJSON. Its strings alias body, which must not change afterwards.
+func ParseBody(body []byte) Field {
+	return Field{Result: gjson.Parse(unsafe.String(unsafe.SliceData(body), len(body)))}
 }

@@ -28,30 +28,26 @@ type promptSummary struct {
 	extensible bool
 }
 
+const contentExpectation = "a string or an array of content parts"
+
 func readMessages(object *objectReader) promptSummary {
 	summary := promptSummary{promptCount: 1, extensible: true, tokenCount: estimateTokenCount(object.getValue("tools").Raw)}
-	messageCount := 0
-	if messages := object.getValue("messages"); messages.IsArray() {
-		for _, value := range messages.ForEach {
-			message := readObject(buildElementPath("messages", messageCount), value)
-			summary.addMessage(message)
+	messages, messageCount := object.GetMember("messages"), 0
+	if messages.IsArray() {
+		object.VisitElements(messages, func(message Field) {
+			summary.addMessage(&object.Validator, object.ReadObject(message))
 			messageCount++
-			if object.recordError(message.err); object.err != nil {
-				break
-			}
-		}
+		})
 	}
-	if messageCount == 0 {
-		object.rejectField("messages", "a non-empty array of messages")
-	}
+	object.Check(messages, messageCount > 0, "a non-empty array of messages")
 	return summary
 }
 
-func (summary *promptSummary) addMessage(message *objectReader) {
-	role := message.getValue("role").Str
-	text, mediaCount := readContent(message)
+func (summary *promptSummary) addMessage(validator *Validator, message Object) {
+	role, content := message.GetMember("role"), message.GetMember("content")
+	text, mediaCount := readContent(validator, content)
 	summary.tokenCount += tokensPerMessage + estimateTokenCount(text) + mediaCount*tokensPerMediaPart
-	switch role {
+	switch role.Str {
 	case "system", "developer":
 		summary.systemText = cmp.Or(summary.systemText, text)
 	case "user":
@@ -60,37 +56,27 @@ func (summary *promptSummary) addMessage(message *objectReader) {
 		summary.replyTokenCounts = append(summary.replyTokenCounts, estimateTokenCount(text))
 	case "tool", "function":
 	default:
-		message.rejectField("role", "one of system, developer, user, assistant, tool and function")
+		validator.Check(role, false, "one of system, developer, user, assistant, tool and function")
 	}
-	if role != "assistant" && role != "function" && !message.hasField("content") {
-		message.rejectField("content", "a string or an array of content parts")
-	}
+	validator.Check(content, content.IsSet() || role.Str == "assistant" || role.Str == "function", contentExpectation)
 }
 
 // readContent returns a message's text and the number of its parts that are not text.
-func readContent(message *objectReader) (text string, mediaCount int) {
-	content := message.getValue("content")
+func readContent(validator *Validator, content Field) (text string, mediaCount int) {
 	if !content.IsArray() {
-		if content.Exists() && content.Type != gjson.String {
-			message.rejectField("content", "a string or an array of content parts")
-		}
+		validator.Check(content, !content.IsSet() || content.Type == gjson.String, contentExpectation)
 		return content.Str, 0
 	}
 	var texts []string
-	for _, value := range content.ForEach {
-		part := readObject(buildElementPath(message.buildPath("content"), len(texts)+mediaCount), value)
-		switch partText := part.getValue("text"); {
-		case part.requireString("type") != "text":
+	validator.VisitElements(content, func(value Field) {
+		part := validator.ReadObject(value)
+		partType, partText := part.GetMember("type"), part.GetMember("text")
+		if validator.Check(partType, partType.Str != "", "a non-empty string"); partType.Str != "text" {
 			mediaCount++
-		case partText.Type == gjson.String:
+		} else if validator.Check(partText, partText.Type == gjson.String, "a string") {
 			texts = append(texts, partText.Str)
-		default:
-			part.rejectField("text", "a string")
 		}
-		if message.recordError(part.err); message.err != nil {
-			break
-		}
-	}
+	})
 	return strings.Join(texts, "\n"), mediaCount
 }
 

@@ -21,6 +21,8 @@ const (
 	MaxModelBytes  = 256
 
 	bytesPerToken = 4
+	// noTokenLimit is the max_tokens with which clients of llama.cpp ask for no limit. The server judges it.
+	noTokenLimit = -1
 )
 
 // Request is a validated chat or legacy completion request.
@@ -37,7 +39,10 @@ type Request struct {
 	MaxTokenCount int
 	// Continuable tells whether the parameters allow continuation from a text prefix.
 	Continuable bool
+	// LowPriority is set by service_tier "flex", and Transient by an explicit store false.
+	LowPriority, Transient bool
 
+	traits      Traits
 	offersTools bool
 	user        string
 	prompt      promptSummary
@@ -51,7 +56,7 @@ func ParseRequest(endpoint request.Endpoint, body []byte) (*Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	object := readObject("", gjson.ParseBytes(body))
+	object := readObject("", ParseBody(body).Result)
 	parsed := &Request{
 		Endpoint:      endpoint,
 		Body:          body,
@@ -59,6 +64,8 @@ func ParseRequest(endpoint request.Endpoint, body []byte) (*Request, error) {
 		Stream:        object.getBool("stream"),
 		IncludeUsage:  readIncludeUsage(object),
 		MaxTokenCount: readMaxTokenCount(object),
+		LowPriority:   object.getValue("service_tier").Str == "flex",
+		Transient:     object.getValue("store").Type == gjson.False,
 		offersTools:   object.hasField("tools") || object.hasField("functions"),
 		user:          cmp.Or(object.getString("user"), object.getString("safety_identifier")),
 	}
@@ -67,13 +74,13 @@ func ParseRequest(endpoint request.Endpoint, body []byte) (*Request, error) {
 	} else {
 		parsed.prompt = readLegacyPrompt(object)
 	}
-	parsed.ChoiceCount = max(1, object.getInteger("n", 1, MaxChoiceCount)) * parsed.prompt.promptCount
+	parsed.ChoiceCount = max(1, object.GetInteger(object.GetMember("n"), 1, MaxChoiceCount)) * parsed.prompt.promptCount
 	if parsed.ChoiceCount > MaxChoiceCount {
 		object.rejectField("prompt", fmt.Sprintf("at most %d choices over all prompts", MaxChoiceCount))
 	}
 	checkSamplingParameters(object)
 	checkStops(object)
-	parsed.Continuable = areParametersContinuable(endpoint, object) && parsed.ChoiceCount == 1 && parsed.prompt.extensible
+	parsed.Continuable, parsed.traits = classifyParameters(endpoint, object, parsed.ChoiceCount == 1 && parsed.prompt.extensible)
 	if object.err != nil {
 		return nil, object.err
 	}
@@ -94,20 +101,26 @@ func readIncludeUsage(object *objectReader) bool {
 	}
 	options := readObject("stream_options", object.getValue("stream_options"))
 	includeUsage := options.getBool("include_usage")
-	object.recordError(options.err)
+	object.RecordError(options.err)
 	return includeUsage
 }
 
 // readMaxTokenCount prefers max_completion_tokens to max_tokens, as vLLM does.
 func readMaxTokenCount(object *objectReader) int {
-	return cmp.Or(object.getInteger("max_completion_tokens", 1, math.MaxInt32), object.getInteger("max_tokens", 1, math.MaxInt32))
+	readLimit := func(name string) int {
+		if limit := object.GetMember(name); limit.Num != noTokenLimit {
+			return object.GetInteger(limit, 1, math.MaxInt32)
+		}
+		return 0
+	}
+	return cmp.Or(readLimit("max_completion_tokens"), readLimit("max_tokens"))
 }
 
 func checkSamplingParameters(object *objectReader) {
-	object.checkNumber("temperature", 0, 2)
-	object.checkNumber("top_p", 0, 1)
-	object.checkNumber("presence_penalty", -2, 2)
-	object.checkNumber("frequency_penalty", -2, 2)
+	object.checkNumber(object.GetMember("temperature"), 0, 2)
+	object.checkNumber(object.GetMember("top_p"), 0, 1)
+	object.checkNumber(object.GetMember("presence_penalty"), -2, 2)
+	object.checkNumber(object.GetMember("frequency_penalty"), -2, 2)
 	if tools := object.getValue("tools"); tools.Exists() && !tools.IsArray() {
 		object.rejectField("tools", "an array")
 	}
@@ -133,6 +146,7 @@ func (parsed *Request) BuildSpec(caller string) *request.Spec {
 		Endpoint:         parsed.Endpoint,
 		Body:             parsed.Body,
 		Continuable:      parsed.Continuable,
+		Traits:           uint32(parsed.traits),
 		OffersTools:      parsed.offersTools,
 		MaxTokenCount:    uint32(parsed.MaxTokenCount),
 		PromptTokenCount: uint32(parsed.prompt.tokenCount),

@@ -50,6 +50,19 @@ var resultTestCases = []struct {
 		},
 	},
 	{
+		"two tool calls at index 0", buildView(request.Endpoint_CHAT, &request.Result{FinishReason: "tool_calls"},
+			wrapDelta(`{"tool_calls":[{"index":0,"id":"a","function":{"name":"get_weather","arguments":"{}"}}]}`),
+			wrapDelta(`{"tool_calls":[{"index":0,"id":"b","function":{"name":"get_time","arguments":"["}}]}`),
+			wrapDelta(`{"tool_calls":[{"index":0,"function":{"arguments":"]"}}]}`)),
+		map[string]string{"choices.0.message.tool_calls.#.function": `[{"name":"get_weather","arguments":"{}"},{"name":"get_time","arguments":"[]"}]`},
+	},
+	{
+		"tool calls without an index", buildView(request.Endpoint_CHAT, &request.Result{FinishReason: "tool_calls"},
+			wrapDelta(`{"tool_calls":[{"id":"a","function":{"name":"f","arguments":"{"}}]}`),
+			wrapDelta(`{"tool_calls":[{"function":{"arguments":"}"}},{"id":"b","function":{"name":"f","arguments":"[]"}}]}`)),
+		map[string]string{"choices.0.message.tool_calls.#.function.arguments": `["{}","[]"]`},
+	},
+	{
 		"reasoning, logprobs and mixed event kinds", buildView(request.Endpoint_CHAT, &request.Result{FinishReason: "length"},
 			wrapDelta(`{"reasoning_content":"ha"}`), wrapDelta(`{"reasoning_content":"ha"}`), "a\n",
 			`{"choices":[{"index":0,"delta":{"content":"b"},"logprobs":{"content":[{"token":"b"}]},"token_ids":[5]}]}`, "c",
@@ -128,4 +141,21 @@ func FuzzBuildResult(f *testing.F) {
 			t.Errorf("expected valid JSON, actual %s", result)
 		}
 	})
+}
+
+func TestReasoningEventsRenderLikeTheirChunks(t *testing.T) {
+	plain := buildView(request.Endpoint_CHAT, &request.Result{FinishReason: "stop"})
+	chunked := plain
+	for _, kind := range []request.EventKind{request.ReasoningEvent, request.ReasoningContentEvent, request.ReasoningContentEvent} {
+		event := request.Event{Kind: kind, Data: []byte("a\"\n")}
+		plain.Output = plain.Output.Append(kind, event.Data)
+		chunked.Output = chunked.Output.Append(request.ChunkEvent, []byte(wrapDelta(`{"`+openai.GetReasoningField(kind)+`":"a\"\n"}`)))
+	}
+	renderAll := func(view request.View) string {
+		stream, _ := eventstream.NewCursor(NewRenderer(request.ID{}, view.Spec, false), eventstream.FromStart).Advance(nil, view)
+		return string(stream) + string(BuildResult(request.ID{}, view))
+	}
+	if expected, actual := renderAll(chunked), renderAll(plain); expected != actual {
+		t.Errorf("expected %s, actual %s", expected, actual)
+	}
 }

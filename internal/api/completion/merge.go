@@ -1,6 +1,13 @@
 package completion
 
-import "github.com/tidwall/gjson"
+import (
+	"strconv"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/openai"
+)
 
 type nodeKind uint8
 
@@ -21,6 +28,8 @@ type node struct {
 	text          []byte
 	children      []*node
 	childrenByKey map[string]*node
+	// toolCalls is set for an array of tool calls.
+	toolCalls *openai.ToolCallIndexer
 }
 
 func (target *node) setKind(kind nodeKind) {
@@ -66,8 +75,8 @@ func (target *node) mergeValue(value gjson.Result, isInDelta bool) {
 	case value.IsArray():
 		target.setKind(arrayNode)
 		for _, element := range value.ForEach {
-			if index := element.Get("index"); element.IsObject() && index.Type == gjson.Number {
-				target.getChild(index.Raw).mergeValue(element, isInDelta)
+			if key := target.findElementKey(element, isInDelta); key != "" {
+				target.getChild(key).mergeValue(element, isInDelta)
 			} else {
 				target.children = append(target.children, &node{kind: literalNode, text: []byte(element.Raw)})
 			}
@@ -77,6 +86,24 @@ func (target *node) mergeValue(value gjson.Result, isInDelta bool) {
 	default:
 		target.setLiteral(value.Raw)
 	}
+}
+
+// findElementKey returns the key of the array element that element extends, or "" if it stands alone.
+func (target *node) findElementKey(element gjson.Result, isInDelta bool) string {
+	if !element.IsObject() {
+		return ""
+	}
+	if isInDelta && target.key == "tool_calls" {
+		if target.toolCalls == nil {
+			target.toolCalls = &openai.ToolCallIndexer{}
+		}
+		index, _ := target.toolCalls.GetIndex(element)
+		return strconv.Itoa(index)
+	}
+	if index := element.Get("index"); index.Type == gjson.Number {
+		return index.Raw
+	}
+	return ""
 }
 
 func (target *node) mergeString(escaped string, isInDelta bool) {
@@ -117,7 +144,7 @@ func (target *node) appendChildren(output []byte) []byte {
 			output = append(output, ',')
 		}
 		if target.kind == objectNode {
-			output = append(append(output, quoteString(child.key)...), ':')
+			output = append(append(output, jsonwrite.Encode(child.key)...), ':')
 		}
 		output = child.appendJSON(output)
 	}

@@ -3,10 +3,10 @@
 package completion
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -41,22 +41,30 @@ func selectDialect(spec *request.Spec) *dialect {
 	return &legacyDialect
 }
 
+var reasoningPrefixes = map[request.EventKind]string{
+	request.ReasoningContentEvent: `"choices":[{"index":0,"delta":{"reasoning_content":`,
+	request.ReasoningEvent:        `"choices":[{"index":0,"delta":{"reasoning":`,
+}
+
+// getPlainPrefix returns what precedes the quoted data of an event that is not a ChunkEvent.
+func (dialect *dialect) getPlainPrefix(kind request.EventKind) string {
+	if kind == request.TextEvent {
+		return dialect.textPrefix
+	}
+	return reasoningPrefixes[kind]
+}
+
 // buildFinishChunk returns choice 0's last chunk, in the form of a ChunkEvent.
 func (dialect *dialect) buildFinishChunk(result *request.Result) []byte {
 	if len(result.FinalChunk) > 0 {
 		return result.FinalChunk
 	}
-	return fmt.Appendf(nil, `{"choices":[{"index":0,%s,"finish_reason":%s}]}`, dialect.emptyDelta, quoteString(result.FinishReason))
+	return fmt.Appendf(nil, `{"choices":[{"index":0,%s,"finish_reason":%s}]}`, dialect.emptyDelta, jsonwrite.Encode(result.FinishReason))
 }
 
 // buildEnvelope returns the fields that open every chunk and result, and a comma.
 func buildEnvelope(id request.ID, object, model string) []byte {
-	return fmt.Appendf(nil, `{"id":"%s","object":"%s","created":%d,"model":%s,`, id, object, id.Time().Unix(), quoteString(model))
-}
-
-func quoteString(text string) []byte {
-	quoted, _ := json.Marshal(text) // Strings always encode.
-	return quoted
+	return fmt.Appendf(nil, `{"id":"%s","object":"%s","created":%d,"model":%s,`, id, object, id.Time().Unix(), jsonwrite.Encode(model))
 }
 
 // EncodeUsage returns the OpenAI usage object.
@@ -100,7 +108,7 @@ func (renderer *Renderer) RenderEvent(encoder *eventstream.Encoder, event reques
 	}
 	encoder.BeginEvent("")
 	encoder.AppendBytes(renderer.envelope)
-	encoder.AppendString(renderer.dialect.textPrefix)
+	encoder.AppendString(renderer.dialect.getPlainPrefix(event.Kind))
 	encoder.AppendQuoted(event.Data)
 	encoder.AppendString(renderer.dialect.textSuffix)
 	encoder.EndEvent()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/request"
 )
 
@@ -13,22 +14,26 @@ import (
 func BuildResult(id request.ID, view request.View) []byte {
 	dialect := selectDialect(view.Spec)
 	result := &node{}
-	var text []byte
-	mergeText := func() {
-		result.mergeValue(gjson.Parse("{"+dialect.textPrefix+string(quoteString(string(text)))+dialect.textSuffix), false)
-		text = text[:0]
+	// run joins consecutive plain events of one kind.
+	var run request.Event
+	mergeRun := func() {
+		result.mergeValue(gjson.Parse("{"+dialect.getPlainPrefix(run.Kind)+string(jsonwrite.Encode(string(run.Data)))+dialect.textSuffix), false)
+		run = request.Event{Data: run.Data[:0]}
 	}
 	for event := range view.Output.Events() {
-		if event.Kind == request.TextEvent {
-			text = append(text, event.Data...)
-			continue
+		if event.Kind != run.Kind && len(run.Data) > 0 {
+			mergeRun()
 		}
-		if len(text) > 0 {
-			mergeText()
+		if event.Kind == request.ChunkEvent {
+			result.mergeValue(gjson.ParseBytes(event.Data), false)
+		} else {
+			run = request.Event{Kind: event.Kind, Data: append(run.Data, event.Data...)}
 		}
-		result.mergeValue(gjson.ParseBytes(event.Data), false)
 	}
-	mergeText()
+	if run.Kind != request.TextEvent {
+		mergeRun()
+	}
+	mergeRun() // Even empty text creates choice 0.
 	result.mergeValue(gjson.ParseBytes(dialect.buildFinishChunk(view.Result)), false)
 
 	choices := result.getMember("choices").children

@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/base/jsonwrite"
 )
 
 // beginEvent starts an event's JSON object. fields starts with a comma.
@@ -32,12 +33,12 @@ func renderObjectEvent(encoder *eventstream.Encoder, eventType, fields string, o
 }
 
 func (item *outputItem) renderItemEvent(encoder *eventstream.Encoder, eventType string, object itemObject) {
-	renderObjectEvent(encoder, eventType, `,"output_index":`+strconv.Itoa(item.index)+`,"item":`, encodeJSON(object))
+	renderObjectEvent(encoder, eventType, `,"output_index":`+strconv.Itoa(item.index)+`,"item":`, jsonwrite.Encode(object))
 }
 
 func (item *outputItem) renderPartEvent(encoder *eventstream.Encoder, eventType string) {
 	if item.kind.partType != "" {
-		renderObjectEvent(encoder, eventType, item.locationFields+`,"part":`, encodeJSON(item.buildPart()))
+		renderObjectEvent(encoder, eventType, item.locationFields+`,"part":`, jsonwrite.Encode(item.buildPart()))
 	}
 }
 
@@ -48,14 +49,15 @@ func (item *outputItem) renderAdded(encoder *eventstream.Encoder) {
 	item.renderPartEvent(encoder, "response.content_part.added")
 }
 
-func (item *outputItem) renderDelta(encoder *eventstream.Encoder, text []byte, logprobs gjson.Result) {
+func (item *outputItem) renderDelta(encoder *eventstream.Encoder, text []byte, logprobs string) {
 	item.text = append(item.text, text...)
 	beginEvent(encoder, item.kind.deltaEvent, item.locationFields)
 	encoder.AppendString(`,"delta":`)
 	encoder.AppendQuoted(text)
-	if logprobs.IsArray() {
-		encoder.AppendString(`,"logprobs":` + logprobs.Raw)
-		for _, logprob := range logprobs.Array() {
+	if logprobs != "" {
+		encoder.AppendString(`,"logprobs":`)
+		encoder.AppendString(logprobs)
+		for _, logprob := range gjson.Parse(logprobs).ForEach {
 			item.logprobs = append(item.logprobs, json.RawMessage(logprob.Raw))
 		}
 	} else if item.kind == textKind {
@@ -65,15 +67,18 @@ func (item *outputItem) renderDelta(encoder *eventstream.Encoder, text []byte, l
 }
 
 func (item *outputItem) renderDone(encoder *eventstream.Encoder) {
+	if item.kind == customCallKind {
+		item.renderDelta(encoder, extractCustomInput(item.arguments), "")
+	}
 	beginEvent(encoder, item.kind.doneEvent, item.locationFields+`,"`+item.kind.doneField+`":`)
 	encoder.AppendQuoted(item.text)
 	switch item.kind {
 	case textKind:
 		encoder.AppendString(`,"logprobs":`)
-		encoder.AppendBytes(encodeJSON(item.logprobs))
+		encoder.AppendBytes(jsonwrite.Encode(item.logprobs))
 	case functionCallKind:
 		encoder.AppendString(`,"name":`)
-		encoder.AppendQuoted([]byte(item.name))
+		encoder.AppendQuoted([]byte(item.getToolName()))
 	}
 	endEvent(encoder)
 	item.renderPartEvent(encoder, "response.content_part.done")

@@ -1,149 +1,126 @@
 package responses
 
 import (
-	"strings"
-
 	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/api/translation"
+	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/openai"
 )
 
 const fileAdvice = "The gateway stores no files; send the data inline."
 
-// assistantTurn collects the consecutive items that form one assistant message of a chat.
-type assistantTurn struct {
-	reasoning     []string
-	content       field
-	functionCalls []field
+// translateInput returns the size of the instructions within the system text.
+func (translator *translator) translateInput(parameters openai.Object) (instructionSize int) {
+	if instructions := parameters.GetMember("instructions"); instructions.IsSet() {
+		translator.AddSystemText(translator.RequireRawString(instructions))
+	}
+	instructionSize = translator.GetSystemTextSize()
+	previousID, input := parameters.GetMember("previous_response_id"), parameters.GetMember("input")
+	if previousID.IsSet() {
+		translator.addPreviousResponse(previousID)
+	}
+	switch {
+	case input.Type == gjson.String:
+		translator.AddUserMessage(translator.translateContent(input))
+	case input.IsArray() && input.Get("0").Exists():
+		translator.VisitElements(input, translator.translateItem)
+	default:
+		isOptional := previousID.IsSet() && (!input.IsSet() || input.IsArray())
+		translator.Check(input, isOptional, "a string or an array with at least one message")
+	}
+	return instructionSize
 }
 
-func (builder *bodyBuilder) translateInput(instructions, input field) {
-	builder.appendItem(`"messages":[`)
-	if instructions.isSet() {
-		builder.appendItem(`{"role":"system","content":`, builder.requireString(instructions), "}")
+func (translator *translator) translateItem(item openai.Field) {
+	translator.CheckObject(item)
+	itemType := item.GetMember("type")
+	if !itemType.IsSet() && !item.Get("role").Exists() && item.Get("id").Exists() {
+		translator.addReferencedItem(item.GetMember("id"))
+		return
 	}
-	emptyLength := len(builder.body)
-	if input.Type == gjson.String {
-		builder.appendItem(`{"role":"user","content":`, input.Raw, "}")
-	} else if input.IsArray() {
-		var turn assistantTurn
-		builder.visitElements(input, func(item field) { builder.translateItem(item, &turn) })
-		builder.flushTurn(&turn)
-	}
-	builder.checkValue(input, len(builder.body) > emptyLength, "a string or an array with at least one message")
-	builder.appendRaw("]")
-}
-
-func (builder *bodyBuilder) translateItem(item field, turn *assistantTurn) {
-	builder.checkObject(item)
-	switch itemType := item.getMember("type"); itemType.String() {
+	switch itemType.String() {
 	case "", "message":
-		builder.translateMessage(item, turn)
+		translator.translateMessage(item)
 	case "reasoning":
-		builder.flushTurn(turn)
+		translator.EndTurn()
 		for _, part := range item.Get("content").ForEach {
-			turn.reasoning = append(turn.reasoning, part.Get("text").Str)
+			if text := part.Get("text"); text.Type == gjson.String {
+				translator.AddReasoning(text.Raw)
+			}
 		}
 	case "function_call":
-		turn.functionCalls = append(turn.functionCalls, item)
-	case "function_call_output":
-		builder.flushTurn(turn)
-		builder.appendItem(`{"role":"tool","tool_call_id":`, builder.requireString(item.getMember("call_id")))
-		builder.translateContent(item.getMember("output"))
-		builder.appendRaw("}")
+		translator.AddToolCall(translator.RequireRawString(item.GetMember("call_id")), translator.readFunctionName(item),
+			translator.RequireRawString(item.GetMember("arguments")))
+	case "custom_tool_call":
+		translator.AddToolCall(translator.RequireRawString(item.GetMember("call_id")), translator.readFunctionName(item),
+			jsonwrite.Quote(`{"`+customInputField+`":`+translator.RequireRawString(item.GetMember("input"))+"}"))
+	case "function_call_output", "custom_tool_call_output":
+		translator.AddToolResult(translator.RequireRawString(item.GetMember("call_id")), translator.translateContent(item.GetMember("output")))
+	case "item_reference":
+		translator.addReferencedItem(item.GetMember("id"))
 	default:
-		builder.rejectUnsupported(itemType, "Expected 'message', 'reasoning', 'function_call' or 'function_call_output'.")
+		translator.RejectUnsupported(itemType, "Expected a message, reasoning, item_reference, or a function or custom tool's call or output.")
 	}
 }
 
-func (builder *bodyBuilder) translateMessage(message field, turn *assistantTurn) {
-	role, content := message.getMember("role"), message.getMember("content")
-	chatRole := role.Str
-	switch chatRole {
+func (translator *translator) translateMessage(message openai.Field) {
+	role, content := message.GetMember("role"), message.GetMember("content")
+	switch role.Str {
 	case "assistant":
-		if turn.content.isSet() {
-			builder.flushTurn(turn)
+		// A tool result must follow the message that holds its call.
+		if !translator.GetTurnContent().IsEmpty() && !translator.HasTurnToolCalls() {
+			translator.EndTurn()
 		}
-		builder.checkContent(content)
-		turn.content = content
-		return
-	case "developer": // Most chat templates have no developer role.
-		chatRole = "system"
-	case "user", "system":
+		translator.appendContent(translator.GetTurnContent(), content)
+	case "system", "developer":
+		translator.VisitContent(content, translator.AddSystemText, func(part openai.Field) {
+			translator.AddSystemText(translator.RequireRawString(part.GetMember("text")))
+		})
+	case "user":
+		translator.AddUserMessage(translator.translateContent(content))
 	default:
-		builder.checkValue(role, false, "'user', 'assistant', 'system' or 'developer'")
+		translator.Check(role, false, "'user', 'assistant', 'system' or 'developer'")
 	}
-	builder.flushTurn(turn)
-	builder.appendItem(`{"role":"`, chatRole, `"`)
-	builder.translateContent(content)
-	builder.appendRaw("}")
 }
 
-// flushTurn writes and resets turn. Reasoning that led to no message or call is dropped.
-func (builder *bodyBuilder) flushTurn(turn *assistantTurn) {
-	defer func() { *turn = assistantTurn{} }()
-	if !turn.content.isSet() && len(turn.functionCalls) == 0 {
-		return
-	}
-	builder.appendItem(`{"role":"assistant"`)
-	if turn.content.isSet() {
-		builder.translateContent(turn.content)
-	}
-	if len(turn.reasoning) > 0 {
-		builder.appendItem(`"reasoning_content":`, string(encodeJSON(strings.Join(turn.reasoning, ""))))
-	}
-	if len(turn.functionCalls) > 0 {
-		builder.appendItem(`"tool_calls":[`)
-		for _, call := range turn.functionCalls {
-			builder.appendItem(`{"id":`, builder.requireString(call.getMember("call_id")),
-				`,"type":"function","function":{"name":`, builder.requireString(call.getMember("name")),
-				`,"arguments":`, builder.requireString(call.getMember("arguments")), "}}")
-		}
-		builder.appendRaw("]")
-	}
-	builder.appendRaw("}")
+func (translator *translator) translateContent(value openai.Field) (content translation.Content) {
+	translator.appendContent(&content, value)
+	return content
 }
 
-func (builder *bodyBuilder) checkContent(content field) bool {
-	return builder.checkValue(content, content.Type == gjson.String || content.IsArray(), "a string or an array of content parts")
+func (translator *translator) appendContent(content *translation.Content, value openai.Field) {
+	translator.VisitContent(value, content.AddText, func(part openai.Field) { translator.appendPart(content, part) })
 }
 
-func (builder *bodyBuilder) translateContent(content field) {
-	if !builder.checkContent(content) || content.Type == gjson.String {
-		builder.appendMember("content", content)
-		return
-	}
-	builder.appendItem(`"content":[`)
-	builder.visitElements(content, builder.translatePart)
-	builder.appendRaw("]")
-}
-
-func (builder *bodyBuilder) translatePart(part field) {
-	builder.checkObject(part)
-	switch partType := part.getMember("type"); partType.Str {
+func (translator *translator) appendPart(content *translation.Content, part openai.Field) {
+	switch partType := part.GetMember("type"); partType.Str {
 	case "input_text", "output_text":
-		builder.appendItem(`{"type":"text","text":`, builder.requireString(part.getMember("text")), "}")
+		content.AddText(translator.RequireRawString(part.GetMember("text")))
 	case "refusal":
-		builder.appendItem(`{"type":"refusal","refusal":`, builder.requireString(part.getMember("refusal")), "}")
+		content.AddPart(`{"type":"refusal","refusal":`, translator.RequireRawString(part.GetMember("refusal")), "}")
 	case "input_audio":
-		builder.appendItem(part.Raw)
+		content.AddPart(part.Raw)
 	case "input_image":
-		builder.rejectFileReferences(part)
-		builder.appendItem(`{"type":"image_url","image_url":{"url":`, builder.requireString(part.getMember("image_url")))
-		builder.copyMembers(part, "detail")
-		builder.appendRaw("}}")
+		members := translator.readInlinePart(part)
+		content.AddPart(`{"type":"image_url","image_url":{"url":`, translator.RequireRawString(members.GetMember("image_url")),
+			translation.FormatMember("detail", members.GetMember("detail")), "}}")
 	case "input_file":
-		builder.rejectFileReferences(part)
-		builder.appendItem(`{"type":"file","file":{"file_data":`, builder.requireString(part.getMember("file_data")))
-		builder.copyMembers(part, "filename")
-		builder.appendRaw("}}")
+		members := translator.readInlinePart(part)
+		content.AddPart(`{"type":"file","file":{"file_data":`, translator.RequireRawString(members.GetMember("file_data")),
+			translation.FormatMember("filename", members.GetMember("filename")), "}}")
 	default:
-		builder.checkValue(partType, false, "'input_text', 'output_text', 'refusal', 'input_image', 'input_audio' or 'input_file'")
+		translator.Check(partType, false, "'input_text', 'output_text', 'refusal', 'input_image', 'input_audio' or 'input_file'")
 	}
 }
 
-func (builder *bodyBuilder) rejectFileReferences(part field) {
+// readInlinePart refuses references to files.
+func (translator *translator) readInlinePart(part openai.Field) openai.Object {
+	members := translator.ReadObject(part)
 	for _, name := range []string{"file_id", "file_url"} {
-		if reference := part.getMember(name); reference.isSet() {
-			builder.rejectUnsupported(reference, fileAdvice)
+		if reference := members.GetMember(name); reference.IsSet() {
+			translator.RejectUnsupported(reference, fileAdvice)
 		}
 	}
+	return members
 }

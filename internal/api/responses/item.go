@@ -1,6 +1,11 @@
 package responses
 
-import "encoding/json"
+import (
+	"cmp"
+	"encoding/json"
+
+	"lengthwise/internal/api/translation"
+)
 
 // itemKind holds the names in which the kinds of output item differ.
 type itemKind struct {
@@ -29,6 +34,10 @@ var (
 		itemType: "function_call", idPrefix: "fc",
 		deltaEvent: "response.function_call_arguments.delta", doneEvent: "response.function_call_arguments.done", doneField: "arguments",
 	}
+	customCallKind = &itemKind{
+		itemType: "custom_tool_call", idPrefix: "ctc",
+		deltaEvent: "response.custom_tool_call_input.delta", doneEvent: "response.custom_tool_call_input.done", doneField: "input",
+	}
 )
 
 // outputItem accumulates one element of a response's output.
@@ -41,7 +50,11 @@ type outputItem struct {
 	locationFields string
 	text           []byte
 	logprobs       []json.RawMessage
-	callID, name   string
+	// call is set for a tool call, and alias if its tool is custom or in a namespace.
+	call  *translation.ToolCall
+	alias toolAlias
+	// arguments collects a custom tool's call, from which text is extracted at the end.
+	arguments []byte
 }
 
 type itemObject struct {
@@ -54,6 +67,8 @@ type itemObject struct {
 	CallID    string       `json:"call_id,omitzero"`
 	Name      *string      `json:"name,omitzero"`
 	Arguments *string      `json:"arguments,omitzero"`
+	Namespace string       `json:"namespace,omitzero"`
+	Input     *string      `json:"input,omitzero"`
 }
 
 type partObject struct {
@@ -66,8 +81,13 @@ type partObject struct {
 
 func (item *outputItem) buildObject() itemObject {
 	object := itemObject{ID: item.id, Type: item.kind.itemType, Status: item.status, Role: item.kind.role}
-	if item.kind == functionCallKind {
-		object.CallID, object.Name, object.Arguments = item.callID, &item.name, new(string(item.text))
+	if item.call != nil {
+		object.CallID, object.Name, object.Namespace = cmp.Or(item.call.ID, item.id), new(item.getToolName()), item.alias.namespace
+		if item.kind == customCallKind {
+			object.Input = new(string(item.text))
+		} else {
+			object.Arguments = new(string(item.text))
+		}
 		return object
 	}
 	object.Content = []partObject{item.buildPart()}
@@ -76,6 +96,8 @@ func (item *outputItem) buildObject() itemObject {
 	}
 	return object
 }
+
+func (item *outputItem) getToolName() string { return cmp.Or(item.alias.name, item.call.Name) }
 
 func (item *outputItem) buildPart() partObject {
 	part := partObject{Type: item.kind.partType, Text: new(string(item.text))}

@@ -1,70 +1,88 @@
 package responses
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/api/translation"
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/request"
 )
 
-// Renderer is the eventstream.Renderer of Responses events. An event's sequence_number equals its SSE ID.
-type Renderer struct {
-	id         request.ID
-	response   responseObject
-	settings   []byte
-	hasStarted bool
-	items      []*outputItem
-	// openItem is the unfinished message or reasoning item. Function calls
-	// stay open until the end, because their chunks may be interleaved.
-	openItem      *outputItem
-	functionCalls map[int64]*outputItem
+// Presentation holds the stored parameters of a response's rendering.
+type Presentation struct {
+	// IsLegacy selects the events of cluster version 1, so that their numbers agree with replicas of that version.
+	IsLegacy bool
+	// InstructionSize is the size of the instructions within the chat request's system text.
+	InstructionSize int
+	// Settings is a one-line JSON object of the parameters that a Response repeats.
+	Settings []byte
 }
 
-// NewRenderer returns a renderer that does not retain spec. settings is Request.Settings.
-func NewRenderer(id request.ID, spec *request.Spec, settings []byte) *Renderer {
+var kindsByChannel = [...]*itemKind{translation.Text: textKind, translation.Reasoning: reasoningKind, translation.Refusal: refusalKind}
+
+// Renderer is the eventstream.Renderer of Responses events. An event's sequence_number equals its SSE ID.
+type Renderer struct {
+	id           request.ID
+	response     responseObject
+	presentation Presentation
+	reader       translation.DeltaReader
+	hasStarted   bool
+	items        []*outputItem
+	// openItem is the unfinished message or reasoning item. Tool calls
+	// stay open until the end, because their chunks may be interleaved.
+	openItem    *outputItem
+	callItems   []*outputItem
+	toolAliases map[string]toolAlias
+}
+
+// NewRenderer returns a renderer that does not retain spec.
+func NewRenderer(id request.ID, spec *request.Spec, presentation Presentation) *Renderer {
 	response := responseObject{ID: id.String(), Object: "response", CreatedAt: id.Time().Unix(), Model: spec.GetModel(), Status: statusInProgress}
 	if spec.GetBackground() {
 		response.Status = statusQueued
 	}
-	return &Renderer{id: id, response: response, settings: settings, functionCalls: map[int64]*outputItem{}}
+	return &Renderer{id: id, response: response, presentation: presentation, reader: translation.DeltaReader{WithholdsNothing: presentation.IsLegacy}}
 }
 
 // GetFirstNumber returns 0.
 func (renderer *Renderer) GetFirstNumber() int { return 0 }
 
-// RenderStart emits response.created.
+// RenderStart emits response.created, and response.queued for a background response.
 func (renderer *Renderer) RenderStart(encoder *eventstream.Encoder) {
 	renderer.renderResponse(encoder, "response.created")
+	if renderer.response.Status == statusQueued && !renderer.presentation.IsLegacy {
+		renderer.renderResponse(encoder, "response.queued")
+	}
 }
 
 // RenderEvent emits the deltas of event, and opens and closes items as their kind changes.
 func (renderer *Renderer) RenderEvent(encoder *eventstream.Encoder, event request.Event) {
 	renderer.markStarted(encoder)
-	if event.Kind == request.TextEvent {
-		renderer.selectItem(encoder, textKind).renderDelta(encoder, event.Data, gjson.Result{})
+	renderer.reader.ReadEvent(event, func(delta translation.Delta) { renderer.renderDelta(encoder, delta) })
+}
+
+func (renderer *Renderer) renderDelta(encoder *eventstream.Encoder, delta translation.Delta) {
+	if delta.Call == nil {
+		renderer.selectItem(encoder, kindsByChannel[delta.Channel]).renderDelta(encoder, delta.Text, delta.Logprobs)
 		return
 	}
-	choice := gjson.GetBytes(event.Data, "choices.0")
-	delta := choice.Get("delta")
-	renderText := func(kind *itemKind, text string, logprobs gjson.Result) {
-		if text != "" || logprobs.Get("0").Exists() {
-			renderer.selectItem(encoder, kind).renderDelta(encoder, []byte(text), logprobs)
-		}
+	if delta.Call.Index == len(renderer.callItems) {
+		renderer.addCallItem(encoder, delta.Call)
 	}
-	renderText(reasoningKind, cmp.Or(delta.Get("reasoning_content").Str, delta.Get("reasoning").Str), gjson.Result{})
-	renderText(textKind, delta.Get("content").Str, choice.Get("logprobs.content"))
-	renderText(refusalKind, delta.Get("refusal").Str, gjson.Result{})
-	for _, toolCall := range delta.Get("tool_calls").Array() {
-		renderer.renderToolCall(encoder, toolCall)
+	if item := renderer.callItems[delta.Call.Index]; item.kind == customCallKind {
+		item.arguments = append(item.arguments, delta.Text...)
+	} else if len(delta.Text) > 0 {
+		item.renderDelta(encoder, delta.Text, "")
 	}
 }
 
 // RenderEnd closes the open items and emits response.completed, response.incomplete or response.failed.
 func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.View) {
+	renderer.reader.Flush(func(delta translation.Delta) { renderer.renderDelta(encoder, delta) })
 	if len(renderer.items) == 0 && view.Result.Failure == nil {
 		renderer.markStarted(encoder)
 		renderer.selectItem(encoder, textKind)
@@ -95,7 +113,7 @@ func (renderer *Renderer) markStarted(encoder *eventstream.Encoder) {
 
 func (renderer *Renderer) addItem(kind *itemKind) *outputItem {
 	item := &outputItem{kind: kind, index: len(renderer.items), status: statusInProgress, logprobs: []json.RawMessage{}}
-	item.id = fmt.Sprintf("%s_%x_%d", kind.idPrefix, renderer.id[:], item.index)
+	item.id = formatItemID(kind.idPrefix, renderer.id, item.index)
 	item.locationFields = fmt.Sprintf(`,"item_id":"%s","output_index":%d`, item.id, item.index)
 	if kind.partType != "" {
 		item.locationFields += `,"content_index":0`
@@ -120,21 +138,19 @@ func (renderer *Renderer) closeOpenItem(encoder *eventstream.Encoder) {
 	}
 }
 
-func (renderer *Renderer) renderToolCall(encoder *eventstream.Encoder, toolCall gjson.Result) {
-	index, name := toolCall.Get("index").Int(), toolCall.Get("function.name").Str
-	item := renderer.functionCalls[index]
-	if item == nil {
-		renderer.closeOpenItem(encoder)
-		item = renderer.addItem(functionCallKind)
-		item.callID, item.name = cmp.Or(toolCall.Get("id").Str, item.id), name
-		renderer.functionCalls[index] = item
-		item.renderAdded(encoder)
-	} else if name != item.name {
-		item.name += name
+func (renderer *Renderer) addCallItem(encoder *eventstream.Encoder, call *translation.ToolCall) {
+	if renderer.toolAliases == nil {
+		renderer.toolAliases = readToolAliases(gjson.GetBytes(renderer.presentation.Settings, "tools"))
 	}
-	if arguments := toolCall.Get("function.arguments").Str; arguments != "" {
-		item.renderDelta(encoder, []byte(arguments), gjson.Result{})
+	kind, alias := functionCallKind, renderer.toolAliases[call.Name]
+	if alias.isCustom {
+		kind = customCallKind
 	}
+	renderer.closeOpenItem(encoder)
+	item := renderer.addItem(kind)
+	item.call, item.alias = call, alias
+	renderer.callItems = append(renderer.callItems, item)
+	item.renderAdded(encoder)
 }
 
 func (renderer *Renderer) encodeResponse() []byte {
@@ -143,9 +159,9 @@ func (renderer *Renderer) encodeResponse() []byte {
 	for index, item := range renderer.items {
 		response.Output[index] = item.buildObject()
 	}
-	encoded := encodeJSON(response)
+	encoded := jsonwrite.Encode(response)
 	encoded[len(encoded)-1] = ','
-	return append(encoded, renderer.settings[1:]...)
+	return append(encoded, renderer.presentation.Settings[1:]...)
 }
 
 func (renderer *Renderer) renderResponse(encoder *eventstream.Encoder, eventType string) {

@@ -52,14 +52,57 @@ var rendererTestCases = []struct {
 		map[string]string{"output.#.call_id": `["a","b"]`, "output.#.name": `["f","g"]`, "output.#.arguments": `["{}",""]`},
 	},
 	{
+		"two calls at index 0",
+		[]string{
+			`"delta":{"tool_calls":[{"index":0,"id":"a","function":{"name":"get_weather","arguments":"{}"}}]}`,
+			`"delta":{"tool_calls":[{"index":0,"id":"b","function":{"name":"get_time","arguments":"[]"}}]}`,
+		},
+		&request.Result{FinishReason: "tool_calls"},
+		"created in_progress " + strings.Repeat("output_item.added function_call_arguments.delta ", 2) +
+			strings.Repeat("function_call_arguments.done output_item.done ", 2) + "completed",
+		map[string]string{"output.#.call_id": `["a","b"]`, "output.#.name": `["get_weather","get_time"]`, "output.#.arguments": `["{}","[]"]`},
+	},
+	{
+		"whitespace around a call",
+		[]string{
+			`"delta":{"reasoning":"r"}`, `"delta":{"content":"\n\n"}`,
+			`"delta":{"tool_calls":[{"index":0,"id":"a","function":{"name":"f","arguments":"{}"}}]}`, `"delta":{"content":"\n"}`,
+		},
+		&request.Result{FinishReason: "tool_calls"},
+		"created in_progress " + openingEvents + "reasoning_text.delta reasoning_text.done" + closingEvents +
+			"output_item.added function_call_arguments.delta function_call_arguments.done output_item.done completed",
+		map[string]string{"output.#.type": `["reasoning","function_call"]`},
+	},
+	{
+		"leading whitespace, ended by repetition", []string{`"delta":{"content":"\n"}`, `"delta":{"content":"a"}`}, &request.Result{FinishReason: "repetition"},
+		"created in_progress " + openingEvents + "output_text.delta output_text.delta output_text.done" + closingEvents + "incomplete",
+		map[string]string{"output.0.content.0.text": `"\na"`, "incomplete_details.reason": `"max_output_tokens"`},
+	},
+	{
+		"custom tool and split name in a namespace",
+		[]string{
+			`"delta":{"tool_calls":[{"index":0,"id":"a","function":{"name":"patch","arguments":"{\"input\":"}}]}`,
+			`"delta":{"tool_calls":[{"index":0,"function":{"arguments":"\"x\\ny\"}"}},{"index":1,"id":"b","function":{"name":"n_"}}]}`,
+			`"delta":{"tool_calls":[{"index":1,"function":{"name":"_f","arguments":"{}"}}]}`,
+		},
+		&request.Result{FinishReason: "tool_calls"},
+		"created in_progress output_item.added output_item.added function_call_arguments.delta custom_tool_call_input.delta " +
+			"custom_tool_call_input.done output_item.done function_call_arguments.done output_item.done completed",
+		map[string]string{"output.0.[type,name,input]": `["custom_tool_call","patch","x\ny"]`, "output.1.[namespace,name]": `["n","f"]`},
+	},
+	{
+		"rejection by the server", nil, &request.Result{Failure: &request.Failure{HttpStatus: 400, Type: "BadRequestError"}},
+		"created failed", map[string]string{"error.code": `"invalid_prompt"`, "error.type": `"BadRequestError"`},
+	},
+	{
 		"failure after output", []string{`"delta":{"refusal":"No"}`}, &request.Result{Failure: &request.Failure{Code: "server_lost", Message: "Lost."}},
 		"created in_progress " + openingEvents + "refusal.delta failed",
-		map[string]string{"status": `"failed"`, "error": `{"code":"server_lost","message":"Lost."}`, "output.0.content": `[{"type":"refusal","refusal":"No"}]`},
+		map[string]string{"status": `"failed"`, "error": `{"code":"server_error","type":"server_lost","message":"Lost."}`, "output.0.content": `[{"type":"refusal","refusal":"No"}]`},
 	},
 }
 
 func TestRendererEmitsEventSequence(t *testing.T) {
-	settings := []byte(`{"tools":[]}`)
+	settings := Presentation{Settings: []byte(`{"tools":[{"type":"custom","name":"patch"},{"type":"namespace","name":"n","tools":[{"type":"function","name":"f"}]}]}`)}
 	for _, testCase := range rendererTestCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			view := request.View{Summary: &request.Summary{Status: request.Status_COMPLETED, Result: testCase.result}}

@@ -6,23 +6,24 @@ package responses
 import (
 	"encoding/json"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/api/translation"
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/openai"
-	"lengthwise/internal/request"
 )
 
 const (
-	historyAdvice = "The gateway drops prompts when a request ends; send the whole conversation in 'input'."
+	historyAdvice = "Use 'previous_response_id', or send the whole conversation in 'input'."
 	limitAdvice   = "Use 'max_output_tokens'."
-	toolAdvice    = "Only tools of type 'function' are supported."
 )
 
 // unsupportedParameters maps each refused parameter to the advice in its error.
 var unsupportedParameters = map[string]string{
-	"previous_response_id":  historyAdvice,
 	"conversation":          historyAdvice,
 	"context_management":    historyAdvice,
 	"prompt":                "Prompt templates are not supported; use 'instructions' and 'input'.",
@@ -38,183 +39,157 @@ var unsupportedParameters = map[string]string{
 }
 
 // echoedParameters lists the parameters that a Response object repeats, with their
-// defaults. Instructions are part of the prompt, which is not retained.
+// defaults. Instructions are part of the prompt, which only previous_response_id reads.
 var echoedParameters = []struct{ name, defaultValue string }{
 	{"background", "false"}, {"max_output_tokens", "null"}, {"metadata", "{}"}, {"parallel_tool_calls", "true"},
 	{"reasoning", "null"}, {"temperature", "null"}, {"text", `{"format":{"type":"text"}}`},
-	{"tool_choice", `"auto"`}, {"tools", "[]"}, {"top_p", "null"},
+	{"tool_choice", `"auto"`}, {"tools", "[]"}, {"top_p", "null"}, {"previous_response_id", "null"}, {"store", "true"},
 }
 
 // Request is a validated Responses request.
 type Request struct {
 	// Body is the client's JSON without a byte order mark and surrounding whitespace.
-	Body       []byte
-	Chat       *openai.Request
-	Background bool
-	// Settings is the argument of NewRenderer: a one-line JSON object of the parameters that a Response repeats.
-	Settings []byte
+	Body []byte
+	// Missing lists the responses to add to Options.Histories. Unless it is empty, no other field is set.
+	Missing      []Reference
+	Chat         *openai.Request
+	Presentation Presentation
+	Background   bool
+	// HasToolAliases reports custom or namespace tools, which a legacy Presentation cannot render.
+	HasToolAliases bool
+}
+
+// Options supplies what a request refers to.
+type Options struct {
+	Histories map[Reference]History
+	// MaxBytes bounds the messages once references are expanded.
+	MaxBytes int
 }
 
 type translator struct {
-	bodyBuilder
-	parameters    map[string]field
-	needsLogprobs bool
+	translation.Builder
+	options        Options
+	missing        map[Reference]struct{}
+	needsLogprobs  bool
+	hasToolAliases bool
 }
 
 // ParseRequest translates the body of POST /v1/responses. Parameters that it does
 // not know pass to the chat request unchanged. Its errors are of type *openai.Error.
-func ParseRequest(body []byte) (*Request, error) {
+func ParseRequest(body []byte, options Options) (*Request, error) {
 	body, err := openai.ValidateJSON(body)
 	if err != nil {
 		return nil, err
 	}
-	translator := translator{bodyBuilder: bodyBuilder{body: make([]byte, 0, len(body)+256)}, parameters: map[string]field{}}
-	if translator.translateBody(gjson.ParseBytes(body)); translator.err != nil {
-		return nil, translator.err
-	}
-	chat, err := openai.ParseRequest(request.Endpoint_CHAT, translator.body)
-	if chatError, ok := errors.AsType[*openai.Error](err); ok && chatError.Param == "max_tokens" {
-		chatError.Param = "max_output_tokens"
-		chatError.Message = strings.Replace(chatError.Message, "max_tokens", chatError.Param, 1)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &Request{Body: body, Chat: chat, Background: translator.parameters["background"].Bool(), Settings: translator.encodeSettings()}, nil
-}
-
-func (translator *translator) translateBody(object gjson.Result) {
-	translator.appendRaw("{")
-	for name, member := range object.ForEach {
-		value := field{Result: member, name: name.Str}
-		_, isDuplicate := translator.parameters[name.Str]
-		translator.checkValue(value, !isDuplicate, "one occurrence of the parameter")
-		translator.checkValue(value, len(translator.parameters) < openai.MaxFieldCount, "fewer parameters before it")
-		if translator.err != nil {
-			return
-		}
-		translator.parameters[name.Str] = value
-		if value.isSet() && translator.translateParameter(value) {
-			translator.appendItem(name.Raw, ":", value.Raw)
+	translator := translator{options: options}
+	parameters := translator.ReadObject(openai.ParseBody(body))
+	for _, value := range parameters.Members {
+		if value.IsSet() {
+			translator.translateParameter(value)
 		}
 	}
 	if translator.needsLogprobs {
-		translator.appendItem(`"logprobs":true`)
-		translator.appendMember("top_logprobs", translator.parameters["top_logprobs"])
+		translator.AddParameter("logprobs", "true")
+		translator.CopyParameter("top_logprobs", parameters.GetMember("top_logprobs"))
 	}
-	input := field{Result: translator.parameters["input"].Result, name: "input"}
-	translator.translateInput(translator.parameters["instructions"], input)
-	translator.appendRaw("}")
+	instructionSize := translator.translateInput(parameters)
+	if len(options.Histories) > 0 {
+		translator.checkExpandedSize(parameters.GetMember("input"))
+	}
+	if len(translator.missing) > 0 && translator.GetError() == nil {
+		return &Request{Missing: slices.Collect(maps.Keys(translator.missing))}, nil
+	}
+	chat, err := translator.Build()
+	if err != nil {
+		return nil, renameChatParameter(err)
+	}
+	chat.Transient = parameters.GetMember("store").Type == gjson.False
+	return &Request{
+		Body: body, Chat: chat, Background: parameters.GetMember("background").Bool(), HasToolAliases: translator.hasToolAliases,
+		Presentation: Presentation{InstructionSize: instructionSize, Settings: encodeSettings(parameters)},
+	}, nil
 }
 
-// translateParameter reports whether the parameter is the same in a chat request.
-func (translator *translator) translateParameter(value field) (isUnchanged bool) {
-	switch value.name {
-	case "input", "instructions", "stream_options":
+// renameChatParameter makes an error about the translated request name the client's parameter.
+func renameChatParameter(err error) error {
+	if chatError, ok := errors.AsType[*openai.Error](err); ok && chatError.Code != "unsupported_parameter" {
+		if name := map[string]string{"max_tokens": "max_output_tokens", "messages": "input"}[chatError.Param]; name != "" {
+			chatError.Message, chatError.Param = strings.Replace(chatError.Message, chatError.Param, name, 1), name
+		}
+	}
+	return err
+}
+
+func (translator *translator) translateParameter(value openai.Field) {
+	switch value.Name {
+	case "input", "instructions", "previous_response_id", "stream_options":
 	case "background", "store":
-		translator.checkValue(value, value.IsBool(), "a boolean")
+		translator.GetBool(value)
 	case "metadata":
-		translator.checkObject(value)
+		translator.CheckObject(value)
 	case "max_output_tokens":
-		translator.appendMember("max_tokens", value)
+		translator.CopyParameter("max_tokens", value)
 	case "top_logprobs":
-		translator.checkValue(value, value.Type == gjson.Number, "an integer")
+		translator.Check(value, value.Type == gjson.Number, "an integer")
 		translator.needsLogprobs = translator.needsLogprobs || value.Num != 0
 	case "include":
-		translator.visitElements(value, translator.translateInclude)
+		translator.VisitElements(value, translator.translateInclude)
 	case "reasoning":
-		translator.checkObject(value)
-		translator.appendMember("reasoning_effort", value.getMember("effort"))
+		translator.CheckObject(value)
+		translator.CopyParameter("reasoning_effort", value.GetMember("effort"))
 	case "text":
-		translator.checkObject(value)
-		translator.appendMember("verbosity", value.getMember("verbosity"))
-		translator.translateFormat(value.getMember("format"))
+		translator.CheckObject(value)
+		translator.CopyParameter("verbosity", value.GetMember("verbosity"))
+		translator.translateFormat(value.GetMember("format"))
 	case "tools":
 		translator.translateTools(value)
 	case "tool_choice":
 		translator.translateToolChoice(value)
 	case "truncation":
 		if value.Str != "disabled" {
-			translator.rejectUnsupported(value, "The gateway never shortens the input; use 'disabled'.")
+			translator.RejectUnsupported(value, "The gateway never shortens the input; use 'disabled'.")
 		}
 	default:
-		advice, isUnsupported := unsupportedParameters[value.name]
-		if !isUnsupported {
-			return true
+		if advice, isUnsupported := unsupportedParameters[value.Name]; isUnsupported {
+			translator.RejectUnsupported(value, advice)
 		}
-		translator.rejectUnsupported(value, advice)
+		translator.CopyParameter(value.Name, value)
 	}
-	return false
 }
 
-func (translator *translator) translateInclude(element field) {
+func (translator *translator) translateInclude(element openai.Field) {
 	switch element.Str {
 	case "message.output_text.logprobs":
 		translator.needsLogprobs = true
 	case "reasoning.encrypted_content": // Reasoning items hold plain text, which a client can send back in the same way.
 	default:
-		translator.rejectUnsupported(element, "Expected 'message.output_text.logprobs' or 'reasoning.encrypted_content'.")
+		translator.RejectUnsupported(element, "Expected 'message.output_text.logprobs' or 'reasoning.encrypted_content'.")
 	}
 }
 
-func (builder *bodyBuilder) translateFormat(format field) {
-	if !format.isSet() || !builder.checkObject(format) {
+func (translator *translator) translateFormat(format openai.Field) {
+	if !format.IsSet() || !translator.CheckObject(format) {
 		return
 	}
-	switch formatType := format.getMember("type"); formatType.Str {
+	switch formatType := format.GetMember("type"); formatType.Str {
 	case "text":
 	case "json_object":
-		builder.appendItem(`"response_format":{"type":"json_object"}`)
+		translator.AddParameter("response_format", `{"type":"json_object"}`)
 	case "json_schema":
-		builder.checkObject(format.getMember("schema"))
-		builder.appendItem(`"response_format":{"type":"json_schema","json_schema":{`)
-		builder.copyMembers(format, "name", "description", "schema", "strict")
-		builder.appendRaw("}}")
+		translator.AddSchemaFormat(format)
 	default:
-		builder.checkValue(formatType, false, "'text', 'json_object' or 'json_schema'")
+		translator.Check(formatType, false, "'text', 'json_object' or 'json_schema'")
 	}
 }
 
-func (builder *bodyBuilder) translateTools(tools field) {
-	if tools.IsArray() && !tools.Get("0").Exists() { // Some engines refuse an empty array.
-		return
-	}
-	builder.appendItem(`"tools":[`)
-	builder.visitElements(tools, func(tool field) {
-		builder.appendItem()
-		builder.translateFunction(tool)
-	})
-	builder.appendRaw("]")
-}
-
-func (builder *bodyBuilder) translateToolChoice(choice field) {
-	if choice.Type != gjson.String {
-		builder.appendItem(`"tool_choice":`)
-		builder.translateFunction(choice)
-	} else if choice.Str != "auto" { // It is the default, and some engines refuse it without tools.
-		builder.appendMember("tool_choice", choice)
-	}
-}
-
-func (builder *bodyBuilder) translateFunction(function field) {
-	builder.checkObject(function)
-	if functionType := function.getMember("type"); functionType.Str != "function" {
-		builder.requireString(functionType)
-		builder.rejectUnsupported(functionType, toolAdvice)
-	}
-	builder.appendRaw(`{"type":"function","function":{"name":`, builder.requireString(function.getMember("name")))
-	builder.copyMembers(function, "description", "parameters", "strict")
-	builder.appendRaw("}}")
-}
-
-func (translator *translator) encodeSettings() []byte {
+func encodeSettings(parameters openai.Object) []byte {
 	settings := make(map[string]json.RawMessage, len(echoedParameters))
 	for _, parameter := range echoedParameters {
 		text := parameter.defaultValue
-		if value := translator.parameters[parameter.name]; value.isSet() {
+		if value := parameters.GetMember(parameter.name); value.IsSet() {
 			text = value.Raw
 		}
 		settings[parameter.name] = json.RawMessage(text)
 	}
-	return encodeJSON(settings)
+	return jsonwrite.Encode(settings)
 }

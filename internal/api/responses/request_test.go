@@ -29,6 +29,20 @@ var translationTestCases = []struct{ fields, path, expected string }{
 	},
 	{`"input":"a","tools":[{"type":"function","name":"f","parameters":{},"strict":true}]`, "tools", `[{"type":"function","function":{"name":"f","parameters":{},"strict":true}}]`},
 	{`"input":"a","tools":[],"tool_choice":"auto","store":false,"previous_response_id":null,"truncation":"disabled"`, "@keys", `["model","messages"]`},
+	{
+		`"instructions":"i","input":[{"role":"developer","content":[{"type":"input_text","text":"d"}]},{"role":"user","content":"u"},{"role":"system","content":"s"}]`,
+		"messages", `[{"role":"system","content":"i\n\nd\n\ns"},{"role":"user","content":"u"}]`,
+	},
+	{
+		`"input":"a","tools":[{"type":"namespace","name":"n","description":"N","tools":[{"type":"function","name":"f","description":"F"},
+		{"type":"custom","name":"c","format":{"type":"grammar","syntax":"regex","definition":"x+"}}]}]`,
+		"tools.#.function", `[{"name":"n__f","description":"N\n\nF"},{"name":"n__c","description":"The input must match this regex grammar:\nx+"` + customParameters + `}]`,
+	},
+	{
+		`"input":[{"type":"custom_tool_call","call_id":"1","namespace":"n","name":"c","input":"a\"b"},{"type":"custom_tool_call_output","call_id":"1","output":"ok"}]`,
+		"[messages.0.tool_calls.0.function,messages.1.content]", `[{"name":"n__c","arguments":"{\"input\":\"a\\\"b\"}"},"ok"]`,
+	},
+	{`"input":"a","tool_choice":{"type":"custom","name":"c"},"max_output_tokens":-1`, "[tool_choice.function.name,max_tokens]", `["c",-1]`},
 	{`"input":"a","tool_choice":{"type":"function","name":"f"}`, "tool_choice", `{"type":"function","function":{"name":"f"}}`},
 	{`"input":"a","text":{"format":{"type":"json_schema","name":"s","schema":{}}}`, "response_format", `{"type":"json_schema","json_schema":{"name":"s","schema":{}}}`},
 	{`"input":"a","max_output_tokens":9,"reasoning":{"effort":"low"},"top_k":{"x": 1}`, "[max_tokens,reasoning_effort,top_k]", `[9,"low",{"x": 1}]`},
@@ -39,7 +53,7 @@ func wrapFields(fields string) []byte { return []byte(`{"model":"sim",` + fields
 
 func TestParseRequestTranslatesToChat(t *testing.T) {
 	for _, testCase := range translationTestCases {
-		parsed, err := ParseRequest(wrapFields(testCase.fields))
+		parsed, err := ParseRequest(wrapFields(testCase.fields), Options{})
 		if err != nil {
 			t.Errorf("%s: %v", testCase.fields, err)
 		} else if actual := gjson.GetBytes(parsed.Chat.Body, testCase.path).Raw; actual != testCase.expected {
@@ -54,9 +68,12 @@ func TestParseRequestNamesInvalidParameter(t *testing.T) {
 		`"input":[]`:              "input",
 		`"input":[7]`:             "input[0]",
 		`"input":"a","input":"b"`: "input",
-		`"input":[{"role":"robot","content":"a"}]`:                                   "input[0].role",
-		`"input":[{"role":"assistant"}]`:                                             "input[0].content",
-		`"input":[{"type":"item_reference","id":"a"}]`:                               "input[0].type",
+		`"input":[{"role":"robot","content":"a"}]`:     "input[0].role",
+		`"input":[{"role":"assistant"}]`:               "input[0].content",
+		`"input":[{"type":"item_reference","id":"a"}]`: "input[0].id",
+		`"input":[{"type":"web_search_call"}]`:         "input[0].type",
+		`"input":[{"role":"user","content":[]}]`:       "input",
+		`"input":"a","tools":[{"type":"function","name":"a__b"},{"type":"namespace","name":"a","tools":[{"type":"function","name":"b"}]}]`: "tools[1].tools[0].name",
 		`"input":[{"type":"function_call","name":"f"}]`:                              "input[0].call_id",
 		`"input":[{"role":"user","content":[{"type":"input_image","file_id":"f"}]}]`: "input[0].content[0].file_id",
 		`"input":"a","previous_response_id":"r"`:                                     "previous_response_id",
@@ -68,7 +85,7 @@ func TestParseRequestNamesInvalidParameter(t *testing.T) {
 		`"input":"a","include":["file_search_call.results"]`:                         "include[0]",
 		`"input":"a","temperature":9`:                                                "temperature",
 	} {
-		_, err := ParseRequest(wrapFields(fields))
+		_, err := ParseRequest(wrapFields(fields), Options{})
 		apiError, ok := errors.AsType[*openai.Error](err)
 		if !ok || apiError.Status != 400 || apiError.Param != expectedParam || !strings.Contains(apiError.Message, expectedParam) {
 			t.Errorf("%s: expected status 400 naming %s, actual %#v", fields, expectedParam, err)
@@ -81,12 +98,15 @@ func FuzzParseRequest(f *testing.F) {
 		f.Add(wrapFields(testCase.fields))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		parsed, err := ParseRequest(body)
+		parsed, err := ParseRequest(body, Options{})
 		if _, validationError := openai.ValidateJSON(body); validationError == nil && err != nil && strings.HasPrefix(err.Error(), "The request body is not valid") {
 			t.Errorf("translation of %s produced invalid JSON: %v", body, err)
 		}
-		if err == nil && (!json.Valid(parsed.Settings) || strings.ContainsAny(string(parsed.Settings), "\r\n")) {
-			t.Errorf("expected one line of JSON settings, actual %q", parsed.Settings)
+		if err != nil || len(parsed.Missing) > 0 {
+			return
+		}
+		if settings := parsed.Presentation.Settings; !json.Valid(settings) || strings.ContainsAny(string(settings), "\r\n") {
+			t.Errorf("expected one line of JSON settings, actual %q", settings)
 		}
 	})
 }

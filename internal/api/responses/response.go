@@ -2,12 +2,14 @@ package responses
 
 import (
 	"cmp"
-	"encoding/json"
 	"math"
+	"net/http"
 
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/api/translation"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
@@ -20,8 +22,8 @@ const (
 	statusCancelled  = "cancelled"
 )
 
-// incompleteReasons maps the finish reasons of an incomplete response to its incomplete_details.reason.
-var incompleteReasons = map[string]string{"length": "max_output_tokens", "content_filter": "content_filter"}
+// incompleteReasons maps the endings of an incomplete response to its incomplete_details.reason.
+var incompleteReasons = map[translation.Ending]string{translation.Truncated: "max_output_tokens", translation.Filtered: "content_filter"}
 
 type responseObject struct {
 	ID                string             `json:"id"`
@@ -37,8 +39,10 @@ type responseObject struct {
 	Usage             *usageObject       `json:"usage"`
 }
 
+// responseError has the gateway's or the server's own code in Type, because the SDKs allow only a closed set in Code.
 type responseError struct {
 	Code    string `json:"code"`
+	Type    string `json:"type"`
 	Message string `json:"message"`
 }
 
@@ -60,8 +64,8 @@ type usageObject struct {
 }
 
 // BuildResponse returns the Response object of a view in any status.
-func BuildResponse(id request.ID, view request.View, settings []byte) []byte {
-	renderer := NewRenderer(id, view.Spec, settings)
+func BuildResponse(id request.ID, view request.View, presentation Presentation) []byte {
+	renderer := NewRenderer(id, view.Spec, presentation)
 	eventstream.NewCursor(renderer, math.MaxInt).Advance(nil, view)
 	if view.Status == request.Status_QUEUED {
 		renderer.response.Status = statusQueued
@@ -73,13 +77,12 @@ func BuildResponse(id request.ID, view request.View, settings []byte) []byte {
 
 func (response *responseObject) applyResult(summary *request.Summary) {
 	result := summary.Result
-	switch reason := incompleteReasons[result.FinishReason]; {
+	switch reason := incompleteReasons[translation.ClassifyEnding(result.FinishReason)]; {
 	case result.Failure != nil:
-		response.Status = statusFailed
-		if result.Failure.Code == statusCancelled {
+		response.Status, response.Error = statusFailed, convertFailure(result.Failure)
+		if result.Failure.Code == openai.CodeCancelled {
 			response.Status = statusCancelled
 		}
-		response.Error = &responseError{Code: cmp.Or(result.Failure.Code, result.Failure.Type), Message: result.Failure.Message}
 	case reason != "":
 		response.Status, response.IncompleteDetails = statusIncomplete, &incompleteDetails{Reason: reason}
 	default:
@@ -90,6 +93,16 @@ func (response *responseObject) applyResult(summary *request.Summary) {
 	}
 }
 
+func convertFailure(failure *request.Failure) *responseError {
+	code := "server_error"
+	if failure.HttpStatus == http.StatusTooManyRequests {
+		code = "rate_limit_exceeded"
+	} else if openai.IsRejection(failure) {
+		code = "invalid_prompt"
+	}
+	return &responseError{Code: code, Type: cmp.Or(failure.Code, failure.Type), Message: failure.Message}
+}
+
 func convertUsage(stored *request.Usage) *usageObject {
 	usage := &usageObject{InputTokens: int64(stored.PromptTokenCount), OutputTokens: int64(stored.CompletionTokenCount)}
 	usage.TotalTokens = usage.InputTokens + usage.OutputTokens
@@ -97,10 +110,4 @@ func convertUsage(stored *request.Usage) *usageObject {
 	usage.InputDetails.CacheWriteTokens = gjson.GetBytes(stored.Details, "prompt_tokens_details.cache_write_tokens").Int()
 	usage.OutputDetails.ReasoningTokens = gjson.GetBytes(stored.Details, "completion_tokens_details.reasoning_tokens").Int()
 	return usage
-}
-
-// encodeJSON is for this package's types, which hold only strings, integers and validated JSON.
-func encodeJSON(value any) []byte {
-	encoded, _ := json.Marshal(value)
-	return encoded
 }

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/testing/testutil"
+)
+
+const (
+	messagesPath = "/v1/messages"
+	messagesBody = `{"model":"sim","max_tokens":9,"messages":[{"role":"user","content":"Hi"}]}`
+	firstTry     = "X-Stainless-Retry-Count: 0"
+	secondTry    = "X-Stainless-Retry-Count: 1"
+)
+
+func TestMessagesUseAnthropicKeyAndErrorFormat(t *testing.T) {
+	runWithFixture(t, Options{APIKeys: map[string]string{"k": "search"}}, func(f *fixture) {
+		f.backend.onSubmit = completeImmediately
+		response := f.sendPost(messagesPath+"?beta=true", messagesBody, "X-Api-Key: k", "Authorization: Bearer stale")
+		assertFields(f, response.readBody(http.StatusOK), map[string]string{"id": `"` + response.header.Get("Request-Id") + `"`, "content.0.text": `"Hello world"`})
+		assertFields(f, f.sendPost(messagesPath, messagesBody).readBody(401), map[string]string{"type": `"error"`, "error.type": `"authentication_error"`})
+		f.backend.err = &request.RefusedError{Reason: "full"}
+		assertFields(f, f.sendPost(messagesPath, messagesBody, "X-Api-Key: k").readBody(429), map[string]string{"error.type": `"rate_limit_error"`})
+	})
+}
+
+func TestUnsupportedEndpointSaysSo(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		for _, path := range []string{"/v1/embeddings", "/v1/audio/speech", "/v1/messages/count_tokens", "/v1/responses/compact"} {
+			f.sendPost(path, "{}").assertError(http.StatusNotFound, "unsupported_endpoint")
+		}
+		for _, path := range []string{"/v1/v1/messages", "/v1/Messages", "/messages"} {
+			f.sendPost(path, "{}").assertError(http.StatusNotFound, "unknown_url")
+		}
+	})
+}
+
+func TestSchedulingParametersReachSpec(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		body := strings.Replace(streamingChatBody, "{", `{"max_tokens":-1,"service_tier":"flex","store":false,`, 1)
+		testutil.ExpectEqual(f, "status", http.StatusOK, f.sendPost(chatPath, body).status)
+		spec := f.backend.getLatest().spec
+		testutil.ExpectEqual(f, "body", body, string(spec.Body))
+		testutil.ExpectEqual(f, "no limit, LowPriority and Transient", true, spec.MaxTokenCount == 0 && spec.LowPriority && spec.Transient)
+	})
+}
+
+func TestUpgradeKeepsVersion1Formats(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.backend.isUpgrading = true
+		const body = `{"model":"sim","input":"Hi","background":true,"stream":true,"service_tier":"flex"}`
+		f.backend.onSubmit = completeImmediately
+		getSecondEvent := func(stream string) string { return gjson.Get(getEventData(splitEvents(stream)[1]), "type").Str }
+		legacy := f.sendPost(responsesPath, body, firstTry).readBody(http.StatusOK)
+		spec := f.backend.getLatest().spec
+		testutil.ExpectEqual(f, "fields of version 2", false, spec.KeepsBody || spec.Retriable || spec.LowPriority)
+		testutil.ExpectEqual(f, "second event at version 1", "response.in_progress", getSecondEvent(legacy))
+		f.sendPost(messagesPath, messagesBody).assertError(http.StatusServiceUnavailable, "upgrade_in_progress")
+		f.sendPost(responsesPath, `{"model":"sim","input":"Hi","tools":[{"type":"custom","name":"c"}]}`).assertError(503, "upgrade_in_progress")
+		f.backend.isUpgrading = false
+		testutil.ExpectEqual(f, "replay", legacy, f.sendGet(f.getRequestPath()+"/stream").readBody(http.StatusOK))
+		testutil.ExpectEqual(f, "second event at version 2", "response.queued", getSecondEvent(f.sendPost(responsesPath, body).readBody(http.StatusOK)))
+	})
+}
+
+func TestCORSAdmitsListedOrigins(t *testing.T) {
+	const listed, unlisted, preflight = "Origin: https://app.test", "Origin: https://other.test", "Access-Control-Request-Method: POST"
+	const allowOrigin = "Access-Control-Allow-Origin"
+	runWithFixture(t, Options{AllowedOrigins: []string{"https://app.test"}}, func(f *fixture) {
+		response := f.sendRequest(http.MethodOptions, chatPath, "", listed, preflight, "Access-Control-Request-Headers: authorization")
+		response.readBody(http.StatusNoContent)
+		testutil.ExpectEqual(f, "allowed headers", "authorization", response.header.Get("Access-Control-Allow-Headers"))
+		testutil.ExpectEqual(f, "stream", "https://app.test", f.sendPost(chatPath, streamingChatBody, listed).header.Get(allowOrigin))
+		testutil.ExpectEqual(f, "error", "https://app.test", f.sendPost(chatPath, "", listed).header.Get(allowOrigin))
+		f.sendRequest(http.MethodOptions, chatPath, "", unlisted, preflight).assertError(http.StatusForbidden, "origin_not_allowed")
+		f.sendPost(chatPath, chatBody, unlisted).assertError(http.StatusForbidden, "browser_request_refused")
+	})
+	runWithFixture(t, Options{AllowedOrigins: []string{AnyOrigin}}, func(f *fixture) {
+		f.sendGet("/v1/models", unlisted).assertError(http.StatusForbidden, "browser_request_refused")
+		f.server.SetAPIKeys(map[string]string{"k": "search"})
+		f.sendRequest(http.MethodOptions, chatPath, "", unlisted, preflight).readBody(http.StatusNoContent)
+		f.sendGet("/v1/models", unlisted).assertError(http.StatusUnauthorized, "missing_api_key")
+		f.sendGet("/v1/models", unlisted, "Authorization: Bearer k").readBody(http.StatusOK)
+	})
+}
+
+func TestAPIKeysRotateWithoutEndingStreams(t *testing.T) {
+	runWithFixture(t, Options{APIKeys: map[string]string{"old": "search"}}, func(f *fixture) {
+		stream := f.sendPost(chatPath, streamingChatBody, "Authorization: Bearer old")
+		f.server.SetAPIKeys(map[string]string{"new": "search"})
+		f.sendGet(f.getRequestPath(), "Authorization: Bearer old").assertError(http.StatusUnauthorized, "invalid_api_key")
+		f.sendGet(f.getRequestPath(), "Authorization: Bearer new").readBody(http.StatusOK)
+		completeImmediately(f.backend.getLatest())
+		testutil.ExpectEqual(f, "event count", 5, len(splitEvents(stream.readBody(http.StatusOK))))
+	})
+}

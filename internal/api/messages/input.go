@@ -1,0 +1,122 @@
+package messages
+
+import (
+	"lengthwise/internal/api/translation"
+	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/openai"
+)
+
+const sourceAdvice = "The gateway stores no files; send the data inline."
+
+func (translator *translator) translateSystem(content openai.Field) {
+	translator.VisitContent(content, translator.AddSystemText, func(block openai.Field) {
+		translator.AddSystemText(translator.RequireRawString(block.GetMember("text")))
+	})
+}
+
+// translateMessages joins consecutive messages of one role, as the API does. A final assistant message is a prefill.
+func (translator *translator) translateMessages(messages openai.Field) {
+	// userContent follows the tool results, which must directly follow their calls.
+	var userContent translation.Content
+	flushUserContent := func() {
+		if !userContent.IsEmpty() {
+			translator.AddUserMessage(userContent)
+			userContent = translation.Content{}
+		}
+	}
+	translator.VisitElements(messages, func(message openai.Field) {
+		members := translator.ReadObject(message)
+		switch role, content := members.GetMember("role"), members.GetMember("content"); role.Str {
+		case "user":
+			translator.VisitContent(content, userContent.AddText, func(block openai.Field) { translator.translateUserBlock(&userContent, block) })
+		case "assistant":
+			flushUserContent()
+			translator.VisitContent(content, translator.GetTurnContent().AddText, translator.translateAssistantBlock)
+		case "system":
+			translator.translateSystem(content)
+		default:
+			translator.Check(role, false, "'user', 'assistant' or 'system'")
+		}
+	})
+	if flushUserContent(); !translator.GetTurnContent().IsEmpty() && !translator.HasTurnToolCalls() {
+		translator.AddParameter("continue_final_message", "true")
+		translator.AddParameter("add_generation_prompt", "false")
+	}
+}
+
+func (translator *translator) translateAssistantBlock(block openai.Field) {
+	switch blockType := block.GetMember("type"); blockType.Str {
+	case "text":
+		translator.GetTurnContent().AddText(translator.RequireRawString(block.GetMember("text")))
+	case "thinking":
+		translator.AddReasoning(translator.RequireRawString(block.GetMember("thinking")))
+	case "redacted_thinking":
+	case "tool_use":
+		input := block.GetMember("input")
+		translator.CheckObject(input)
+		translator.AddToolCall(translator.RequireRawString(block.GetMember("id")), translator.RequireRawString(block.GetMember("name")),
+			jsonwrite.Quote(input.Raw))
+	default:
+		translator.RequireRawString(blockType)
+		translator.RejectUnsupported(blockType, "Expected 'text', 'thinking', 'redacted_thinking' or 'tool_use'.")
+	}
+}
+
+func (translator *translator) translateUserBlock(content *translation.Content, block openai.Field) {
+	switch blockType := block.GetMember("type"); blockType.Str {
+	case "text":
+		content.AddText(translator.RequireRawString(block.GetMember("text")))
+	case "image":
+		content.AddPart(append(append([]string{`{"type":"image_url","image_url":{"url":`}, translator.buildURL(block.GetMember("source"))...), "}}")...)
+	case "document":
+		translator.translateDocument(content, block.GetMember("source"))
+	case "tool_result":
+		translator.translateToolResult(content, block)
+	default:
+		translator.RequireRawString(blockType)
+		translator.RejectUnsupported(blockType, "Expected 'text', 'image', 'document' or 'tool_result'.")
+	}
+}
+
+// translateToolResult moves images and documents to userContent, because a tool message holds only text.
+func (translator *translator) translateToolResult(userContent *translation.Content, block openai.Field) {
+	var result translation.Content
+	if content := block.GetMember("content"); content.IsSet() {
+		translator.VisitContent(content, result.AddText, func(part openai.Field) {
+			if part.Get("type").Str == "text" {
+				translator.translateUserBlock(&result, part)
+			} else {
+				translator.translateUserBlock(userContent, part)
+			}
+		})
+	}
+	translator.AddToolResult(translator.RequireRawString(block.GetMember("tool_use_id")), result)
+}
+
+func (translator *translator) translateDocument(content *translation.Content, source openai.Field) {
+	switch sourceType := source.GetMember("type"); sourceType.Str {
+	case "text":
+		content.AddText(translator.RequireRawString(source.GetMember("data")))
+	case "base64":
+		content.AddPart(append(append([]string{`{"type":"file","file":{"file_data":`}, translator.buildURL(source)...), "}}")...)
+	default:
+		translator.RequireRawString(sourceType)
+		translator.RejectUnsupported(sourceType, sourceAdvice)
+	}
+}
+
+// buildURL returns the fragments of a JSON string: the source's URL, or a data URL.
+func (translator *translator) buildURL(value openai.Field) []string {
+	source := translator.ReadObject(value)
+	switch sourceType := source.GetMember("type"); sourceType.Str {
+	case "url":
+		return []string{translator.RequireRawString(source.GetMember("url"))}
+	case "base64":
+		mediaType, data := translator.RequireRawString(source.GetMember("media_type")), translator.RequireRawString(source.GetMember("data"))
+		return []string{`"data:`, mediaType[1 : len(mediaType)-1], ";base64,", data[1:]}
+	default:
+		translator.RequireRawString(sourceType)
+		translator.RejectUnsupported(sourceType, sourceAdvice)
+		return nil
+	}
+}

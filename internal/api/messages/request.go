@@ -1,0 +1,154 @@
+// Package messages implements Anthropic's Messages API on top of chat completions: it translates
+// a request to a chat request, and renders the committed chat output as events or as a Message. It performs no I/O.
+package messages
+
+import (
+	"errors"
+	"math"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/api/translation"
+	"lengthwise/internal/openai"
+)
+
+const toolAdvice = "Only client tools, with an input_schema, are supported."
+
+// unsupportedParameters maps each refused parameter to the advice in its error.
+var unsupportedParameters = map[string]string{
+	"container":   toolAdvice,
+	"mcp_servers": toolAdvice,
+	"n":           "A message has one choice.",
+	"stop":        "Use 'stop_sequences'.",
+}
+
+// Request is a validated Messages request.
+type Request struct {
+	// Body is the client's JSON without a byte order mark and surrounding whitespace.
+	Body []byte
+	Chat *openai.Request
+	// ShowsThinking reports that the client asked for thinking blocks.
+	ShowsThinking bool
+}
+
+type translator struct {
+	translation.Builder
+	parameters    openai.Object
+	showsThinking bool
+}
+
+// ParseRequest translates the body of POST /v1/messages. Parameters that it does
+// not know pass to the chat request unchanged. Its errors are of type *openai.Error.
+func ParseRequest(body []byte) (*Request, error) {
+	body, err := openai.ValidateJSON(body)
+	if err != nil {
+		return nil, err
+	}
+	var translator translator
+	translator.parameters = translator.ReadObject(openai.ParseBody(body))
+	limit := translator.parameters.GetMember("max_tokens")
+	translator.Check(limit, translator.GetInteger(limit, 1, math.MaxInt32) > 0, "a positive integer")
+	for _, value := range translator.parameters.Members {
+		if value.IsSet() {
+			translator.translateParameter(value)
+		}
+	}
+	translator.translateMessages(translator.parameters.GetMember("messages"))
+	chat, err := translator.Build()
+	if chatError, ok := errors.AsType[*openai.Error](err); ok && chatError.Param == "stop" && chatError.Code == "invalid_value" {
+		chatError.Param, chatError.Message = "stop_sequences", strings.Replace(chatError.Message, "stop", "stop_sequences", 1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Request{Body: body, Chat: chat, ShowsThinking: translator.showsThinking}, nil
+}
+
+func (translator *translator) translateParameter(value openai.Field) {
+	switch value.Name {
+	case "messages":
+	case "cache_control", "context_management", "diagnostics", "inference_geo", "speed": // Hints that change no reply.
+	case "service_tier":
+		if value.Str == "flex" { // Anthropic's own values mean nothing to a chat server.
+			translator.CopyParameter(value.Name, value)
+		}
+	case "system":
+		translator.translateSystem(value)
+	case "stop_sequences":
+		translator.CopyParameter("stop", value)
+	case "metadata":
+		translator.CheckObject(value)
+		translator.CopyParameter("user", value.GetMember("user_id"))
+	case "thinking":
+		translator.translateThinking(value)
+	case "output_config":
+		translator.translateOutputConfig(value)
+	case "output_format":
+		translator.AddSchemaFormat(value)
+	case "tools":
+		translator.VisitElements(value, translator.translateTool)
+	case "tool_choice":
+		translator.translateToolChoice(value)
+	default:
+		if advice, isUnsupported := unsupportedParameters[value.Name]; isUnsupported {
+			translator.RejectUnsupported(value, advice)
+		}
+		translator.CopyParameter(value.Name, value)
+	}
+}
+
+// translateThinking sets both names by which chat templates switch reasoning, unless the client sets the template's arguments itself.
+func (translator *translator) translateThinking(thinking openai.Field) {
+	translator.CheckObject(thinking)
+	thinkingType := thinking.GetMember("type")
+	translator.RequireRawString(thinkingType)
+	isEnabled := "false"
+	if thinkingType.Str != "disabled" {
+		isEnabled, translator.showsThinking = "true", true
+	}
+	if !translator.parameters.GetMember("chat_template_kwargs").IsSet() {
+		translator.AddParameter("chat_template_kwargs", `{"enable_thinking":`, isEnabled, `,"thinking":`, isEnabled, "}")
+	}
+}
+
+func (translator *translator) translateOutputConfig(config openai.Field) {
+	translator.CheckObject(config)
+	if effort := config.GetMember("effort"); effort.Str == "xhigh" || effort.Str == "max" {
+		translator.AddParameter("reasoning_effort", `"high"`)
+	} else {
+		translator.CopyParameter("reasoning_effort", effort)
+	}
+	if format := config.GetMember("format"); format.IsSet() {
+		translator.AddSchemaFormat(format)
+	}
+}
+
+func (translator *translator) translateTool(tool openai.Field) {
+	translator.CheckObject(tool)
+	if toolType := tool.GetMember("type"); toolType.IsSet() && toolType.Str != "custom" {
+		translator.RejectUnsupported(toolType, toolAdvice)
+	}
+	name, schema := translator.RequireRawString(tool.GetMember("name")), tool.GetMember("input_schema")
+	translator.CheckObject(schema)
+	translator.AddTool(name, translation.FormatMember("description", tool.GetMember("description")),
+		translation.FormatMember("parameters", schema), translation.FormatMember("strict", tool.GetMember("strict")))
+}
+
+func (translator *translator) translateToolChoice(choice openai.Field) {
+	translator.CheckObject(choice)
+	switch choiceType := choice.GetMember("type"); choiceType.Str {
+	case "auto": // It is the default, and some engines refuse it without tools.
+	case "any":
+		translator.AddParameter("tool_choice", `"required"`)
+	case "none":
+		translator.AddParameter("tool_choice", `"none"`)
+	case "tool":
+		translator.ForceTool(translator.RequireRawString(choice.GetMember("name")))
+	default:
+		translator.Check(choiceType, false, "'auto', 'any', 'tool' or 'none'")
+	}
+	if choice.Get("disable_parallel_tool_use").Type == gjson.True {
+		translator.AddParameter("parallel_tool_calls", "false")
+	}
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"net/http"
+
+	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/api/responses"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// Protocol is one wire format of the client API. Its methods perform no I/O.
+type Protocol interface {
+	// ParseRequest validates a body and translates it for the servers. Its errors are of type *openai.Error.
+	ParseRequest(body []byte, options ParseOptions) (Submission, error)
+	// NewRenderer returns the renderer of a request that this protocol created. It does not retain spec's body.
+	NewRenderer(id request.ID, spec *request.Spec) eventstream.Renderer
+	// EncodeResult returns the response to a non-streaming call.
+	EncodeResult(id request.ID, view request.View) []byte
+	// EncodeError returns the body of an error response.
+	EncodeError(err *openai.Error) []byte
+}
+
+// ParseOptions is the state on which parsing depends.
+type ParseOptions struct {
+	// IsUpgrading reports that some replicas may know only the formats of cluster version 1.
+	IsUpgrading bool
+	Responses   responses.Options
+}
+
+// Submission is a parsed request body of any protocol.
+type Submission struct {
+	// Missing lists the stored responses that parsing needs. Unless it is empty, no other field is set.
+	Missing []responses.Reference
+	Chat    *openai.Request
+	// The other fields are those of request.Spec.
+	Fingerprint, Presentation []byte
+	Background, KeepsBody     bool
+}
+
+// Spec.Presentation is a format byte and that format's parameters. Empty means formatCompletion.
+// The values are part of the disk format; those from formatResponses on need cluster version 2.
+const (
+	formatCompletion byte = iota
+	formatCompletionWithUsage
+	formatLegacyResponses
+	formatResponses
+	formatMessages
+	formatMessagesWithThinking
+)
+
+var protocolsByFormat = [...]Protocol{
+	formatCompletion: completionProtocol{}, formatCompletionWithUsage: completionProtocol{},
+	formatLegacyResponses: responsesProtocol{}, formatResponses: responsesProtocol{},
+	formatMessages: messagesProtocol{}, formatMessagesWithThinking: messagesProtocol{},
+}
+
+func getFormat(spec *request.Spec) byte {
+	if len(spec.GetPresentation()) == 0 {
+		return formatCompletion
+	}
+	return spec.Presentation[0]
+}
+
+// newRenderer returns a renderer for the format in which the request was created.
+func newRenderer(id request.ID, spec *request.Spec) (eventstream.Renderer, error) {
+	format := getFormat(spec)
+	if int(format) >= len(protocolsByFormat) {
+		return nil, newError(http.StatusServiceUnavailable, "unknown_format",
+			"The request has stream format %d, which this replica's version cannot render. Retry on another replica.", format)
+	}
+	return protocolsByFormat[format].NewRenderer(id, spec), nil
+}
+
+func newUpgradeError(feature string) error {
+	return newError(http.StatusServiceUnavailable, "upgrade_in_progress", "%s is available once every replica runs this version.", feature)
+}
+
+// openAIEnvelope provides the error format of the OpenAI protocols.
+type openAIEnvelope struct{}
+
+func (openAIEnvelope) EncodeError(err *openai.Error) []byte { return err.EncodeBody() }

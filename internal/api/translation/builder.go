@@ -1,0 +1,194 @@
+// Package translation holds what the protocols on top of chat completions share: a builder
+// of the chat request, and a reader that splits the chat output into deltas. It performs no I/O.
+package translation
+
+import (
+	"cmp"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// systemSeparator joins system texts, in escaped form.
+const systemSeparator = `\n\n`
+
+// Builder assembles a chat request. It copies the client's values without decoding
+// them: a parameter named raw is JSON text. Its zero value is ready for use.
+type Builder struct {
+	openai.Validator
+	// parameters, messages and tools are bare lists.
+	parameters, messages, tools []byte
+	// systemText is escaped and has no quotes.
+	systemText []byte
+	turn       assistantTurn
+}
+
+// assistantTurn collects what forms one assistant message.
+type assistantTurn struct {
+	content Content
+	// reasoning is escaped and has no quotes, and toolCalls is a bare list.
+	reasoning, toolCalls []byte
+}
+
+// AddParameter adds a top-level field.
+func (builder *Builder) AddParameter(name string, raw ...string) {
+	builder.parameters = jsonwrite.AppendRaw(jsonwrite.AppendKey(builder.parameters, jsonwrite.Quote(name)), raw...)
+}
+
+// CopyParameter adds value under name, unless it is absent.
+func (builder *Builder) CopyParameter(name string, value openai.Field) {
+	if value.IsSet() {
+		builder.AddParameter(name, value.Raw)
+	}
+}
+
+// FormatMember returns a comma and a field, or nothing if value is absent.
+func FormatMember(name string, value openai.Field) string {
+	if !value.IsSet() {
+		return ""
+	}
+	return `,"` + name + `":` + value.Raw
+}
+
+// AddTool adds a function. rawMembers are its further fields, each after a comma.
+func (builder *Builder) AddTool(rawName string, rawMembers ...string) {
+	builder.tools = jsonwrite.AppendItem(builder.tools, `{"type":"function","function":{"name":`, rawName)
+	builder.tools = append(jsonwrite.AppendRaw(builder.tools, rawMembers...), "}}"...)
+}
+
+// ForceTool makes the reply call the given function.
+func (builder *Builder) ForceTool(rawName string) {
+	builder.AddParameter("tool_choice", `{"type":"function","function":{"name":`, rawName, "}}")
+}
+
+// AddSchemaFormat constrains the reply to the schema of format, an object with a schema and optionally a name, a description and strict.
+func (builder *Builder) AddSchemaFormat(format openai.Field) {
+	schema := format.GetMember("schema")
+	builder.CheckObject(schema)
+	builder.AddParameter("response_format", `{"type":"json_schema","json_schema":{"name":`, cmp.Or(format.Get("name").Raw, `"output"`),
+		FormatMember("description", format.GetMember("description")), FormatMember("schema", schema),
+		FormatMember("strict", format.GetMember("strict")), "}}")
+}
+
+// AddSystemText extends the one leading system message, because many chat templates refuse any other.
+func (builder *Builder) AddSystemText(raw string) {
+	if text := removeQuotes(raw); text != "" {
+		if len(builder.systemText) > 0 {
+			builder.systemText = append(builder.systemText, systemSeparator...)
+		}
+		builder.systemText = append(builder.systemText, text...)
+	}
+}
+
+// GetSystemTextSize returns the size of the system text so far, for use with AddHistory.
+func (builder *Builder) GetSystemTextSize() int { return len(builder.systemText) }
+
+// AddHistory adds the messages of a chat request that a Builder built, without the first omittedSize bytes of its system text.
+func (builder *Builder) AddHistory(chatBody []byte, omittedSize int) {
+	builder.EndTurn()
+	for _, message := range openai.ParseBody(chatBody).Get("messages").ForEach {
+		if message.Get("role").Str != "system" {
+			builder.messages = jsonwrite.AppendItem(builder.messages, message.Raw)
+			continue
+		}
+		text := removeQuotes(message.Get("content").Raw)
+		if omittedSize > 0 {
+			text = text[min(omittedSize+len(systemSeparator), len(text)):]
+		}
+		builder.AddSystemText(`"` + text + `"`)
+	}
+}
+
+// AddUserMessage adds a user message, unless content is empty.
+func (builder *Builder) AddUserMessage(content Content) {
+	if builder.EndTurn(); !content.IsEmpty() {
+		builder.messages = append(content.appendJSON(jsonwrite.AppendItem(builder.messages, `{"role":"user","content":`)), '}')
+	}
+}
+
+// AddToolResult adds a tool message.
+func (builder *Builder) AddToolResult(rawCallID string, content Content) {
+	builder.EndTurn()
+	builder.messages = jsonwrite.AppendItem(builder.messages, `{"role":"tool","tool_call_id":`, rawCallID, `,"content":`)
+	builder.messages = append(content.appendJSON(builder.messages), '}')
+}
+
+// GetTurnContent returns the content of the current assistant message.
+func (builder *Builder) GetTurnContent() *Content { return &builder.turn.content }
+
+// HasTurnToolCalls reports whether the current assistant message calls a tool.
+func (builder *Builder) HasTurnToolCalls() bool { return len(builder.turn.toolCalls) > 0 }
+
+// AddReasoning extends the reasoning of the current assistant message.
+func (builder *Builder) AddReasoning(raw string) {
+	builder.turn.reasoning = append(builder.turn.reasoning, removeQuotes(raw)...)
+}
+
+// AddToolCall adds a call to the current assistant message. rawArguments is a JSON string.
+func (builder *Builder) AddToolCall(rawCallID, rawName, rawArguments string) {
+	builder.turn.toolCalls = jsonwrite.AppendItem(builder.turn.toolCalls,
+		`{"id":`, rawCallID, `,"type":"function","function":{"name":`, rawName, `,"arguments":`, rawArguments, "}}")
+}
+
+// EndTurn completes the current assistant message. Reasoning that led to no content or call is dropped.
+func (builder *Builder) EndTurn() {
+	turn := builder.turn
+	builder.turn = assistantTurn{}
+	if turn.content.IsEmpty() && len(turn.toolCalls) == 0 {
+		return
+	}
+	data := jsonwrite.AppendItem(builder.messages, `{"role":"assistant"`)
+	if !turn.content.IsEmpty() {
+		data = turn.content.appendJSON(jsonwrite.AppendKey(data, `"content"`))
+	}
+	if len(turn.reasoning) > 0 {
+		data = jsonwrite.AppendItem(data, `"reasoning_content":"`, string(turn.reasoning), `"`)
+	}
+	if len(turn.toolCalls) > 0 {
+		data = jsonwrite.AppendItem(data, `"tool_calls":[`, string(turn.toolCalls), "]")
+	}
+	builder.messages = append(data, '}')
+}
+
+// GetMessageSize returns the size of all messages so far, in bytes.
+func (builder *Builder) GetMessageSize() int {
+	turn := &builder.turn
+	return len(builder.systemText) + len(builder.messages) + len(turn.content.parts) + len(turn.reasoning) + len(turn.toolCalls)
+}
+
+// Build returns the chat request, or the first error. Errors are of type *openai.Error.
+func (builder *Builder) Build() (*openai.Request, error) {
+	if err := builder.GetError(); err != nil {
+		return nil, err
+	}
+	const punctuationBytes = 64
+	builder.EndTurn()
+	body := make([]byte, 0, len(builder.parameters)+len(builder.tools)+builder.GetMessageSize()+punctuationBytes)
+	body = jsonwrite.AppendList(append(body, '{'), builder.parameters)
+	if len(builder.tools) > 0 { // Some engines refuse an empty array.
+		body = append(append(jsonwrite.AppendItem(body, `"tools":[`), builder.tools...), ']')
+	}
+	body = jsonwrite.AppendItem(body, `"messages":[`)
+	if len(builder.systemText) > 0 {
+		body = append(append(append(body, `{"role":"system","content":"`...), builder.systemText...), `"}`...)
+	}
+	return openai.ParseRequest(request.Endpoint_CHAT, append(jsonwrite.AppendList(body, builder.messages), "]}"...))
+}
+
+// VisitContent calls visitText for string content, and visitPart for each object of an array.
+func (builder *Builder) VisitContent(content openai.Field, visitText func(raw string), visitPart func(openai.Field)) {
+	if content.Type == gjson.String {
+		visitText(content.Raw)
+	} else if builder.Check(content, content.IsArray(), "a string or an array of objects") {
+		builder.VisitElements(content, func(part openai.Field) {
+			if builder.CheckObject(part) {
+				visitPart(part)
+			}
+		})
+	}
+}
+
+func removeQuotes(raw string) string { return raw[1 : len(raw)-1] }

@@ -1,0 +1,39 @@
+package translation
+
+import "lengthwise/internal/base/jsonwrite"
+
+const textPartPrefix = `{"type":"text","text":`
+
+// Content is the content of one chat message. Its zero value is empty.
+type Content struct {
+	// parts is a bare list.
+	parts        []byte
+	isSingleText bool
+}
+
+// IsEmpty reports whether the content has no part.
+func (content *Content) IsEmpty() bool { return len(content.parts) == 0 }
+
+// AddText adds a text part from a JSON string.
+func (content *Content) AddText(raw string) {
+	isFirst := content.IsEmpty()
+	content.AddPart(textPartPrefix, raw, "}")
+	content.isSingleText = isFirst
+}
+
+// AddPart adds a content part from fragments of JSON text.
+func (content *Content) AddPart(raw ...string) {
+	content.parts, content.isSingleText = jsonwrite.AppendItem(content.parts, raw...), false
+}
+
+// appendJSON writes a single text as a string, which every chat template accepts.
+func (content *Content) appendJSON(data []byte) []byte {
+	switch {
+	case content.IsEmpty():
+		return append(data, `""`...)
+	case content.isSingleText:
+		return append(data, content.parts[len(textPartPrefix):len(content.parts)-1]...)
+	default:
+		return append(append(append(data, '['), content.parts...), ']')
+	}
+}
