@@ -181,3 +181,16 @@ func TestEngineEndpoints(t *testing.T) {
 		})
 	}
 }
+
+func TestTruncationReopensReasoningOnVLLM(t *testing.T) {
+	runWithEngine(t, EngineVLLM, func(t *testing.T, f *fixture) {
+		first := f.postReply(reasoningReply, "", `,"max_tokens":4`)
+		prefill := fmt.Sprintf(`"reasoning":%q,"content":""`, first.joinReasoning()+" x")
+		tokenized := f.sendRequest(t.Context(), http.MethodPost, "/tokenize", fmt.Sprintf(
+			`{"messages":[{"content":%q},{%s}],"continue_final_message":true,"add_generation_prompt":false}`, testPrompt, prefill))
+		testutil.ExpectEqual(t, "token counts", "[17,17]", tokenized.joinField("[count,tokens.#]"))
+		second := f.postReply(reasoningReply, prefill, `,"truncate_prompt_tokens":14,"truncation_side":"right"`)
+		testutil.RequireNoError(t, verifyMessage(reasoningReply, false, first, second))
+		testutil.ExpectEqual(t, "prompt tokens", "14", second.joinField("usage.prompt_tokens"))
+	})
+}

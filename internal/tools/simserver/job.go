@@ -52,7 +52,7 @@ type job struct {
 // requestFields holds the top-level fields of a request body.
 type requestFields map[string]gjson.Result
 
-func parseJob(body io.Reader, chat bool, options *Options) (*job, error) {
+func readFields(body io.Reader) (requestFields, error) {
 	var text strings.Builder
 	if _, err := io.Copy(&text, body); err != nil {
 		return nil, fmt.Errorf("read request body: %w", err)
@@ -60,7 +60,14 @@ func parseJob(body io.Reader, chat bool, options *Options) (*job, error) {
 	if !gjson.Valid(text.String()) {
 		return nil, errors.New("the request body is not valid JSON")
 	}
-	fields := requestFields(gjson.Parse(text.String()).Map())
+	return gjson.Parse(text.String()).Map(), nil
+}
+
+func parseJob(body io.Reader, chat bool, options *Options) (*job, error) {
+	fields, err := readFields(body)
+	if err != nil {
+		return nil, err
+	}
 	if model := fields["model"].Str; model != "" && model != options.Model {
 		return nil, fmt.Errorf("%w: model=%q, expected %q", errUnknownModel, model, options.Model)
 	}
@@ -155,6 +162,7 @@ func (j *job) parseMessages(fields requestFields, quirks *Quirks) error {
 	if err != nil {
 		return err
 	}
+	open.truncateReasoning(fields, closedText)
 	j.input, j.promptTokenCount, j.prefill = closedText+open.reasoning+open.content, CountPromptTokens(len(closedText)), open
 	if !j.isReplyExplicit {
 		j.reply = deriveReply(extractContent(fields["messages"].Get(`@reverse.#(role=="user").content`)))

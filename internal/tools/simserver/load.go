@@ -27,6 +27,7 @@ func (s *Server) registerEngineRoutes() {
 	switch s.options.Quirks.Engine {
 	case EngineVLLM:
 		s.router.HandleFunc("GET /metrics", s.serveLoad("text/plain; version=0.0.4", s.formatVLLMMetrics))
+		s.router.HandleFunc("POST /tokenize", s.handleTokenize)
 	case EngineSGLang:
 		s.router.HandleFunc("GET /ready", s.handleHealth)
 		s.router.HandleFunc("GET /v1/loads", s.requireAPIKey(s.serveLoad("application/json", s.formatSGLangLoads)))

@@ -100,13 +100,13 @@ type textPrefix struct {
 }
 
 // splitPrefix takes all of text as the prefix of an explicit reply, which must then verify. Otherwise
-// the caller's own words may come first, and each counts as one prompt token.
+// the caller's own words may come first, and count as prompt.
 func (j *job) splitPrefix(reply simtext.Reply, text string) textPrefix {
 	if j.isReplyExplicit {
 		return textPrefix{text: text}
 	}
 	prefix := findReplyPrefix(reply, text)
-	j.promptTokenCount += len(strings.Fields(text[:len(text)-len(prefix)]))
+	j.promptTokenCount += countTokens(text[:len(text)-len(prefix)])
 	return textPrefix{text: prefix, needsSeparator: prefix == "" && text != "" && !strings.HasSuffix(text, " ")}
 }
 
@@ -121,7 +121,5 @@ func (j *job) applyPrefill() {
 		content, j.hasObjectPrefix = strings.CutPrefix(content, j.objectOpener)
 	}
 	j.answerPrefix = j.splitPrefix(j.reply, content)
-	if j.prefill.effect == PrefillAddsBlock {
-		j.promptTokenCount += emptyBlockTokenCount
-	}
+	j.promptTokenCount += j.prefill.countTemplateTokens()
 }

@@ -34,7 +34,7 @@ const (
 	PrefillExact PrefillEffect = iota
 	// PrefillAddsBlock continues the reply, after the template has added an empty reasoning block to the prompt.
 	PrefillAddsBlock
-	// PrefillLeaksReasoning sends the remaining reasoning as content.
+	// PrefillLeaksReasoning closes the reasoning, so its remainder is sent as content, unless the prompt is truncated.
 	PrefillLeaksReasoning
 	// PrefillLeaksMarker sends the remaining reasoning and its closing marker as content.
 	PrefillLeaksMarker
