@@ -34,8 +34,11 @@ func TestBodyIsDurableOnMajorityBeforeProposal(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		testutil.ExpectInRange(t, "size of the log record", 1, len(body)/1000, spec.SizeVT())
 		c.b.start()
+		c.c.isLagging.Store(true) // It repairs nothing.
 		c.c.start()
 		c.c.expectBody(spec, body)
+		testutil.ExpectEqual(t, "local bytes on a replica outside the majority", 0, len(c.c.LoadLocal(spec)))
+		testutil.ExpectEqual(t, "local bytes on a replica of the majority", len(body), len(c.b.LoadLocal(spec)))
 	})
 }
 

@@ -13,28 +13,50 @@ import (
 
 // Load returns the body of spec. It fetches the chunks that this replica lacks,
 // and repeats that until it has them, ctx ends or the result is ErrLost.
-func (store *Store) Load(ctx context.Context, spec *request.Spec) (body []byte, err error) {
-	if len(spec.BodyChunks) == 0 {
-		return spec.Body, nil
-	}
-	records := map[digest]record{}
+func (store *Store) Load(ctx context.Context, spec *request.Spec) ([]byte, error) {
+	records, _ := store.chunks.readRecords(spec.BodyChunks, math.MaxInt) // After a read error the peers have the rest.
 	collect := func(found []record) error {
-		for _, stored := range found {
-			records[stored.getDigest()] = stored
-		}
+		records = append(records, found...)
 		return nil
 	}
-	local, _ := store.chunks.readRecords(spec.BodyChunks, math.MaxInt) // After a read error the peers have the rest.
-	_ = collect(local)
-	for missing := removeFound(spec.BodyChunks, local); len(missing) > 0; {
+	for missing := removeFound(spec.BodyChunks, records); len(missing) > 0; {
+		var err error
 		if missing, err = store.fetchChunks(ctx, missing, collect); errors.Is(err, ErrLost) {
 			return nil, err
 		} else if err != nil && !timing.Sleep(ctx, retryInterval) {
 			return nil, errors.Join(context.Cause(ctx), err)
 		}
 	}
+	return assembleBody(spec, records)
+}
+
+// LoadLocal returns the body of spec, or nil unless this replica has all of it.
+func (store *Store) LoadLocal(spec *request.Spec) []byte {
+	records, _ := store.chunks.readRecords(spec.BodyChunks, math.MaxInt)
+	if len(removeFound(spec.BodyChunks, records)) > 0 {
+		return nil
+	}
+	body, _ := assembleBody(spec, records)
+	return body
+}
+
+// EstimateBodySize returns the approximate size of the body of spec, wherever it is stored.
+func EstimateBodySize(spec *request.Spec) int {
+	return len(spec.Body) + len(spec.BodyChunks)/digestSize*(2<<smallChunkBits)
+}
+
+// assembleBody takes the records of all chunks of spec, in any order.
+func assembleBody(spec *request.Spec, records []record) (body []byte, err error) {
+	if len(spec.BodyChunks) == 0 {
+		return spec.Body, nil
+	}
+	recordsByDigest := make(map[digest]record, len(records))
+	for _, stored := range records {
+		recordsByDigest[stored.getDigest()] = stored
+	}
+	body = make([]byte, 0, EstimateBodySize(spec))
 	for name := range splitDigests(spec.BodyChunks) {
-		if body, err = appendChunk(body, spec.Caller, records[name]); err != nil {
+		if body, err = appendChunk(body, spec.Caller, recordsByDigest[name]); err != nil {
 			return nil, err
 		}
 	}
