@@ -23,7 +23,6 @@ type simulateFlags struct {
 	options            simulator.Options
 	policies           []string
 	seeds              []uint
-	victim             string
 	findServerCount    bool
 	shortWaitTarget    time.Duration
 	jsonPath, htmlPath string
@@ -73,13 +72,11 @@ func (values *simulateFlags) registerSchedulerFlags(command *cobra.Command) {
 	flags.StringSliceVar(&values.policies, "policy", []string{string(scheduler.PolicyGittins)},
 		fmt.Sprint("policies to compare, from ", append(scheduler.ListPolicies(), simulator.PolicyOracle)))
 	flags.StringVar(&values.options.Predictor.Variant, "predictor", predictor.VariantLearned, fmt.Sprint("one of ", predictor.ListVariants()))
-	flags.DurationVar(&options.MaxWait, "max-wait", scheduler.DefaultMaxWait, "bound from acceptance to start; fcfs and shortest queue only under a large one, such as 24h")
+	flags.DurationVar(&options.MaxWait, "max-wait", scheduler.DefaultMaxWait, "bound from acceptance to start; fcfs queues only under a large one, such as 24h")
 	flags.DurationVar(&options.MaxPause, "max-pause", scheduler.DefaultMaxPause, "bound on one pause")
 	flags.Float64Var(&options.MaxSlowdown, "max-slowdown", scheduler.DefaultMaxSlowdown, "forecast slowdown of long replies above which they are refused")
 	flags.IntVar(&options.QuantumTokenCount, "quantum", scheduler.DefaultQuantumTokenCount, "tokens for which a start or resumption is protected")
 	flags.Float64Var(&options.HeadroomFraction, "headroom", 0, "fraction of slots kept free; 0 adapts to the load, negative keeps none")
-	flags.Float64Var(&options.AgingRate, "aging-rate", scheduler.DefaultAgingRate, "strength of aging; negative disables aging")
-	flags.StringVar(&values.victim, "victim", string(scheduler.VictimWorstRank), "worst-rank, most-remaining, cheapest or furthest-ahead")
 	flags.DurationVar(&options.ReleaseDelay, "release-delay", 0, "minimum time for which the scheduler leaves a slot unused after a disconnect")
 	flags.BoolVar(&options.DisableAffinity, "no-affinity", false, "always select the least-loaded server")
 	flags.BoolVar(&options.DisableCalibration, "no-calibration", false, "use predictions as given, without the scheduler's correction")
@@ -91,9 +88,6 @@ func (values *simulateFlags) registerSchedulerFlags(command *cobra.Command) {
 func (values *simulateFlags) runSimulations(command *cobra.Command) (err error) {
 	if len(values.policies) == 0 {
 		return errors.New("--policy is empty, expected at least one policy")
-	}
-	if values.options.Scheduler.Victim, err = scheduler.ParseVictim(values.victim); err != nil {
-		return err
 	}
 	if values.options.Workload, err = values.workload.loadOptions(); err != nil {
 		return err

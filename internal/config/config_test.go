@@ -71,10 +71,16 @@ func TestPoolSchedulerOverridesTopLevel(t *testing.T) {
 	checkEqual(t, "pool scheduler", expected, config.Pools[0].Scheduler)
 }
 
-func TestExplicitZeroTurnsAgingOff(t *testing.T) {
-	options := parseValidText(t, minimalFile+"scheduler: {aging_rate: 0}").Pools[0].Scheduler.BuildOptions()
-	checkEqual(t, "AgingRate", -1, options.AgingRate)
-	checkEqual(t, "HeadroomFraction", 0, options.HeadroomFraction)
+func TestExplicitZeroTurnsHeadroomOff(t *testing.T) {
+	options := parseValidText(t, minimalFile+"scheduler: {headroom_fraction: 0}").Pools[0].Scheduler.BuildOptions()
+	checkEqual(t, "HeadroomFraction", -1, options.HeadroomFraction)
+}
+
+func TestOlderSchedulerSettingsLoad(t *testing.T) {
+	for name, expected := range map[string]string{"Feedback": "gittins", "shortest-preemptive": "gittins", "shortest": "fcfs"} {
+		config := parseValidText(t, minimalFile+"scheduler: {victim: cheapest, aging_rate: 0, policy: "+name+"}")
+		checkEqual(t, "policy", expected, config.Pools[0].Scheduler.Policy)
+	}
 }
 
 func TestDefaultRetentionFollowsExplicitPeriod(t *testing.T) {

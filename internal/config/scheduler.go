@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"strings"
@@ -14,7 +15,9 @@ import (
 // scheduler.Options documents the fields that it shares.
 type Scheduler struct {
 	Policy string `yaml:"policy,omitempty"`
-	Victim string `yaml:"victim,omitempty"`
+	// Victim and AgingRate are accepted so that older files load, and have no effect.
+	Victim    string   `yaml:"victim,omitempty"`
+	AgingRate *float64 `yaml:"aging_rate,omitempty" minimum:"0"`
 	// Predictor is one of predictor.ListVariants.
 	Predictor string `yaml:"predictor,omitempty"`
 	// PredictorModel names a file written by `lengthwise train`, which replaces the embedded model.
@@ -23,14 +26,18 @@ type Scheduler struct {
 	MaxPause          time.Duration `yaml:"max_pause,omitempty"`
 	MaxSlowdown       float64       `yaml:"max_slowdown,omitempty"`
 	QuantumTokenCount int           `yaml:"quantum_tokens,omitempty"`
-	// HeadroomFraction and AgingRate are nil for the default. Zero turns the mechanism off.
+	// HeadroomFraction is nil for the default. Zero keeps no slot free.
 	HeadroomFraction   *float64      `yaml:"headroom_fraction,omitempty" minimum:"0"`
-	AgingRate          *float64      `yaml:"aging_rate,omitempty" minimum:"0"`
 	ReleaseDelay       time.Duration `yaml:"release_delay,omitempty" minimum:"0"`
 	DisableAffinity    bool          `yaml:"disable_affinity,omitempty"`
 	DisableCalibration bool          `yaml:"disable_calibration,omitempty"`
 	// LoadViewDelay makes the load figures that select a cell stale, to test for herding. See cell.Options.
 	LoadViewDelay time.Duration `yaml:"load_view_delay,omitempty" minimum:"0"`
+}
+
+// policyAliases maps the policy names of older files to the policy that preempts, or does not, as they did.
+var policyAliases = map[string]scheduler.Policy{
+	"feedback": scheduler.PolicyGittins, "shortest-preemptive": scheduler.PolicyGittins, "shortest": scheduler.PolicyFCFS,
 }
 
 func newDefaultScheduler() Scheduler {
@@ -46,13 +53,11 @@ func newDefaultScheduler() Scheduler {
 func (s Scheduler) BuildOptions() scheduler.Options {
 	return scheduler.Options{
 		Policy:             scheduler.Policy(s.Policy),
-		Victim:             scheduler.Victim(s.Victim),
 		MaxWait:            s.MaxWait,
 		MaxPause:           s.MaxPause,
 		MaxSlowdown:        s.MaxSlowdown,
 		QuantumTokenCount:  s.QuantumTokenCount,
 		HeadroomFraction:   convertOptionalRate(s.HeadroomFraction),
-		AgingRate:          convertOptionalRate(s.AgingRate),
 		ReleaseDelay:       s.ReleaseDelay,
 		DisableAffinity:    s.DisableAffinity,
 		DisableCalibration: s.DisableCalibration,
@@ -96,12 +101,10 @@ func LoadPredictorModel(path string) (*predictor.Model, error) {
 }
 
 func (d *document) validateScheduler(key string, settings *Scheduler) {
-	settings.Policy, settings.Victim = strings.ToLower(settings.Policy), strings.ToLower(settings.Victim)
+	settings.Policy = strings.ToLower(settings.Policy)
+	settings.Policy = cmp.Or(string(policyAliases[settings.Policy]), settings.Policy)
 	if _, err := scheduler.ParsePolicy(settings.Policy); err != nil {
 		d.reportError(key+".policy", "%v", err)
-	}
-	if _, err := scheduler.ParseVictim(settings.Victim); err != nil {
-		d.reportError(key+".victim", "%v", err)
 	}
 	if fraction := convertOptionalRate(settings.HeadroomFraction); fraction >= 1 {
 		d.reportError(key+".headroom_fraction", "expected a number less than 1, found %g", fraction)

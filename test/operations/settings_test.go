@@ -19,10 +19,10 @@ func TestSettingsApplyUnderLoadAndSurviveRestarts(t *testing.T) {
 	f.expectCommandError("max_wait: expected a positive duration", "settings", "set", "policy=fcfs", "max_wait=5")
 	expectText(t, "sim policy default file", f.runCommand("settings", "show"))
 
-	expectText(t, "sim max_wait 20s live", f.runCommand("settings", "set", "Policy=Feedback", "scheduler.max-wait=20s"))
+	expectText(t, "sim max_wait 20s live", f.runCommand("settings", "set", "Policy=FCFS", "scheduler.max-wait=20s"))
 	f.runCommand("server", "remove", f.Servers[1].URL)
 	hasChanges := func(pool admin.PoolStatus) bool {
-		return pool.Policy == "feedback" && pool.MaxWait == 20000 && len(pool.Servers.URLs) == 1
+		return pool.Policy == "fcfs" && pool.MaxWait == 20000 && len(pool.Servers.URLs) == 1
 	}
 	f.waitForPool("the changes apply", hasChanges)
 	stopAndCheck()
@@ -34,9 +34,9 @@ func TestSettingsApplyUnderLoadAndSurviveRestarts(t *testing.T) {
 	testutil.RequireNoError(t, f.StartGateways(t.Context()))
 	f.waitForPool("the changes apply after the restart", hasChanges)
 
-	expectText(t, "sim max_wait 10s file sim policy feedback live", f.runCommand("settings", "reset", "max_wait"))
+	expectText(t, "sim max_wait 10s file sim policy fcfs live", f.runCommand("settings", "reset", "max_wait"))
 	f.runCommand("settings", "reset", "scheduler", "servers")
-	f.waitForPool("the file applies again", func(pool admin.PoolStatus) bool { return pool.Policy != "feedback" && len(pool.Servers.URLs) == 2 })
+	f.waitForPool("the file applies again", func(pool admin.PoolStatus) bool { return pool.Policy != "fcfs" && len(pool.Servers.URLs) == 2 })
 }
 
 // startQueuedRequest fills a pool of one slot with a long reply and returns a request that waits behind it.

@@ -84,13 +84,13 @@ func TestDrainedServerLeavesWithDiscovery(t *testing.T) {
 }
 
 func TestSchedulerChangesOverlayEachPool(t *testing.T) {
-	overrides := applyChanges(t, Change{SetScheduler: map[string]string{"max_wait": "5 S", "policy": "FCFS", "aging_rate": "0"}},
+	overrides := applyChanges(t, Change{SetScheduler: map[string]string{"max_wait": "5 S", "policy": "FCFS", "headroom_fraction": "0"}},
 		Change{Model: "batch", Reset: []string{"max_wait"}})
 	overrides["chat"].Scheduler["key_of_a_later_release"] = "1"
 	for index, expectedWait := range []time.Duration{5 * time.Second, time.Hour} {
 		resolved, err := overrides.ResolveScheduler(testPools[index])
-		if options := resolved.BuildOptions(); options.MaxWait != expectedWait || options.Policy != "fcfs" || options.AgingRate >= 0 || (err != nil) != (index == 0) {
-			t.Errorf("pool %d: expected fcfs with max_wait=%s and no aging, actual %+v with error %v", index, expectedWait, options, err)
+		if options := resolved.BuildOptions(); options.MaxWait != expectedWait || options.Policy != "fcfs" || options.HeadroomFraction >= 0 || (err != nil) != (index == 0) {
+			t.Errorf("pool %d: expected fcfs with max_wait=%s and no headroom, actual %+v with error %v", index, expectedWait, options, err)
 		}
 	}
 }

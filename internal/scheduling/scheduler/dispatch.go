@@ -5,23 +5,14 @@ import (
 	"time"
 )
 
-// The headroom constants are measured in journal/preemption.md.
 const (
-	// headroomDeviationCount is the headroom in standard deviations of the net arrivals during one preemption.
-	headroomDeviationCount = 3.0
-	// maxHeadroomFraction and maxHysteresisFraction bound the idle slots while paused jobs wait.
-	maxHeadroomFraction   = 0.02
-	maxHysteresisFraction = 0.01
-	// releasingFractionPerSecond raises the headroom bound with the preemption latency,
-	// because slots that are being released count as headroom but are not idle.
-	releasingFractionPerSecond = 0.007
+	// deviationCount is the size of the headroom and of the short jobs' reserve, in standard deviations of the demand.
+	deviationCount = 3
+	// maxIdleFraction bounds the slots that are idle while paused jobs wait.
+	maxIdleFraction = 0.025
+	// minLongShare is the fraction of the slots that jobs past their first quantum keep under any load of arrivals.
+	minLongShare = 0.2
 )
-
-// preemptionTimeout is the time after which an unconfirmed preemption is replaced by another.
-const preemptionTimeout seconds = 0.5
-
-// minQuantumDuration trades the start of short jobs in a small pool against their pauses. See journal/preemption.md.
-const minQuantumDuration seconds = 0.5
 
 // Grant assigns a slot of Server to Job.
 type Grant struct {
@@ -38,177 +29,171 @@ type Decisions struct {
 	WakeTime time.Time
 }
 
+// urgency counts the waiting jobs that have no slack left.
+type urgency struct {
+	startCount, continuationCount, resumptionCount int
+	// nextTime is the next time at which a count rises.
+	nextTime time.Duration
+}
+
 // Schedule grants free slots and selects jobs to preempt. Call it after every
 // batch of other calls, and at Decisions.WakeTime.
 func (scheduler *Scheduler) Schedule(now time.Time) Decisions {
 	scheduler.advanceClock(now)
+	decisions := &scheduler.decisions
+	*decisions = Decisions{Grants: decisions.Grants[:0], Preemptions: decisions.Preemptions[:0]}
 	scheduler.expireJobTimers()
-	decisions := Decisions{Grants: scheduler.decisions.Grants[:0], Preemptions: scheduler.decisions.Preemptions[:0]}
-	headroom := scheduler.computeHeadroom()
+	scheduler.relieveServers()
+	headroom, hysteresis := scheduler.computeHeadroom()
 	for scheduler.freeCount > 0 {
-		job := scheduler.selectWaitingJob(headroom)
-		if job == nil {
+		if job := scheduler.selectWaitingJob(headroom, hysteresis); job == nil || !scheduler.placeJob(job) {
 			break
 		}
-		server := scheduler.selectServer(job)
-		job.waitedTokens += scheduler.tokenClock - job.waitStartClock
-		scheduler.occupySlot(job, server)
-		decisions.Grants = append(decisions.Grants, Grant{Job: job.id, Server: server.name})
 	}
-	for victim := scheduler.selectVictim(headroom); victim != nil; victim = scheduler.selectVictim(headroom) {
-		scheduler.setState(victim, statePreempting)
-		decisions.Preemptions = append(decisions.Preemptions, victim.id)
+	serverWakeTime := scheduler.relieveServers()
+	critical := scheduler.computeUrgency()
+	scheduler.preemptVictims(critical, headroom, hysteresis)
+	wakeTime := min(serverWakeTime, critical.nextTime, getFirstTime(&scheduler.releases),
+		getFirstTime(&scheduler.dueTimers), getFirstTime(&scheduler.preemptionTimers))
+	if wakeTime < never {
+		decisions.WakeTime = scheduler.epoch.Add(wakeTime)
 	}
-	if wakeTime := scheduler.computeWakeTime(); wakeTime < infinity {
-		// The extra microsecond keeps rounding from waking the caller before the timer has expired.
-		decisions.WakeTime = scheduler.epoch.Add(convertToDuration(max(wakeTime, scheduler.now)) + time.Microsecond)
+	return *decisions
+}
+
+// getFirstTime returns the lowest key of a queue of timers, or never.
+func getFirstTime[Item any](timers *priorityQueue[Item]) time.Duration {
+	if timers.Len() == 0 {
+		return never
 	}
-	scheduler.decisions = decisions
-	return decisions
+	return time.Duration(timers.getFirstKey())
 }
 
 func (scheduler *Scheduler) expireJobTimers() {
-	expire := func(queue *priorityQueue[jobRecord], lead seconds, nextState jobState) {
-		for queue.getFirstKey()-lead <= scheduler.now {
-			scheduler.setState(queue.getFirst(), nextState)
-		}
+	for getFirstTime(&scheduler.dueTimers) <= scheduler.now {
+		scheduler.setState(scheduler.dueTimers.getFirst(), stateDue)
 	}
-	for scheduler.pausedByDeadline.getFirstKey() <= scheduler.now {
-		job, state := scheduler.pausedByDeadline.getFirst(), statePaused
-		if job.waitStartTime+scheduler.getPauseTarget() <= scheduler.now || scheduler.outranksVictim(job) {
-			state = stateDue
-		}
-		scheduler.setState(job, state)
+	for getFirstTime(&scheduler.preemptionTimers) <= scheduler.now {
+		job := scheduler.preemptionTimers.getFirst()
+		job.attempt.isUnresponsive = true
+		scheduler.setState(job, stateRunning)
 	}
-	expire(&scheduler.preemptingJobs, 0, stateUnresponsive)
-	expire(&scheduler.dueJobs, scheduler.computeCriticalLead(scheduler.dueJobs.Len()+scheduler.criticalResumptions.Len()), stateCritical)
-	expire(&scheduler.queuedByDeadline, scheduler.computeCriticalLead(scheduler.demand.unstartedCount), stateCritical)
 }
 
-// computeCriticalLead returns how much earlier jobCount waiting jobs become critical when they outnumber the slots and must take them in rounds.
-func (scheduler *Scheduler) computeCriticalLead(jobCount int) seconds {
-	slotCount := scheduler.getPreemptibleSlotCount()
-	if slotCount <= 0 || jobCount <= slotCount {
-		return 0
+func (scheduler *Scheduler) computeUrgency() (critical urgency) {
+	if scheduler.starts.Len()+scheduler.continuations.Len()+scheduler.resumptions.Len() == 0 || !scheduler.canRotate() {
+		return urgency{nextTime: never}
 	}
-	return float64((jobCount-1)/slotCount) * (scheduler.getMinRoundDuration() + scheduler.prefillExcess)
+	now, slotCount := scheduler.now, max(1, scheduler.capacity-scheduler.runningJobs[tierPinned].Len())
+	turn := safetyFactor * scheduler.computeMinTurn(scheduler.latency.EstimateTypicalPrefill().Mean)
+	// A critical start takes the slot first, so a paused job allows for one more turn.
+	maxPause := scheduler.options.MaxPause
+	pauseMargin := min(scheduler.computeMargin(maxPause)+turn, maxPause/safetyFactor)
+	var startTime, continuationTime, resumptionTime time.Duration
+	critical.startCount, startTime = scheduler.starts.countCritical(now, scheduler.computeStartMargin(), turn, slotCount)
+	critical.continuationCount, continuationTime = scheduler.continuations.countCritical(now, pauseMargin, turn, slotCount)
+	critical.resumptionCount, resumptionTime = scheduler.resumptions.countCritical(now, pauseMargin, turn, slotCount)
+	critical.nextTime = min(startTime, continuationTime, resumptionTime)
+	return critical
 }
 
-func (scheduler *Scheduler) computeWakeTime() seconds {
-	wakeTime := min(scheduler.releases.getFirstKey(), scheduler.suspendedServers.getFirstKey(),
-		scheduler.pausedByDeadline.getFirstKey(),
-		scheduler.dueJobs.getFirstKey()-scheduler.computeCriticalLead(scheduler.dueJobs.Len()+scheduler.criticalResumptions.Len()),
-		scheduler.queuedByDeadline.getFirstKey()-scheduler.computeCriticalLead(scheduler.demand.unstartedCount),
-		scheduler.preemptingJobs.getFirstKey())
-	if orderTime := scheduler.computeDeadlineOrderTime(); orderTime > scheduler.now {
-		return min(wakeTime, orderTime)
-	}
-	return wakeTime
+// canRotate reports whether any job can be preempted. Otherwise the queue has one order, and slack changes nothing.
+func (scheduler *Scheduler) canRotate() bool {
+	return scheduler.demand.pinnedCount < len(scheduler.jobs)
 }
 
-// computeDeadlineOrderTime returns the time from which overtaking the oldest queued job could make it miss its deadline.
-func (scheduler *Scheduler) computeDeadlineOrderTime() seconds {
-	if scheduler.queuedByDeadline.Len() == 0 {
-		return infinity
+// computeHeadroom returns the number of slots to keep free for arrivals, and the number above that at which paused jobs
+// resume. While a preemption is in progress, arrivals less completions have a variance of twice the arrivals in that time.
+func (scheduler *Scheduler) computeHeadroom() (headroom, hysteresis int) {
+	if scheduler.options.HeadroomFraction < 0 || !scheduler.options.Policy.isPreemptive() {
+		return 0, 0
 	}
-	return scheduler.queuedByDeadline.getFirstKey() - scheduler.computeStartBound()
+	capacity := float64(scheduler.capacity)
+	// The slots that are being released count as headroom but are not idle.
+	releasingCount := scheduler.load.arrivalRate * (scheduler.computePoolReleaseDelay() + scheduler.latency.EstimateRelease(nil).Mean).Seconds()
+	maxCount := maxIdleFraction*capacity + min(releasingCount, maxIdleFraction*capacity)
+	count := min(math.Ceil(deviationCount*math.Sqrt(2*releasingCount)), maxCount)
+	if fraction := scheduler.options.HeadroomFraction; fraction > 0 {
+		count = min(fraction, 1-minLongShare) * capacity
+	}
+	return int(count), int(max(0, min(count, maxCount-count)))
 }
 
-// computeHeadroom returns the number of slots to keep free. While a preemption is in progress,
-// arrivals less completions have a variance of twice the arrival rate times its latency.
-func (scheduler *Scheduler) computeHeadroom() int {
-	capacity := float64(scheduler.getCapacity())
-	switch fraction := scheduler.options.HeadroomFraction; {
-	case fraction < 0 || !scheduler.options.Policy.isSpeculative():
-		return 0
-	case fraction > 0:
-		return int(min(fraction, 0.5) * capacity)
+// computeLongShare returns the number of slots in which due jobs complete their quanta whatever arrives.
+func (scheduler *Scheduler) computeLongShare() int {
+	return int(math.Ceil(minLongShare * float64(scheduler.capacity-scheduler.runningJobs[tierPinned].Len())))
+}
+
+// HasStandingQueue reports whether arrivals alone keep the slots busy: the oldest has waited for longer than a preemption takes.
+func (scheduler *Scheduler) HasStandingQueue() bool {
+	if scheduler.starts.Len() == 0 {
+		return false
 	}
-	latency := scheduler.confirmationLatency.value + scheduler.getReleaseDelay()
-	deviation := math.Sqrt(2 * scheduler.arrivalRate.getValue(scheduler.now) * latency)
-	return int(min(math.Ceil(headroomDeviationCount*deviation), (maxHeadroomFraction+releasingFractionPerSecond*min(latency, maxLearnedReleaseDelay))*capacity))
+	minTurn := scheduler.computeMinTurn(scheduler.latency.EstimateTypicalPrefill().Mean)
+	return scheduler.now-scheduler.starts.jobs[0].waitStartTime > safetyFactor*minTurn
+}
+
+// IsStartOverdue reports whether the job has no token after half of max_wait.
+func (scheduler *Scheduler) IsStartOverdue(id JobID, now time.Time) bool {
+	job := scheduler.findJob(id, now)
+	return job != nil && job.tokenCount == 0 && scheduler.now-job.acceptTime >= job.maxWait/safetyFactor
 }
 
 // selectWaitingJob returns the job that gets the next free slot, or nil to keep the slot free.
-func (scheduler *Scheduler) selectWaitingJob(headroom int) *jobRecord {
-	hysteresis := min(headroom, int(maxHysteresisFraction*float64(scheduler.getCapacity())))
+func (scheduler *Scheduler) selectWaitingJob(headroom, hysteresis int) *jobRecord {
+	critical := scheduler.computeUrgency()
+	hasStart, hasResumption := scheduler.starts.Len() > 0, scheduler.resumptions.Len() > 0
+	isShareUnused := hasResumption && scheduler.demand.resumedCount < scheduler.computeLongShare()
 	switch {
-	case scheduler.criticalStarts.Len() > 0:
-		return scheduler.criticalStarts.getFirst()
-	case scheduler.criticalResumptions.Len() > 0:
-		return scheduler.criticalResumptions.getFirst()
-	case scheduler.computeDeadlineOrderTime() <= scheduler.now:
-		return scheduler.queuedByDeadline.getFirst()
-	case scheduler.demand.preemptorCount > 0:
-		return scheduler.queuedByRank.getFirst()
-	case scheduler.dueJobs.Len() > 0 && (scheduler.freeCount > headroom || scheduler.victims.Len() == 0):
-		return scheduler.dueJobs.getFirst()
-	case scheduler.queuedByRank.getFirstKey() < scheduler.pausedByRank.getFirstKey():
-		return scheduler.queuedByRank.getFirst()
-	case scheduler.freeCount > headroom+hysteresis:
-		return scheduler.pausedByRank.getFirst()
+	case critical.startCount > 0:
+		return scheduler.starts.jobs[0]
+	case critical.resumptionCount > 0 && critical.continuationCount == 0:
+		return scheduler.resumptions.jobs[0]
+	case scheduler.continuations.Len() > 0:
+		return scheduler.continuations.jobs[0]
+	case hasStart && (!isShareUnused || !scheduler.HasStandingQueue()):
+		return scheduler.starts.jobs[0]
+	case hasStart, hasResumption && scheduler.freeCount > headroom, isShareUnused && scheduler.runningJobs[tierRanked].Len() == 0:
+		return scheduler.resumptions.jobs[0]
+	case scheduler.freeCount <= headroom+hysteresis:
+		return nil
+	case scheduler.pausedJobs.Len() > 0:
+		return scheduler.pausedJobs.getFirst()
 	default:
-		return nil
+		return scheduler.yieldedJobs.getFirst()
 	}
 }
 
-// HasStandingQueue reports whether arrivals alone keep the slots busy. Long jobs then keep their whole quanta, so that they progress.
-func (scheduler *Scheduler) HasStandingQueue() bool {
-	// An arrival may wait this long for a job that has just started.
-	standingWait := scheduler.prefill.duration.value + scheduler.getMinQuantumDuration() + 2*progressLatency
-	oldest := scheduler.queuedByDeadline.getFirst()
-	return scheduler.criticalStarts.Len() > 0 || oldest != nil && scheduler.now-oldest.waitStartTime > standingWait
-}
-
-// countAvailableSlots returns the number of slots that are free or about to be.
-func (scheduler *Scheduler) countAvailableSlots() int {
-	return scheduler.freeCount + scheduler.preemptingJobs.Len() + scheduler.releases.Len()
-}
-
-// selectVictim returns the next job to preempt, or nil if enough slots are free or about to be.
-func (scheduler *Scheduler) selectVictim(headroom int) *jobRecord {
-	supply := scheduler.countAvailableSlots()
-	criticalCount := scheduler.criticalStarts.Len() + scheduler.criticalResumptions.Len()
-	queuedCount := scheduler.demand.preemptorCount
-	if scheduler.computeDeadlineOrderTime() <= scheduler.now {
-		queuedCount = scheduler.queuedByRank.Len()
-	}
-	switch {
-	case scheduler.victims.Len() > 0 && supply < criticalCount+queuedCount+scheduler.dueJobs.Len()+headroom:
-		return scheduler.victims.getFirst()
-	case scheduler.yieldingJobs.Len() > 0 && (supply < criticalCount || supply < criticalCount+queuedCount && !scheduler.HasStandingQueue()):
-		return scheduler.yieldingJobs.getFirst()
-	// A resumption spares attempts that are still in prefill, whose key is 0, or no job might ever progress.
-	case supply < scheduler.criticalStarts.Len(), supply < criticalCount && scheduler.protectedJobs.getFirstKey() < 0:
-		return scheduler.selectProtectedVictim()
-	case supply < criticalCount+scheduler.demand.preemptorCount && scheduler.queuedByRank.Len() > 0 && scheduler.canCutQuantum(scheduler.queuedByRank.getFirst()):
-		return scheduler.protectedJobs.getFirst()
-	default:
-		return nil
+// preemptVictims preempts jobs, lowest tier first, until the slots that are free or about to be cover the claims on each tier.
+func (scheduler *Scheduler) preemptVictims(critical urgency, headroom, hysteresis int) {
+	criticalCount := critical.startCount + critical.continuationCount + critical.resumptionCount
+	urgentCount := scheduler.starts.Len() + scheduler.continuations.Len() + critical.resumptionCount
+	dueCount := scheduler.starts.Len() + scheduler.continuations.Len() + scheduler.resumptions.Len() + headroom
+	for tier := tierLowPriority; tier < tierStarting; tier++ {
+		for victims := &scheduler.runningJobs[tier]; victims.Len() > 0; scheduler.preemptJob(victims.getFirst()) {
+			var claimCount int
+			switch {
+			case tier == tierLowPriority && scheduler.pausedJobs.Len() > 0:
+				claimCount = dueCount + hysteresis + scheduler.pausedJobs.Len()
+			case tier <= tierRanked:
+				claimCount = dueCount
+			case tier == tierResumed && scheduler.demand.resumedCount > scheduler.computeLongShare():
+				claimCount = urgentCount + headroom
+			case tier == tierResumed && !scheduler.HasStandingQueue(), tier == tierWithholding:
+				claimCount = urgentCount
+			case tier <= tierProtected:
+				claimCount = criticalCount
+			default:
+				claimCount = critical.startCount
+			}
+			if scheduler.freeCount+scheduler.preemptionTimers.Len()+scheduler.releases.Len() >= claimCount {
+				break
+			}
+		}
 	}
 }
 
-// canCutQuantum reports whether arrival may preempt the protected job with the most tokens. The limit on paused
-// jobs keeps an overload of short jobs in the queue, where max_wait applies and admission refuses the excess.
-func (scheduler *Scheduler) canCutQuantum(arrival *jobRecord) bool {
-	job := scheduler.protectedJobs.getFirst()
-	return job != nil && !arrival.isLikelyLong() && !scheduler.HasStandingQueue() && scheduler.demand.earlyPauseCount < scheduler.getCapacity() &&
-		job.hasProgressed() && float64(job.tokenCount)*scheduler.getTokenInterval() >= scheduler.getMinQuantumDuration()
-}
-
-// getMinQuantumDuration returns the decoding time before which only a deadline preempts a probably-short job.
-func (scheduler *Scheduler) getMinQuantumDuration() seconds {
-	return max(minQuantumDuration, durationSafetyFactor*(scheduler.prefill.duration.value+scheduler.getReleaseDelay()))
-}
-
-// selectProtectedVictim spares a job that has generated for less than the release delay, because
-// it probably frees its slot sooner by finishing. See journal/cluster-simulation.md.
-func (scheduler *Scheduler) selectProtectedVictim() *jobRecord {
-	// An engine that frees slots promptly needs up to this many token intervals.
-	const normalReleaseTokenCount = 2
-	job := scheduler.protectedJobs.getFirst()
-	if job == nil || float64(job.tokenCount+normalReleaseTokenCount)*scheduler.getTokenInterval() < scheduler.getReleaseDelay() {
-		return nil
-	}
-	return job
+func (scheduler *Scheduler) preemptJob(job *jobRecord) {
+	scheduler.setState(job, statePreempting)
+	scheduler.decisions.Preemptions = append(scheduler.decisions.Preemptions, job.ID)
 }

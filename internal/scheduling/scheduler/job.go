@@ -6,25 +6,6 @@ import (
 	"lengthwise/internal/scheduling/predictor"
 )
 
-const (
-	// assumedTokenLimit is the worst-case length of a job without an output limit.
-	assumedTokenLimit = 32768
-	// durationSafetyFactor allows for servers to run slower than they were observed to.
-	durationSafetyFactor = 2
-	// progressLatency is the assumed interval between progress reports.
-	progressLatency seconds = 0.25
-	// pinMemory is the time after an unannounced Pin during which any job is expected to pin.
-	pinMemory seconds = 600
-	// rankStepTokenCount is the progress after which a running job is ranked again.
-	rankStepTokenCount = 32
-	// minHorizon is the result of subtractMargin for a bound that leaves no time for a preemption.
-	minHorizon seconds = 0.001
-	// startTargetFraction is the part of max_wait by which a job should start. The rest allows for a failover.
-	startTargetFraction = 0.5
-	// pauseTargetFraction is the part of max_pause after which a paused job preempts another.
-	pauseTargetFraction = 0.65
-)
-
 // JobID identifies a job. The caller chooses it, and it must be unique among live jobs.
 type JobID uint64
 
@@ -39,8 +20,10 @@ type Job struct {
 	AffinityKey uint64
 	// Continuable is false for a job that must never be preempted.
 	Continuable bool
-	// MayPin announces that the job may become non-continuable while it runs, as with a tool call.
+	// MayPin announces that the job may become non-continuable while it runs.
 	MayPin bool
+	// LowPriority admits the job only to a spare slot. After its first token it yields to every other job, for any duration.
+	LowPriority bool
 }
 
 // History is the past of a job that another scheduler admitted.
@@ -62,72 +45,95 @@ type History struct {
 type jobState uint8
 
 const (
-	// stateQueued waits for a first start, or for a resumption after a failure.
+	// stateQueued has no token yet. Its deadline is max_wait.
 	stateQueued jobState = iota
+	// stateInterrupted was stopped by a failure or within its first quantum, and precedes every arrival.
+	stateInterrupted
 	// statePaused was preempted and waits for a spare slot.
 	statePaused
-	// stateDue is near max_pause and preempts jobs that have completed their quantum.
+	// stateDue has used the pause that max_slowdown or max_pause allows, and preempts another job.
 	stateDue
-	// stateCritical is about to miss its deadline and preempts jobs even within their quantum.
-	stateCritical
+	// stateYielded has low priority and waits, without a deadline, for a slot that no other job needs.
+	stateYielded
+	// stateReserved holds a slot on a server that has no room for it yet. Its Grant follows when the server has.
+	stateReserved
 	stateRunning
 	// statePreempting holds a slot until the preemption is confirmed.
 	statePreempting
-	// stateUnresponsive holds a slot and did not confirm its preemption within preemptionTimeout.
-	stateUnresponsive
 )
 
+// tier orders running jobs by the harm of preempting them.
+type tier uint8
+
+const (
+	tierLowPriority tier = iota
+	// tierRanked has no protection. The worst rank is preempted first.
+	tierRanked
+	// tierResumed is within the quantum that follows stateDue.
+	tierResumed
+	// tierWithholding would lose tokens.
+	tierWithholding
+	// tierProtected is within its first quantum, or would lose tokens for the second time.
+	tierProtected
+	// tierRefilling has started earlier, and its current attempt has no token yet.
+	tierRefilling
+	// tierStarting has no token yet. Preempting it would undo its start.
+	tierStarting
+	// tierPinned cannot be preempted.
+	tierPinned
+	tierCount
+)
+
+// attempt is a job's use of a slot. It is zero while the job waits.
+type attempt struct {
+	server *serverRecord
+	tier   tier
+	// progressTime is the time of the grant or of the last progress report.
+	progressTime time.Duration
+	// quantumEnd is the token count at which tierResumed ends.
+	quantumEnd         int
+	withheldTokenCount int
+	// footprint is the job's part of server.tokenCounts[tier].
+	footprint     int
+	hasProgressed bool
+	// isTestingRelease tells that the attempt took a server's last slot just after a disconnect freed it.
+	isTestingRelease bool
+	// isAdopted is set while progressTime is unknown.
+	isAdopted bool
+	// isUnresponsive is set from the timeout of a preemption to the next progress report.
+	isUnresponsive bool
+}
+
 type jobRecord struct {
-	id                                JobID
-	state                             jobState
-	isContinuable, mayPin, hasStarted bool
+	Job
+	state      jobState
+	attempt    attempt
+	tokenCount int
 	// wasPolicyPreemptive stays set after a change of policy, because admission has counted on preempting the job.
-	wasPolicyPreemptive bool
+	wasPolicyPreemptive            bool
+	hasStarted, hasDiscardedTokens bool
 	// maxWait is the lowest Options.MaxWait since the job's admission.
-	maxWait time.Duration
-	// quantumEnd is the token count at which the current attempt loses its protection.
-	quantumEnd                      int
-	isProgressTimeUnknown           bool
-	isCountedLong, isTestingRelease bool
-	tokenCount, grantTokenCount     int
-	rankedTokenCount                int
-	grantTime, progressTime         seconds
-	server                          *serverRecord
-	lifeTable                       *lifeTable
-	promptTokenCount, maxTokenCount int
-	affinityKey                     uint64
-	previousServer, avoidedServer   string
-	acceptTime, waitStartTime       seconds
-	// waitStartClock is the token clock at waitStartTime; waitedTokens sums the earlier waits on that clock.
-	waitStartClock, waitedTokens float64
+	maxWait                   time.Duration
+	acceptTime, waitStartTime time.Duration
+	// failedServer is the server of the last attempt that failed or was refused.
+	previousServer, failedServer string
+	lifeTable                    *lifeTable
 	hazards                      hazards
 	forecast                     lengthForecast
 	demand                       demand
 	rankNode, timerNode          queueNode[jobRecord]
-}
-
-func (job *jobRecord) getInputTokenCount() int { return job.promptTokenCount + job.tokenCount }
-
-func (job *jobRecord) getTokenLimit() int {
-	if job.maxTokenCount > 0 {
-		return job.maxTokenCount
-	}
-	return max(assumedTokenLimit, 2*job.tokenCount)
+	// deadline is the job's key in deadlineQueue, which is nil unless the job is in one.
+	deadline      time.Duration
+	deadlineQueue *deadlineQueue
 }
 
 func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 	record := &jobRecord{
-		id: job.ID, isContinuable: job.Continuable, mayPin: job.MayPin, affinityKey: job.AffinityKey,
-		promptTokenCount: job.PromptTokenCount, maxTokenCount: job.MaxTokenCount,
-		wasPolicyPreemptive: scheduler.options.Policy.isPreemptive(), maxWait: scheduler.options.MaxWait,
-		acceptTime: scheduler.now, waitStartTime: scheduler.now, waitStartClock: scheduler.tokenClock,
+		Job: *job, wasPolicyPreemptive: scheduler.options.Policy.isPreemptive(), maxWait: scheduler.options.MaxWait,
+		acceptTime: scheduler.now, waitStartTime: scheduler.now,
 	}
 	record.rankNode.item, record.timerNode.item = record, record
-	distribution := &job.Distribution
-	if scheduler.options.Policy == PolicyFeedback {
-		distribution = &predictor.Distribution{}
-	}
-	class := classifyPrediction(distribution)
+	class := classifyPrediction(&job.Distribution)
 	if record.lifeTable = scheduler.lifeTables[class]; record.lifeTable == nil {
 		record.lifeTable = &lifeTable{}
 		scheduler.lifeTables[class] = record.lifeTable
@@ -136,115 +142,114 @@ func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 	if scheduler.options.DisableCalibration {
 		observations = &lifeTable{}
 	}
-	record.hazards = observations.calibratePrediction(distribution)
-	record.forecast = record.hazards.computeForecast(0, record.getTokenLimit())
+	record.hazards = observations.calibratePrediction(&job.Distribution)
+	scheduler.updateForecast(record)
 	return record
 }
 
+func (scheduler *Scheduler) updateForecast(job *jobRecord) {
+	job.forecast = job.hazards.computeForecast(job.tokenCount, scheduler.options.QuantumTokenCount, job.getTokenLimit())
+}
+
+func (job *jobRecord) getInputTokenCount() int { return job.PromptTokenCount + job.tokenCount }
+
+// getTokenLimit returns the job's worst-case length.
+func (job *jobRecord) getTokenLimit() int {
+	if job.MaxTokenCount > 0 {
+		return max(job.MaxTokenCount, job.tokenCount+1)
+	}
+	return max(predictor.Thresholds[predictor.ThresholdCount-1], 2*job.tokenCount)
+}
+
 func (job *jobRecord) isPreemptible() bool {
-	return job.isContinuable && job.wasPolicyPreemptive && job.state != stateUnresponsive
+	return job.Continuable && job.wasPolicyPreemptive && !job.attempt.isUnresponsive
 }
 
-// hasProgressed reports whether the current attempt has produced a token.
-func (job *jobRecord) hasProgressed() bool { return job.tokenCount > job.grantTokenCount }
-
-// getQuantumRemainder returns the number of protected tokens left in the job's current or next attempt.
-func (scheduler *Scheduler) getQuantumRemainder(job *jobRecord) int {
-	if job.server == nil {
-		return scheduler.options.QuantumTokenCount
-	}
-	return max(0, job.quantumEnd-job.tokenCount)
+// isProtected reports whether the job holds a slot that an arrival must wait for, and that it will yield later.
+func (job *jobRecord) isProtected() bool {
+	return job.state == stateRunning && job.attempt.tier >= tierProtected && job.attempt.tier < tierPinned
 }
 
-// isYielding reports whether job is within a quantum but probably long. It then gives way to an arrival that finds no other victim.
-func (scheduler *Scheduler) isYielding(job *jobRecord) bool {
-	return job.server != nil && job.hasProgressed() && job.tokenCount < job.quantumEnd &&
-		(job.tokenCount >= scheduler.options.QuantumTokenCount || job.isLikelyLong())
+func (scheduler *Scheduler) countProtectedJobs() int {
+	running := &scheduler.runningJobs
+	return running[tierProtected].Len() + running[tierRefilling].Len() + running[tierStarting].Len()
 }
 
-// setState puts job in the queues of state and updates its rank and its share of the total demand.
-func (scheduler *Scheduler) setState(job *jobRecord, state jobState) {
-	job.state, job.rankedTokenCount = state, job.tokenCount
-	job.forecast = job.hazards.computeForecast(job.tokenCount, job.getTokenLimit())
-	scheduler.setDemand(job, scheduler.computeDemand(job))
-	switch state {
-	case stateQueued:
-		scheduler.queuedByRank.setKey(&job.rankNode, scheduler.computeWaitingKey(job))
-		scheduler.queuedByDeadline.setKey(&job.timerNode, scheduler.computeCriticalTime(job))
-	case statePaused:
-		scheduler.pausedByRank.setKey(&job.rankNode, scheduler.computeWaitingKey(job))
-		scheduler.pausedByDeadline.setKey(&job.timerNode, min(job.waitStartTime+scheduler.getPauseTarget(), scheduler.computeNextAgingTime()))
-	case stateDue:
-		job.rankNode.remove()
-		scheduler.dueJobs.setKey(&job.timerNode, scheduler.computeCriticalTime(job))
-	case stateCritical:
-		job.rankNode.remove()
-		queue := &scheduler.criticalStarts
-		if job.hasStarted {
-			queue = &scheduler.criticalResumptions
-		}
-		queue.setKey(&job.timerNode, job.waitStartTime)
-	case stateRunning, stateUnresponsive:
-		job.timerNode.remove()
-		scheduler.indexRunningJob(job)
-	case statePreempting:
-		job.rankNode.remove()
-		if job.timerNode.queue == nil {
-			scheduler.preemptingJobs.setKey(&job.timerNode, scheduler.now+preemptionTimeout)
-		}
-	}
-}
-
-func (scheduler *Scheduler) indexRunningJob(job *jobRecord) {
-	if !job.isCountedLong && job.tokenCount >= scheduler.options.QuantumTokenCount {
-		job.isCountedLong = true
-		job.server.longCount++
-	}
+// selectWaitingState returns the state of a job without a slot. isInterrupted tells that it did not stop by a preemption.
+func (scheduler *Scheduler) selectWaitingState(job *jobRecord, isInterrupted bool) jobState {
 	switch {
-	case job.tokenCount == 0:
-		scheduler.prefillingJobs.setKey(&job.rankNode, job.grantTime)
-	case !job.isPreemptible():
-		job.rankNode.remove()
-	case !job.hasProgressed():
-		scheduler.protectedJobs.setKey(&job.rankNode, 0)
-	case scheduler.isYielding(job):
-		scheduler.yieldingJobs.setKey(&job.rankNode, -float64(job.tokenCount))
-	case scheduler.getQuantumRemainder(job) > 0:
-		scheduler.protectedJobs.setKey(&job.rankNode, -float64(job.tokenCount))
+	case !job.hasStarted:
+		return stateQueued
+	case job.LowPriority && job.isPreemptible():
+		return stateYielded
+	case isInterrupted || job.tokenCount < scheduler.options.QuantumTokenCount || !job.isPreemptible():
+		return stateInterrupted
 	default:
-		scheduler.victims.setKey(&job.rankNode, -scheduler.computeVictimScore(job))
+		return statePaused
 	}
 }
 
-// subtractMargin returns the part of a wait bound that is left after the time to preempt a job and deliver a grant.
-func (scheduler *Scheduler) subtractMargin(bound time.Duration) seconds {
-	const maxDeliveryMargin seconds = 1
-	margin := min(bound.Seconds()/5, maxDeliveryMargin) + scheduler.getReleaseDelay()
-	return max(minHorizon, bound.Seconds()-margin)
-}
-
-// computeCriticalTime returns the time at which a waiting job enters stateCritical.
-func (scheduler *Scheduler) computeCriticalTime(job *jobRecord) seconds {
-	if job.hasStarted {
-		return job.waitStartTime + scheduler.getPauseHorizon()
+// classifyRunningJob returns the tier of a job that holds a slot, and its key there. The lowest key is preempted first.
+func (scheduler *Scheduler) classifyRunningJob(job *jobRecord) (tier, float64) {
+	attempt, tokenCount := &job.attempt, float64(job.tokenCount)
+	switch {
+	case !job.isPreemptible():
+		return tierPinned, 0
+	case !job.hasStarted:
+		return tierStarting, 0
+	case job.LowPriority:
+		return tierLowPriority, -job.forecast.rank
+	case !attempt.hasProgressed:
+		return tierRefilling, -float64(attempt.progressTime)
+	case job.tokenCount < scheduler.options.QuantumTokenCount, attempt.withheldTokenCount > 0 && job.hasDiscardedTokens:
+		return tierProtected, -tokenCount
+	case attempt.withheldTokenCount > 0:
+		return tierWithholding, float64(attempt.withheldTokenCount)
+	case job.tokenCount < attempt.quantumEnd:
+		return tierResumed, float64(attempt.quantumEnd) - tokenCount
+	default:
+		return tierRanked, -scheduler.computeRank(job)
 	}
-	return job.waitStartTime + min(startTargetFraction*job.maxWait.Seconds(), scheduler.subtractMargin(job.maxWait))
 }
 
-// IsStartOverdue reports whether the job has no token yet, and would be critical if it were still queued.
-func (scheduler *Scheduler) IsStartOverdue(id JobID, now time.Time) bool {
-	job := scheduler.findJob(id, now)
-	return job != nil && job.tokenCount == 0 && scheduler.now-job.acceptTime >= startTargetFraction*job.maxWait.Seconds()
+func (scheduler *Scheduler) dequeueJob(job *jobRecord) {
+	job.rankNode.remove()
+	job.timerNode.remove()
+	if job.deadlineQueue != nil {
+		job.deadlineQueue.removeJob(job)
+	}
 }
 
-// getPauseHorizon returns the duration after which a paused job enters stateCritical. It
-// allows for a critical start to take the slot first and keep it until its first token.
-func (scheduler *Scheduler) getPauseHorizon() seconds {
-	horizon := scheduler.subtractMargin(scheduler.options.MaxPause)
-	return max(horizon/2, horizon-scheduler.getMinRoundDuration())
+func (scheduler *Scheduler) setState(job *jobRecord, state jobState) {
+	scheduler.dequeueJob(job)
+	job.state = state
+	if state == statePreempting {
+		scheduler.preemptionTimers.setKey(&job.timerNode, float64(scheduler.now+safetyFactor*reportLatency))
+	}
+	scheduler.updateJob(job)
 }
 
-// getPauseTarget returns the duration after which a paused job enters stateDue.
-func (scheduler *Scheduler) getPauseTarget() seconds {
-	return pauseTargetFraction * scheduler.getPauseHorizon()
+// updateJob recomputes a job's forecast, its keys in the queues of its state, and its share of the demand.
+func (scheduler *Scheduler) updateJob(job *jobRecord) {
+	scheduler.updateForecast(job)
+	switch job.state {
+	case stateQueued:
+		scheduler.starts.setDeadline(job, job.waitStartTime+job.maxWait)
+	case stateInterrupted:
+		scheduler.continuations.setDeadline(job, job.waitStartTime+scheduler.options.MaxPause)
+	case stateDue:
+		scheduler.resumptions.setDeadline(job, job.waitStartTime+scheduler.options.MaxPause)
+	case statePaused:
+		scheduler.pausedJobs.setKey(&job.rankNode, scheduler.computeRank(job))
+		scheduler.dueTimers.setKey(&job.timerNode, float64(scheduler.computeDueTime(job)))
+	case stateYielded:
+		scheduler.yieldedJobs.setKey(&job.rankNode, job.forecast.rank)
+	case stateReserved, stateRunning, statePreempting:
+		tier, key := scheduler.classifyRunningJob(job)
+		scheduler.setFootprint(job, tier, scheduler.computeFootprint(job, job.attempt.server))
+		if job.state == stateRunning {
+			scheduler.runningJobs[tier].setKey(&job.rankNode, key)
+		}
+	}
+	scheduler.setDemand(job, scheduler.computeDemand(job))
 }

@@ -1,15 +1,16 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 
 	"lengthwise/internal/scheduling/predictor"
 )
 
 const (
-	// longTokenCount is the length above which a job is subject to Options.MaxSlowdown.
-	longTokenCount = 1024
-	// earlySurvival selects the quantile of length at which a long job's slowdown is evaluated.
+	// classTokenCount is the length whose predicted probability selects a predictionClass.
+	classTokenCount = 1024
+	// earlySurvival selects the quantile of length at which a job's slowdown is evaluated.
 	earlySurvival = 0.95
 	// maxHazard keeps a tail beyond every bucket, so that a job that outlives its prediction still has a rank.
 	maxHazard = 0.999
@@ -26,10 +27,12 @@ type hazards [predictor.ThresholdCount]float32
 
 // lengthForecast describes the remainder of a reply, given its tokens so far.
 type lengthForecast struct {
-	// gittinsRank is the minimum, over all token budgets, of expected tokens spent per completion.
-	gittinsRank     float64
-	remainingMean   float64
+	// rank is the Gittins rank: the minimum, over all token budgets, of the expected tokens spent per weighted completion.
+	rank float64
+	// longProbability is the probability that the reply outlasts its first quantum.
 	longProbability float64
+	// shortTokenCount and longTokenCount are the contributions of the two outcomes to the expected remaining tokens.
+	shortTokenCount, longTokenCount float64
 	// earlyTokenCount is the total length that the reply exceeds with probability earlySurvival.
 	earlyTokenCount float64
 }
@@ -42,36 +45,47 @@ func findBucket(tokenCount int) int {
 
 // computeForecast conditions the distribution on tokenCount and truncates it at tokenLimit.
 // Lengths are uniform within a bucket.
-func (hazards *hazards) computeForecast(tokenCount, tokenLimit int) lengthForecast {
-	forecast := lengthForecast{gittinsRank: infinity, earlyTokenCount: float64(tokenLimit)}
-	if tokenCount >= longTokenCount {
-		forecast.longProbability = 1
-	}
-	position, survival := tokenCount, 1.0
-	for index := findBucket(tokenCount + 1); index < len(hazards) && position < tokenLimit; index++ {
-		lower, upper := 0, predictor.Thresholds[index]
-		if index > 0 {
-			lower = predictor.Thresholds[index-1]
+func (hazards *hazards) computeForecast(tokenCount, quantumTokenCount, tokenLimit int) lengthForecast {
+	forecast := lengthForecast{rank: math.Inf(1), longProbability: 1, earlyTokenCount: float64(tokenLimit)}
+	position, survival, remainingMean, weight := tokenCount, 1.0, 0.0, 0.0
+	for index := findBucket(tokenCount + 1); position < tokenLimit; {
+		end, endSurvival := tokenLimit, survival
+		if position < quantumTokenCount {
+			end = min(end, quantumTokenCount)
 		}
-		end := min(upper, tokenLimit)
-		density := float64(hazards[index]) / float64(upper-lower)
-		endSurvival := survival * (1 - density*float64(end-lower)) / (1 - density*float64(position-lower))
-		forecast.remainingMean += (survival + endSurvival) / 2 * float64(end-position)
+		if index < len(hazards) {
+			lower, upper := 0, predictor.Thresholds[index]
+			if index > 0 {
+				lower = predictor.Thresholds[index-1]
+			}
+			density := float64(hazards[index]) / float64(upper-lower)
+			if end = min(end, upper); end == upper {
+				index++
+			}
+			endSurvival *= (1 - density*float64(end-lower)) / (1 - density*float64(position-lower))
+		}
+		remainingMean += (survival + endSurvival) / 2 * float64(end-position)
 		if survival > earlySurvival && endSurvival <= earlySurvival {
 			forecast.earlyTokenCount = float64(position) + float64(end-position)*(survival-earlySurvival)/(survival-endSurvival)
 		}
+		weight += (survival - endSurvival) * computeWeight(float64(position+end)/2)
+		if end == tokenLimit {
+			weight, endSurvival = weight+endSurvival*computeWeight(float64(end)), 0
+		}
+		forecast.rank = min(forecast.rank, remainingMean/weight)
+		if end <= quantumTokenCount {
+			forecast.longProbability = endSurvival
+			forecast.shortTokenCount = remainingMean - endSurvival*float64(end-tokenCount)
+		}
 		position, survival = end, endSurvival
-		if survival < 1 {
-			forecast.gittinsRank = min(forecast.gittinsRank, forecast.remainingMean/(1-survival))
-		}
-		if end == longTokenCount && end < tokenLimit {
-			forecast.longProbability = survival
-		}
 	}
-	forecast.remainingMean += survival * float64(max(0, tokenLimit-position))
-	forecast.gittinsRank = min(forecast.gittinsRank, forecast.remainingMean)
+	forecast.longTokenCount = remainingMean - forecast.shortTokenCount
 	return forecast
 }
+
+// computeWeight returns the value of completing a reply of tokenCount tokens. With the inverse square, a small
+// chance of ending soon outranks a long reply's certain progress, so that medium replies are paused last.
+func computeWeight(tokenCount float64) float64 { return 1 / (tokenCount * tokenCount) }
 
 // predictionClass groups similar predictions.
 type predictionClass struct{ medianOctave, longLevel int }
@@ -81,7 +95,7 @@ func classifyPrediction(distribution *predictor.Distribution) predictionClass {
 	for medianIndex < len(distribution) && distribution[medianIndex] > 0.5 {
 		medianIndex++
 	}
-	longLevel, _ := slices.BinarySearch([]float32{0.01, 0.04, 0.15, 0.4, 0.7}, distribution[findBucket(longTokenCount)])
+	longLevel, _ := slices.BinarySearch([]float32{0.01, 0.04, 0.15, 0.4, 0.7}, distribution[findBucket(classTokenCount)])
 	return predictionClass{medianOctave: medianIndex / 2, longLevel: longLevel}
 }
 

@@ -1,27 +1,30 @@
 package scheduler
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"lengthwise/internal/scheduling/predictor"
 )
 
-func TestGittinsRankRisesWhenShortModeIsPassed(t *testing.T) {
+const testTokenLimit = 32768
+
+func TestForecastIsConditionedOnTokensSoFar(t *testing.T) {
 	var bimodal hazards
 	bimodal[findBucket(100)], bimodal[findBucket(6000)] = 0.5, 1
 	for _, testCase := range []struct {
-		tokenCount, tokenLimit                int
-		expectedRank, expectedLongProbability float64
+		tokenCount, tokenLimit int
+		expected               lengthForecast
 	}{
-		{0, assumedTokenLimit, (96 + 32*0.75) / 0.5, 0.5},
-		{256, assumedTokenLimit, 5120 - 256, 1},
-		{256, 300, 44, 0},
-		{400, 300, 0, 0},
-		{40000, 80000, 40000, 1},
+		{0, testTokenLimit, lengthForecast{(96 + 32*0.75) / 0.5 * 112 * 112, 0.5, 112 / 2, 5120 / 2, 96 + 32*0.1}},
+		{256, testTokenLimit, lengthForecast{(5120 - 256) * 5120 * 5120, 1, 0, 5120 - 256, 4096 + 2048*0.05}},
+		{256, 300, lengthForecast{44 * 300 * 300, 1, 0, 44, 300}},
+		{0, 50, lengthForecast{50 * 50 * 50, 0, 50, 0, 50}},
+		{40000, 80000, lengthForecast{40000 * 80000 * 80000, 1, 0, 40000, 80000}},
 	} {
-		actual := bimodal.computeForecast(testCase.tokenCount, testCase.tokenLimit)
-		if actual.gittinsRank != testCase.expectedRank || actual.longProbability != testCase.expectedLongProbability {
+		actual := bimodal.computeForecast(testCase.tokenCount, DefaultQuantumTokenCount, testCase.tokenLimit)
+		if fmt.Sprintf("%.6g", actual) != fmt.Sprintf("%.6g", testCase.expected) {
 			t.Errorf("expected %+v, actual %+v", testCase, actual)
 		}
 	}
@@ -34,7 +37,7 @@ func TestCalibrationOverridesWrongPredictionBeforeAnyReplyEnds(t *testing.T) {
 	}
 	job := buildJob(1, 100)
 	calibrated := table.calibratePrediction(&job.Distribution)
-	if actual := calibrated.computeForecast(0, assumedTokenLimit).longProbability; actual < 0.85 {
+	if actual := calibrated.computeForecast(0, DefaultQuantumTokenCount, testTokenLimit).longProbability; actual < 0.85 {
 		t.Errorf("expected a long probability of at least 0.85, actual %g", actual)
 	}
 }
@@ -42,7 +45,7 @@ func TestCalibrationOverridesWrongPredictionBeforeAnyReplyEnds(t *testing.T) {
 func TestMalformedDistributionHasFiniteRank(t *testing.T) {
 	distribution := predictor.Distribution{float32(math.NaN()), 2, -1, float32(math.Inf(1)), float32(math.Inf(1)), 0.2, 0.9}
 	calibrated := (&lifeTable{}).calibratePrediction(&distribution)
-	if rank := calibrated.computeForecast(0, assumedTokenLimit).gittinsRank; math.IsNaN(rank) || rank <= 0 || rank > assumedTokenLimit {
-		t.Errorf("expected a rank from 0 to %d, actual %g", assumedTokenLimit, rank)
+	if rank := calibrated.computeForecast(0, DefaultQuantumTokenCount, testTokenLimit).rank; math.IsNaN(rank) || rank <= 0 || math.IsInf(rank, 0) {
+		t.Errorf("expected a finite positive rank, actual %g", rank)
 	}
 }

@@ -11,59 +11,26 @@ import (
 // Policy selects how waiting jobs are ordered and whether running jobs are preempted.
 type Policy string
 
-// The policies are compared in journal/scheduling-policy.md.
 const (
 	// PolicyGittins starts every job speculatively and pauses those with the worst Gittins rank. It is the default.
 	PolicyGittins Policy = "gittins"
 	// PolicyFCFS starts jobs in arrival order and never preempts.
 	PolicyFCFS Policy = "fcfs"
-	// PolicyShortest starts the job with the shortest predicted length, with aging, and never preempts.
-	PolicyShortest Policy = "shortest"
-	// PolicyShortestPreemptive is PolicyShortest, and jobs that are predicted short preempt others.
-	PolicyShortestPreemptive Policy = "shortest-preemptive"
-	// PolicyFeedback ignores predictions: it starts every job speculatively and pauses those with the most tokens.
-	PolicyFeedback Policy = "feedback"
 )
 
 // ListPolicies returns every policy, the default first.
-func ListPolicies() []Policy {
-	return []Policy{PolicyGittins, PolicyFCFS, PolicyShortest, PolicyShortestPreemptive, PolicyFeedback}
-}
+func ListPolicies() []Policy { return []Policy{PolicyGittins, PolicyFCFS} }
 
 // ParsePolicy parses a policy name in either letter case. The empty name selects the default.
-func ParsePolicy(name string) (Policy, error) { return parseChoice("policy", name, ListPolicies()) }
-
-func (policy Policy) isSpeculative() bool { return policy == PolicyGittins || policy == PolicyFeedback }
-
-func (policy Policy) isPreemptive() bool { return policy != PolicyFCFS && policy != PolicyShortest }
-
-// Victim selects which running job is preempted first.
-type Victim string
-
-// The victim choices are compared in journal/preemption.md.
-const (
-	// VictimWorstRank preempts the job that the policy ranks last, net of its cost of resumption. It is the default.
-	VictimWorstRank Victim = "worst-rank"
-	// VictimMostRemaining preempts the job with the most expected remaining tokens.
-	VictimMostRemaining Victim = "most-remaining"
-	// VictimCheapest preempts the job with the shortest prefix to prefill again.
-	VictimCheapest Victim = "cheapest"
-	// VictimFurthestAhead preempts the job whose output is furthest ahead of a human reader.
-	VictimFurthestAhead Victim = "furthest-ahead"
-)
-
-// ParseVictim parses a victim choice in either letter case. The empty name selects the default.
-func ParseVictim(name string) (Victim, error) {
-	return parseChoice("victim", name, []Victim{VictimWorstRank, VictimMostRemaining, VictimCheapest, VictimFurthestAhead})
-}
-
-func parseChoice[Choice ~string](parameter, name string, choices []Choice) (Choice, error) {
-	choice := cmp.Or(Choice(strings.ToLower(name)), choices[0])
-	if !slices.Contains(choices, choice) {
-		return "", fmt.Errorf("unknown %s %q, expected one of %q", parameter, name, choices)
+func ParsePolicy(name string) (Policy, error) {
+	policy := cmp.Or(Policy(strings.ToLower(name)), PolicyGittins)
+	if !slices.Contains(ListPolicies(), policy) {
+		return "", fmt.Errorf("unknown policy %q, expected one of %q", name, ListPolicies())
 	}
-	return choice, nil
+	return policy, nil
 }
+
+func (policy Policy) isPreemptive() bool { return policy != PolicyFCFS }
 
 // Defaults of the corresponding Options fields.
 const (
@@ -71,13 +38,11 @@ const (
 	DefaultMaxPause          = time.Minute
 	DefaultMaxSlowdown       = 3.0
 	DefaultQuantumTokenCount = 256
-	DefaultAgingRate         = 0.25
 )
 
 // Options configures a Scheduler. The zero value of each field selects its default.
 type Options struct {
 	Policy Policy
-	Victim Victim
 	// MaxWait bounds the time from admission to the first grant.
 	MaxWait time.Duration
 	// MaxPause bounds one pause.
@@ -89,9 +54,6 @@ type Options struct {
 	// HeadroomFraction is the fraction of slots kept free for arrivals. Zero derives
 	// it from the arrival rate and the preemption latency; a negative value keeps none.
 	HeadroomFraction float64
-	// AgingRate is the rank credit, in tokens, per token interval spent waiting. Under PolicyGittins it
-	// scales the slowdown credit instead. A negative value disables aging.
-	AgingRate float64
 	// ReleaseDelay is the minimum time for which a slot stays unused after a disconnect. Set it for
 	// engines that free slots late and queue silently; the delay of engines that answer 429 is learned.
 	ReleaseDelay time.Duration
@@ -107,11 +69,9 @@ type Options struct {
 
 func (options Options) applyDefaults() Options {
 	options.Policy = cmp.Or(options.Policy, PolicyGittins)
-	options.Victim = cmp.Or(options.Victim, VictimWorstRank)
 	options.MaxWait = cmp.Or(options.MaxWait, DefaultMaxWait)
 	options.MaxPause = cmp.Or(options.MaxPause, DefaultMaxPause)
 	options.MaxSlowdown = cmp.Or(options.MaxSlowdown, DefaultMaxSlowdown)
 	options.QuantumTokenCount = cmp.Or(options.QuantumTokenCount, DefaultQuantumTokenCount)
-	options.AgingRate = max(0, cmp.Or(options.AgingRate, DefaultAgingRate))
 	return options
 }

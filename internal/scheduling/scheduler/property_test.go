@@ -48,10 +48,10 @@ func (f *fixture) checkStepInvariants() {
 	}
 	runningCounts := make(map[string]int)
 	for _, job := range f.jobs {
-		if job.server != nil {
-			runningCounts[job.server.name]++
-		} else if job.timerNode.queue == nil {
-			f.t.Fatalf("waiting job %d in state %d is in no queue", job.id, job.state)
+		if job.attempt.server != nil {
+			runningCounts[job.attempt.server.name]++
+		} else if job.rankNode.queue == nil && job.deadlineQueue == nil {
+			f.t.Fatalf("waiting job %d in state %d is in no queue", job.ID, job.state)
 		}
 	}
 	for _, grant := range decisions.Grants {
@@ -60,7 +60,7 @@ func (f *fixture) checkStepInvariants() {
 		}
 	}
 	for _, id := range decisions.Preemptions {
-		if job := f.jobs[id]; !job.isContinuable || job.server == nil {
+		if job := f.jobs[id]; !job.Continuable || job.attempt.server == nil {
 			f.t.Fatalf("preempted job %d is not continuable or not running", id)
 		}
 	}
@@ -82,7 +82,7 @@ func TestRandomOperationsNeverOvercommitOrLeakSlots(t *testing.T) {
 				f.SetForeignSlots(name, 0)
 			}
 			f.now = f.now.Add(time.Hour)
-			if wakeTime := f.checkDecisions(""); !wakeTime.IsZero() || f.freeCount != f.slotCount || f.runningCount != 0 {
+			if wakeTime := f.checkDecisions(""); !wakeTime.IsZero() || f.freeCount != f.capacity || f.runningCount != 0 {
 				t.Errorf("expected an idle cell, actual %+v with wake time %s", f.GetStatus(), wakeTime)
 			}
 		})

@@ -1,6 +1,9 @@
 package scheduler
 
-import "container/heap"
+import (
+	"container/heap"
+	"math"
+)
 
 // queueNode is an item's membership in at most one priorityQueue.
 type queueNode[Item any] struct {
@@ -46,22 +49,27 @@ func (queue *priorityQueue[Item]) getFirst() *Item {
 	return queue.nodes[0].item
 }
 
-// getSecond returns the item with the second lowest key, or nil.
-func (queue *priorityQueue[Item]) getSecond() *Item {
-	switch {
-	case len(queue.nodes) < 2:
-		return nil
-	case len(queue.nodes) > 2 && queue.Less(2, 1):
-		return queue.nodes[2].item
-	default:
-		return queue.nodes[1].item
+// setMembership inserts or moves node with the given key if isMember is true, and removes it otherwise.
+func (queue *priorityQueue[Item]) setMembership(node *queueNode[Item], isMember bool, key float64) {
+	if isMember {
+		queue.setKey(node, key)
+	} else {
+		node.remove()
 	}
+}
+
+// listItems returns a copy of the items, in no particular order.
+func (queue *priorityQueue[Item]) listItems() (items []*Item) {
+	for _, node := range queue.nodes {
+		items = append(items, node.item)
+	}
+	return items
 }
 
 // getFirstKey returns the lowest key, or +Inf.
 func (queue *priorityQueue[Item]) getFirstKey() float64 {
 	if len(queue.nodes) == 0 {
-		return infinity
+		return math.Inf(1)
 	}
 	return queue.nodes[0].key
 }

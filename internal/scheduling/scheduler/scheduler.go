@@ -1,90 +1,70 @@
 // Package scheduler owns the slots of one cell of generation servers. It admits
 // jobs, grants slots, and pauses long jobs so that short ones start at once.
 //
-// It performs no I/O, starts no goroutines and is not safe for concurrent use.
-// Callers pass the current time, so identical inputs produce identical decisions.
-// Calls that name an unknown job or server are ignored. Every operation takes
-// O(log n) time per decision, except SetOptions and GetStatus.
+// The model has three parts. A job's first quantum of tokens is protected from preemption. Every waiting
+// job has a deadline, and the less slack it has, the higher the tier of running jobs that it may preempt
+// (dispatch.go). A job is admitted only if the demand that precedes each deadline fits the slots (admission.go).
+//
+// The package performs no I/O, starts no goroutines and is not safe for concurrent use. Callers pass the
+// current time, so identical inputs produce identical decisions. Calls that name an unknown job or server are ignored.
 package scheduler
 
 import (
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/latency"
 )
 
-// seconds is a duration, or a time relative to Scheduler.epoch.
-type seconds = float64
-
-var infinity = math.Inf(1)
-
-// Time constants of the exponentially weighted estimates.
-const (
-	arrivalRateWindow  seconds = 2
-	releaseDelayWindow seconds = 120
-
-	// These are in token intervals.
-	shortCountWindow  = 300
-	offeredLoadWindow = 500
-	longCountWindow   = 9000
-)
-
-func convertToDuration(value seconds) time.Duration {
-	return time.Duration(value * float64(time.Second))
-}
-
-// Scheduler schedules the jobs of one cell.
+// Scheduler schedules the jobs of one cell. Its times are offsets from epoch.
 type Scheduler struct {
-	options Options
-	random  *rand.Rand
-	epoch   time.Time
-	now     seconds
-	// tokenClock advances by one per token interval, which makes aging independent of the servers' speed.
-	tokenClock float64
-	decisions  Decisions
+	options   Options
+	random    *rand.Rand
+	epoch     time.Time
+	now       time.Duration
+	decisions Decisions
 
-	jobs                                 map[JobID]*jobRecord
-	queuedByRank, queuedByDeadline       priorityQueue[jobRecord]
-	pausedByRank, pausedByDeadline       priorityQueue[jobRecord]
-	dueJobs                              priorityQueue[jobRecord]
-	criticalStarts, criticalResumptions  priorityQueue[jobRecord]
-	protectedJobs, yieldingJobs, victims priorityQueue[jobRecord]
-	prefillingJobs, preemptingJobs       priorityQueue[jobRecord]
-	demand                               demand
+	jobs map[JobID]*jobRecord
+	// demand is the sum of the jobs' demands.
+	demand demand
+	// starts, continuations and resumptions hold the jobs of stateQueued, stateInterrupted and stateDue.
+	starts, continuations, resumptions deadlineQueue
+	// pausedJobs and yieldedJobs hold the jobs of statePaused and stateYielded, best rank first.
+	pausedJobs, yieldedJobs priorityQueue[jobRecord]
+	// runningJobs holds the jobs of stateRunning, next victim first.
+	runningJobs [tierCount]priorityQueue[jobRecord]
+	// dueTimers ends statePaused, and preemptionTimers ends statePreempting.
+	dueTimers, preemptionTimers priorityQueue[jobRecord]
 
-	servers                                          map[string]*serverRecord
-	availableServers, suspendedServers               priorityQueue[serverRecord]
-	releases                                         priorityQueue[slotRelease]
-	affinity                                         recentTable[string]
-	slotCount, freeCount, foreignCount, runningCount int
+	servers map[string]*serverRecord
+	// serverList has the values of servers in a reproducible order.
+	serverList []*serverRecord
+	// availableServers holds the servers with a free slot, lowest load first. probeServers holds those with PreferenceProbe.
+	availableServers, probeServers priorityQueue[serverRecord]
+	// overcommittedServers holds the servers that need preemptions of their own jobs.
+	overcommittedServers priorityQueue[serverRecord]
+	releases             priorityQueue[slotRelease]
+	// affinity maps an affinity key to the server of its last attempt.
+	affinity recentTable[string]
+	// capacity counts the usable slots, freeCount the grantable ones, and runningCount the jobs that hold one.
+	capacity, freeCount, runningCount int
 
-	lifeTables map[predictionClass]*lifeTable
-	// grossSpeed includes prefill. It applies until speed has a sample.
-	speed, grossSpeed speedEstimator
-	prefill           prefillEstimator
-	// prefillExcess is the time by which recent prefills exceeded their estimate. It rises at once and halves with each sample.
-	prefillExcess seconds
-	// firstTokenTime is the last time at which a job reported its first token.
-	firstTokenTime seconds
-	// hasTestedRelease is set once a job has produced a token in a slot that a disconnect had just freed.
+	latency latency.Model
+	// lateServer is the server that last refused a released slot, or nil.
+	lateServer *latency.Server
+	// hasTestedRelease is set once an attempt with isTestingRelease has produced a token.
 	hasTestedRelease bool
-	// queueFinishCount counts the replies that have ended since a job was admitted to an empty queue.
-	queueFinishCount int
-	// pinExpiryTime is the time until which every job is treated as if it had Job.MayPin.
-	pinExpiryTime                             seconds
-	firstQuantumDuration, confirmationLatency movingAverage
-	arrivalRate, learnedReleaseDelay          decayingValue
-	// offeredSlotCount is the expected slot demand of all arrivals, refused ones included. It decays on the token clock.
-	offeredSlotCount              decayingValue
-	meanShortCount, meanLongCount float64
-	// startRetryTime and longRetryTime are the ends of the virtual queues of refused jobs.
-	startRetryTime, longRetryTime seconds
-	// retryTimes holds the earliest retry time given to recently refused jobs.
-	retryTimes recentTable[seconds]
+	lifeTables       map[predictionClass]*lifeTable
+	load             offeredLoad
+	evidence         queueEvidence
+	// pinProbability is 1 after a job without Job.MayPin was pinned, and decays with each job that was not.
+	pinProbability float64
+	// typicalFootprint is the recent mean of the arrivals' KV cache tokens.
+	typicalFootprint float64
+	retries          retrySchedule
 
 	admissionCount, refusalCount, preemptionCount uint64
 }
@@ -92,15 +72,12 @@ type Scheduler struct {
 // New returns a scheduler without servers or jobs.
 func New(options Options, now time.Time) *Scheduler {
 	return &Scheduler{
-		options:             options.applyDefaults(),
-		random:              rand.New(rand.NewPCG(options.Seed, 0)),
-		epoch:               now,
-		jobs:                make(map[JobID]*jobRecord),
-		servers:             make(map[string]*serverRecord),
-		lifeTables:          make(map[predictionClass]*lifeTable),
-		arrivalRate:         decayingValue{timeConstant: arrivalRateWindow},
-		offeredSlotCount:    decayingValue{timeConstant: offeredLoadWindow},
-		learnedReleaseDelay: decayingValue{timeConstant: releaseDelayWindow},
+		options:    options.applyDefaults(),
+		random:     rand.New(rand.NewPCG(options.Seed, 0)),
+		epoch:      now,
+		jobs:       make(map[JobID]*jobRecord),
+		servers:    make(map[string]*serverRecord),
+		lifeTables: make(map[predictionClass]*lifeTable),
 	}
 }
 
@@ -115,23 +92,25 @@ func (scheduler *Scheduler) SetOptions(options Options, now time.Time) {
 		job := scheduler.jobs[id]
 		job.wasPolicyPreemptive = job.wasPolicyPreemptive || options.Policy.isPreemptive()
 		job.maxWait = min(job.maxWait, options.MaxWait)
-		scheduler.setState(job, job.state)
+		scheduler.updateJob(job)
 	}
 }
 
 func (scheduler *Scheduler) advanceClock(now time.Time) {
-	current := now.Sub(scheduler.epoch).Seconds()
-	elapsed := current - scheduler.now
+	elapsed := now.Sub(scheduler.epoch) - scheduler.now
 	if elapsed <= 0 {
 		return
 	}
-	scheduler.now = current
-	elapsedTokens := elapsed / scheduler.getTokenInterval()
-	scheduler.tokenClock += elapsedTokens
-	shortCount := float64(len(scheduler.jobs)) - scheduler.demand.longCount
-	scheduler.meanShortCount += (shortCount - scheduler.meanShortCount) * min(1, elapsedTokens/shortCountWindow)
-	scheduler.meanLongCount += (scheduler.demand.longCount - scheduler.meanLongCount) * min(1, elapsedTokens/longCountWindow)
-	scheduler.expireServerTimers()
+	scheduler.now += elapsed
+	scheduler.load.decay(elapsed, scheduler.computeLoadWindow())
+	scheduler.evidence.addSlotTime(elapsed, scheduler.countProtectedJobs(), scheduler.options.MaxWait)
+	scheduler.expireReleases()
+}
+
+// findJob advances the clock to now and returns the live job with the given ID, or nil.
+func (scheduler *Scheduler) findJob(id JobID, now time.Time) *jobRecord {
+	scheduler.advanceClock(now)
+	return scheduler.jobs[id]
 }
 
 // Adopt adds a job that was already accepted, with its original deadline. It never
@@ -140,68 +119,84 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 	scheduler.Finish(job.ID, request.StopReason_LEADER_CHANGED, now)
 	record := scheduler.newJobRecord(&job)
 	scheduler.jobs[job.ID] = record
-	interval := scheduler.getTokenInterval()
 	record.tokenCount, record.previousServer = history.TokenCount, history.PreviousServer
 	record.hasStarted = history.Started || history.TokenCount > 0
-	record.acceptTime -= history.Age.Seconds()
-	record.waitStartTime -= history.Waited.Seconds()
-	record.waitedTokens = max(0, history.Age.Seconds()/interval-float64(history.TokenCount))
-	switch {
-	case history.RunningOn != "":
-		record.isProgressTimeUnknown = true
-		scheduler.occupySlot(record, scheduler.ensureServer(history.RunningOn))
-		// Only the first quantum is protected: a new one for every adopted job would leave no victim.
-		record.grantTokenCount, record.quantumEnd = 0, scheduler.options.QuantumTokenCount
-		scheduler.setState(record, stateRunning)
-	case history.Interrupted || history.TokenCount < scheduler.options.QuantumTokenCount || !record.isPreemptible():
-		scheduler.setState(record, stateQueued)
-	default:
-		scheduler.setState(record, statePaused)
+	record.acceptTime -= history.Age
+	record.waitStartTime -= history.Waited
+	if history.RunningOn == "" {
+		scheduler.setState(record, scheduler.selectWaitingState(record, history.Interrupted))
+		return
 	}
+	scheduler.occupySlot(record, scheduler.ensureServer(history.RunningOn), stateRunning)
+	record.attempt.isAdopted, record.attempt.hasProgressed = true, record.tokenCount > 0
+	scheduler.updateJob(record)
 }
 
-// ReportProgress sets a job's token count over all attempts. Call it every few
-// hundred milliseconds for running jobs, and just before Requeue and Finish.
+// ReportProgress sets a job's token count over all attempts, withheld tokens included. Call it for
+// an attempt's first token, every few hundred milliseconds afterwards, and just before Requeue and Finish.
 func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Time) {
 	job := scheduler.findJob(id, now)
 	if job == nil || tokenCount <= job.tokenCount {
 		return
 	}
-	if job.server != nil {
-		scheduler.learnTiming(job, tokenCount)
-		scheduler.hasTestedRelease = scheduler.hasTestedRelease || job.isTestingRelease
-	}
-	isFirstProgress, wasProtected := !job.hasProgressed(), job.tokenCount < job.quantumEnd
-	if tokenCount >= job.quantumEnd {
-		scheduler.learnFirstQuantum(job)
-	}
-	if job.tokenCount == 0 {
-		scheduler.firstTokenTime = scheduler.now
+	wasProtected := job.isProtected()
+	if job.attempt.server != nil {
+		scheduler.learnLatency(job, tokenCount-job.tokenCount)
+		job.attempt.hasProgressed, job.attempt.isUnresponsive = true, false
 	}
 	job.lifeTable.recordProgress(job.tokenCount, tokenCount)
 	job.tokenCount, job.hasStarted = tokenCount, true
-	switch {
-	case job.state == stateUnresponsive:
-		scheduler.setState(job, stateRunning)
-	case tokenCount >= job.rankedTokenCount+rankStepTokenCount, isFirstProgress, wasProtected && tokenCount >= job.quantumEnd:
-		scheduler.setState(job, job.state)
+	scheduler.updateJob(job)
+	if wasProtected && !job.isProtected() {
+		scheduler.recordTurnEnd()
 	}
 }
 
 // Pin marks a job as not continuable and cancels its outstanding preemption, if any.
 func (scheduler *Scheduler) Pin(id JobID, now time.Time) {
 	job := scheduler.findJob(id, now)
-	if job == nil {
+	if job == nil || !job.Continuable {
 		return
 	}
-	if job.isContinuable && !job.mayPin {
-		scheduler.pinExpiryTime = scheduler.now + pinMemory
+	if !job.MayPin {
+		scheduler.pinProbability = 1
 	}
-	job.isContinuable = false
-	if job.server != nil {
+	job.Continuable = false
+	switch {
+	case job.attempt.server == nil:
+		scheduler.setState(job, scheduler.selectWaitingState(job, true))
+	case job.state == statePreempting:
 		scheduler.setState(job, stateRunning)
+	default:
+		scheduler.updateJob(job)
+	}
+}
+
+// SetLowPriority changes Job.LowPriority of a live job. A paused job that regains its priority resumes at once.
+func (scheduler *Scheduler) SetLowPriority(id JobID, isLowPriority bool, now time.Time) {
+	job := scheduler.findJob(id, now)
+	if job == nil || job.LowPriority == isLowPriority {
+		return
+	}
+	job.LowPriority = isLowPriority
+	if job.hasStarted && !isLowPriority {
+		// The time spent yielding counts toward neither max_pause nor max_slowdown.
+		job.waitStartTime = scheduler.now
+		job.acceptTime = max(job.acceptTime, scheduler.now-scheduler.computeDecodingTime(float64(job.tokenCount)))
+	}
+	if job.attempt.server == nil {
+		scheduler.setState(job, scheduler.selectWaitingState(job, true))
 	} else {
-		scheduler.setState(job, job.state)
+		scheduler.updateJob(job)
+	}
+}
+
+// SetWithheldTokens sets the number of a running job's tokens that a preemption would discard, such as
+// those of an open tool call. Other jobs are preempted first while it is positive. Requeue subtracts it.
+func (scheduler *Scheduler) SetWithheldTokens(id JobID, tokenCount int, now time.Time) {
+	if job := scheduler.findJob(id, now); job != nil && job.attempt.server != nil && job.attempt.withheldTokenCount != tokenCount {
+		job.attempt.withheldTokenCount = max(0, tokenCount)
+		scheduler.updateJob(job)
 	}
 }
 
@@ -209,25 +204,22 @@ func (scheduler *Scheduler) Pin(id JobID, now time.Time) {
 // preempted job is paused; for any other reason it resumes as soon as possible.
 func (scheduler *Scheduler) Requeue(id JobID, reason request.StopReason, now time.Time) {
 	job := scheduler.findJob(id, now)
-	if job == nil || job.server == nil {
+	if job == nil || job.attempt.server == nil {
 		return
 	}
+	ended := job.attempt
 	scheduler.vacateSlot(job, reason)
-	job.waitStartClock = scheduler.tokenClock
 	// An attempt without a token ended no wait or pause, so the previous deadline still applies.
-	if job.hasProgressed() {
+	if ended.hasProgressed {
 		job.waitStartTime = scheduler.now
 	}
-	if reason != request.StopReason_PREEMPTED || job.tokenCount == 0 {
-		scheduler.setState(job, stateQueued)
-		return
+	job.tokenCount = max(0, job.tokenCount-ended.withheldTokenCount)
+	job.hasDiscardedTokens = job.hasDiscardedTokens || ended.withheldTokenCount > 0
+	isPreempted := reason == request.StopReason_PREEMPTED
+	if isPreempted && job.hasStarted {
+		scheduler.preemptionCount++
 	}
-	if job.state == statePreempting {
-		latency := scheduler.now - (job.timerNode.key - preemptionTimeout)
-		scheduler.confirmationLatency.addSample(latency, serverSampleWindow)
-	}
-	scheduler.preemptionCount++
-	scheduler.setState(job, statePaused)
+	scheduler.setState(job, scheduler.selectWaitingState(job, !isPreempted))
 }
 
 // Finish removes a job in any state. With reason FINISHED the server ended the reply, so
@@ -237,65 +229,19 @@ func (scheduler *Scheduler) Finish(id JobID, reason request.StopReason, now time
 	if job == nil {
 		return
 	}
-	if job.server != nil {
+	if job.attempt.server != nil {
 		if reason == request.StopReason_FINISHED && job.tokenCount > 0 {
-			scheduler.queueFinishCount++
 			job.lifeTable.recordEnd(job.tokenCount)
-			scheduler.learnFirstQuantum(job)
+			if job.isProtected() {
+				scheduler.recordTurnEnd()
+			}
 		}
 		scheduler.vacateSlot(job, reason)
 	}
-	job.rankNode.remove()
-	job.timerNode.remove()
+	scheduler.dequeueJob(job)
 	scheduler.setDemand(job, demand{})
 	delete(scheduler.jobs, id)
 	if len(scheduler.jobs) == 0 {
 		scheduler.demand = demand{} // Discards accumulated rounding errors.
 	}
-}
-
-// findJob advances the clock to now and returns the live job with the given ID, or nil.
-func (scheduler *Scheduler) findJob(id JobID, now time.Time) *jobRecord {
-	scheduler.advanceClock(now)
-	return scheduler.jobs[id]
-}
-
-func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord) {
-	job.server, job.grantTokenCount = server, job.tokenCount
-	job.grantTime, job.progressTime = scheduler.now, scheduler.now
-	job.quantumEnd = job.tokenCount + scheduler.options.QuantumTokenCount
-	if job.state == statePaused {
-		// A job that resumes early, in a spare slot, is protected only until its first token.
-		// With whole quanta, such jobs would close every slot of a small pool to arrivals.
-		job.quantumEnd = job.tokenCount + 1
-	}
-	server.runningCount++
-	scheduler.runningCount++
-	scheduler.indexServer(server)
-	job.isTestingRelease = server.freeCount == 0 && server.lastRelease != nil && scheduler.now-server.lastRelease.node.key < progressLatency
-	scheduler.affinity.storeValue(job.affinityKey, server.name, scheduler.slotCount)
-	scheduler.setState(job, stateRunning)
-}
-
-func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason) {
-	server := job.server
-	job.server, job.previousServer, job.avoidedServer = nil, server.name, ""
-	server.runningCount--
-	scheduler.runningCount--
-	if job.isCountedLong {
-		job.isCountedLong = false
-		server.longCount--
-	}
-	switch reason {
-	case request.StopReason_FINISHED:
-	case request.StopReason_SERVER_BUSY:
-		scheduler.learnReleaseDelay(server)
-		fallthrough
-	case request.StopReason_SERVER_FAILED:
-		job.avoidedServer = server.name
-		scheduler.suspendedServers.setKey(&server.suspensionNode, scheduler.now+suspensionDuration)
-	default:
-		scheduler.beginRelease(server)
-	}
-	scheduler.indexServer(server)
 }

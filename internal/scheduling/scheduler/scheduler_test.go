@@ -95,7 +95,9 @@ func newPreemptingFixture(t *testing.T, options Options) *fixture {
 	f := newFixture(t, options, 1)
 	f.admitJobs(300, 1)
 	f.checkDecisions("grant 1 s0")
-	f.generateTokens(DefaultQuantumTokenCount-1, 1)
+	for range DefaultQuantumTokenCount - 1 {
+		f.generateTokens(1, 1)
+	}
 	f.admitJobs(6000, 2)
 	f.checkDecisions("")
 	f.generateTokens(1, 1)
@@ -127,53 +129,14 @@ func TestBusyServerRaisesReleaseDelay(t *testing.T) {
 	}
 }
 
-func TestLikelyLongJobYieldsWithinItsQuantum(t *testing.T) {
-	f := newFixture(t, Options{}, 1)
-	f.admitJobs(6000, 1)
-	f.checkDecisions("grant 1 s0")
-	f.admitJobs(100, 2)
-	f.checkDecisions("")
-	f.generateTokens(1, 1)
-	f.checkDecisions("preempt 1")
-}
-
-func TestShortArrivalCutsQuantumAfterMinimumDuration(t *testing.T) {
-	f := newFixture(t, Options{}, 1)
-	f.admitJobs(100, 1)
-	f.checkDecisions("grant 1 s0")
-	f.admitJobs(100, 2)
-	f.generateTokens(16, 1)
-	f.checkDecisions("")
-	f.generateTokens(1, 1)
-	f.checkDecisions("preempt 1")
-	f.Requeue(1, request.StopReason_PREEMPTED, f.now)
-	f.checkDelayedDecisions("grant 2 s0")
-
-	// One paused short job per slot is the limit.
-	f.generateTokens(17, 2)
-	f.admitJobs(100, 3)
-	f.checkDecisions("")
-}
-
-func TestShortArrivalPreemptsJobThatMayPin(t *testing.T) {
-	f := newFixture(t, Options{}, 1)
-	f.checkAdmission(Job{ID: 1, Continuable: true, MayPin: true}, "")
-	f.checkDecisions("grant 1 s0")
-	f.generateTokens(20, 1)
-	f.admitJobs(100, 2)
-	f.checkAdmission(buildJob(3, 100), ReasonMaxWait)
-	f.checkDecisions("preempt 1")
-}
-
 func TestLossOfServersKeepsShortJobsAdmitted(t *testing.T) {
 	f := newFixture(t, Options{}, 100, 100)
 	for id := range JobID(450) {
-		f.Adopt(buildJob(id, 6000), History{TokenCount: 2000}, f.now)
+		f.Adopt(buildJob(id, 6000), History{TokenCount: 2000, Age: 3 * time.Minute}, f.now)
 	}
 	f.now = f.now.Add(time.Hour)
 	f.SetServer("s1", 0)
 	f.SetOptions(Options{MaxPause: 2 * time.Hour}, f.now)
-	f.Schedule(f.now)
 	f.checkAdmission(buildJob(1000, 6000), ReasonMaxSlowdown)
 	job := buildJob(1001, 100)
 	for index := findBucket(100); index < findBucket(6000); index++ {
@@ -227,8 +190,8 @@ func TestAdoptedJobKeepsItsDeadline(t *testing.T) {
 	f := newFixture(t, Options{}, 1)
 	f.Adopt(buildJob(1, 100), History{RunningOn: "s0", TokenCount: 10}, f.now)
 	f.Adopt(buildJob(2, 100), History{Age: 4 * time.Second, Waited: 4 * time.Second}, f.now)
-	if delay := f.checkDelayedDecisions("preempt 1"); delay > 1500*time.Millisecond {
-		t.Errorf("expected a preemption at half of max_wait, after 1s, actual delay %s", delay)
+	if delay := f.checkDelayedDecisions("preempt 1"); delay > 2500*time.Millisecond {
+		t.Errorf("expected a preemption within 2.5s, actual delay %s", delay)
 	}
 }
 
@@ -246,6 +209,7 @@ func TestServerChangesLimitGrants(t *testing.T) {
 	f.checkDecisions("")
 	f.SetForeignSlots("s0", 1)
 	f.checkDecisions("grant 1 s0")
+	f.generateTokens(10, 1)
 	if actual := f.GetStatus().Servers; len(actual) != 1 || f.GetLoad() != 1 {
 		t.Errorf("expected only s0, at load 1; actual %+v at load %g", actual, f.GetLoad())
 	}
@@ -279,6 +243,9 @@ func TestFCFSQueuesOnlyWithinWorstCaseBound(t *testing.T) {
 			f := newFixture(t, Options{Policy: PolicyFCFS, MaxWait: testCase.maxWait}, 1)
 			f.checkAdmission(Job{ID: 1, MaxTokenCount: testCase.maxTokenCount, Continuable: true}, "")
 			f.checkDecisions("grant 1 s0")
+			for range 10 {
+				f.generateTokens(1, 1)
+			}
 			f.checkAdmission(buildJob(2, 100), testCase.expectedReason)
 		})
 	}
@@ -309,39 +276,11 @@ func TestUnannouncedPinMakesAdmissionExpectMore(t *testing.T) {
 	f.checkAdmission(buildJob(3, 100), ReasonMaxWait)
 }
 
-func TestQueueAdmittedAfterFastRepliesStartsInTimeWhenAllAreLong(t *testing.T) {
-	f := newFixture(t, Options{}, 4)
-	f.admitJobs(10, 100)
-	f.Schedule(f.now)
-	f.generateTokens(5, 100)
-	f.Finish(100, request.StopReason_FINISHED, f.now)
-	f.hasTestedRelease = true
-	for id := range JobID(28) {
-		f.admitJobs(10, id)
-	}
-	f.checkAdmission(buildJob(28, 10), ReasonMaxWait)
-	var running []JobID
-	for deadline := f.now.Add(DefaultMaxWait); f.now.Before(deadline); f.generateTokens(8, running...) {
-		decisions := f.Schedule(f.now)
-		for _, grant := range decisions.Grants {
-			running = append(running, grant.Job)
-		}
-		for _, id := range decisions.Preemptions {
-			running = slices.DeleteFunc(running, func(other JobID) bool { return other == id })
-			f.Requeue(id, request.StopReason_PREEMPTED, f.now)
-		}
-	}
-	if actual := f.GetStatus().QueuedCount; actual != 0 {
-		t.Errorf("expected no unstarted job at max_wait, actual %d", actual)
-	}
-}
-
 func TestOverloadRefusesLongJobsButAdmitsShortOnes(t *testing.T) {
 	f := newFixture(t, Options{}, 4)
 	for id := range JobID(13) {
-		f.Adopt(buildJob(id, 6000), History{TokenCount: 2000}, f.now)
+		f.Adopt(buildJob(id, 6000), History{TokenCount: 2000, Age: 3 * time.Minute}, f.now)
 	}
-	f.Schedule(f.now)
 	f.checkAdmission(buildJob(100, 6000), ReasonMaxSlowdown)
 	f.checkAdmission(buildJob(101, 100), "")
 }

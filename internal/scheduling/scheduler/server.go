@@ -1,163 +1,177 @@
 package scheduler
 
-const (
-	// suspensionDuration is the time without grants to a server after it failed or refused an attempt.
-	suspensionDuration seconds = 0.25
-	// disconnectLatency allows for a closed connection to be noticed by the server.
-	disconnectLatency seconds = 0.02
-	// slowTokenInterval sets the release delay until a speed has been measured.
-	slowTokenInterval seconds = 0.1
-	// maxLearnedReleaseDelay bounds the release delay that SERVER_BUSY answers can cause.
-	maxLearnedReleaseDelay seconds = 3
+import (
+	"slices"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/latency"
 )
 
-// serverRecord accounts for one server's slots.
+// serverRecord accounts for one server's slots and KV cache.
 type serverRecord struct {
 	name string
-	// slotCount is the number of usable slots, which may be below the number in use.
-	slotCount                                  int
-	runningCount, releasingCount, foreignCount int
-	longCount, freeCount                       int
-	isListed, hasReleasedLate                  bool
-	speed                                      speedEstimator
-	// lastRelease is the most recent slot release that has completed.
-	lastRelease              *slotRelease
-	loadNode, suspensionNode queueNode[serverRecord]
+	Placement
+	// slotCount is the number of slots that the caller offers, which may be below the number in use.
+	slotCount, foreignCount int
+	// usableCount is the part of slotCount that the token budget allows for typical jobs.
+	usableCount, releasingCount, freeCount int
+	isListed                               bool
+	// jobs holds the jobs that occupy a slot, in grant order. reservedCount counts those of stateReserved.
+	jobs          []*jobRecord
+	reservedCount int
+	// tokenCount sums the footprints of jobs and of slots under release, and tierTokenCounts the former by tier.
+	tokenCount      int
+	tierTokenCounts [tierCount]int
+	// requestedPreemptionCount counts the calls of PreemptOn since the last Schedule step.
+	requestedPreemptionCount int
+	latency                  latency.Server
+	// lastRelease is the most recent completed release after a disconnect, until a refusal is attributed to it.
+	lastRelease                         *slotRelease
+	loadNode, probeNode, overcommitNode queueNode[serverRecord]
 }
 
-// slotRelease is a slot that the server may still hold after a disconnect.
+// slotRelease is a slot that the server may still hold after an attempt.
 type slotRelease struct {
-	server         *serverRecord
-	disconnectTime seconds
-	node           queueNode[slotRelease]
+	server       *serverRecord
+	startTime    time.Duration
+	footprint    int
+	isDisconnect bool
+	node         queueNode[slotRelease]
 }
 
 // SetServer adds a server or changes its number of usable slots. Jobs that run on it are unaffected.
 func (scheduler *Scheduler) SetServer(name string, usableSlotCount int) {
-	scheduler.resizeServer(name, max(0, usableSlotCount), true)
+	server := scheduler.ensureServer(name)
+	server.slotCount, server.isListed = max(0, usableSlotCount), true
+	scheduler.indexServer(server)
 }
 
 // RemoveServer ends grants to a server. Its jobs stay until they are finished or requeued.
 func (scheduler *Scheduler) RemoveServer(name string) {
-	scheduler.SetForeignSlots(name, 0)
-	scheduler.resizeServer(name, 0, false)
+	if server := scheduler.servers[name]; server != nil {
+		server.slotCount, server.foreignCount, server.isListed = 0, 0, false
+		scheduler.indexServer(server)
+	}
 }
 
 // SetForeignSlots sets the number of a server's slots that are held by something other than this scheduler's jobs.
 func (scheduler *Scheduler) SetForeignSlots(name string, slotCount int) {
 	if server := scheduler.servers[name]; server != nil {
-		foreignCount := max(0, slotCount)
-		scheduler.foreignCount += foreignCount - server.foreignCount
-		server.foreignCount = foreignCount
+		server.foreignCount = max(0, slotCount)
 		scheduler.indexServer(server)
 	}
-}
-
-func (scheduler *Scheduler) resizeServer(name string, slotCount int, isListed bool) {
-	server := scheduler.ensureServer(name)
-	scheduler.slotCount += slotCount - server.slotCount
-	server.slotCount, server.isListed = slotCount, isListed
-	scheduler.indexServer(server)
 }
 
 func (scheduler *Scheduler) ensureServer(name string) *serverRecord {
 	server := scheduler.servers[name]
 	if server == nil {
 		server = &serverRecord{name: name}
-		server.loadNode.item, server.suspensionNode.item = server, server
+		server.loadNode.item, server.probeNode.item, server.overcommitNode.item = server, server, server
 		scheduler.servers[name] = server
+		scheduler.serverList = append(scheduler.serverList, server)
 	}
 	return server
 }
 
-// indexServer updates the free slot counts and the placement order after any change to server.
+func (server *serverRecord) getOfferedCount() int {
+	return max(0, server.slotCount-server.foreignCount)
+}
+
+func (server *serverRecord) getUsedCount() int { return len(server.jobs) + server.releasingCount }
+
+// computeLoad returns the fraction of the slots or of the token budget that is in use after one more job starts.
+func (server *serverRecord) computeLoad() float64 {
+	load := float64(server.getUsedCount()+server.foreignCount+1) / float64(max(1, server.slotCount))
+	if server.TokenBudget > 0 {
+		return max(load, float64(server.tokenCount)/float64(server.TokenBudget))
+	}
+	return load
+}
+
+// indexServer updates the slot counts and the placement order after any change to server.
 func (scheduler *Scheduler) indexServer(server *serverRecord) {
-	usedCount := server.runningCount + server.releasingCount + server.foreignCount
-	freeCount := max(0, server.slotCount-usedCount)
-	if server.suspensionNode.queue != nil {
-		freeCount = 0
+	usedCount, usableCount := server.getUsedCount(), server.getOfferedCount()
+	if server.TokenBudget > 0 {
+		roomCount := int(float64(max(0, server.TokenBudget-server.tokenCount)) / max(1, scheduler.typicalFootprint))
+		usableCount = min(usableCount, max(1, usedCount+roomCount))
 	}
+	freeCount := max(0, usableCount-usedCount)
+	scheduler.capacity += usableCount - server.usableCount
 	scheduler.freeCount += freeCount - server.freeCount
-	server.freeCount = freeCount
-	if freeCount > 0 {
-		scheduler.availableServers.setKey(&server.loadNode, float64(usedCount+1)/float64(server.slotCount))
-	} else {
-		server.loadNode.remove()
-	}
+	server.usableCount, server.freeCount = usableCount, freeCount
+	scheduler.availableServers.setMembership(&server.loadNode, freeCount > 0, server.computeLoad())
+	scheduler.probeServers.setMembership(&server.probeNode, freeCount > 0 && server.Preference == PreferenceProbe, 0)
+	isOvercommitted := server.reservedCount+server.requestedPreemptionCount > 0 || server.TokenBudget > 0 && server.tokenCount > server.TokenBudget
+	scheduler.overcommittedServers.setMembership(&server.overcommitNode, isOvercommitted, 0)
 	if !server.isListed && usedCount == 0 {
-		server.suspensionNode.remove()
+		server.overcommitNode.remove()
 		delete(scheduler.servers, server.name)
+		scheduler.serverList = slices.DeleteFunc(scheduler.serverList, func(other *serverRecord) bool { return other == server })
 	}
 }
 
-// getCapacity returns the number of slots that jobs can use.
-func (scheduler *Scheduler) getCapacity() int {
-	return max(scheduler.freeCount, scheduler.slotCount-scheduler.foreignCount)
+// occupySlot gives job a slot of server, in stateReserved or stateRunning.
+func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, state jobState) {
+	job.attempt = attempt{server: server, progressTime: scheduler.now}
+	if release := server.lastRelease; release != nil && server.freeCount == 1 {
+		job.attempt.isTestingRelease = scheduler.now-time.Duration(release.node.key) < reportLatency
+	}
+	if job.state == stateDue {
+		job.attempt.quantumEnd = job.tokenCount + scheduler.options.QuantumTokenCount
+	}
+	if state == stateReserved {
+		server.reservedCount++
+	}
+	server.jobs = append(server.jobs, job)
+	scheduler.runningCount++
+	scheduler.affinity.storeValue(job.AffinityKey, server.name, scheduler.capacity)
+	scheduler.setState(job, state)
+	scheduler.indexServer(server)
 }
 
-// selectServer returns the server that holds the job's prefix if it has a free
-// slot, and otherwise the least-loaded one. At least one slot must be free.
-func (scheduler *Scheduler) selectServer(job *jobRecord) *serverRecord {
-	if !scheduler.options.DisableAffinity {
-		for _, name := range [...]string{job.previousServer, scheduler.affinity.findValue(job.affinityKey)} {
-			if server := scheduler.servers[name]; server != nil && server.freeCount > 0 && name != job.avoidedServer {
-				return server
-			}
+// vacateSlot ends job's attempt. Unless the reply finished, the slot stays unused for the release delay.
+func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason) {
+	server, footprint := job.attempt.server, job.attempt.footprint
+	scheduler.setFootprint(job, job.attempt.tier, 0)
+	job.attempt, job.previousServer = attempt{}, server.name
+	server.jobs = slices.DeleteFunc(server.jobs, func(other *jobRecord) bool { return other == job })
+	scheduler.runningCount--
+	isFailure := reason == request.StopReason_SERVER_FAILED || reason == request.StopReason_SERVER_BUSY
+	if isFailure {
+		job.failedServer = server.name
+	}
+	if reason == request.StopReason_SERVER_BUSY && server.lastRelease != nil {
+		if server.latency.AddLateRelease(scheduler.now - server.lastRelease.startTime) {
+			scheduler.lateServer = &server.latency
 		}
+		server.lastRelease = nil
 	}
-	server := scheduler.availableServers.getFirst()
-	if server.name == job.avoidedServer && scheduler.availableServers.Len() > 1 {
-		return scheduler.availableServers.getSecond()
+	if job.state == stateReserved {
+		server.reservedCount--
+	} else if reason != request.StopReason_FINISHED {
+		release := &slotRelease{server: server, startTime: scheduler.now, footprint: footprint, isDisconnect: !isFailure}
+		release.node.item = release
+		server.releasingCount++
+		server.tokenCount += footprint
+		scheduler.releases.setKey(&release.node, float64(scheduler.now+scheduler.computeReleaseDelay(&server.latency)))
 	}
-	return server
+	scheduler.indexServer(server)
 }
 
-// getBaseReleaseDelay returns the time for which a server with the given token interval may hold a slot after a disconnect.
-func (scheduler *Scheduler) getBaseReleaseDelay(tokenInterval seconds) seconds {
-	return max(1.5*tokenInterval, scheduler.options.ReleaseDelay.Seconds()) + disconnectLatency
-}
-
-// getReleaseDelay also covers the servers that have released a slot late.
-func (scheduler *Scheduler) getReleaseDelay() seconds {
-	return max(scheduler.getBaseReleaseDelay(scheduler.getTokenInterval()), scheduler.learnedReleaseDelay.getValue(scheduler.now))
-}
-
-func (scheduler *Scheduler) beginRelease(server *serverRecord) {
-	release := &slotRelease{server: server, disconnectTime: scheduler.now}
-	release.node.item = release
-	server.releasingCount++
-	delay := scheduler.getBaseReleaseDelay(server.speed.getInterval(scheduler.speed.getInterval(slowTokenInterval)))
-	if server.hasReleasedLate {
-		delay = max(delay, scheduler.getReleaseDelay())
-	}
-	scheduler.releases.setKey(&release.node, scheduler.now+delay)
-}
-
-// learnReleaseDelay raises the release delay if server refused a slot that a disconnect had vacated shortly before.
-func (scheduler *Scheduler) learnReleaseDelay(server *serverRecord) {
-	if server.lastRelease == nil {
-		return
-	}
-	elapsed := scheduler.now - server.lastRelease.disconnectTime
-	server.lastRelease = nil
-	if elapsed < maxLearnedReleaseDelay {
-		server.hasReleasedLate = true
-		delay := max(min(2*elapsed, maxLearnedReleaseDelay), scheduler.learnedReleaseDelay.getValue(scheduler.now))
-		scheduler.learnedReleaseDelay.setValue(delay, scheduler.now)
-	}
-}
-
-func (scheduler *Scheduler) expireServerTimers() {
-	for scheduler.releases.getFirstKey() <= scheduler.now {
+func (scheduler *Scheduler) expireReleases() {
+	for getFirstTime(&scheduler.releases) <= scheduler.now {
 		release := scheduler.releases.getFirst()
 		release.node.remove()
-		release.server.releasingCount--
-		release.server.lastRelease = release
-		scheduler.indexServer(release.server)
-	}
-	for scheduler.suspendedServers.getFirstKey() <= scheduler.now {
-		server := scheduler.suspendedServers.getFirst()
-		server.suspensionNode.remove()
+		server := release.server
+		server.releasingCount--
+		server.tokenCount -= release.footprint
+		if release.isDisconnect {
+			if server.lastRelease != nil {
+				server.latency.AddTimelyRelease()
+			}
+			server.lastRelease = release
+		}
 		scheduler.indexServer(server)
 	}
 }

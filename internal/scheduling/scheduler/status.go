@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -14,7 +15,7 @@ type ServerStatus struct {
 	// ShortCount and LongCount count running jobs within and past their first quantum.
 	ShortCount, LongCount int
 	FreeCount             int
-	// BlockedCount counts usable slots that are foreign, being released or suspended after an error.
+	// BlockedCount counts usable slots that are being released, or that the token budget leaves empty.
 	BlockedCount int
 }
 
@@ -31,26 +32,33 @@ type Status struct {
 	TokenInterval, ReleaseDelay time.Duration
 }
 
-// GetStatus returns a snapshot. Its cost depends on the number of servers, not of jobs.
+// GetStatus returns a snapshot. Its cost is linear in the number of slots.
 func (scheduler *Scheduler) GetStatus() Status {
+	headroom, _ := scheduler.computeHeadroom()
 	status := Status{
 		Servers:         make([]ServerStatus, 0, len(scheduler.servers)),
-		SlotCount:       scheduler.slotCount,
 		RunningCount:    scheduler.runningCount,
-		QueuedCount:     scheduler.demand.unstartedCount,
-		PausedCount:     len(scheduler.jobs) - scheduler.runningCount - scheduler.demand.unstartedCount,
+		QueuedCount:     scheduler.starts.Len(),
+		PausedCount:     len(scheduler.jobs) - scheduler.runningCount - scheduler.starts.Len(),
 		AdmissionCount:  scheduler.admissionCount,
 		RefusalCount:    scheduler.refusalCount,
 		PreemptionCount: scheduler.preemptionCount,
-		HeadroomCount:   scheduler.computeHeadroom(),
-		TokenInterval:   convertToDuration(scheduler.getTokenInterval()),
-		ReleaseDelay:    convertToDuration(scheduler.getReleaseDelay()),
+		HeadroomCount:   headroom,
+		TokenInterval:   scheduler.computeDecodingTime(1),
+		ReleaseDelay:    scheduler.computePoolReleaseDelay(),
 	}
-	for _, server := range scheduler.servers {
+	for _, server := range scheduler.serverList {
+		longCount := 0
+		for _, job := range server.jobs {
+			if job.tokenCount >= scheduler.options.QuantumTokenCount {
+				longCount++
+			}
+		}
+		status.SlotCount += server.slotCount
 		status.Servers = append(status.Servers, ServerStatus{
 			Name: server.name, SlotCount: server.slotCount, FreeCount: server.freeCount,
-			ShortCount: server.runningCount - server.longCount, LongCount: server.longCount,
-			BlockedCount: max(0, server.slotCount-server.runningCount-server.freeCount),
+			ShortCount: len(server.jobs) - longCount, LongCount: longCount,
+			BlockedCount: max(0, server.slotCount-len(server.jobs)-server.freeCount),
 		})
 	}
 	slices.SortFunc(status.Servers, func(left, right ServerStatus) int { return cmp.Compare(left.Name, right.Name) })
@@ -60,9 +68,11 @@ func (scheduler *Scheduler) GetStatus() Status {
 // GetLoad returns the number of live jobs per usable slot, or +Inf without a usable slot.
 // Of two cells, the one with the lower load should get the next job.
 func (scheduler *Scheduler) GetLoad() float64 {
-	capacity := scheduler.getCapacity()
-	if capacity == 0 {
-		return infinity
+	if scheduler.capacity == 0 {
+		return math.Inf(1)
 	}
-	return float64(len(scheduler.jobs)) / float64(capacity)
+	return float64(len(scheduler.jobs)-scheduler.yieldedJobs.Len()) / float64(scheduler.capacity)
 }
+
+// GetFreeSlotCount returns the number of slots that can be granted now.
+func (scheduler *Scheduler) GetFreeSlotCount() int { return scheduler.freeCount }

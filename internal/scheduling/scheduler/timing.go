@@ -1,0 +1,85 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+
+	"lengthwise/internal/scheduling/latency"
+)
+
+const (
+	// safetyFactor multiplies every forecast duration that a deadline relies on. It allows for slower servers and for a failure.
+	safetyFactor = 2
+	// reportLatency is the assumed time from an event on a server to the scheduler's reaction.
+	reportLatency = 250 * time.Millisecond
+	// never is later than any deadline.
+	never = time.Duration(math.MaxInt64)
+)
+
+// scaleDuration returns duration times factor. It saturates at a value that leaves room for sums.
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(min(float64(duration)*factor, float64(never>>4)))
+}
+
+func (scheduler *Scheduler) computeDecodingTime(tokenCount float64) time.Duration {
+	return scaleDuration(scheduler.latency.EstimateTokenInterval(nil).Mean, tokenCount)
+}
+
+// computeReleaseDelay returns the time for which server, which may be nil, holds a slot after a disconnect.
+func (scheduler *Scheduler) computeReleaseDelay(server *latency.Server) time.Duration {
+	estimate := scheduler.latency.EstimateRelease(server)
+	if configured := scheduler.options.ReleaseDelay; configured > 0 {
+		return max(estimate.Upper, configured+scheduler.latency.EstimateRelease(nil).Mean)
+	}
+	return estimate.Upper
+}
+
+// computePoolReleaseDelay covers the servers that have released a slot late.
+func (scheduler *Scheduler) computePoolReleaseDelay() time.Duration {
+	return scheduler.computeReleaseDelay(scheduler.lateServer)
+}
+
+// computeMinTurn returns the time in which a slot can start a job, report its first token, and be free again.
+func (scheduler *Scheduler) computeMinTurn(prefill time.Duration) time.Duration {
+	return prefill + reportLatency + scheduler.computePoolReleaseDelay()
+}
+
+// computeMargin returns the part of a wait bound that is needed to preempt a job and deliver the grant.
+func (scheduler *Scheduler) computeMargin(bound time.Duration) time.Duration {
+	return min(bound/(2*safetyFactor), 2*safetyFactor*reportLatency) + scheduler.computePoolReleaseDelay()
+}
+
+// computeStartMargin returns the time before max_wait at which a queued job has no slack. Until a
+// preemption has been seen to free a slot, it also covers an engine that does so late and queues silently.
+func (scheduler *Scheduler) computeStartMargin() time.Duration {
+	maxWait := scheduler.options.MaxWait
+	if scheduler.hasTestedRelease {
+		return scheduler.computeMargin(maxWait)
+	}
+	return scheduler.computeMargin(maxWait) + min(latency.MaxReleaseTime, maxWait/(2*safetyFactor))
+}
+
+// learnLatency passes a running job's addedCount new tokens to the latency model.
+func (scheduler *Scheduler) learnLatency(job *jobRecord, addedCount int) {
+	attempt := &job.attempt
+	server, elapsed := &attempt.server.latency, scheduler.now-attempt.progressTime
+	switch {
+	case attempt.isAdopted:
+	case !attempt.hasProgressed:
+		scheduler.latency.AddPrefillSample(server, job.getInputTokenCount(), elapsed, addedCount)
+		scheduler.evidence.isFirstTokenPending = false
+		scheduler.hasTestedRelease = scheduler.hasTestedRelease || attempt.isTestingRelease
+	case job.state != statePreempting: // The last report of a preempted attempt covers too short a time, and would bias the mean.
+		scheduler.latency.AddTokenSample(server, elapsed, addedCount)
+	}
+	attempt.progressTime, attempt.isAdopted = scheduler.now, false
+}
+
+// GetServerTokenInterval returns a server's recent mean time per token, or 0 without a sample.
+func (scheduler *Scheduler) GetServerTokenInterval(name string) time.Duration {
+	server := scheduler.servers[name]
+	if server == nil || server.latency.GetSampleCount() == 0 {
+		return 0
+	}
+	return scheduler.latency.EstimateTokenInterval(&server.latency).Mean
+}
