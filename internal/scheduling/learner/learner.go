@@ -1,6 +1,6 @@
 // Package learner trains a pool's predictor on the requests in the replicated
 // log and keeps its state across restarts. Every replica applies every request,
-// so learning needs no extra traffic.
+// so learning needs extra traffic only for a body that is not in the log.
 package learner
 
 import (
@@ -25,9 +25,11 @@ import (
 const (
 	// sampleRate bounds the requests learned from per second, and with it the CPU cost at any load.
 	// A request is sampled at acceptance, before its length is known, so the sample is unbiased.
-	sampleRate = 300
-	// bytesPerSample is the body size that counts as one more sample.
-	bytesPerSample = 32 << 10
+	sampleRate = 100
+	// bytesPerSample is the body size that counts as one more sample. It bounds the bytes parsed and loaded per second.
+	bytesPerSample = 16 << 10
+	// loadTimeout bounds the wait for a body that is not in the log.
+	loadTimeout = time.Second
 	// maxPendingCount bounds the backlog while a restarted replica replays its log.
 	maxPendingCount = 1 << 16
 	// maxSampleAge discards samples whose end was skipped by a snapshot or an overflow.
@@ -37,13 +39,15 @@ const (
 	saveInterval  = time.Minute
 )
 
-// Options configures a Learner. All fields are required.
+// Options configures a Learner. All fields but LoadBody are required.
 type Options struct {
 	Predictor *predictor.Predictor
 	FS        vfs.FS
 	// StatePath names the file that holds the learned state.
 	StatePath string
-	Logger    *slog.Logger
+	// LoadBody returns a body that is not in the log. Without it, such a request is not learned from.
+	LoadBody func(ctx context.Context, spec *request.Spec) ([]byte, error)
+	Logger   *slog.Logger
 }
 
 // Learner feeds one predictor from a background goroutine.
@@ -78,7 +82,7 @@ func Start(options Options) *Learner {
 
 // Record queues progress for learning without blocking.
 func (learner *Learner) Record(progress store.Progress) {
-	if progress.IsAcceptance() && !learner.sampler.AllowN(time.Now(), 1+len(progress.Summary.Spec.Body)/bytesPerSample) {
+	if progress.IsAcceptance() && !learner.sampler.Allow() {
 		return
 	}
 	learner.mutex.Lock()
@@ -99,33 +103,58 @@ func (learner *Learner) run(ctx context.Context) {
 	for {
 		select {
 		case <-trainTicks:
-			learner.trainPending()
+			learner.trainPending(ctx)
 		case <-saveTicks:
 			maps.DeleteFunc(learner.samples, func(_ request.ID, sampled sample) bool { return time.Since(sampled.acceptTime) > maxSampleAge })
 			learner.saveIfModified()
 		case <-ctx.Done():
-			learner.trainPending()
+			learner.trainPending(ctx)
 			learner.saveIfModified()
 			return
 		}
 	}
 }
 
-func (learner *Learner) trainPending() {
+func (learner *Learner) trainPending(ctx context.Context) {
 	learner.mutex.Lock()
 	pending := learner.pending
 	learner.pending = nil
 	learner.mutex.Unlock()
 	for _, progress := range pending {
-		learner.train(progress)
+		learner.train(ctx, progress)
 	}
 }
 
-func (learner *Learner) train(progress store.Progress) {
+// readInput returns false if the body is unavailable, or if earlier bodies have used up the sample rate.
+// A body is charged after it is read, so that small requests cannot keep a large one from being sampled.
+func (learner *Learner) readInput(ctx context.Context, spec *request.Spec) (predictor.Input, bool) {
+	if learner.sampler.Tokens() <= -1 {
+		return predictor.Input{}, false
+	}
+	body := spec.Body
+	if len(body) == 0 && learner.options.LoadBody != nil {
+		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+		var err error
+		if body, err = learner.options.LoadBody(ctx, spec); err != nil {
+			return predictor.Input{}, false
+		}
+	}
+	for cost := len(body) / bytesPerSample; cost > 0; cost -= sampleRate {
+		learner.sampler.ReserveN(time.Now(), min(cost, sampleRate))
+	}
+	parsed, err := openai.ParseRequest(spec.Endpoint, body)
+	if err != nil {
+		return predictor.Input{}, false
+	}
+	return parsed.BuildPredictorInput(spec.Caller).Truncate(), true
+}
+
+func (learner *Learner) train(ctx context.Context, progress store.Progress) {
 	summary, id := progress.Summary, request.ID(progress.Summary.Id)
 	if progress.IsAcceptance() {
-		if parsed, err := openai.ParseRequest(summary.Spec.Endpoint, summary.Spec.Body); err == nil {
-			learner.samples[id] = sample{input: parsed.BuildPredictorInput(summary.Spec.Caller).Truncate(), acceptTime: time.Now()}
+		if input, isAvailable := learner.readInput(ctx, summary.Spec); isAvailable {
+			learner.samples[id] = sample{input: input, acceptTime: time.Now()}
 		}
 		return
 	}
