@@ -15,7 +15,7 @@ const (
 // bandByInterval groups the intervals that end at up to 96, 384, 2,048 and 32,768 tokens.
 var bandByInterval = [ThresholdCount]uint8{0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3}
 
-// The learning rates are constant, so that the model follows drift.
+// The learning rates never fall below these values, so that the model follows drift.
 const (
 	contextLearningRate = 0.03
 	nGramLearningRate   = 0.15
@@ -57,6 +57,7 @@ type hazardWeights struct {
 type hazardModel struct {
 	weights      hazardWeights
 	nextDecayRow uint32
+	drift        driftDetector
 }
 
 // intervalVector has one element per interval. Interval i ends at Thresholds[i], inclusive.
@@ -152,6 +153,10 @@ func (e exposure) computeResiduals(hazards intervalVector) intervalVector {
 func (m *hazardModel) learnOnline(features *features, observed exposure) {
 	nGrams := features.text.getNGrams()
 	residuals := observed.computeResiduals(m.computeHazards(&features.context, nGrams))
+	gain := m.drift.updateGain(&residuals)
+	for interval := range residuals {
+		residuals[interval] *= gain
+	}
 	smoothed := smoothResiduals(&residuals)
 	m.updateContext(&features.context, &smoothed, contextLearningRate)
 	m.updateNGrams(nGrams, &residuals)

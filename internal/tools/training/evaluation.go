@@ -31,6 +31,8 @@ type Accuracy struct {
 	TauB float64
 	// ShortAUC and MediumAUC are the areas under the ROC curves for over 200 and over 1,000 tokens.
 	ShortAUC, MediumAUC float64
+	// PredictedShare and ObservedShare are the mean probability and the frequency of over 200 tokens.
+	PredictedShare, ObservedShare float64
 }
 
 // CalibrationBin compares probability with frequency, for the rows whose predicted probability
@@ -81,12 +83,19 @@ func measureAccuracy(name string, predictions []prediction) Accuracy {
 			lengths = append(lengths, valuePair{predicted.distribution.ComputeMedian(), float64(predicted.row.TokenCount)})
 		}
 	}
+	outcomes := listOutcomes(predictions, shortTokenCount)
+	var total valuePair
+	for _, outcome := range outcomes {
+		total = valuePair{total.predicted + outcome.predicted, total.actual + outcome.actual}
+	}
 	return Accuracy{
-		Name:      name,
-		RowCount:  len(predictions),
-		TauB:      countConcordance(lengths).computeTauB(),
-		ShortAUC:  countConcordance(listOutcomes(predictions, shortTokenCount)).computeAUC(),
-		MediumAUC: countConcordance(listOutcomes(predictions, mediumTokenCount)).computeAUC(),
+		Name:           name,
+		RowCount:       len(predictions),
+		TauB:           countConcordance(lengths).computeTauB(),
+		ShortAUC:       countConcordance(outcomes).computeAUC(),
+		MediumAUC:      countConcordance(listOutcomes(predictions, mediumTokenCount)).computeAUC(),
+		PredictedShare: total.predicted / float64(len(outcomes)),
+		ObservedShare:  total.actual / float64(len(outcomes)),
 	}
 }
 
@@ -153,10 +162,11 @@ func writeAccuracies(table io.Writer, title string, accuracies []Accuracy) {
 	if len(accuracies) == 0 {
 		return
 	}
-	fmt.Fprintf(table, "%s\trows\ttau-b\tAUC >%d\tAUC >%d\n", title, shortTokenCount, mediumTokenCount)
+	fmt.Fprintf(table, "%s\trows\ttau-b\tAUC >%d\tAUC >%d\tP(>%[2]d)\tobserved\n", title, shortTokenCount, mediumTokenCount)
 	for _, accuracy := range accuracies {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", accuracy.Name, accuracy.RowCount,
-			formatFigure(accuracy.TauB), formatFigure(accuracy.ShortAUC), formatFigure(accuracy.MediumAUC))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", accuracy.Name, accuracy.RowCount,
+			formatFigure(accuracy.TauB), formatFigure(accuracy.ShortAUC), formatFigure(accuracy.MediumAUC),
+			formatFigure(accuracy.PredictedShare), formatFigure(accuracy.ObservedShare))
 	}
 	fmt.Fprintln(table)
 }
