@@ -48,3 +48,24 @@ saves the wakeup, for every target alike. A fixed `GOMAXPROCS` was rejected beca
 - With `--max-concurrent-requests` at the slot count and a queue timeout of an hour, that router answered 408 to 113
   of 1,014 requests in a 20 s run. Without the limit all complete, so it runs without.
 - LiteLLM (1.116.0) answers 429 at `max_parallel_requests` instead of queueing, according to its source. It runs without that limit.
+
+## A second HTTP/1.1 client
+
+The gateway's `httpstream` client was considered as a replacement for the generator's 170 lines of connection and socket code, by reading.
+It cannot serve at equal precision: it repeats a request on a new connection after a reset, which would hide a keyless request sent twice;
+a polled stream never returns to exact reads, which the last tokens need; it gives no connection ahead of a particular send; and it
+exposes no response headers. A generator that shares the gateway's framing would also share its bugs. HTTP/2 uses `net/http`, because
+its connections stay open and one read already serves many streams.
+
+## Replies that are only a tool call
+
+The gateway withholds a call until it is complete, so such a reply's first byte comes at its end. Counting that as wait would add up
+to 6 s by design. Measuring it against an idle server's completion would put the last token's batching into a first-token figure.
+Leaving these replies out of the workload would not test them. They stay in (about half of the short tool replies), have no added wait
+unless they fail, and count toward the short slowdown guard.
+
+## Conversations
+
+Ranges of one shared transcript would have been free, but its 512 prompts repeat, so any compressor or content-addressed store would
+look far better than on real traffic. Each conversation's documents are instead 128-byte pieces from random offsets of 4 MiB of shuffled
+words, rebuilt from a seed for each request.

@@ -36,3 +36,33 @@ fence: 16 continuations, no violation. Likewise admission control hides a missin
 
 The patches are string replacements given to `go build -overlay`. Hooks would survive refactoring better, but would
 ship switches that break the promises. A patch that no longer matches fails the test and names the file.
+
+## Abandoned first attempts
+
+Once leaders dispatched a request while its acceptance committed, the simulation failed on "received the request under
+another ID". The gateway was right: a leader died after the dispatch, the client retried its key, and the next leader made a new ID.
+A retry by the receiving replica keeps the ID, so attempt 1 runs twice. The next leader may also refuse the request.
+
+| Rule | Why not |
+| --- | --- |
+| Ignore attempts under an ID that no client saw | Hides a second generation that runs to its end, is preempted and continues |
+| Require the abandoned attempt to end before the accepted one starts | A paused or partitioned leader cannot close it, as with any deposed leader |
+| Exactly one per request, always | Repeated kills can hit a retry again |
+
+Chosen: only with faults, only attempt 1 with no prefix, another ID only if a keyed request was sent twice, and one per request
+outside outages. Its tokens must not reach a client: the accepted ID needs its own attempt from token 0, and the delivered
+answer's checksum must not be the abandoned attempt's alone. Two first attempts under the same ID are indistinguishable from outside,
+so there the checker shows only that the client got one of them whole.
+
+## Overtaken replies
+
+Short replies froze for 40 s under overload while every guard that applied passed or was blurred by a percentile. The guard counts
+replies with 1 to 255 tokens that were paused (server logs) or silent for 1 s beyond a prefill (client), if a request that was
+scheduled later started meanwhile. It needs one sorted list of starts, 16 bytes a request.
+
+## Stall or pause
+
+A killed leader closes its connections just as a preemption does, so the longest stall used to leave out every long reply.
+Passing the time of the kill as a flag would also count the true preemptions around it, and one of those sets the maximum.
+The logs show the kill by themselves: short replies are never preempted, so two of one shard that close on different servers within
+25 ms mark the loss of that shard's leader. A true preemption in that shard and window is still miscounted.

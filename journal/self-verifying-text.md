@@ -41,3 +41,13 @@ most the user half. It was not built: the server is not the product, and it must
   reply was unrelated, the probe concluded that continuation works, and an end-to-end test got two replies in one
   stream. The reply now depends on the last user message. The probe keeps that limit: an engine that ignores
   continuations and does not repeat itself at temperature 0 can pass it, and then needs `continuation: none`.
+
+## Reasoning, tool calls and schemas
+
+One hash chain over all channels would make a lost reasoning prefix fail verification at the server. But real engines answer such a
+request with status 200 and plausible text, and a simulated 400 would let a gateway's probe pass for the wrong reason. Reasoning therefore
+has its own chain, the server imitates each engine's wrong output, and it logs `lost_reasoning` for the checker. Content and call
+share a chain, so a call that was half delivered and then generated again fails.
+
+The server used to continue a prefix that ended inside a word, which hid that vLLM's stop lag corrupts text. The `vllm` profile now
+starts the next word instead.
