@@ -29,11 +29,23 @@ linters:
         pure:
           files:
             - "**/internal/request/*.go"
-            - "**/internal/scheduling/{scheduler,capacity,latency,predictor}/*.go"
+            - "**/internal/scheduling/{scheduler,capacity,cell,latency,predictor}/*.go"
             - "!$test"
           deny:
             - {pkg: net, desc: a pure package performs no I/O}
             - {pkg: lengthwise/internal/cluster, desc: a pure package performs no I/O}
+        state-machine:
+          files: ["**/internal/scheduling/{capacity,cell}/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - cmp$
+            - math
+            - slices$
+            - time$
+            - github.com/cespare/xxhash/v2
+            - lengthwise/internal/request$
+            - lengthwise/internal/scheduling/capacity$
+            - lengthwise/internal/scheduling/scheduler$
   exclusions:
     generated: strict
     presets: [std-error-handling]

@@ -1,6 +1,15 @@
 package gateway
 
-import "lengthwise/internal/scheduling/cellservice"
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lengthwise/internal/engine/health"
+	"lengthwise/internal/scheduling/capacity"
+	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/cellservice"
+)
 
 func (replica *replica) newCellService() *cellservice.Service {
 	return cellservice.New(cellservice.Options{
@@ -8,8 +17,40 @@ func (replica *replica) newCellService() *cellservice.Service {
 		Transport:     replica.transport,
 		ShardCount:    replica.config.ShardCount,
 		GetLeader:     replica.node.GetLeader,
-		CheckHealth:   replica.pools.checkHealth,
+		CheckServer:   replica.checkServer,
+		IsReachable:   replica.isServerReachable,
 		LoadViewDelay: replica.config.Scheduler.LoadViewDelay,
 		Logger:        replica.options.Logger,
 	})
+}
+
+// checkServer leaves at least half of ctx's time to the health check.
+func (replica *replica) checkServer(ctx context.Context, model string, check cell.Check) cell.CheckResult {
+	checker, source := replica.pools.getExecutorPool(model).Upstream.GetChecker(), health.LoadSource(check.LoadSource)
+	result := cell.CheckResult{Server: check.Server}
+	if deadline, _ := ctx.Deadline(); check.NeedsLoad {
+		loadContext, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+		if load := checker.FetchLoad(loadContext, check.Server, source); load.Source != "" {
+			source = load.Source
+			result.TokenCapacity, result.UsedTokenCount, result.LoadSource = load.TokenCapacity, load.UsedTokenCount, string(source)
+		}
+	}
+	err := checker.CheckHealth(ctx, check.Server, source)
+	switch {
+	case err == nil:
+		return result
+	case errors.Is(err, health.ErrUnreachable):
+		result.Status = capacity.CheckUnreachable
+	case errors.Is(err, health.ErrUnanswered):
+		result.Status = capacity.CheckUnanswered
+	default:
+		result.Status = capacity.CheckFailed
+	}
+	result.Cause = err.Error()
+	return result
+}
+
+func (replica *replica) isServerReachable(ctx context.Context, model, serverURL string) bool {
+	return replica.pools.getExecutorPool(model).Upstream.GetChecker().IsReachable(ctx, serverURL)
 }

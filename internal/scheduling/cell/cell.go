@@ -1,204 +1,109 @@
+// Package cell gives every generation slot one owner. A cell is a set of servers, their capacity, and the
+// scheduler that alone grants their slots.
+//
+// A Cell is a state machine: Step takes the time and inputs and returns decisions. It has no mutex, clock, goroutine or
+// global randomness, so equal inputs produce equal outputs, in package cellservice and in the simulator alike.
 package cell
 
 import (
-	"context"
-	"log/slog"
-	"math"
-	"slices"
-	"sync"
+	"math/rand/v2"
 	"time"
 
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-const (
-	// recoveryTimeout bounds a new cell's wait for the snapshots of all shards.
-	recoveryTimeout = 500 * time.Millisecond
-	// idleTickCount is the time without a heartbeat after which a cell stops.
-	idleTickCount = 200
-	// degradedFraction is the usable fraction of the configured slots below which a cell is degraded.
-	degradedFraction = 0.9
-)
+// TickInterval is the period of progress reports, and the resolution of the timers of server health.
+const TickInterval = 200 * time.Millisecond
 
-// cell grants the slots of its servers during one epoch. All changes go through update.
-type cell struct {
-	cellInstance
-	service *Service
-	logger  *slog.Logger
-	ctx     context.Context
-	cancel  context.CancelFunc
-
-	mutex sync.Mutex // Guards the remaining fields and the cell's links, jobs and servers.
-	// now is the time of the current update.
-	now       time.Time
+// Cell grants the slots of its servers. It is not safe for concurrent use.
+type Cell struct {
 	scheduler *scheduler.Scheduler
-	wakeTimer *time.Timer
-	wakeTime  time.Time
-	// recoveryDeadline is zero once the cell grants slots.
-	recoveryDeadline time.Time
-	// deferredJobs await an admission decision, in arrival order.
-	deferredJobs  []*job
-	idleTickCount int
+	maxWait   time.Duration
+	random    *rand.Rand
+	// now is the time of the current step, and output its result.
+	now      time.Time
+	output   Output
+	tickTime time.Time
+	// isStarted is set by Start. Until then the cell collects jobs and decides nothing.
+	isStarted bool
 
-	// links holds the link to the latest known session of each shard.
-	links           []*sessionLink
-	unflushedLinks  []*sessionLink
-	deposedSessions map[sessionKey]deposedSession
-	jobs            map[scheduler.JobID]*job
-	delayedRetries  []delayedRetry
-	lastJobID       scheduler.JobID
+	jobs map[scheduler.JobID]*job
+	// undecidedJobs await an admission decision, in arrival order.
+	undecidedJobs []*job
 
-	layout *poolLayout
-	// The cell owns the servers that all cellCounts assign to it. From moveDeadline on they equal liveCellCounts.
-	cellCounts, liveCellCounts []int
-	moveDeadline               time.Time
-	servers                    map[string]*server
-	// health is immutable, and replaced when it changes.
-	health *HealthReport
-	// trialCandidates lists servers that await a trial job.
-	trialCandidates                      []*server
+	// servers and serversByURL hold the same servers. The slice fixes the order of iteration.
+	servers      []*server
+	serversByURL map[string]*server
+	holds        []*hold
+	// usableSlotCount is the sum of the servers' limits.
 	usableSlotCount, configuredSlotCount int
-	speedWindowStart                     time.Time
-	ejectionCount                        uint64
+	// hasContinuingServer tells that a server with usable slots continues replies.
+	hasContinuingServer bool
+	// medianTokenInterval is that of the servers in service, or 0.
+	medianTokenInterval time.Duration
+	ejectionCount       uint64
 }
 
-func newCell(ctx context.Context, service *Service, instance cellInstance, layout *poolLayout) *cell {
-	now := time.Now()
-	created := &cell{
-		cellInstance:     instance,
-		service:          service,
-		logger:           service.options.Logger.With("model", instance.model, "cell", instance.index, "epoch", instance.epoch),
-		scheduler:        scheduler.New(layout.Scheduler, now),
-		wakeTimer:        time.NewTimer(recoveryTimeout),
-		recoveryDeadline: now.Add(recoveryTimeout),
-		deposedSessions:  map[sessionKey]deposedSession{},
-		jobs:             map[scheduler.JobID]*job{},
-		layout:           layout,
-		servers:          map[string]*server{},
-		speedWindowStart: now,
-	}
-	for shard := range service.options.ShardCount {
-		created.links = append(created.links, &sessionLink{key: sessionKey{shard: shard}, state: linkClosed})
-	}
-	created.ctx, created.cancel = context.WithCancel(ctx)
-	return created
-}
-
-// run drives the cell's timers until its host's session ends or no session uses it.
-func (cell *cell) run() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	defer cell.wakeTimer.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			cell.update(cell.runTick)
-		case <-cell.wakeTimer.C:
-			cell.update(func() { cell.wakeTime = time.Time{} })
-		case <-cell.ctx.Done():
-			cell.notifyStop()
-			return
-		}
+// New returns a cell without servers or jobs. options.Seed seeds all of its randomness.
+func New(options scheduler.Options, now time.Time) *Cell {
+	return &Cell{
+		scheduler:    scheduler.New(options, now),
+		random:       rand.New(rand.NewPCG(options.Seed, 1)),
+		tickTime:     now.Add(TickInterval),
+		jobs:         map[scheduler.JobID]*job{},
+		serversByURL: map[string]*server{},
 	}
 }
 
-// notifyStop makes the sessions avoid the cell without waiting for a timeout.
-func (cell *cell) notifyStop() {
-	cell.mutex.Lock()
-	defer cell.mutex.Unlock()
-	for _, link := range cell.links {
-		if link.state == linkSynchronized {
-			cell.requestSnapshot(link.replica, link.key, link.generation)
-		}
+// Step applies inputs in order and returns the decisions that follow. The result is valid until the next call,
+// which is due at Output.WakeTime at the latest. An input that names an unknown job or server is ignored.
+func (cell *Cell) Step(now time.Time, inputs ...Input) *Output {
+	cell.now = now
+	cell.output = Output{Decisions: cell.output.Decisions[:0], Checks: cell.output.Checks[:0], Events: cell.output.Events[:0]}
+	for _, input := range inputs {
+		input.applyTo(cell)
 	}
-}
-
-// update applies change, runs the scheduler and sends each session one message with its decisions.
-func (cell *cell) update(change func()) {
-	cell.mutex.Lock()
-	defer cell.mutex.Unlock()
-	if cell.ctx.Err() != nil {
-		return
+	if !now.Before(cell.tickTime) {
+		cell.runTick()
 	}
-	cell.now = time.Now()
-	change()
-	if cell.isRecovering() {
-		cell.checkRecovery()
-	}
-	if !cell.isRecovering() {
+	cell.output.WakeTime = cell.tickTime
+	if cell.isStarted {
 		cell.decideAdmissions()
 		cell.runScheduler()
 	}
-	cell.flushLinks()
+	return &cell.output
 }
 
-func (cell *cell) isRecovering() bool { return !cell.recoveryDeadline.IsZero() }
-
-func (cell *cell) checkRecovery() {
-	isIncomplete := slices.ContainsFunc(cell.links, func(link *sessionLink) bool { return link.state == linkClosed })
-	if isIncomplete && cell.now.Before(cell.recoveryDeadline) {
-		return
-	}
-	cell.logger.Info("cell started", "job_count", len(cell.jobs), "all_shards_reported", !isIncomplete)
-	cell.recoveryDeadline = time.Time{}
-	cell.inheritDownServers()
-	cell.markAllLinks()
-}
-
-func (cell *cell) runScheduler() {
+func (cell *Cell) runScheduler() {
 	decisions := cell.scheduler.Schedule(cell.now)
 	for _, grant := range decisions.Grants {
-		cell.occupySlot(cell.jobs[grant.Job], cell.servers[grant.Server])
-	}
-	// All grants are recorded first, so that no job is redirected to a slot granted in the same step.
-	for _, grant := range decisions.Grants {
-		cell.sendGrant(cell.jobs[grant.Job])
+		cell.occupySlot(cell.jobs[grant.Job], cell.serversByURL[grant.Server])
+		cell.addDecision(Decision{Job: grant.Job, Action: ActionGrant, Server: grant.Server})
 	}
 	for _, id := range decisions.Preemptions {
-		cell.addDecision(cell.jobs[id], &Decision{Action: Decision_PREEMPT})
+		cell.addDecision(Decision{Job: id, Action: ActionPreempt})
 	}
-	if wakeTime := decisions.WakeTime; !wakeTime.IsZero() && (cell.wakeTime.IsZero() || wakeTime.Before(cell.wakeTime)) {
-		cell.wakeTime = wakeTime
-		cell.wakeTimer.Reset(wakeTime.Sub(cell.now))
-	}
-}
-
-func (cell *cell) runTick() {
-	for _, link := range cell.links {
-		cell.checkLink(link)
-	}
-	cell.checkDeposedSessions()
-	cell.refreshOwnership()
-	cell.checkServers()
-	cell.refreshHealthReport()
-	cell.requeueDueRetries()
-	if cell.idleTickCount++; cell.idleTickCount >= idleTickCount {
-		cell.cancel()
+	if !decisions.WakeTime.IsZero() && decisions.WakeTime.Before(cell.output.WakeTime) {
+		cell.output.WakeTime = decisions.WakeTime
 	}
 }
 
-func (cell *cell) flushLinks() {
-	for _, link := range cell.unflushedLinks {
-		if link.state == linkSynchronized {
-			message := cell.buildLoadReport()
-			message.Header = newHeader(cell.cellKey, cell.epoch, link.key, link.generation, link.nextOutboundSequence)
-			message.Decisions = link.decisions
-			if !cell.isRecovering() && link.health != cell.health {
-				message.Health, link.health = cell.health, cell.health
-			}
-			link.nextOutboundSequence++
-			cell.service.send(link.replica, kindCellMessage, message)
+func (cell *Cell) runTick() {
+	cell.tickTime = cell.now.Add(TickInterval)
+	cell.expireHolds()
+	cell.removeUnusedServers()
+	cell.refreshPoolSummary()
+	for _, server := range cell.servers {
+		server.capacity.AdvanceClock(cell.now)
+		if server.isOwned {
+			cell.requestDueCheck(server)
 		}
-		link.decisions, link.isUnflushed = link.decisions[:0], false
+		cell.checkSilentAttempts(server)
+		cell.publishServer(server)
 	}
-	cell.unflushedLinks = cell.unflushedLinks[:0]
+	cell.endBackoffsWithoutCapacity()
 }
 
-func (cell *cell) buildLoadReport() *CellMessage {
-	message := &CellMessage{Load: cell.scheduler.GetLoad(), Recovering: cell.isRecovering(), CellCount: uint32(cell.layout.cellCount)}
-	if !math.IsInf(message.Load, 1) {
-		message.UsableSlotCount = uint32(cell.usableSlotCount)
-	}
-	message.Degraded = float64(message.UsableSlotCount) <= degradedFraction*float64(cell.configuredSlotCount)
-	return message
+func (cell *Cell) addDecision(decision Decision) {
+	cell.output.Decisions = append(cell.output.Decisions, decision)
 }

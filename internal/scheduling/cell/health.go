@@ -1,220 +1,236 @@
 package cell
 
 import (
-	"context"
-	"errors"
-	"math/rand/v2"
-	"syscall"
 	"time"
 
-	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/capacity"
 )
 
 const (
-	checkInterval = 2 * time.Second
-	// recheckInterval follows a failed check. It also spreads the first checks of a new cell.
-	recheckInterval = 400 * time.Millisecond
-	checkTimeout    = 2 * time.Second
-	// downCheckCount is the number of consecutive failed checks that mark a server down without other evidence.
-	downCheckCount = 2
-	// progressTimeout is the time after its last token for which a server counts as generating.
-	progressTimeout = time.Second
-
-	// An ejection lasts minEjectionDuration at level 1, and four times longer at each further level.
-	minEjectionDuration = 250 * time.Millisecond
-	maxEjectionDuration = 30 * time.Second
-	maxEjectionLevel    = 5
-	// ejectionFailureCount is the number of requests that must fail in a row to eject a server once half are ejected.
-	ejectionFailureCount = 3
-	// trialTokenCount is the output with which an unfinished trial job readmits its server.
-	trialTokenCount = 32
-	// trialSelectionTimeout is the wait for a job that can afford a failure, after which any job may run the trial.
-	trialSelectionTimeout = time.Second
+	// checkInterval is the mean time between the health checks of a server in service.
+	checkInterval = 4 * time.Second
+	// slowServerFactor is the multiple of the median token interval above which a server is ejected.
+	slowServerFactor = 6
+	// slowReportCount is the number of slow progress reports of one attempt that eject its server.
+	slowReportCount = 8
 )
 
-// health is the state of one server's active checks and passive ejection.
-type health struct {
-	state                   ServerState
-	stateTime, progressTime time.Time
-
-	checkTime        time.Time
-	isCheckRunning   bool
-	hasPassedCheck   bool
-	failedCheckCount int
-
-	ejectionLevel int
-	ejectionTime  time.Time
-	// failedJobCount counts the requests that had their first failure here since the server's last token.
-	failedJobCount int
-	trialJob       *job
-	// isTrialOpen lets the scheduler give the trial slot to any job.
-	isTrialOpen bool
-}
-
-func (server *server) initializeHealth(state ServerState, now time.Time) {
-	server.health = health{state: state, stateTime: now, checkTime: now}
-	if state == ServerHealthy {
-		server.checkTime = now.Add(rand.N(recheckInterval))
+func (cell *Cell) initializeHealth(server *server, isHealthy bool) {
+	server.checkTime, server.isVerified = cell.now, false
+	status := capacity.CheckFailed
+	if isHealthy {
+		status, server.checkTime = capacity.CheckPassed, cell.now.Add(cell.drawJitteredDelay(TickInterval))
 	}
+	server.capacity.RecordCheck(status, cell.now)
+	server.state = server.capacity.GetState()
 }
 
-func (cell *cell) setServerState(server *server, state ServerState, cause string) {
-	cell.logger.Info("server state changed", "server", server.URL, "state", state, "cause", cause)
-	server.state, server.stateTime, server.trialJob, server.isTrialOpen = state, cell.now, nil, false
-	cell.publishCapacity(server)
-}
-
-// advanceHealth runs the timer of the server's state.
-func (cell *cell) advanceHealth(server *server) {
-	elapsed := cell.now.Sub(server.stateTime)
-	switch {
-	case server.state == ServerHealthy && elapsed >= maxEjectionDuration:
-		server.ejectionLevel = 0
-	case server.state == ServerWarming && elapsed >= slowStartDuration:
-		cell.setServerState(server, ServerHealthy, "slow start ended")
-	case server.state == ServerEjected && (elapsed >= server.getEjectionDuration() || cell.usableSlotCount == 0):
-		cell.setServerState(server, ServerOnTrial, "backoff ended")
-	}
-	if server.state == ServerOnTrial && server.trialJob == nil {
-		server.isTrialOpen = server.isTrialOpen || cell.now.Sub(server.stateTime) >= trialSelectionTimeout || cell.usableSlotCount == 0
-		cell.trialCandidates = append(cell.trialCandidates, server)
-	}
-}
-
-func (server *server) getEjectionDuration() time.Duration {
-	return min(minEjectionDuration<<(2*(server.ejectionLevel-1)), maxEjectionDuration)
-}
-
-// takeTrialCandidate returns a server that job should test, or nil. A job that has failed keeps its remaining attempts.
-func (cell *cell) takeTrialCandidate(job *job) *server {
-	for len(cell.trialCandidates) > 0 && !job.ticket.HasFailed {
-		last := len(cell.trialCandidates) - 1
-		server := cell.trialCandidates[last]
-		cell.trialCandidates = cell.trialCandidates[:last]
-		isAvailable := server.isActive() && server.state == ServerOnTrial && server.trialJob == nil && server.getFreeSlotCount() > 0
-		if isAvailable && !server.isCheckRunning && (job.ticket.Continuable || server.isTrialOpen) {
-			return server
+// applyTo keeps a new cell from granting the free slots of a dead server to its most urgent jobs.
+func (input Start) applyTo(cell *Cell) {
+	cell.isStarted = true
+	for _, url := range input.DownServers {
+		if server := cell.serversByURL[url]; server != nil && !server.isVerified {
+			server.cause, server.checkTime = "down in the previous epoch", cell.now
+			server.capacity.RecordCheck(capacity.CheckFailed, cell.now)
+			cell.publishServer(server)
 		}
 	}
-	return nil
 }
 
-// observeProgress readmits a server whose trial job has produced enough tokens. After a first
-// ejection, tokens that any job received since then show that the failure was not the server's.
-func (cell *cell) observeProgress(server *server, job *job) {
-	server.progressTime, server.failedJobCount = cell.now, 0
-	switch {
-	case server.state != ServerEjected && server.state != ServerOnTrial:
-	case server.trialJob == job:
-		if job.ticket.TokenCount-job.grantTokenCount >= trialTokenCount {
-			cell.passTrial(server)
-		}
-	case server.ejectionLevel == 1 && job.progressTime.After(server.ejectionTime):
-		cell.setServerState(server, ServerHealthy, "other attempts make progress")
-	}
+func (cell *Cell) drawJitteredDelay(mean time.Duration) time.Duration {
+	return mean*3/4 + time.Duration(cell.random.Int64N(int64(mean/2)))
 }
 
-func (cell *cell) observeStop(server *server, job *job, reason request.StopReason) {
-	switch {
-	case reason == request.StopReason_SERVER_FAILED:
-		cell.observeFailure(server, job)
-	case reason == request.StopReason_SERVER_BUSY && server.trialJob == job:
-		cell.ejectServer(server, server.ejectionLevel, "trial refused")
-	case reason == request.StopReason_SERVER_BUSY && len(server.foreign.slots) < server.Slots-1:
-		lifetime := busySlotLifetime
-		if cell.now.Sub(server.disconnectTime) < lateReleaseWindow {
-			lifetime = lateSlotLifetime
-		}
-		server.foreign.addBusySlot(lifetime, cell.now)
-	case reason == request.StopReason_PREEMPTED:
-		server.disconnectTime = cell.now
-	case reason == request.StopReason_FINISHED && server.trialJob == job && !job.progressTime.IsZero():
-		cell.passTrial(server)
-	}
-}
-
-func (cell *cell) observeFailure(server *server, job *job) {
-	if !job.ticket.HasFailed {
-		server.failedJobCount++
-	}
-	switch {
-	case server.trialJob == job:
-		cell.ejectServer(server, server.ejectionLevel+1, "trial failed")
-	case !server.isServing():
-		return // The remaining attempts of an ejected server fail in the same incident.
-	case server.isGenerating(cell.now) && !job.progressTime.IsZero() && server.progressTime.Sub(job.progressTime) >= progressTimeout:
-		// The attempt stalled while others made progress, so its request or its replica is at fault.
-	case cell.canEjectServer(), !server.isGenerating(cell.now) && server.failedJobCount >= ejectionFailureCount:
-		cell.ejectServer(server, server.ejectionLevel+1, "attempt failed")
-	}
-	server.checkTime = cell.now
-	cell.startDueCheck(server)
-}
-
-// canEjectServer reports whether at least half of the servers that pass their checks would remain in service.
-func (cell *cell) canEjectServer() bool {
-	reachableCount := cell.countServers(func(server *server) bool { return server.isActive() && server.state != ServerDown })
-	return 2*(cell.countServers((*server).isServing)-1) >= reachableCount
-}
-
-func (cell *cell) ejectServer(server *server, level int, cause string) {
-	cell.ejectionCount++
-	server.ejectionLevel, server.ejectionTime = min(level, maxEjectionLevel), cell.now
-	cell.setServerState(server, ServerEjected, cause)
-}
-
-func (cell *cell) passTrial(server *server) {
-	if server.ejectionLevel /= 2; server.ejectionLevel == 0 {
-		cell.setServerState(server, ServerHealthy, "trial passed")
-	} else {
-		cell.readmitServer(server, "trial passed")
-	}
-}
-
-// readmitServer uses slow start only if most servers have long been healthy and can take the load meanwhile.
-func (cell *cell) readmitServer(readmitted *server, cause string) {
-	establishedCount := cell.countServers(func(server *server) bool {
-		return server.isServing() && cell.now.Sub(server.stateTime) >= slowStartDuration
-	})
-	if 2*establishedCount > cell.countServers((*server).isActive) {
-		cell.setServerState(readmitted, ServerWarming, cause)
-	} else {
-		cell.setServerState(readmitted, ServerHealthy, cause)
-	}
-}
-
-func (cell *cell) startDueCheck(server *server) {
-	if server.isCheckRunning || cell.now.Before(server.checkTime) {
+// requestDueCheck omits the check of a server whose tokens prove it healthy, unless its KV cache may fill.
+func (cell *Cell) requestDueCheck(server *server) {
+	// Silent attempts are the first sign of a machine without power.
+	isSilent := len(server.jobs) > 0 && !server.capacity.IsGenerating(cell.now) &&
+		min(cell.now.Sub(server.jobs[0].attempt.GrantTime), cell.now.Sub(server.lastCheckTime)) >= capacity.ProbeInterval
+	if server.isCheckRunning || cell.now.Before(server.checkTime) && !isSilent {
 		return
 	}
-	server.isCheckRunning = true
-	url := server.URL
-	cell.service.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(cell.ctx, checkTimeout)
-		defer cancel()
-		err := cell.service.options.CheckHealth(ctx, cell.model, url)
-		cell.update(func() { cell.applyCheckResult(server, err, ctx.Err() != nil) })
-	})
+	isFirst := !server.isVerified || server.state == capacity.StateDown
+	needsLoad := isFirst || server.tokenBudget > 0 && 2*server.countTokens() > server.tokenBudget
+	if needsLoad || server.capacity.IsSuspect() || !server.capacity.IsGenerating(cell.now) {
+		cell.requestCheck(server, needsLoad)
+	}
 }
 
-func (cell *cell) applyCheckResult(server *server, err error, isTimeout bool) {
-	interval := checkInterval
-	switch {
-	case err == nil:
-		server.failedCheckCount, server.hasPassedCheck = 0, true
-		if server.state == ServerDown {
-			cell.readmitServer(server, "health check passed")
-		}
-	case isTimeout && server.isGenerating(cell.now):
-		// A loaded engine may answer its check late while it generates.
-	default:
-		interval = recheckInterval
-		server.failedCheckCount++
-		isConfirmed := server.failedCheckCount >= downCheckCount || !server.isServing() || errors.Is(err, syscall.ECONNREFUSED)
-		if isConfirmed && server.state != ServerDown {
-			cell.setServerState(server, ServerDown, err.Error())
-			cell.relocateUnstartedJobs(server, err)
+func (cell *Cell) requestCheck(server *server, needsLoad bool) {
+	server.isCheckRunning, server.lastCheckTime = true, cell.now
+	cell.output.Checks = append(cell.output.Checks, Check{Server: server.url, NeedsLoad: needsLoad, LoadSource: server.loadSource})
+}
+
+// countTokens returns the KV tokens of the cell's jobs on the server, as the scheduler counts them.
+func (server *server) countTokens() (count int) {
+	for _, job := range server.jobs {
+		count += job.PromptTokenCount + job.tokenCount
+	}
+	return count
+}
+
+func (input CheckResult) applyTo(cell *Cell) {
+	server := cell.serversByURL[input.Server]
+	if server == nil {
+		return
+	}
+	interval := 2 * TickInterval
+	server.capacity.RecordCheck(input.Status, cell.now)
+	if input.Status == capacity.CheckPassed {
+		interval, server.isVerified = checkInterval, true
+	} else if server.capacity.GetState() == capacity.StateDown {
+		// The server may return with another engine or configuration.
+		server.cause, server.continuationTime, server.loadSource, server.tokenBudget = input.Cause, time.Time{}, "", 0
+		if input.Status == capacity.CheckUnreachable {
+			cell.relocateUnstartedJobs(server)
 		}
 	}
-	server.isCheckRunning, server.checkTime = false, cell.now.Add(interval*3/4+rand.N(interval/2))
+	if input.TokenCapacity > 0 {
+		// The difference from the cell's own count is due to shared prefixes, estimated prompt sizes and other clients.
+		server.loadSource, server.tokenBudget = input.LoadSource, max(1, input.TokenCapacity-input.UsedTokenCount+server.countTokens())
+	}
+	server.isCheckRunning, server.checkTime = false, cell.now.Add(cell.drawJitteredDelay(interval))
+	cell.publishServer(server)
+}
+
+// relocateUnstartedJobs preempts the jobs without a token on a server that accepts no connection.
+// Their own timeouts allow for a long prefill, and could outlast max_wait.
+func (cell *Cell) relocateUnstartedJobs(server *server) {
+	for _, job := range server.jobs {
+		if job.tokenCount == 0 && job.Continuable {
+			cell.addDecision(Decision{Job: job.ID, Action: ActionPreempt})
+		}
+	}
+}
+
+func (cell *Cell) recordAttemptEnd(job *job, end AttemptEnd) {
+	switch server := job.server; end {
+	case EndCompleted:
+		server.capacity.RecordCompletion(&job.attempt)
+	case EndFailed:
+		// A request that fails after its tokens on every server would confirm its own failures.
+		if !job.hasFailed || !job.attempt.HasProgressed() || job.attempt.IsProbe() {
+			server.capacity.RecordFailure(&job.attempt, cell.now)
+			job.failures = append(job.failures, failure{server, cell.now})
+		}
+		job.hasFailed, server.cause = true, "attempts failed"
+		if server.isOwned && !server.isCheckRunning && server.state != capacity.StateDown {
+			cell.requestCheck(server, false)
+		}
+	case EndBusy:
+		server.capacity.RecordRefusal(&job.attempt, cell.now)
+	case EndCannotContinue:
+		server.continuationTime = cell.now.Add(EvidenceLifetime)
+		cell.refreshPoolSummary()
+	}
+}
+
+// recordServerProgress credits job's server with new tokens. They also show that the job's earlier failures were not its own.
+func (cell *Cell) recordServerProgress(job *job, tokenCount int) {
+	server := job.server
+	if job.attempt.HasProgressed() && cell.medianTokenInterval > 0 {
+		cell.compareSpeed(job, tokenCount)
+	}
+	server.capacity.RecordProgress(&job.attempt, tokenCount, cell.now)
+	cell.publishServer(server)
+	for _, failed := range job.failures {
+		if failed.server != server && cell.serversByURL[failed.server.url] == failed.server {
+			failed.server.capacity.ConfirmFailure(failed.time, cell.now)
+			cell.publishServer(failed.server)
+		}
+	}
+	job.failures = nil
+}
+
+// compareSpeed ejects job's server if job's last reports were slow and no attempt there was fast meanwhile.
+// A pause of one stream, or a single pause of all, therefore ejects no server.
+func (cell *Cell) compareSpeed(job *job, tokenCount int) {
+	server, elapsed := job.server, cell.now.Sub(job.attempt.ProgressTime)
+	switch slowDuration := slowServerFactor * cell.medianTokenInterval * time.Duration(tokenCount); {
+	case elapsed+TickInterval <= slowDuration: // The previous report may have been a tick late.
+		server.fastReportTime = cell.now
+		server.capacity.RecordSpeed(false, cell.now)
+	case elapsed > slowDuration:
+		if !server.fastReportTime.Before(job.slowReportTime) {
+			job.slowReportCount = 0
+		}
+		job.slowReportCount, job.slowReportTime = job.slowReportCount+1, cell.now
+		if job.slowReportCount >= slowReportCount {
+			server.cause = "token interval is " + (elapsed / time.Duration(tokenCount)).String()
+			server.capacity.RecordSpeed(true, cell.now)
+			cell.evictJobs(server)
+		}
+	}
+}
+
+// evictJobs moves the continuable jobs of a slow server. A job moves once, because it may be the cause.
+func (cell *Cell) evictJobs(server *server) {
+	for _, job := range server.jobs {
+		if !job.isEvicted {
+			cell.evictJob(job)
+		}
+	}
+}
+
+// evictJob preempts job if it can continue on another server, and reports whether it did.
+func (cell *Cell) evictJob(job *job) bool {
+	if !job.Continuable || job.isEvictionPending || cell.usableSlotCount <= job.server.limit {
+		return false
+	}
+	job.isEvicted, job.isEvictionPending = true, true
+	cell.addDecision(Decision{Job: job.ID, Action: ActionPreempt})
+	return true
+}
+
+// checkProbe ends a silent probe by a job that has failed before, and got the slot because no other was free.
+// The failure has extended its own timeouts, so a hung server would hold it beyond max_wait.
+func (cell *Cell) checkProbe(job *job) {
+	attempt := &job.attempt
+	if job.hasFailed && !attempt.HasProgressed() && cell.now.Sub(attempt.GrantTime) >= capacity.ProbeInterval && cell.evictJob(job) {
+		job.server.cause = "probe is silent"
+		job.server.capacity.RecordFailure(attempt, cell.now)
+	}
+}
+
+func (cell *Cell) recordStateChange(server *server) {
+	event := ServerEvent{Server: server.url, State: serverStates[server.state]}
+	if server.state == capacity.StateOpen || server.state == capacity.StateDown {
+		event.Cause = server.cause
+	}
+	if server.state == capacity.StateOpen {
+		cell.ejectionCount++
+	}
+	cell.output.Events = append(cell.output.Events, event)
+}
+
+// endBackoffsWithoutCapacity probes every ejected server if no other is left.
+func (cell *Cell) endBackoffsWithoutCapacity() {
+	if cell.usableSlotCount > 0 {
+		return
+	}
+	for _, server := range cell.servers {
+		server.capacity.EndBackoff()
+		cell.publishServer(server)
+	}
+}
+
+// checkSilentAttempts tells the attempts without recent tokens what the cell knows of their server.
+func (cell *Cell) checkSilentAttempts(server *server) {
+	for _, job := range server.jobs {
+		if server.capacity.MayBeQueued(&job.attempt) {
+			cell.checkQueuedAttempt(job)
+		} else if job.attempt.IsProbe() && server.state == capacity.StateHalfOpen {
+			cell.checkProbe(job)
+		}
+		if cell.now.Sub(job.attempt.ProgressTime) <= 2*TickInterval || cell.now.Sub(job.noticeTime) < 2*TickInterval {
+			continue
+		}
+		switch progressTime := server.capacity.GetProgressTime(); {
+		case progressTime.After(job.noticeTime) && progressTime.Sub(job.attempt.ProgressTime) > TickInterval:
+			cell.addDecision(Decision{Job: job.ID, Action: ActionServerProgresses})
+		case server.state != capacity.StateClosed && !server.capacity.IsGenerating(cell.now) && !job.attempt.IsProbe():
+			cell.addDecision(Decision{Job: job.ID, Action: ActionServerSuspected})
+		}
+		job.noticeTime = cell.now
+	}
 }

@@ -1,209 +1,174 @@
 package cell
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/capacity"
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-// job is a cell's copy of a ticket.
 type job struct {
-	id   scheduler.JobID
-	link *sessionLink
-	// ticket is the state last reported in full. Its TokenCount, Continuable and HasFailed are kept current.
-	ticket              *TicketState
-	acceptTime          time.Time
-	evictionCount       int
-	isDeferralAnnounced bool
+	scheduler.Job
+	acceptTime                     time.Time
+	tokenCount, withheldTokenCount int
+	isDeferralAnnounced            bool
+	// isEvicted is set once the cell has moved the job off a server. isEvictionPending is set until that attempt ends.
+	isEvicted, isEvictionPending bool
+	// failures lists the failed attempts since the job's last token.
+	failures  []failure
+	hasFailed bool
 
-	// server is nil while the job waits. The other fields describe the current attempt.
-	server          *server
-	grantTokenCount uint32
-	// progressTime is the time of the last report of new tokens, or zero before the first.
-	progressTime time.Time
-	// queueCheckTime is the time of the grant, or of the last preemption on behalf of this attempt.
-	queueCheckTime time.Time
+	// server is nil while the job waits.
+	server  *server
+	attempt capacity.Attempt
+	// slowReportCount counts the attempt's slow reports since any attempt on its server was fast.
+	slowReportCount int
+	slowReportTime  time.Time
+	// noticeTime is the time of the last decision about the silence of the attempt.
+	noticeTime time.Time
 }
 
-func (job *job) buildSchedulerJob() scheduler.Job {
-	built := scheduler.Job{
-		ID:               job.id,
-		PromptTokenCount: int(job.ticket.PromptTokenCount),
-		MaxTokenCount:    int(job.ticket.MaxTokenCount),
-		AffinityKey:      job.ticket.AffinityKey,
-		Continuable:      job.ticket.Continuable,
-		MayPin:           job.ticket.OffersTools,
+type failure struct {
+	server *server
+	time   time.Time
+}
+
+func (input Submit) applyTo(cell *Cell) {
+	added := &job{Job: input.Job, acceptTime: cell.now}
+	cell.jobs[added.ID] = added
+	cell.undecidedJobs = append(cell.undecidedJobs, added)
+}
+
+func (input Adopt) applyTo(cell *Cell) {
+	added := &job{Job: input.Job, acceptTime: cell.now.Add(-input.History.Age), tokenCount: input.History.TokenCount}
+	added.hasFailed = input.History.Interrupted
+	cell.jobs[added.ID] = added
+	cell.scheduler.Adopt(input.Job, input.History, cell.now)
+	if url := input.History.RunningOn; url != "" {
+		cell.occupySlot(added, cell.ensureServer(url))
 	}
-	copy(built.Distribution[:], job.ticket.Survival)
-	return built
 }
 
-func (cell *cell) applyTicketState(link *sessionLink, ticket *TicketState) {
-	if known := link.jobs[ticket.Serial]; known != nil {
-		cell.recordProgress(known, ticket.TokenCount)
-		if !ticket.Continuable {
-			cell.pinJob(known)
+func (input Progress) applyTo(cell *Cell) {
+	for _, progress := range input {
+		if job := cell.jobs[progress.Job]; job != nil && job.server != nil {
+			cell.recordProgress(job, progress.TokenCount)
+			cell.setWithheldTokenCount(job, progress.WithheldTokenCount)
 		}
+	}
+}
+
+func (input EndAttempt) applyTo(cell *Cell) {
+	job := cell.jobs[input.Job]
+	if job == nil || job.server == nil {
 		return
 	}
-	cell.lastJobID++
-	added := &job{id: cell.lastJobID, link: link, ticket: ticket, acceptTime: cell.now.Add(-time.Duration(ticket.AgeNanoseconds))}
-	cell.jobs[added.id], link.jobs[ticket.Serial] = added, added
-	if ticket.NeedsAdmission {
-		cell.deferredJobs = append(cell.deferredJobs, added)
+	cell.recordProgress(job, input.TokenCount)
+	cell.setWithheldTokenCount(job, job.tokenCount-input.TokenCount)
+	cell.scheduler.Requeue(job.ID, job.selectStopReason(input.End), cell.now)
+	job.tokenCount, job.withheldTokenCount = input.TokenCount, 0
+	cell.vacateSlot(job, input.End)
+}
+
+func (input RemoveJob) applyTo(cell *Cell) {
+	job := cell.jobs[input.Job]
+	if job == nil {
 		return
 	}
-	cell.adoptJob(added, ticket.Server)
-	if ticket.Server != "" {
-		cell.occupySlot(added, cell.ensureServer(ticket.Server))
+	if job.server != nil {
+		cell.recordProgress(job, input.TokenCount)
+		cell.vacateSlot(job, input.End)
+	}
+	cell.scheduler.Finish(job.ID, input.End.GetStopReason(), cell.now)
+	delete(cell.jobs, job.ID)
+}
+
+func (input Pin) applyTo(cell *Cell) {
+	if job := cell.jobs[input.Job]; job != nil {
+		job.Continuable, job.isEvictionPending = false, false
+		cell.scheduler.Pin(job.ID, cell.now)
+	}
+}
+
+func (input SetLowPriority) applyTo(cell *Cell) {
+	if job := cell.jobs[input.Job]; job != nil && job.LowPriority != input.IsLowPriority {
+		job.LowPriority = input.IsLowPriority
+		cell.scheduler.SetLowPriority(job.ID, input.IsLowPriority, cell.now)
 	}
 }
 
 // decideAdmissions admits or refuses jobs in arrival order, until the scheduler lacks the evidence for one.
-func (cell *cell) decideAdmissions() {
-	for ; len(cell.deferredJobs) > 0; cell.deferredJobs = cell.deferredJobs[1:] {
-		job := cell.deferredJobs[0]
-		if cell.jobs[job.id] == nil {
-			continue
+func (cell *Cell) decideAdmissions() {
+	decidedCount := 0
+	for _, job := range cell.undecidedJobs {
+		if cell.jobs[job.ID] == job {
+			if cell.scheduler.ShouldDefer(job.Job, job.acceptTime, cell.now) {
+				break
+			}
+			cell.admitJob(job)
 		}
-		if cell.scheduler.ShouldDefer(job.buildSchedulerJob(), job.acceptTime, cell.now) {
-			break
-		}
-		cell.admitJob(job)
+		decidedCount++
 	}
-	for _, job := range slices.Backward(cell.deferredJobs) {
+	cell.undecidedJobs = slices.Delete(cell.undecidedJobs, 0, decidedCount)
+	for _, job := range slices.Backward(cell.undecidedJobs) {
 		if job.isDeferralAnnounced {
 			break
 		}
-		job.isDeferralAnnounced = true
-		cell.addDecision(job, &Decision{Action: Decision_DEFER})
-	}
-}
-
-func (cell *cell) admitJob(job *job) {
-	refusal := cell.scheduler.Admit(job.buildSchedulerJob(), cell.now)
-	if refusal == nil {
-		cell.addDecision(job, &Decision{Action: Decision_ADMIT})
-		return
-	}
-	cell.addDecision(job, &Decision{Action: Decision_REFUSE, RefusalReason: refusal.Reason, RetryAfterNanoseconds: int64(refusal.RetryAfter)})
-	cell.removeJob(job, request.StopReason_NOT_STOPPED)
-}
-
-// adoptJob gives the scheduler an accepted job that runs on serverURL, or waits if that is empty.
-func (cell *cell) adoptJob(job *job, serverURL string) {
-	cell.scheduler.Adopt(job.buildSchedulerJob(), scheduler.History{
-		Age:            cell.now.Sub(job.acceptTime),
-		Waited:         time.Duration(job.ticket.WaitedNanoseconds),
-		TokenCount:     int(job.ticket.TokenCount),
-		Started:        job.ticket.Started,
-		Interrupted:    job.ticket.Interrupted,
-		RunningOn:      serverURL,
-		PreviousServer: job.ticket.PreviousServer,
-	}, cell.now)
-}
-
-// sendGrant announces the job's slot, after overriding the placement of a trial or a retry.
-func (cell *cell) sendGrant(job *job) {
-	if candidate := cmp.Or(cell.takeTrialCandidate(job), cell.findRetryServer(job)); candidate != nil {
-		cell.adoptJob(job, candidate.URL)
-		cell.vacateSlot(job, request.StopReason_NOT_STOPPED)
-		cell.occupySlot(job, candidate)
-	}
-	cell.addDecision(job, &Decision{Action: Decision_GRANT, Server: job.server.URL})
-}
-
-func (cell *cell) occupySlot(job *job, server *server) {
-	job.server, job.grantTokenCount, job.progressTime = server, job.ticket.TokenCount, time.Time{}
-	job.queueCheckTime = cell.now
-	server.runningCount++
-	if server.state == ServerOnTrial && server.trialJob == nil {
-		server.trialJob = job
-		cell.publishCapacity(server)
-	}
-}
-
-func (cell *cell) applyTicketUpdate(job *job, update *TicketUpdate) {
-	cell.recordProgress(job, update.TokenCount)
-	switch reason := request.StopReason(update.StopReason); update.Operation {
-	case TicketUpdate_PIN:
-		cell.pinJob(job)
-	case TicketUpdate_REQUEUE:
-		cell.requeueJob(job, reason)
-	case TicketUpdate_RELEASE:
-		cell.removeJob(job, reason)
-	}
-}
-
-func (cell *cell) requeueJob(job *job, reason request.StopReason) {
-	switch {
-	case reason == request.StopReason_SERVER_FAILED && job.ticket.HasFailed && job.progressTime.IsZero():
-		cell.delayedRetries = append(cell.delayedRetries, delayedRetry{job.id, cell.now.Add(retryDelay)})
-	case reason == request.StopReason_SERVER_BUSY && job.server != nil && job.server.isOvercommitted():
-		// SERVER_BUSY would make the scheduler attribute the refused trial to a late release.
-		cell.scheduler.Requeue(job.id, request.StopReason_SERVER_FAILED, cell.now)
-	default:
-		cell.scheduler.Requeue(job.id, reason, cell.now)
-	}
-	cell.vacateSlot(job, reason)
-}
-
-func (cell *cell) pinJob(job *job) {
-	job.ticket.Continuable = false
-	cell.scheduler.Pin(job.id, cell.now)
-}
-
-func (cell *cell) recordProgress(job *job, tokenCount uint32) {
-	server := job.server
-	if server == nil || tokenCount <= job.ticket.TokenCount {
-		return
-	}
-	cell.scheduler.ReportProgress(job.id, int(tokenCount), cell.now)
-	if job.progressTime.IsZero() {
-		server.producingCount++
-		if server.isOwned {
-			server.foreign.limitSlotCount(server.Slots-server.producingCount, cell.now)
-			cell.publishCapacity(server)
+		if job.isDeferralAnnounced = true; cell.jobs[job.ID] == job {
+			cell.addDecision(Decision{Job: job.ID, Action: ActionDefer})
 		}
-	} else {
-		server.speed.addSample(cell.now.Sub(job.progressTime), int(tokenCount-job.ticket.TokenCount))
 	}
-	job.ticket.TokenCount = tokenCount
-	cell.observeProgress(server, job)
-	job.progressTime = cell.now
 }
 
-func (cell *cell) removeJob(job *job, reason request.StopReason) {
-	cell.scheduler.Finish(job.id, reason, cell.now)
-	cell.vacateSlot(job, reason)
-	delete(cell.jobs, job.id)
-	delete(job.link.jobs, job.ticket.Serial)
-}
-
-func (cell *cell) vacateSlot(job *job, reason request.StopReason) {
-	server := job.server
-	if server == nil {
+func (cell *Cell) admitJob(job *job) {
+	if refusal := cell.scheduler.Admit(job.Job, cell.now); refusal != nil {
+		cell.addDecision(Decision{Job: job.ID, Action: ActionRefuse, Refusal: refusal})
+		delete(cell.jobs, job.ID)
 		return
 	}
-	isOvercommitted := server.isOvercommitted()
-	if isOvercommitted {
-		cell.updateSlotTrial(job, reason)
+	job.acceptTime = cell.now
+	cell.addDecision(Decision{Job: job.ID, Action: ActionAdmit})
+}
+
+func (cell *Cell) occupySlot(job *job, server *server) {
+	job.server, job.attempt, job.noticeTime = server, server.capacity.StartAttempt(cell.now), cell.now
+	job.slowReportCount, server.jobs = 0, append(server.jobs, job)
+	cell.publishServer(server)
+}
+
+func (cell *Cell) vacateSlot(job *job, end AttemptEnd) {
+	server := job.server
+	cell.recordAttemptEnd(job, end)
+	server.capacity.RemoveAttempt(&job.attempt)
+	index := slices.Index(server.jobs, job)
+	server.jobs = slices.Delete(server.jobs, index, index+1)
+	job.server, job.isEvictionPending = nil, false
+	cell.publishServer(server)
+}
+
+// selectStopReason returns the reason under which the scheduler requeues the job.
+func (job *job) selectStopReason(end AttemptEnd) request.StopReason {
+	// These resume at once and elsewhere, and say nothing about the time that the server takes to free a slot.
+	if end == EndCannotContinue || job.isEvictionPending || end == EndBusy && job.server.capacity.MayBeQueued(&job.attempt) {
+		return request.StopReason_SERVER_FAILED
 	}
-	// A job that got no token from an overcommitted server says nothing about the server's health.
-	if server.isOwned && (!isOvercommitted || !job.progressTime.IsZero() || server.trialJob == job) {
-		cell.observeStop(server, job, reason)
+	return end.GetStopReason()
+}
+
+func (cell *Cell) recordProgress(job *job, tokenCount int) {
+	if tokenCount <= job.tokenCount {
+		return
 	}
-	server.runningCount--
-	if !job.progressTime.IsZero() {
-		server.producingCount--
+	cell.scheduler.ReportProgress(job.ID, tokenCount, cell.now)
+	cell.recordServerProgress(job, tokenCount-job.tokenCount)
+	job.tokenCount = tokenCount
+}
+
+func (cell *Cell) setWithheldTokenCount(job *job, count int) {
+	if count != job.withheldTokenCount {
+		job.withheldTokenCount = count
+		cell.scheduler.SetWithheldTokens(job.ID, count, cell.now)
 	}
-	if server.trialJob == job {
-		server.trialJob = nil
-	}
-	job.server = nil
-	job.ticket.HasFailed = job.ticket.HasFailed || reason == request.StopReason_SERVER_FAILED
-	cell.publishCapacity(server)
 }

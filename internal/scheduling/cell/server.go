@@ -1,144 +1,138 @@
 package cell
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
 
-// ServerState tells how a cell uses a server.
-type ServerState string
-
-const (
-	// ServerHealthy offers all its slots.
-	ServerHealthy ServerState = "healthy"
-	// ServerWarming is in slow start and offers a growing part of its slots.
-	ServerWarming ServerState = "warming"
-	// ServerDown fails its health check.
-	ServerDown ServerState = "down"
-	// ServerEjected failed an attempt or generated too slowly, and waits for its backoff to end.
-	ServerEjected ServerState = "ejected"
-	// ServerOnTrial gets one request, whose outcome readmits or ejects it.
-	ServerOnTrial ServerState = "trial"
-	// ServerDraining finishes its attempts and gets no grants. It appears only in a ServerStatus.
-	ServerDraining ServerState = "draining"
-)
-
-const (
-	slowStartDuration = 4 * time.Second
-	// slowStartFraction is the part of its slots that a warming server offers at first.
-	slowStartFraction = 0.25
+	"lengthwise/internal/scheduling/capacity"
+	"lengthwise/internal/scheduling/scheduler"
 )
 
 // server is a cell's record of a server that it owns, or on which a job or a deposed leader holds a slot.
 type server struct {
-	Server
-	health
-	isOwned bool
-	// producingCount counts the running jobs whose attempt has produced a token.
-	runningCount, producingCount int
-	foreign                      foreignSlots
-	speed                        speedWindow
-	// disconnectTime is the time of the last preemption or cancellation.
-	disconnectTime time.Time
-	// tokenInterval is the result of the last complete speed window.
-	tokenInterval time.Duration
-	published     capacity
+	url                 string
+	isOwned, isDraining bool
+	capacity            capacity.Server
+	jobs                []*job
+
+	checkTime, lastCheckTime time.Time
+	// isVerified is set once the server has passed a health check in this epoch.
+	isCheckRunning, isVerified bool
+	// cause explains the latest evidence against the server.
+	cause string
+	// fastReportTime is the time of the last progress report at normal speed.
+	fastReportTime time.Time
+	// continuationTime is the time before which the server gets no continuation.
+	continuationTime time.Time
+	// tokenBudget is the number of KV tokens that the cell's jobs may use, or 0 if unknown.
+	tokenBudget int
+	loadSource  string
+
+	// These fields hold the last values passed to the scheduler and the log.
+	isListed  bool
+	limit     int
+	placement scheduler.Placement
+	state     capacity.State
 }
 
-// capacity is a server's state as the scheduler knows it.
-type capacity struct {
-	isListed                bool
-	slotCount, foreignCount int
-}
-
-func (value capacity) getUsableCount() int { return value.slotCount - value.foreignCount }
-
-func (cell *cell) ensureServer(url string) *server {
-	if cell.servers[url] == nil {
-		cell.servers[url] = &server{Server: Server{URL: url}}
+func (cell *Cell) ensureServer(url string) *server {
+	found := cell.serversByURL[url]
+	if found == nil {
+		found = &server{url: url}
+		cell.serversByURL[url], cell.servers = found, append(cell.servers, found)
 	}
-	return cell.servers[url]
+	return found
 }
 
 // isActive reports whether the topology lets the cell grant the server's slots.
-func (server *server) isActive() bool { return server.isOwned && !server.Draining }
+func (server *server) isActive() bool { return server.isOwned && !server.isDraining }
 
-func (server *server) isServing() bool {
-	return server.isActive() && (server.state == ServerHealthy || server.state == ServerWarming)
-}
-
-func (server *server) isGenerating(now time.Time) bool {
-	return now.Sub(server.progressTime) < progressTimeout
-}
-
-// getFreeSlotCount is negative if jobs were granted slots that count as foreign.
-func (server *server) getFreeSlotCount() int {
-	return server.Slots - server.runningCount - len(server.foreign.slots)
-}
-
-// isOvercommitted reports whether a trial of foreign slots is running.
-func (server *server) isOvercommitted() bool {
-	return server.foreign.trialSlotCount > 0 && server.getFreeSlotCount() < 0
-}
-
-func (server *server) computeCapacity(now time.Time) capacity {
-	foreignCount := server.foreign.getBlockedCount()
-	slotCount := 0
-	switch {
-	case !server.isActive():
-	case server.state == ServerHealthy:
-		slotCount = server.Slots
-	case server.state == ServerWarming:
-		fraction := slowStartFraction + (1-slowStartFraction)*float64(now.Sub(server.stateTime))/float64(slowStartDuration)
-		slotCount = max(1, int(fraction*float64(server.Slots)))
-	case server.state == ServerOnTrial && server.isTrialOpen && server.trialJob == nil:
-		slotCount = server.runningCount + foreignCount + 1
-	case server.state == ServerOnTrial:
-		slotCount = server.runningCount
+func (input Configure) applyTo(cell *Cell) {
+	cell.scheduler.SetOptions(input.Scheduler, cell.now)
+	cell.maxWait, cell.configuredSlotCount = cmp.Or(input.Scheduler.MaxWait, scheduler.DefaultMaxWait), 0
+	isOwned := make(map[string]bool, len(input.Servers))
+	for _, configured := range input.Servers {
+		server := cell.ensureServer(configured.URL)
+		if !server.isOwned {
+			cell.initializeHealth(server, input.AssumesHealthy)
+		}
+		server.capacity.SlotCount, server.isDraining, isOwned[server.url] = configured.Slots, configured.Draining, true
+		cell.configuredSlotCount += configured.Slots
 	}
-	slotCount = min(slotCount, server.Slots)
-	return capacity{isListed: server.isOwned, slotCount: slotCount, foreignCount: min(foreignCount, slotCount)}
+	for _, server := range cell.servers {
+		server.isOwned = isOwned[server.url]
+		cell.publishServer(server)
+	}
 }
 
-// publishCapacity passes any change of the server's capacity to the scheduler.
-func (cell *cell) publishCapacity(server *server) {
-	current := server.computeCapacity(cell.now)
-	if current == server.published {
+func (cell *Cell) removeUnusedServers() {
+	cell.servers = slices.DeleteFunc(cell.servers, func(server *server) bool {
+		isUnused := !server.isOwned && len(server.jobs) == 0 && !server.capacity.HasHeldSlots()
+		if isUnused {
+			delete(cell.serversByURL, server.url)
+		}
+		return isUnused
+	})
+}
+
+// refreshPoolSummary computes the values with which single servers are compared.
+func (cell *Cell) refreshPoolSummary() {
+	intervals := make([]time.Duration, 0, len(cell.servers))
+	cell.hasContinuingServer, cell.medianTokenInterval = false, 0
+	for _, server := range cell.servers {
+		if !server.isActive() || server.state != capacity.StateClosed {
+			continue
+		}
+		cell.hasContinuingServer = cell.hasContinuingServer || !cell.now.Before(server.continuationTime)
+		if interval := cell.scheduler.GetServerTokenInterval(server.url); interval > 0 {
+			intervals = append(intervals, interval)
+		}
+	}
+	if slices.Sort(intervals); len(intervals) > 0 {
+		cell.medianTokenInterval = intervals[(len(intervals)-1)/2]
+	}
+}
+
+// publishServer passes any change of server to the scheduler and the log.
+func (cell *Cell) publishServer(server *server) {
+	if state := server.capacity.GetState(); state != server.state {
+		server.state = state
+		cell.recordStateChange(server)
+	}
+	limit := 0
+	if server.isActive() {
+		limit = server.capacity.GetLimit()
+	}
+	cell.usableSlotCount += limit - server.limit
+	wasListed, previousLimit := server.isListed, server.limit
+	server.isListed, server.limit = server.isOwned, limit
+	if !server.isOwned {
+		if wasListed {
+			cell.scheduler.RemoveServer(server.url)
+		}
 		return
 	}
-	cell.usableSlotCount += current.getUsableCount() - server.published.getUsableCount()
-	server.published = current
-	if current.isListed {
-		cell.scheduler.SetServer(server.URL, current.slotCount)
-		cell.scheduler.SetForeignSlots(server.URL, current.foreignCount)
-	} else {
-		cell.scheduler.RemoveServer(server.URL)
+	if !wasListed || limit != previousLimit {
+		cell.scheduler.SetServer(server.url, limit)
+	}
+	if placement := cell.computePlacement(server); !wasListed || placement != server.placement {
+		server.placement = placement
+		cell.scheduler.SetPlacement(server.url, placement)
 	}
 }
 
-func (cell *cell) countServers(matches func(*server) bool) int {
-	count := 0
-	for _, server := range cell.servers {
-		if matches(server) {
-			count++
-		}
+func (cell *Cell) computePlacement(server *server) scheduler.Placement {
+	// If no server continues replies, the executor ends them when they get a slot.
+	placement := scheduler.Placement{
+		TokenBudget: server.tokenBudget, CannotContinue: cell.hasContinuingServer && cell.now.Before(server.continuationTime),
 	}
-	return count
-}
-
-// checkServers runs the timers of all servers.
-func (cell *cell) checkServers() {
-	cell.trialCandidates = cell.trialCandidates[:0]
-	isUrgent := cell.scheduler.HasStandingQueue()
-	for url, server := range cell.servers {
-		server.foreign.advanceTimers(cell.now, isUrgent)
-		if server.isOwned {
-			cell.advanceHealth(server)
-			cell.startDueCheck(server)
-			cell.publishCapacity(server)
-		} else if server.runningCount == 0 && len(server.foreign.slots) == 0 {
-			delete(cell.servers, url)
-		}
+	switch {
+	case server.state == capacity.StateHalfOpen:
+		placement.Preference = scheduler.PreferenceProbe
+	case server.capacity.IsSuspect() || !server.capacity.IsGenerating(cell.now):
+		// A failed server looks idle, so the least-loaded ones could use up all attempts of one request.
+		placement.Preference = scheduler.PreferenceSuspect
 	}
-	cell.preemptForQueuedAttempts()
-	if cell.now.Sub(cell.speedWindowStart) >= speedWindowDuration {
-		cell.ejectSlowServers()
-	}
+	return placement
 }

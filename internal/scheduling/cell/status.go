@@ -1,16 +1,40 @@
 package cell
 
 import (
-	"cmp"
 	"slices"
 	"time"
+
+	"lengthwise/internal/scheduling/capacity"
 )
 
-// Status is a snapshot of one replica's Service.
+// ServerState tells how a cell uses a server.
+type ServerState string
+
+const (
+	// ServerHealthy has a closed circuit breaker.
+	ServerHealthy ServerState = "healthy"
+	// ServerWarming is reported only by replicas of cluster version 1, for a server that is returning to service.
+	ServerWarming ServerState = "warming"
+	// ServerDown fails its health check.
+	ServerDown ServerState = "down"
+	// ServerEjected has an open circuit breaker.
+	ServerEjected ServerState = "ejected"
+	// ServerOnTrial has a half-open circuit breaker.
+	ServerOnTrial ServerState = "trial"
+	// ServerDraining finishes its attempts and gets no grants.
+	ServerDraining ServerState = "draining"
+)
+
+var serverStates = [...]ServerState{
+	capacity.StateClosed: ServerHealthy, capacity.StateOpen: ServerEjected,
+	capacity.StateHalfOpen: ServerOnTrial, capacity.StateDown: ServerDown,
+}
+
+// Status is a snapshot of the cells that one replica hosts.
 type Status struct {
 	// Cells lists the hosted cells by model and index.
 	Cells []CellStatus `json:"cells"`
-	// RefusalCount counts refused Reserve calls, MoveCount tickets that changed cell, and SnapshotCount link generations.
+	// RefusalCount counts refused Reserve calls, MoveCount requests that changed cell, and SnapshotCount link generations.
 	RefusalCount  uint64 `json:"refusal_count"`
 	MoveCount     uint64 `json:"move_count"`
 	SnapshotCount uint64 `json:"snapshot_count"`
@@ -69,30 +93,11 @@ func (counts *SlotCounts) AddCounts(other SlotCounts) {
 	counts.Down += other.Down
 }
 
-// GetStatus returns a snapshot. Its cost depends on the number of servers in hosted cells, not of jobs.
-func (service *Service) GetStatus() Status {
-	status := Status{
-		RefusalCount: service.refusalCount.Load(), MoveCount: service.moveCount.Load(),
-		SnapshotCount: service.snapshotCount.Load(), IsIsolated: service.IsIsolated(),
-	}
-	for _, hosted := range service.listCells() {
-		if hosted.ctx.Err() == nil {
-			status.Cells = append(status.Cells, hosted.getStatus())
-		}
-	}
-	slices.SortFunc(status.Cells, func(left, right CellStatus) int {
-		return cmp.Or(cmp.Compare(left.Model, right.Model), cmp.Compare(left.Index, right.Index))
-	})
-	return status
-}
-
-func (cell *cell) getStatus() CellStatus {
-	cell.mutex.Lock()
-	defer cell.mutex.Unlock()
+// GetStatus returns a snapshot without the cell's identity. Its cost depends on the number of servers, not of jobs.
+func (cell *Cell) GetStatus() CellStatus {
 	source := cell.scheduler.GetStatus()
 	status := CellStatus{
-		Model: cell.model, Index: cell.index, Shard: cell.getShard(len(cell.links)), Epoch: cell.epoch, IsRecovering: cell.isRecovering(),
-		Servers:      make([]ServerStatus, 0, len(source.Servers)),
+		IsRecovering: !cell.isStarted, Servers: make([]ServerStatus, 0, len(source.Servers)),
 		RunningCount: source.RunningCount, QueuedCount: source.QueuedCount, PausedCount: source.PausedCount,
 		AdmissionCount: source.AdmissionCount, RefusalCount: source.RefusalCount,
 		PreemptionCount: source.PreemptionCount, EjectionCount: cell.ejectionCount,
@@ -102,14 +107,38 @@ func (cell *cell) getStatus() CellStatus {
 		entry := ServerStatus{URL: usage.Name, State: ServerDraining, SlotCounts: SlotCounts{
 			Short: usage.ShortCount, Long: usage.LongCount, Free: usage.FreeCount, Blocked: usage.BlockedCount,
 		}}
-		if server := cell.servers[usage.Name]; server != nil && server.isOwned {
-			entry.Down = max(0, server.Slots-entry.Short-entry.Long-entry.Free-entry.Blocked)
-			if !server.Draining {
-				entry.State = server.state
+		if server := cell.serversByURL[usage.Name]; server != nil && server.isOwned {
+			withheldCount := max(0, server.capacity.SlotCount-entry.Short-entry.Long-entry.Free-entry.Blocked)
+			if server.isActive() {
+				entry.State = serverStates[server.state]
+			}
+			if entry.State == ServerHealthy {
+				entry.Blocked += withheldCount
+			} else {
+				entry.Down = withheldCount
 			}
 		}
 		status.Slots.AddCounts(entry.SlotCounts)
 		status.Servers = append(status.Servers, entry)
 	}
 	return status
+}
+
+// ListDownServers returns the sorted URLs of the servers that fail their health checks.
+func (cell *Cell) ListDownServers() (urls []string) {
+	for _, server := range cell.servers {
+		if server.isOwned && server.state == capacity.StateDown {
+			urls = append(urls, server.url)
+		}
+	}
+	slices.Sort(urls)
+	return urls
+}
+
+// HasVerifiedCapacity reports whether the cell grants slots and has a server that passes its health checks.
+// An ejected server counts: without requests it would never return to service.
+func (cell *Cell) HasVerifiedCapacity() bool {
+	return cell.isStarted && slices.ContainsFunc(cell.servers, func(server *server) bool {
+		return server.isActive() && server.isVerified && server.state != capacity.StateDown
+	})
 }

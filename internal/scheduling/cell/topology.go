@@ -1,12 +1,13 @@
 package cell
 
 import (
-	"slices"
-
 	"github.com/cespare/xxhash/v2"
 
 	"lengthwise/internal/scheduling/scheduler"
 )
+
+// DefaultServersPerCell is the target size of a cell.
+const DefaultServersPerCell = 200
 
 // Topology lists the generation servers of every model.
 type Topology struct {
@@ -27,22 +28,14 @@ type Server struct {
 	Draining bool
 }
 
-// poolLayout is an immutable Pool with the values derived from it.
-type poolLayout struct {
-	Pool
-	serverHashes []uint64
-	cellCount    int
-	// isRemoved marks a pool that left the topology. It serves its remaining tickets and admits none.
-	isRemoved bool
+// CountCells returns the number of cells of a pool of serverCount servers.
+func CountCells(serverCount, serversPerCell int) int {
+	return max(1, (serverCount+serversPerCell/2)/serversPerCell)
 }
 
-func newPoolLayout(pool Pool, serversPerCell int) *poolLayout {
-	pool.Servers = slices.Clone(pool.Servers)
-	layout := &poolLayout{Pool: pool, cellCount: max(1, (len(pool.Servers)+serversPerCell/2)/serversPerCell)}
-	for _, server := range pool.Servers {
-		layout.serverHashes = append(layout.serverHashes, xxhash.Sum64String(server.URL))
-	}
-	return layout
+// FindServerCell returns the index of the cell that owns the server at url.
+func FindServerCell(url string, cellCount int) int {
+	return findOwningCell(xxhash.Sum64String(url), cellCount)
 }
 
 // findOwningCell maps hash to a cell index by rendezvous hashing, so a new cell takes an equal share from each other cell.
@@ -58,40 +51,4 @@ func findOwningCell(hash uint64, cellCount int) int {
 		}
 	}
 	return bestIndex
-}
-
-func findServerCell(url string, cellCount int) int {
-	return findOwningCell(xxhash.Sum64String(url), cellCount)
-}
-
-// cellKey names a cell.
-type cellKey struct {
-	model string
-	index int
-}
-
-// getShard returns the shard whose leader hosts the cell. A pool's cells take consecutive shards.
-func (key cellKey) getShard(shardCount int) int {
-	return (int(xxhash.Sum64String(key.model)%uint64(shardCount)) + key.index) % shardCount
-}
-
-// sessionKey names one term of one shard.
-type sessionKey struct {
-	shard int
-	term  uint64
-}
-
-func (header *Header) getCellKey() cellKey {
-	return cellKey{header.GetModel(), int(header.GetCellIndex())}
-}
-
-func (header *Header) getSessionKey() sessionKey {
-	return sessionKey{int(header.GetShard()), header.GetTerm()}
-}
-
-func newHeader(cell cellKey, epoch uint64, session sessionKey, generation, sequence uint64) *Header {
-	return &Header{
-		Model: cell.model, CellIndex: uint32(cell.index), Epoch: epoch,
-		Shard: uint32(session.shard), Term: session.term, Generation: generation, Sequence: sequence,
-	}
 }

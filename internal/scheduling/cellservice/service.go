@@ -1,58 +1,277 @@
-// Package cellservice connects shard leaders to the cells.
+// Package cellservice connects shard leaders to cells. A cell runs on the leader of a designated shard, whose term is its
+// epoch. Each shard leader has a Session, which holds a SlotReservation for each of its requests and a link to each cell.
+//
+// Sessions hold the authoritative state and cells a copy. A link starts with a snapshot of its reservations, followed by
+// numbered messages in both directions. After a gap or a change of epoch the session sends a new snapshot and ignores
+// all answers to earlier ones, so a lost, late or duplicated message can neither leak a slot nor grant it twice.
+//
+// Each hosted cell has one goroutine and a bounded inbox. A session is guarded by its mutex, under which nothing blocks or logs.
 package cellservice
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/scheduling/cell"
 )
 
-type (
-	// Options configures a Service.
-	Options = cell.Options
-	// Job describes a request to the cells.
-	Job = cell.Job
-	// Runner runs a reservation's attempts.
-	Runner = cell.Runner
+// Silence is counted in executed ticks, so a pause of the local process is not attributed to a peer.
+const (
+	// silentTickCount is the silence after which either end stops relying on a link.
+	silentTickCount = 4
+	// failoverTickCount outlasts the detection of a silent replica, an election and the recovery of its cells.
+	failoverTickCount = 15
+	failoverTimeout   = failoverTickCount * cell.TickInterval
 )
 
-// Service is one replica's sessions and the cells that they host.
-type Service struct{ *cell.Service }
+// queueSize bounds a cell's inbox and the queue of log records.
+const queueSize = 4096
 
-// New registers the Service's handlers with options.Transport.
-func New(options Options) *Service { return &Service{cell.New(options)} }
-
-// Session is a shard leader's access to the cells for one term.
-type Session struct{ *cell.Session }
-
-// OpenSession starts the session of a shard that this replica leads in term.
-func (service *Service) OpenSession(shard int, term uint64) *Session {
-	return &Session{service.Service.OpenSession(shard, term)}
+// Transport is the part of *transport.Transport that a Service uses.
+type Transport interface {
+	HandleMessage(kind transport.Kind, handler func(from string, payload []byte))
+	HandleCall(kind transport.Kind, handler func(ctx context.Context, from string, payload []byte) ([]byte, error))
+	Send(to string, kind transport.Kind, payload []byte) bool
+	SendDeferred(to string, kind transport.Kind, payload []byte) bool
+	Call(ctx context.Context, to string, kind transport.Kind, payload []byte) ([]byte, error)
+	GetPeerState(name string) transport.PeerState
+	GetStatus() []transport.PeerStatus
+	WatchPeers(watcher func(peer string, state transport.PeerState))
 }
 
-// SlotReservation is an admitted request's claim on a slot.
-type SlotReservation struct{ *cell.Ticket }
+// Options configures a Service. The fields up to IsReachable are required.
+type Options struct {
+	Name       string
+	Transport  Transport
+	ShardCount int
+	// GetLeader returns a shard's leader and term, or "" if the leader is unknown. It is first called after Configure.
+	GetLeader func(shard int) (string, uint64)
+	// CheckServer runs a health check. It returns when ctx ends, or earlier.
+	CheckServer func(ctx context.Context, model string, check cell.Check) cell.CheckResult
+	// IsReachable reports whether the server gives any answer before ctx ends.
+	IsReachable func(ctx context.Context, model, serverURL string) bool
+	Logger      *slog.Logger
+	// ServersPerCell is the target size of a cell. The default is cell.DefaultServersPerCell.
+	ServersPerCell int
+	// LoadViewDelay delays the cells' load reports. It gains nothing in production, so it is off. Turn it on
+	// to run the herd workload, which has no other way to make a replica's views stale (journal/slot-ownership.md).
+	LoadViewDelay time.Duration
+}
 
-// Reserve asks a cell to admit job.
-func (session *Session) Reserve(ctx context.Context, job Job, runner Runner) (*SlotReservation, error) {
-	ticket, err := session.Session.Reserve(ctx, job, runner)
-	if err != nil {
-		return nil, err
+// leadership is one replica's term as the leader of a shard.
+type leadership struct {
+	replica string
+	term    uint64
+}
+
+// shardLeaders holds the last two observed leaders of a shard.
+type shardLeaders struct{ current, previous leadership }
+
+// Service is one replica's sessions and the cells that they host. All methods are safe for concurrent use.
+type Service struct {
+	options    Options
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	logQueue   chan func()
+	isolation  isolationState
+	readiness  readinessState
+
+	refusalCount, moveCount, snapshotCount atomic.Uint64
+
+	// mutex may be acquired under the mutex of a session, never the reverse.
+	mutex    sync.RWMutex
+	pools    map[string]*poolLayout // Copy-on-write; nil before Configure.
+	leaders  []shardLeaders
+	sessions map[sessionKey]*Session
+	hosts    map[cellInstance]*host
+}
+
+// New registers the Service's handlers with options.Transport. Call Configure next.
+func New(options Options) *Service {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.ServersPerCell = cmp.Or(options.ServersPerCell, cell.DefaultServersPerCell)
+	service := &Service{
+		options:  options,
+		logQueue: make(chan func(), queueSize),
+		leaders:  make([]shardLeaders, options.ShardCount),
+		sessions: map[sessionKey]*Session{},
+		hosts:    map[cellInstance]*host{},
 	}
-	return &SlotReservation{ticket}, nil
+	service.ctx, service.cancel = context.WithCancel(context.Background())
+	registerHandler(service, kindSessionMessage, service.routeSessionMessage)
+	registerHandler(service, kindCellMessage, service.routeCellMessage)
+	registerHandler(service, kindAnnouncement, service.handleAnnouncement)
+	registerHandler(service, kindReadinessQuery, service.handleReadinessQuery)
+	options.Transport.HandleCall(kindServerSample, service.handleServerSample)
+	options.Transport.WatchPeers(service.handlePeerState)
+	return service
 }
 
-// Enqueue queues a request that an earlier leader accepted.
-func (session *Session) Enqueue(job Job, runner Runner) *SlotReservation {
-	return &SlotReservation{session.Session.Enqueue(job, runner)}
+// Configure applies topology to running sessions and cells. Replicas may disagree on it.
+func (service *Service) Configure(topology cell.Topology) {
+	pools := map[string]*poolLayout{}
+	for _, pool := range topology.Pools {
+		pools[pool.Model] = newPoolLayout(pool, service.options.ServersPerCell)
+	}
+	service.mutex.Lock()
+	for model, previous := range service.pools {
+		if pools[model] == nil {
+			removed := *previous
+			removed.isRemoved = true
+			pools[model] = &removed
+		}
+	}
+	if service.pools == nil && service.ctx.Err() == nil {
+		service.goroutines.Go(service.writeLog)
+		service.goroutines.Go(func() { timing.RunPeriodically(service.ctx, cell.TickInterval, service.runTick) })
+		service.goroutines.Go(func() { timing.RunPeriodically(service.ctx, sampleInterval, service.sampleServers) })
+	}
+	service.pools = pools
+	service.mutex.Unlock()
+	for _, hosted := range service.listHosts() {
+		hosted.post(hosted.refreshLayout)
+	}
+	for _, session := range service.listSessions() {
+		session.refreshLinks()
+	}
 }
 
-// EndAttempt frees the granted slot and waits for another.
-func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) {
-	reservation.Ticket.Requeue(end.GetStopReason())
+// OpenSession starts the session of a shard that this replica leads in term. The
+// replica hosts the cells designated to that shard until the session is closed.
+func (service *Service) OpenSession(shard int, term uint64) *Session {
+	session := newSession(service, sessionKey{shard, term})
+	service.observeLeader(shard, leadership{service.options.Name, term})
+	service.mutex.Lock()
+	if previous := service.leaders[shard].previous; previous.term < term {
+		session.predecessor = previous
+	}
+	service.sessions[session.key] = session
+	service.mutex.Unlock()
+	announcement := &Announcement{Shard: uint32(shard), Term: term}
+	service.send(service.options.Name, kindAnnouncement, announcement, urgent)
+	for _, peer := range service.options.Transport.GetStatus() {
+		service.send(peer.Name, kindAnnouncement, announcement, urgent)
+	}
+	return session
 }
 
-// Release ends the reservation in any state.
-func (reservation *SlotReservation) Release(end cell.AttemptEnd) {
-	reservation.Ticket.Release(end.GetStopReason())
+// Close stops every cell and goroutine. It tells no peer, because only Session.Close proves that slots are free.
+func (service *Service) Close() {
+	service.mutex.Lock()
+	service.cancel()
+	service.mutex.Unlock()
+	service.goroutines.Wait()
+}
+
+// GetStatus returns a snapshot. Its cost depends on the number of servers in hosted cells, not of jobs.
+func (service *Service) GetStatus() cell.Status {
+	status := cell.Status{
+		RefusalCount: service.refusalCount.Load(), MoveCount: service.moveCount.Load(),
+		SnapshotCount: service.snapshotCount.Load(), IsIsolated: service.IsIsolated(),
+	}
+	for _, hosted := range service.listHosts() {
+		if hostedStatus, isRunning := hosted.fetchStatus(); isRunning {
+			status.Cells = append(status.Cells, hostedStatus)
+		}
+	}
+	slices.SortFunc(status.Cells, func(left, right cell.CellStatus) int {
+		return cmp.Or(cmp.Compare(left.Model, right.Model), cmp.Compare(left.Index, right.Index))
+	})
+	return status
+}
+
+// enqueueLog never blocks: it drops the record if the log has fallen behind.
+func (service *Service) enqueueLog(level slog.Level, message string, arguments ...any) {
+	select {
+	case service.logQueue <- func() { service.options.Logger.Log(context.Background(), level, message, arguments...) }:
+	default:
+	}
+}
+
+func (service *Service) writeLog() {
+	for {
+		select {
+		case write := <-service.logQueue:
+			write()
+		case <-service.ctx.Done():
+			return
+		}
+	}
+}
+
+func (service *Service) runTick() {
+	for shard := range service.options.ShardCount {
+		if replica, term := service.options.GetLeader(shard); replica != "" {
+			service.observeLeader(shard, leadership{replica, term})
+		}
+	}
+	for _, session := range service.listSessions() {
+		session.refreshLinks()
+		session.runTick()
+	}
+	service.checkCellReachability()
+	service.queryReadiness()
+}
+
+// handlePeerState reacts to a crash at once, not at the next tick.
+func (service *Service) handlePeerState(_ string, state transport.PeerState) {
+	if state != transport.Down || service.ctx.Err() != nil {
+		return
+	}
+	for _, hosted := range service.listHosts() {
+		hosted.post(hosted.closeCrashedSessions)
+	}
+	for _, session := range service.listSessions() {
+		session.leaveCrashedCells()
+	}
+}
+
+func (service *Service) isPeerDown(replica string) bool {
+	return service.options.Transport.GetPeerState(replica) == transport.Down
+}
+
+func (service *Service) isPeerConnected(replica string) bool {
+	return service.options.Transport.GetPeerState(replica) == transport.Connected
+}
+
+func (service *Service) observeLeader(shard int, observed leadership) {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	if current := service.leaders[shard].current; observed.term > current.term {
+		service.leaders[shard] = shardLeaders{current: observed, previous: current}
+	}
+}
+
+// getCellLeader returns the last known leader of the shard that hosts a cell.
+func (service *Service) getCellLeader(key cellKey) leadership {
+	service.mutex.RLock()
+	defer service.mutex.RUnlock()
+	return service.leaders[key.getShard(len(service.leaders))].current
+}
+
+func (service *Service) getPools() map[string]*poolLayout {
+	service.mutex.RLock()
+	defer service.mutex.RUnlock()
+	return service.pools
+}
+
+func (service *Service) listSessions() []*Session {
+	service.mutex.RLock()
+	defer service.mutex.RUnlock()
+	return slices.Collect(maps.Values(service.sessions))
+}
+
+func (service *Service) listHosts() []*host {
+	service.mutex.RLock()
+	defer service.mutex.RUnlock()
+	return slices.Collect(maps.Values(service.hosts))
 }

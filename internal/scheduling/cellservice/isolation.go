@@ -1,4 +1,4 @@
-package cell
+package cellservice
 
 import (
 	"context"
@@ -7,20 +7,15 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/scheduling/cell"
 )
 
 const (
-	// isolatedTickCount outlasts the election that replaces a host that is silent for every replica.
-	isolatedTickCount = 30
-
-	sampleInterval = 500 * time.Millisecond
-	sampleTimeout  = 750 * time.Millisecond
+	sampleInterval = 2 * cell.TickInterval
+	sampleTimeout  = silentTickCount * cell.TickInterval
 	sampleSize     = 16
-	// recheckTimeout applies to servers that a peer has just reached.
-	recheckTimeout = 250 * time.Millisecond
 )
 
 // isolationState holds the evidence that this replica, unlike its peers, is cut off.
@@ -32,7 +27,8 @@ type isolationState struct {
 // IsIsolated reports whether this replica is cut off from most cells, or from most
 // of the servers that a peer can reach. Servers that are down isolate no replica.
 func (service *Service) IsIsolated() bool {
-	return service.isolation.silentHostTickCount.Load() >= isolatedTickCount || service.isolation.isCutOffFromServers.Load()
+	// Half of a failover outlasts the election that replaces a host that is silent for every replica.
+	return service.isolation.silentHostTickCount.Load() >= failoverTickCount/2 || service.isolation.isCutOffFromServers.Load()
 }
 
 // checkCellReachability counts the consecutive ticks in which most hosts of some pool's cells are Silent.
@@ -40,7 +36,7 @@ func (service *Service) checkCellReachability() {
 	for model, layout := range service.getPools() {
 		silentCount := 0
 		for index := range layout.cellCount {
-			host := service.getHost(cellKey{model, index})
+			host := service.getCellLeader(cellKey{model, index})
 			if host.replica != "" && service.options.Transport.GetPeerState(host.replica) == transport.Silent {
 				silentCount++
 			}
@@ -65,7 +61,7 @@ func (service *Service) sampleServers() {
 	isCutOff := len(failing) > reachedCount && service.countServersReachedByPeer(failing) > reachedCount
 	if isCutOff && !wasCutOff {
 		// The servers may have started between the local check and the peer's.
-		ctx, cancel := context.WithTimeout(service.ctx, recheckTimeout)
+		ctx, cancel := context.WithTimeout(service.ctx, cell.TickInterval)
 		defer cancel()
 		isCutOff = 2*len(service.findFailingServers(ctx, failing)) > len(failing)
 	}
@@ -106,11 +102,11 @@ func (service *Service) findFailingServers(ctx context.Context, targets []*Serve
 	var checks sync.WaitGroup
 	for index, target := range targets {
 		layout := service.getPools()[target.Model]
-		if layout == nil || !slices.ContainsFunc(layout.Servers, func(server Server) bool { return server.URL == target.Url }) {
+		if layout == nil || !slices.ContainsFunc(layout.Servers, func(server cell.Server) bool { return server.URL == target.Url }) {
 			continue
 		}
 		checks.Go(func() {
-			if service.options.CheckHealth(ctx, target.Model, target.Url) == nil {
+			if service.options.IsReachable(ctx, target.Model, target.Url) {
 				failing[index] = nil
 			}
 		})

@@ -1,12 +1,15 @@
-package cell
+package cellservice
 
 import (
 	"context"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"lengthwise/internal/scheduling/cell"
 )
 
 // Session is a shard leader's access to the cells for one term. All methods are safe for concurrent use.
@@ -17,8 +20,9 @@ type Session struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 
-	mutex sync.Mutex // Guards the session and its pools, links and tickets.
-	pools map[string]*sessionPool
+	mutex  sync.Mutex // Guards the session and its pools, links and reservations.
+	pools  map[string]*sessionPool
+	random *rand.Rand
 	// recoveryTime is zero before MarkRecovered. Nothing is sent until then.
 	recoveryTime               time.Time
 	lastSerial, lastGeneration uint64
@@ -31,25 +35,33 @@ type sessionPool struct {
 	model   string
 	// links is indexed by cell.
 	links []*cellLink
+	// loads is the buffer of selectLink.
+	loads []cell.Load
 	// predecessorServers lists the server of each attempt that the previous leader left open.
 	predecessorServers []string
 }
 
+func newSession(service *Service, key sessionKey) *Session {
+	session := &Session{service: service, key: key, pools: map[string]*sessionPool{}, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
+	session.ctx, session.cancel = context.WithCancel(service.ctx)
+	return session
+}
+
 // Enqueue queues a request that an earlier leader accepted. It never refuses and never blocks.
-func (session *Session) Enqueue(job Job, runner Runner) *Ticket {
+func (session *Session) Enqueue(job Job, runner Runner) *SlotReservation {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	pool := session.ensurePool(job.Spec.Model)
-	ticket := newTicket(pool, job, runner, ticketWaiting)
+	reservation := newReservation(pool, job, runner, stateWaiting)
 	if job.PreviousAttemptOpen {
 		pool.predecessorServers = append(pool.predecessorServers, job.PreviousServer)
 	}
 	if job.PreviousServer != "" {
-		ticket.moveTo(pool.links[findServerCell(job.PreviousServer, len(pool.links))])
+		reservation.moveTo(pool.links[cell.FindServerCell(job.PreviousServer, len(pool.links))])
 	} else {
-		ticket.moveTo(pool.getAffineLink(ticket))
+		reservation.moveTo(pool.getAffineLink(reservation))
 	}
-	return ticket
+	return reservation
 }
 
 // MarkRecovered reports that every inherited request has been enqueued, and sends the session's state to the cells.
@@ -65,7 +77,7 @@ func (session *Session) Close() {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	for link := range session.iterateLinks() {
-		link.send(&SessionMessage{Closed: true})
+		link.send(&SessionMessage{Closed: true}, urgent)
 	}
 	session.cancel()
 	session.service.mutex.Lock()
@@ -106,12 +118,12 @@ func (session *Session) refreshLinks() {
 	for model, layout := range session.service.getPools() {
 		if !layout.isRemoved {
 			session.ensurePool(model)
-		} else if pool := session.pools[model]; pool != nil && !slices.ContainsFunc(pool.links, (*cellLink).hasTickets) {
+		} else if pool := session.pools[model]; pool != nil && !slices.ContainsFunc(pool.links, (*cellLink).hasReservations) {
 			delete(session.pools, model)
 		}
 	}
 	for link := range session.iterateLinks() {
-		if link.host != session.service.getHost(link.key) {
+		if link.host != session.service.getCellLeader(link.key) {
 			link.sendSnapshot()
 		}
 	}
@@ -123,7 +135,7 @@ func (session *Session) probeLinks(shard int) {
 	defer session.mutex.Unlock()
 	for link := range session.iterateLinks() {
 		if link.nextInboundSequence == 0 && link.key.getShard(session.service.options.ShardCount) == shard {
-			link.sendProgress()
+			link.sendHeartbeat(urgent)
 		}
 	}
 }
@@ -133,11 +145,21 @@ func (session *Session) runTick() {
 	defer session.mutex.Unlock()
 	session.tickCount++
 	for link := range session.iterateLinks() {
-		link.silentTickCount++
-		link.applyLoadReports()
-		link.moveStrandedTickets()
-		if (session.tickCount+link.key.index)%heartbeatTickCount == 0 {
-			link.sendProgress()
+		link.runTick()
+	}
+}
+
+// leaveCrashedCells moves the requests that wait for a cell whose host refuses connections.
+func (session *Session) leaveCrashedCells() {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	for link := range session.iterateLinks() {
+		if !session.service.isPeerDown(link.host.replica) {
+			continue
+		}
+		link.rebalanceReservations()
+		for _, reservation := range link.reservations {
+			reservation.wakeReserve()
 		}
 	}
 }
@@ -155,24 +177,24 @@ func (session *Session) handleMessage(message *CellMessage) {
 	}
 }
 
-// setCellCount moves each running ticket to the cell that owns its server among cellCount cells. The snapshot
-// that takes a ticket from its old cell also stops that cell's grants on the server (see cell.refreshOwnership).
+// setCellCount moves each running reservation to the cell that owns its server among cellCount cells. The snapshot
+// that takes a reservation from its old cell also stops that cell's grants on the server (see host.refreshOwnership).
 func (pool *sessionPool) setCellCount(cellCount int) {
 	links := pool.links
 	for index := len(links); index < cellCount; index++ {
-		links = append(links, &cellLink{pool: pool, key: cellKey{pool.model, index}, tickets: map[uint64]*Ticket{}})
+		links = append(links, &cellLink{pool: pool, key: cellKey{pool.model, index}, reservations: map[uint64]*SlotReservation{}})
 	}
 	pool.links = slices.Clip(links[:cellCount])
 	for _, link := range links {
-		for _, ticket := range slices.Collect(maps.Values(link.tickets)) {
+		for _, reservation := range slices.Collect(maps.Values(link.reservations)) {
 			destination := link
-			if ticket.state == ticketRunning {
-				destination = links[findServerCell(ticket.server, cellCount)]
+			if reservation.state == stateRunning {
+				destination = links[cell.FindServerCell(reservation.server, cellCount)]
 			} else if link.key.index >= cellCount {
-				destination = pool.getAffineLink(ticket)
+				destination = pool.getAffineLink(reservation)
 			}
 			if destination != link {
-				ticket.attachTo(destination)
+				reservation.attachTo(destination)
 			}
 		}
 	}

@@ -1,16 +1,21 @@
-package cell
+package cellservice
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/scheduling/capacity"
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/testing/memnet"
 )
 
@@ -21,6 +26,11 @@ type clusterOptions struct {
 	replicaCount, shardCount               int
 	serverCount, slotCount, serversPerCell int
 	loadViewDelay                          time.Duration
+	// latency is the least one-way delay, by default 1 ms. The jitter is as large.
+	latency time.Duration
+	logger  *slog.Logger
+	// isVersion1 removes the fields of cluster version 2 from every message.
+	isVersion1 bool
 }
 
 // testCluster runs real Services and transports. The test takes the role of Raft and assigns leadership.
@@ -29,6 +39,8 @@ type testCluster struct {
 	t        testing.TB
 	network  *memnet.Network
 	replicas []*testReplica
+
+	urgentMessageCount, deferredMessageCount atomic.Int64
 
 	mutex    sync.Mutex // Guards the remaining fields and all engines, leaders and requests.
 	random   *rand.Rand
@@ -49,20 +61,49 @@ type testReplica struct {
 	service *Service
 }
 
-// Send injects message faults.
 func (replica *testReplica) Send(to string, kind transport.Kind, payload []byte) bool {
+	replica.cluster.urgentMessageCount.Add(1)
+	payload = replica.cluster.downgradeMessage(kind, payload)
+	return replica.sendWithFaults(func() bool { return replica.Transport.Send(to, kind, payload) })
+}
+
+func (replica *testReplica) SendDeferred(to string, kind transport.Kind, payload []byte) bool {
+	replica.cluster.deferredMessageCount.Add(1)
+	payload = replica.cluster.downgradeMessage(kind, payload)
+	return replica.sendWithFaults(func() bool { return replica.Transport.SendDeferred(to, kind, payload) })
+}
+
+func (cluster *testCluster) downgradeMessage(kind transport.Kind, payload []byte) []byte {
+	var fromSession SessionMessage
+	var fromCell CellMessage
+	switch {
+	case cluster.isVersion1 && kind == kindSessionMessage && fromSession.UnmarshalVT(payload) == nil:
+		if update := fromSession.Update; update != nil {
+			update.AttemptEnd, update.LowPriority = 0, false
+		}
+		return transport.MustMarshal(&fromSession)
+	case cluster.isVersion1 && kind == kindCellMessage && fromCell.UnmarshalVT(payload) == nil:
+		fromCell.HasSpareSlots, fromCell.ProgressingSerials, fromCell.SuspectedSerials = false, nil, nil
+		return transport.MustMarshal(&fromCell)
+	default:
+		return payload
+	}
+}
+
+// sendWithFaults drops, delays or duplicates a message with the cluster's faultProbability.
+func (replica *testReplica) sendWithFaults(send func() bool) bool {
 	cluster := replica.cluster
 	cluster.mutex.Lock()
 	isFaulty, fault, delay := cluster.random.Float64() < cluster.faultProbability, cluster.random.IntN(3), cluster.random.IntN(800)
 	cluster.mutex.Unlock()
 	if isFaulty && fault > 0 {
-		time.AfterFunc(time.Duration(delay)*time.Millisecond, func() { replica.Transport.Send(to, kind, payload) })
+		time.AfterFunc(time.Duration(delay)*time.Millisecond, func() { send() })
 	}
-	return isFaulty && fault < 2 || replica.Transport.Send(to, kind, payload)
+	return isFaulty && fault < 2 || send()
 }
 
 func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *testCluster)) {
-	synctest.Test(t, func(t *testing.T) { test(t, startCluster(t, options, time.Millisecond)) })
+	synctest.Test(t, func(t *testing.T) { test(t, startCluster(t, options, cmp.Or(options.latency, time.Millisecond))) })
 }
 
 func startCluster(t testing.TB, options clusterOptions, latency time.Duration) *testCluster {
@@ -92,12 +133,12 @@ func startCluster(t testing.TB, options clusterOptions, latency time.Duration) *
 func formatReplicaName(index int) string { return fmt.Sprint("replica", index) }
 func formatServerURL(index int) string   { return fmt.Sprint("server", index) }
 
-func buildTopology(serverCount, slotCount int) Topology {
-	pool := Pool{Model: testModel}
+func buildTopology(serverCount, slotCount int) cell.Topology {
+	pool := cell.Pool{Model: testModel}
 	for index := range serverCount {
-		pool.Servers = append(pool.Servers, Server{URL: formatServerURL(index), Slots: slotCount})
+		pool.Servers = append(pool.Servers, cell.Server{URL: formatServerURL(index), Slots: slotCount})
 	}
-	return Topology{Pools: []Pool{pool}}
+	return cell.Topology{Pools: []cell.Pool{pool}}
 }
 
 func (cluster *testCluster) startReplica(index int) {
@@ -116,8 +157,13 @@ func (cluster *testCluster) startReplica(index int) {
 	}
 	replica.service = New(Options{
 		Name: name, Transport: replica, ShardCount: cluster.shardCount, GetLeader: cluster.getLeader,
-		CheckHealth:    func(ctx context.Context, _, url string) error { return cluster.checkHealth(ctx, name, url) },
-		ServersPerCell: cluster.serversPerCell, LoadViewDelay: cluster.loadViewDelay,
+		CheckServer: func(ctx context.Context, _ string, check cell.Check) cell.CheckResult {
+			return cell.CheckResult{Server: check.Server, Status: cluster.checkHealth(ctx, name, check.Server)}
+		},
+		IsReachable: func(ctx context.Context, _, url string) bool {
+			return cluster.checkHealth(ctx, name, url) == capacity.CheckPassed
+		},
+		ServersPerCell: cluster.serversPerCell, LoadViewDelay: cluster.loadViewDelay, Logger: cluster.logger,
 	})
 	replica.service.Configure(buildTopology(cluster.serverCount, cluster.slotCount))
 	replica.Start()
@@ -170,8 +216,8 @@ func (cluster *testCluster) electLeader(shard, replicaIndex int) {
 		}
 	})
 	for live, job := range inherited {
-		ticket := leader.session.Enqueue(job, live)
-		leader.workers.Go(func() { leader.runRequest(live, ticket) })
+		reservation := leader.session.Enqueue(job, live)
+		leader.workers.Go(func() { leader.runRequest(live, reservation) })
 	}
 	leader.session.MarkRecovered()
 }
@@ -182,7 +228,7 @@ func (cluster *testCluster) transferLeadership(shard, replicaIndex int) {
 	cluster.electLeader(shard, replicaIndex)
 }
 
-func (cluster *testCluster) configureAll(topology Topology) {
+func (cluster *testCluster) configureAll(topology cell.Topology) {
 	for _, replica := range cluster.replicas {
 		replica.service.Configure(topology)
 	}
@@ -193,7 +239,7 @@ func (cluster *testCluster) getCellShard(index int) int {
 	return cellKey{testModel, index}.getShard(cluster.shardCount)
 }
 
-func (cluster *testCluster) listServers() (servers []ServerStatus) {
+func (cluster *testCluster) listServers() (servers []cell.ServerStatus) {
 	for _, replica := range cluster.replicas {
 		for _, status := range replica.service.GetStatus().Cells {
 			if _, term := cluster.getLeader(status.Shard); term == status.Epoch {
@@ -204,15 +250,15 @@ func (cluster *testCluster) listServers() (servers []ServerStatus) {
 	return servers
 }
 
-func (cluster *testCluster) sumSlots() (total SlotCounts) {
+func (cluster *testCluster) sumSlots() (total cell.SlotCounts) {
 	for _, server := range cluster.listServers() {
 		total.AddCounts(server.SlotCounts)
 	}
 	return total
 }
 
-func (cluster *testCluster) countServers(state ServerState) int {
-	return len(slices.DeleteFunc(cluster.listServers(), func(server ServerStatus) bool { return server.State != state }))
+func (cluster *testCluster) countServers(state cell.ServerState) int {
+	return len(slices.DeleteFunc(cluster.listServers(), func(server cell.ServerStatus) bool { return server.State != state }))
 }
 
 // expectQuiescence checks that every accepted request ends and every slot becomes free.
@@ -224,7 +270,7 @@ func (cluster *testCluster) expectQuiescence() {
 	}
 	time.Sleep(2 * time.Second)
 	expectEqual(cluster.t, "unfinished requests", 0, cluster.countRequests(isLive))
-	expectEqual(cluster.t, "slots", SlotCounts{Free: cluster.serverCount * cluster.slotCount}, cluster.sumSlots())
+	expectEqual(cluster.t, "slots", cell.SlotCounts{Free: cluster.serverCount * cluster.slotCount}, cluster.sumSlots())
 	for _, replica := range cluster.replicas {
 		for _, status := range replica.service.GetStatus().Cells {
 			expectEqual(cluster.t, "jobs left in a cell", 0, status.RunningCount+status.QueuedCount+status.PausedCount)

@@ -1,16 +1,20 @@
-package cell
+package cellservice
 
 import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/capacity"
+	"lengthwise/internal/scheduling/cell"
 )
 
-const testTokenInterval = 30 * time.Millisecond
+const (
+	testTokenInterval = 30 * time.Millisecond
+	reserveTimeout    = 4 * time.Second
+)
 
 type engineFault int
 
@@ -20,6 +24,8 @@ const (
 	// faultHung and faultCrawling leave the health check passing.
 	faultHung
 	faultCrawling
+	// faultRejecting answers every request with an error, and passes its health check.
+	faultRejecting
 )
 
 // testEngine is a generation server that answers 429 when it is full.
@@ -61,18 +67,18 @@ func (cluster *testCluster) countAttempts(serverCount int) (total int) {
 	return total
 }
 
-func (cluster *testCluster) checkHealth(ctx context.Context, replica, url string) (err error) {
+func (cluster *testCluster) checkHealth(ctx context.Context, replica, url string) (status capacity.CheckStatus) {
 	isCutOff := false
 	cluster.runLocked(func() {
 		if isCutOff = cluster.cutOffReplica == replica; cluster.getEngineLocked(url).fault == faultDead {
-			err = syscall.ECONNREFUSED
+			status = capacity.CheckFailed
 		}
 	})
 	if isCutOff {
 		<-ctx.Done()
-		return ctx.Err()
+		return capacity.CheckUnreachable
 	}
-	return err
+	return status
 }
 
 // testRequest implements Runner.
@@ -91,6 +97,9 @@ type testRequest struct {
 	isAccepted, isStarted, isFinished bool
 	openServer, lastServer            string
 	failureCount, preemptionCount     int
+	// interruptTime is the time at which a fault took the request's slot, and maxStall the longest wait after one.
+	interruptTime time.Time
+	maxStall      time.Duration
 }
 
 func (live *testRequest) Preempt()           { live.isPreemptRequested.Store(true) }
@@ -116,7 +125,14 @@ type testLeader struct {
 }
 
 func (leader *testLeader) stopRequests() {
-	leader.cluster.runLocked(leader.cancel)
+	leader.cluster.runLocked(func() {
+		for _, live := range leader.cluster.requests {
+			if live.leader == leader && live.openServer != "" && leader.ctx.Err() == nil {
+				live.interruptTime = time.Now()
+			}
+		}
+		leader.cancel()
+	})
 	leader.workers.Wait()
 }
 
@@ -131,10 +147,12 @@ func (cluster *testCluster) submitRequest(shard int, live *testRequest) *testReq
 	cluster.requests = append(cluster.requests, live)
 	job := live.buildJob()
 	leader.workers.Go(func() {
-		ticket, err := leader.session.Reserve(leader.ctx, job, live)
+		ctx, cancel := context.WithTimeout(leader.ctx, reserveTimeout)
+		defer cancel()
+		reservation, err := leader.session.Reserve(ctx, job, live)
 		cluster.runLocked(func() { live.isAccepted, live.err = err == nil, err })
 		if err == nil {
-			leader.runRequest(live, ticket)
+			leader.runRequest(live, reservation)
 		}
 	})
 	return live
@@ -148,68 +166,77 @@ func (cluster *testCluster) submitRequests(count int, interval time.Duration, le
 	}
 }
 
-func (leader *testLeader) runRequest(live *testRequest, ticket *Ticket) {
+func (leader *testLeader) runRequest(live *testRequest, reservation *SlotReservation) {
 	for {
-		var reason request.StopReason
+		var end cell.AttemptEnd
 		select {
 		case <-leader.ctx.Done():
 			return
-		case grant := <-ticket.Grants():
-			reason = leader.runAttempt(live, grant.Server)
+		case grant := <-reservation.Grants():
+			end = leader.runAttempt(live, reservation, grant.Server)
 		}
 		if leader.ctx.Err() != nil {
 			return
 		}
-		if leader.recordStop(live, reason) {
-			ticket.Release(reason)
+		if leader.recordStop(live, end) {
+			reservation.Release(end)
 			return
 		}
-		ticket.Requeue(reason)
 		live.isPreemptRequested.Store(false)
+		reservation.EndAttempt(end)
 	}
 }
 
 // recordStop reports whether the request has ended.
-func (leader *testLeader) recordStop(live *testRequest, reason request.StopReason) bool {
+func (leader *testLeader) recordStop(live *testRequest, end cell.AttemptEnd) bool {
 	leader.cluster.mutex.Lock()
 	defer leader.cluster.mutex.Unlock()
-	switch reason {
-	case request.StopReason_SERVER_FAILED:
-		live.failureCount++
-	case request.StopReason_PREEMPTED:
+	switch end {
+	case cell.EndFailed:
+		live.failureCount, live.interruptTime = live.failureCount+1, time.Now()
+	case cell.EndDisconnected:
 		live.preemptionCount++
 	}
 	live.openServer = ""
-	live.isFinished = reason == request.StopReason_FINISHED || live.isPoisonous && live.failureCount == 4
+	live.isFinished = end == cell.EndCompleted || live.isPoisonous && live.failureCount == 4
 	return live.isFinished
 }
 
-func (leader *testLeader) runAttempt(live *testRequest, url string) request.StopReason {
+func (leader *testLeader) runAttempt(live *testRequest, reservation *SlotReservation, url string) cell.AttemptEnd {
 	cluster := leader.cluster
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	engine := cluster.getEngineLocked(url)
 	if engine.attemptCount++; engine.activeCount >= cluster.slotCount {
 		cluster.overflowCount++
-		return request.StopReason_SERVER_BUSY
+		return cell.EndBusy
 	}
 	if live.openServer, live.lastServer = url, url; !live.isStarted {
 		live.isStarted, live.startDelay = true, time.Since(live.submitTime)
 	}
+	if !live.interruptTime.IsZero() {
+		live.maxStall, live.interruptTime = max(live.maxStall, time.Since(live.interruptTime)), time.Time{}
+	}
 	engine.activeCount++
 	defer func() { engine.activeCount-- }()
 	const stepTokenCount = 4
-	for leader.ctx.Err() == nil && !live.isPreemptRequested.Load() {
+	prefixTokenCount := live.GetTokenCount()
+	for isReported := false; leader.ctx.Err() == nil && !live.isPreemptRequested.Load(); {
 		switch {
+		case !isReported && live.GetTokenCount() > prefixTokenCount:
+			isReported = true
+			cluster.mutex.Unlock()
+			reservation.ReportProgress()
+			cluster.mutex.Lock()
 		case live.leader != leader: // A deposed leader keeps its connection until it is stopped.
 			leader.sleepUnlocked(engine.died, time.Hour)
-		case engine.fault == faultDead || live.isPoisonous:
-			return request.StopReason_SERVER_FAILED
+		case engine.fault == faultDead || engine.fault == faultRejecting || live.isPoisonous:
+			return cell.EndFailed
 		case engine.fault == faultHung || cluster.cutOffReplica == formatReplicaName(leader.replicaIndex):
 			leader.sleepUnlocked(engine.died, 2*time.Second)
-			return request.StopReason_SERVER_FAILED
+			return cell.EndFailed
 		case live.tokenCount.Load() >= live.length:
-			return request.StopReason_FINISHED
+			return cell.EndCompleted
 		case engine.fault == faultCrawling:
 			leader.sleepUnlocked(engine.died, 10*testTokenInterval)
 			live.tokenCount.Add(1)
@@ -218,7 +245,7 @@ func (leader *testLeader) runAttempt(live *testRequest, url string) request.Stop
 			live.tokenCount.Add(stepTokenCount)
 		}
 	}
-	return request.StopReason_PREEMPTED
+	return cell.EndDisconnected
 }
 
 func (leader *testLeader) sleepUnlocked(interrupt <-chan struct{}, duration time.Duration) {

@@ -1,16 +1,26 @@
-package cell
+package cellservice
 
-import "lengthwise/internal/cluster/transport"
+import (
+	"log/slog"
+
+	"lengthwise/internal/cluster/transport"
+)
 
 const (
 	kindSessionMessage transport.Kind = 32 + iota
 	kindCellMessage
 	kindAnnouncement
 	kindServerSample
-	kindCapacityProbe
+	kindReadinessQuery
 )
 
-type marshaler interface{ MarshalVT() ([]byte, error) }
+// urgency tells whether a request waits for a message. Others share the next packet to their peer.
+type urgency bool
+
+const (
+	urgent   urgency = true
+	deferred urgency = false
+)
 
 type unmarshaler[Message any] interface {
 	*Message
@@ -21,7 +31,7 @@ func registerHandler[Message any, Pointer unmarshaler[Message]](service *Service
 	service.options.Transport.HandleMessage(kind, func(from string, payload []byte) {
 		message := Pointer(new(Message))
 		if err := message.UnmarshalVT(payload); err != nil {
-			service.options.Logger.Error("cannot decode cell message", "peer", from, "kind", kind, "error", err)
+			service.enqueueLog(slog.LevelError, "cannot decode cell message", "peer", from, "kind", kind, "error", err)
 		} else if service.ctx.Err() == nil {
 			handle(from, message)
 		}
@@ -29,13 +39,12 @@ func registerHandler[Message any, Pointer unmarshaler[Message]](service *Service
 }
 
 // send ignores a dropped message: the receiver detects the gap at the next heartbeat.
-func (service *Service) send(to string, kind transport.Kind, message marshaler) {
-	payload, err := message.MarshalVT()
-	if err != nil {
-		service.options.Logger.Error("cannot encode cell message", "kind", kind, "error", err)
-		return
+func (service *Service) send(to string, kind transport.Kind, message transport.Marshaler, urgency urgency) {
+	if payload := transport.MustMarshal(message); urgency == urgent {
+		service.options.Transport.Send(to, kind, payload)
+	} else {
+		service.options.Transport.SendDeferred(to, kind, payload)
 	}
-	service.options.Transport.Send(to, kind, payload)
 }
 
 func (service *Service) routeSessionMessage(from string, message *SessionMessage) {
@@ -44,33 +53,33 @@ func (service *Service) routeSessionMessage(from string, message *SessionMessage
 		return
 	}
 	service.mutex.RLock()
-	hosted := service.cells[instance]
+	hosted := service.hosts[instance]
 	service.mutex.RUnlock()
 	if hosted == nil && !message.Closed {
-		hosted = service.startCell(instance)
+		hosted = service.startHost(instance)
 	}
 	if hosted != nil {
-		hosted.update(func() { hosted.handleMessage(from, message) })
+		hosted.post(func() { hosted.handleMessage(from, message) })
 	}
 }
 
-// startCell returns nil unless this replica leads the cell's shard in that epoch and knows the pool.
+// startHost returns nil unless this replica leads the cell's shard in that epoch and knows the pool.
 // Cells start on demand, because the number of cells need not match the local topology.
-func (service *Service) startCell(instance cellInstance) *cell {
+func (service *Service) startHost(instance cellInstance) *host {
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
-	host := service.sessions[sessionKey{instance.getShard(service.options.ShardCount), instance.epoch}]
+	session := service.sessions[sessionKey{instance.getShard(service.options.ShardCount), instance.epoch}]
 	layout := service.pools[instance.model]
-	if service.cells[instance] != nil || host == nil || host.ctx.Err() != nil || layout == nil {
-		return service.cells[instance]
+	if service.hosts[instance] != nil || session == nil || session.ctx.Err() != nil || layout == nil {
+		return service.hosts[instance]
 	}
-	started := newCell(host.ctx, service, instance, layout)
-	service.cells[instance] = started
+	started := newHost(session.ctx, service, instance, layout)
+	service.hosts[instance] = started
 	service.goroutines.Go(func() {
 		started.run()
 		service.mutex.Lock()
 		defer service.mutex.Unlock()
-		delete(service.cells, instance)
+		delete(service.hosts, instance)
 	})
 	return started
 }
@@ -80,7 +89,7 @@ func (service *Service) routeCellMessage(from string, message *CellMessage) {
 	session := service.sessions[message.Header.getSessionKey()]
 	service.mutex.RUnlock()
 	if session == nil {
-		service.send(from, kindSessionMessage, &SessionMessage{Header: message.Header, Closed: true})
+		service.send(from, kindSessionMessage, &SessionMessage{Header: message.Header, Closed: true}, urgent)
 		return
 	}
 	session.handleMessage(message)

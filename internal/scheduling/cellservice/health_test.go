@@ -1,8 +1,10 @@
-package cell
+package cellservice
 
 import (
 	"testing"
 	"time"
+
+	"lengthwise/internal/scheduling/cell"
 )
 
 func TestQuarterOfServersFailsAtOnce(t *testing.T) {
@@ -54,11 +56,11 @@ func TestInvalidRequestsDoNotEjectPool(t *testing.T) {
 	for _, serverCount := range []int{1, 2, 4} {
 		runCluster(t, clusterOptions{serverCount: serverCount, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
 			cluster.submitRequests(50, 10*time.Millisecond, 0) // A 400 finishes without tokens.
-			expectEqual(t, "healthy servers", serverCount, cluster.countServers(ServerHealthy))
+			expectEqual(t, "healthy servers", serverCount, cluster.countServers(cell.ServerHealthy))
 			cluster.submitRequest(0, &testRequest{isPoisonous: true})
 			for range 20 {
 				cluster.submitRequests(1, 200*time.Millisecond, 8)
-				expectEqual(t, "half of the servers healthy", true, 2*cluster.countServers(ServerHealthy) >= serverCount)
+				expectEqual(t, "half of the servers healthy", true, 2*cluster.countServers(cell.ServerHealthy) >= serverCount)
 			}
 			cluster.expectQuiescence()
 			cluster.expectAllStarted(300 * time.Millisecond)
@@ -73,7 +75,7 @@ func TestCrawlingServerIsEjected(t *testing.T) {
 		cluster.setFault(1, faultCrawling)
 		cluster.submitRequests(600, 100*time.Millisecond, 40)
 		expectRange(t, "trials in 60 s", 1, 4, cluster.countAttempts(1))
-		expectEqual(t, "healthy servers", 3, cluster.countServers(ServerHealthy))
+		expectEqual(t, "healthy servers", 3, cluster.countServers(cell.ServerHealthy))
 	})
 }
 
@@ -81,7 +83,7 @@ func TestLastRequestLeavesCrawlingServer(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 4, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
 		live := cluster.submitRequest(0, &testRequest{length: 600})
 		cluster.submitRequests(6, time.Second, 60)
-		time.Sleep(2 * speedWindowDuration)
+		time.Sleep(4 * time.Second)
 		cluster.runLocked(func() { cluster.getEngineLocked(live.openServer).fault = faultCrawling })
 		time.Sleep(15 * time.Second)
 		expectEqual(t, "finished requests", 7, cluster.countRequests(func(live *testRequest) bool { return live.isFinished }))
@@ -96,26 +98,24 @@ func TestBusyServerLosesAndRegainsCapacity(t *testing.T) {
 			expectRange(t, "refused attempts", 1, 20, cluster.overflowCount)
 			cluster.getEngineLocked(formatServerURL(0)).activeCount -= 6
 		})
-		expectEqual(t, "healthy servers", 2, cluster.countServers(ServerHealthy))
-		time.Sleep(busySlotLifetime)
+		expectEqual(t, "healthy servers", 2, cluster.countServers(cell.ServerHealthy))
+		time.Sleep(10 * time.Second)
 		cluster.expectQuiescence()
 	})
 }
 
-func TestSlowStartAppliesOnlyBesideEstablishedServers(t *testing.T) {
-	for deadCount, expectedWarmingCount := range map[int]int{1: 1, 8: 0} {
+func TestReadinessNeedsOneLiveServer(t *testing.T) {
+	for _, deadCount := range []int{7, 8} {
 		runCluster(t, clusterOptions{serverCount: 8, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
 			service := cluster.replicas[cluster.getCellShard(1)].service
 			cluster.transferLeadership(cluster.getCellShard(1), cluster.getCellShard(0))
 			cluster.setFault(deadCount, faultDead)
 			time.Sleep(10 * time.Second)
-			expectEqual(t, "down servers", deadCount, cluster.countServers(ServerDown))
+			expectEqual(t, "down servers", deadCount, cluster.countServers(cell.ServerDown))
 			expectEqual(t, "readiness of a replica without sessions", deadCount < 8, service.CheckReady() == nil)
 			cluster.setFault(deadCount, faultNone)
 			time.Sleep(time.Second)
 			expectEqual(t, "CheckReady", nil, service.CheckReady())
-			expectEqual(t, "warming servers", expectedWarmingCount, cluster.countServers(ServerWarming))
-			time.Sleep(slowStartDuration)
 			cluster.expectQuiescence()
 		})
 	}
@@ -127,7 +127,7 @@ func TestDrainingServerFinishesItsAttempts(t *testing.T) {
 		topology := buildTopology(2, 4)
 		topology.Pools[0].Servers[0].Draining = true
 		cluster.configureAll(topology)
-		expectEqual(t, "draining server", ServerStatus{formatServerURL(0), ServerDraining, SlotCounts{Short: 2, Down: 2}}, cluster.listServers()[0])
+		expectEqual(t, "draining server", cell.ServerStatus{URL: formatServerURL(0), State: cell.ServerDraining, SlotCounts: cell.SlotCounts{Short: 2, Down: 2}}, cluster.listServers()[0])
 		cluster.submitRequests(20, 500*time.Millisecond, 20)
 		expectEqual(t, "attempts on the draining server", 2, cluster.countAttempts(1))
 		cluster.configureAll(buildTopology(2, 4))
@@ -135,17 +135,17 @@ func TestDrainingServerFinishesItsAttempts(t *testing.T) {
 	})
 }
 
-func TestRemovedPoolServesItsTickets(t *testing.T) {
+func TestRemovedPoolServesItsReservations(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 1, slotCount: 1}, func(t *testing.T, cluster *testCluster) {
 		cluster.submitRequests(3, 10*time.Millisecond, 20)
-		cluster.configureAll(Topology{})
+		cluster.configureAll(cell.Topology{})
 		cluster.submitRequests(1, 10*time.Millisecond, 20)
 		cluster.expectQuiescence()
 		expectEqual(t, "rejected requests", 1, cluster.countRequests((*testRequest).isRejected))
 	})
 }
 
-func TestTicketsLeaveCellThatLostCapacity(t *testing.T) {
+func TestReservationsLeaveCellThatLostCapacity(t *testing.T) {
 	for _, survivorCount := range []int{0, 1} {
 		runCluster(t, clusterOptions{serverCount: 40, slotCount: 4, serversPerCell: 20}, func(t *testing.T, cluster *testCluster) {
 			cluster.submitRequests(50, 10*time.Millisecond, 240)
@@ -198,7 +198,7 @@ func TestCutOffLeaderDoesNotEjectServersForOthers(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		cluster.transferLeadership(cluster.getCellShard(1), cluster.getCellShard(2))
 		time.Sleep(time.Second)
-		expectEqual(t, "healthy servers", 20, cluster.countServers(ServerHealthy))
+		expectEqual(t, "healthy servers", 20, cluster.countServers(cell.ServerHealthy))
 	})
 }
 

@@ -1,11 +1,11 @@
-package cell
+package cellservice
 
 import (
 	"encoding/json"
 	"testing"
 	"time"
 
-	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/predictor"
 )
 
@@ -15,24 +15,24 @@ func BenchmarkRequest(b *testing.B) {
 	live := &testRequest{submitTime: time.Now()}
 	job := live.buildJob()
 	job.Spec.Survival = make([]float32, predictor.ThresholdCount)
-	tickets := make([]*Ticket, 2560)
+	reservations := make([]*SlotReservation, 2560)
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
-		if previous := tickets[index%len(tickets)]; previous != nil {
-			previous.Release(request.StopReason_FINISHED)
+		if previous := reservations[index%len(reservations)]; previous != nil {
+			previous.Release(cell.EndCompleted)
 		}
-		ticket, err := cluster.leaders[index%cluster.shardCount].session.Reserve(b.Context(), job, live)
+		reservation, err := cluster.leaders[index%cluster.shardCount].session.Reserve(b.Context(), job, live)
 		if err != nil {
 			b.Fatal(err)
 		}
-		tickets[index%len(tickets)] = ticket
+		reservations[index%len(reservations)] = reservation
 	}
 }
 
 // BenchmarkGetStatus measures a snapshot of 8,000 servers.
 func BenchmarkGetStatus(b *testing.B) {
 	cluster := startCluster(b, clusterOptions{serverCount: 8000, slotCount: 16, shardCount: 20}, 0)
-	statuses := make([]Status, len(cluster.replicas))
+	statuses := make([]cell.Status, len(cluster.replicas))
 	for b.Loop() {
 		for index, replica := range cluster.replicas {
 			statuses[index] = replica.service.GetStatus()

@@ -1,4 +1,4 @@
-package cell
+package cellservice
 
 import (
 	"errors"
@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/capacity"
+	"lengthwise/internal/scheduling/cell"
 )
 
 var seedCount = flag.Uint64("seeds", 8, "number of random fault schedules")
@@ -20,19 +22,19 @@ const roundTrip = 4 * time.Millisecond
 func TestReserveCarriesGrant(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 1, slotCount: 1}, func(t *testing.T, cluster *testCluster) {
 		session, live := cluster.leaders[cluster.getCellShard(1)].session, &testRequest{isPinned: true, submitTime: time.Now()}
-		ticket, err := session.Reserve(t.Context(), live.buildJob(), live)
+		reservation, err := session.Reserve(t.Context(), live.buildJob(), live)
 		if err != nil {
 			t.Fatal(err)
 		}
-		expectEqual(t, "buffered grants", 1, len(ticket.Grants()))
+		expectEqual(t, "buffered grants", 1, len(reservation.Grants()))
 		_, err = session.Reserve(t.Context(), live.buildJob(), live)
 		if refusal, isRefused := errors.AsType[*request.RefusedError](err); !isRefused || refusal.RetryAfter <= 0 {
 			t.Errorf("Reserve with the only slot pinned: expected a RefusedError with RetryAfter, actual %v", err)
 		}
-		ticket.Release(request.StopReason_FINISHED)
-		ticket.Release(request.StopReason_FINISHED)
-		ticket.Requeue(request.StopReason_PREEMPTED)
-		ticket.Pin()
+		reservation.Release(cell.EndCompleted)
+		reservation.Release(cell.EndCompleted)
+		reservation.EndAttempt(cell.EndDisconnected)
+		reservation.Pin()
 		cluster.expectQuiescence()
 	})
 }
@@ -69,7 +71,7 @@ func TestReserveSurvivesCellFailover(t *testing.T) {
 		time.Sleep(electionDuration)
 		cluster.electLeader(cluster.getCellShard(0), cluster.getCellShard(2))
 		time.Sleep(5 * roundTrip)
-		expectEqual(t, "slots after the failover", SlotCounts{Short: 16}, cluster.sumSlots())
+		expectEqual(t, "slots after the failover", cell.SlotCounts{Short: 16}, cluster.sumSlots())
 		cluster.expectQuiescence()
 		cluster.expectAllStarted(electionDuration + 5*roundTrip)
 		cluster.expectNoOverflow()
@@ -121,11 +123,11 @@ func TestDeposedLeaderKeepsSlotsUntilProvenFree(t *testing.T) {
 					cluster.network.SetSilent(formatReplicaName(shard), true)
 					cluster.electLeader(shard, cluster.getCellShard(2))
 					time.Sleep(500 * time.Millisecond)
-					expectEqual(t, "slots before the proof", SlotCounts{Blocked: 8}, cluster.sumSlots())
+					expectEqual(t, "slots before the proof", cell.SlotCounts{Blocked: 8}, cluster.sumSlots())
 					deposed.stopRequests()
 					applyProof(cluster, deposed)
 					time.Sleep(300 * time.Millisecond)
-					expectEqual(t, "slots after the proof", SlotCounts{Short: 8}, cluster.sumSlots())
+					expectEqual(t, "slots after the proof", cell.SlotCounts{Short: 8}, cluster.sumSlots())
 					cluster.expectNoOverflow()
 				})
 			})
@@ -142,11 +144,11 @@ func TestUnreachableSessionDoesNotLeakSlots(t *testing.T) {
 		for _, step := range []struct {
 			isSilent bool
 			duration time.Duration
-			expected SlotCounts
+			expected cell.SlotCounts
 		}{
-			{true, unreachableTickCount*tickInterval + minSlotTrialDelay/2, SlotCounts{Free: 5, Blocked: 3}},
-			{false, time.Second, SlotCounts{Free: 7, Short: 1}},
-			{true, deposedSlotLifetime + 6*time.Second, SlotCounts{Free: 8}},
+			{true, failoverTimeout + capacity.ProbeInterval/2, cell.SlotCounts{Free: 5, Blocked: 3}},
+			{false, time.Second, cell.SlotCounts{Free: 7, Short: 1}},
+			{true, cell.EvidenceLifetime + 6*time.Second, cell.SlotCounts{Free: 8}},
 		} {
 			cluster.network.SetSilent(formatReplicaName(cluster.getCellShard(1)), step.isSilent)
 			time.Sleep(step.duration)
@@ -163,7 +165,7 @@ func TestServersMoveBetweenCellsUnderLoad(t *testing.T) {
 				replica.service.Configure(buildTopology(serverCount, cluster.slotCount))
 			}
 			cluster.serverCount = serverCount
-			time.Sleep(2 * slowStartDuration)
+			time.Sleep(time.Second)
 			cluster.expectQuiescence()
 		}
 		cluster.expectNoOverflow()
@@ -209,6 +211,7 @@ func TestRandomFaultsNeitherLeakNorDuplicateSlots(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			options := clusterOptions{seed: seed, shardCount: 6, serverCount: 12, slotCount: 4, serversPerCell: 12 / int(1+seed%3)}
+			options.isVersion1 = seed%4 == 3
 			runCluster(t, options, func(t *testing.T, cluster *testCluster) {
 				var load sync.WaitGroup
 				load.Go(func() { cluster.submitRequests(400, 100*time.Millisecond, 60) })
@@ -219,7 +222,7 @@ func TestRandomFaultsNeitherLeakNorDuplicateSlots(t *testing.T) {
 				}
 				load.Wait()
 				cluster.configureAll(buildTopology(cluster.serverCount, cluster.slotCount))
-				time.Sleep(slowStartDuration)
+				time.Sleep(time.Second)
 				cluster.expectQuiescence()
 				cluster.expectNoOverflow()
 				expectRange(t, "finished requests", 300, 500, cluster.countRequests(func(live *testRequest) bool { return live.isFinished }))

@@ -1,4 +1,4 @@
-package cell
+package cellservice
 
 import (
 	"errors"
@@ -13,7 +13,7 @@ func TestRequestsBehindSilentAttemptsAreRefused(t *testing.T) {
 		runCluster(t, clusterOptions{serverCount: serverCount, slotCount: 1}, func(t *testing.T, cluster *testCluster) {
 			cluster.setFault(serverCount, faultHung)
 			cluster.submitRequests(2*serverCount, 0, 1000)
-			time.Sleep(1500 * time.Millisecond)
+			time.Sleep(2500 * time.Millisecond) // The scheduler may defer a decision for 2 s.
 			expectEqual(t, "accepted requests", serverCount, cluster.countRequests(func(live *testRequest) bool { return live.isAccepted }))
 			expectEqual(t, "refused requests", serverCount, cluster.countRequests(func(live *testRequest) bool {
 				var refusal *request.RefusedError

@@ -1,0 +1,62 @@
+package cell
+
+import (
+	"time"
+
+	"lengthwise/internal/scheduling/scheduler"
+)
+
+// Output is the result of one step.
+type Output struct {
+	Decisions []Decision
+	// Checks lists the health checks to start. A server gets no other until its CheckResult.
+	Checks []Check
+	Events []ServerEvent
+	// WakeTime is the latest time of the next step.
+	WakeTime time.Time
+}
+
+// Action is the kind of a Decision.
+type Action uint8
+
+const (
+	// ActionAdmit accepts a submitted job.
+	ActionAdmit Action = iota
+	// ActionRefuse removes a submitted job.
+	ActionRefuse
+	// ActionGrant gives the job a slot until EndAttempt or RemoveJob.
+	ActionGrant
+	// ActionPreempt asks for EndAttempt or Pin.
+	ActionPreempt
+	// ActionDefer tells that the admission decision awaits more evidence.
+	ActionDefer
+	// ActionServerProgresses tells a job without recent tokens that other jobs on its server get some.
+	ActionServerProgresses
+	// ActionServerSuspected tells such a job that no other does, and that the server is out of service.
+	ActionServerSuspected
+)
+
+// Decision concerns one job.
+type Decision struct {
+	Job    scheduler.JobID
+	Action Action
+	// Server is set for ActionGrant, and Refusal for ActionRefuse.
+	Server  string
+	Refusal *scheduler.Refusal
+}
+
+// Check asks for a health check of Server.
+type Check struct {
+	Server string
+	// NeedsLoad also asks for the size and use of the server's KV cache.
+	NeedsLoad bool
+	// LoadSource repeats that of the last CheckResult with a load.
+	LoadSource string
+}
+
+// ServerEvent is a change of a server's state, for the log.
+type ServerEvent struct {
+	Server string
+	State  ServerState
+	Cause  string
+}

@@ -1,0 +1,203 @@
+package cell
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"lengthwise/internal/scheduling/capacity"
+	"lengthwise/internal/scheduling/scheduler"
+)
+
+var (
+	startTime   = time.Unix(1000, 0)
+	attemptEnds = map[string]AttemptEnd{
+		"completed": EndCompleted, "disconnected": EndDisconnected, "busy": EndBusy, "failed": EndFailed, "cannot-continue": EndCannotContinue,
+	}
+	checkStatuses = map[string]capacity.CheckStatus{
+		"failed": capacity.CheckFailed, "unreachable": capacity.CheckUnreachable, "unanswered": capacity.CheckUnanswered,
+	}
+	actionNames = map[Action]string{
+		ActionRefuse: "refuse", ActionGrant: "grant", ActionPreempt: "preempt",
+		ActionServerProgresses: "server-progresses", ActionServerSuspected: "server-suspected",
+	}
+)
+
+// TestScenarios runs the scripts in testdata, one for each rule of this package and of package capacity.
+// Each "run" starts a new cell with the given servers. Its "show" argument adds "checks" or "notices" to the output.
+// The method applyCommand defines the commands. The flag -rewrite updates the expected output.
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+			run := &scenario{
+				t: t, now: startTime, cell: New(scheduler.Options{Seed: 1}, startTime), results: map[string]CheckResult{},
+				tokenCounts: map[scheduler.JobID]int{}, tokenIntervals: map[scheduler.JobID]time.Duration{}, tokenTimes: map[scheduler.JobID]time.Time{},
+			}
+			var urls []string
+			data.ScanArgs(t, "servers", &urls)
+			data.ScanArgs(t, "slots", &run.slotCount)
+			data.MaybeScanArgs(t, "show", &run.shown)
+			run.step(run.buildConfigure(urls, true))
+			for line := range strings.Lines(data.Input) {
+				if fields := strings.Fields(line); fields[0] != "#" {
+					run.applyCommand(fields[0], fields[1:])
+				}
+			}
+			return run.output.String()
+		})
+	})
+}
+
+// scenario plays the sessions and the servers of one cell.
+type scenario struct {
+	t             *testing.T
+	cell          *Cell
+	slotCount     int
+	shown         string
+	now, wakeTime time.Time
+	output        strings.Builder
+	// results holds each server's answer to a health check. The default passes.
+	results     map[string]CheckResult
+	tokenCounts map[scheduler.JobID]int
+	// tokenIntervals holds the jobs that generate as time advances, and tokenTimes the times of their last tokens.
+	tokenIntervals map[scheduler.JobID]time.Duration
+	tokenTimes     map[scheduler.JobID]time.Time
+}
+
+func (run *scenario) applyCommand(command string, arguments []string) {
+	switch command {
+	case "start": // start DOWN_SERVER...
+		run.step(Start{DownServers: arguments})
+	case "configure": // configure SERVER...
+		run.step(run.buildConfigure(arguments, false))
+	case "advance": // advance DURATION
+		run.advanceClock(run.parseDuration(arguments[0]))
+	case "health": // health SERVER passed|failed|unreachable|unanswered
+		run.results[arguments[0]] = CheckResult{Status: checkStatuses[arguments[1]], Cause: arguments[1]}
+	case "load": // load SERVER USED_TOKENS TOKEN_CAPACITY
+		run.results[arguments[0]] = CheckResult{UsedTokenCount: run.parseInteger(arguments[1]), TokenCapacity: run.parseInteger(arguments[2])}
+	case "hold": // hold SERVER...
+		run.step(HoldSlots{Servers: arguments})
+	case "release": // release closed|adopted
+		run.step(ReleaseSlots{IsAdopted: arguments[0] == "adopted"})
+	case "limits":
+		run.printLimits()
+	default:
+		for id := range strings.SplitSeq(arguments[0], ",") {
+			run.applyJobCommand(command, scheduler.JobID(run.parseInteger(id)), arguments[1:])
+		}
+	}
+}
+
+// applyJobCommand runs a command whose first argument is a list of jobs, for one of them.
+func (run *scenario) applyJobCommand(command string, id scheduler.JobID, arguments []string) {
+	job := scheduler.Job{ID: id, Continuable: true, PromptTokenCount: 100}
+	switch command {
+	case "submit": // submit JOBS [low-priority]
+		job.LowPriority = slices.Contains(arguments, "low-priority")
+		run.step(Submit{job})
+	case "adopt": // adopt JOBS SERVER
+		run.step(Adopt{job, scheduler.History{RunningOn: arguments[0]}})
+	case "low-priority": // low-priority JOBS
+		run.step(SetLowPriority{id, true})
+	case "tokens": // tokens JOBS ADDED_COUNT
+		run.tokenCounts[id] += run.parseInteger(arguments[0])
+		run.step(Progress{{Job: id, TokenCount: run.tokenCounts[id]}})
+	case "generate": // generate JOBS TOKEN_INTERVAL
+		run.tokenIntervals[id], run.tokenTimes[id] = run.parseDuration(arguments[0]), run.now
+	case "end": // end JOBS ATTEMPT_END
+		delete(run.tokenIntervals, id)
+		run.step(EndAttempt{id, attemptEnds[arguments[0]], run.tokenCounts[id]})
+	case "remove": // remove JOBS ATTEMPT_END
+		delete(run.tokenIntervals, id)
+		run.step(RemoveJob{id, attemptEnds[arguments[0]], run.tokenCounts[id]})
+	default:
+		run.t.Fatalf("unknown command %q", command)
+	}
+}
+
+func (run *scenario) buildConfigure(urls []string, assumesHealthy bool) Configure {
+	input := Configure{Scheduler: scheduler.Options{Seed: 1}, AssumesHealthy: assumesHealthy}
+	for _, url := range urls {
+		input.Servers = append(input.Servers, Server{URL: url, Slots: run.slotCount})
+	}
+	return input
+}
+
+func (run *scenario) advanceClock(duration time.Duration) {
+	for endTime := run.now.Add(duration); run.now.Before(endTime); {
+		reportTime := run.now.Truncate(TickInterval).Add(TickInterval)
+		run.now = slices.MinFunc([]time.Time{endTime, run.wakeTime, reportTime}, time.Time.Compare)
+		var progress Progress
+		for _, id := range slices.Sorted(maps.Keys(run.tokenIntervals)) {
+			if count := run.now.Sub(run.tokenTimes[id]) / run.tokenIntervals[id]; run.now.Equal(reportTime) {
+				run.tokenCounts[id], run.tokenTimes[id] = run.tokenCounts[id]+int(count), run.tokenTimes[id].Add(count*run.tokenIntervals[id])
+				progress = append(progress, JobProgress{Job: id, TokenCount: run.tokenCounts[id]})
+			}
+		}
+		run.step(progress)
+	}
+}
+
+// step prints the cell's output and answers its health checks at once.
+func (run *scenario) step(inputs ...Input) {
+	output := run.cell.Step(run.now, inputs...)
+	run.wakeTime = output.WakeTime
+	for _, event := range output.Events {
+		run.printLine(event.Server, event.State, event.Cause)
+	}
+	for _, decision := range output.Decisions {
+		if name := actionNames[decision.Action]; name != "" && (decision.Action < ActionServerProgresses || run.shown == "notices") {
+			run.printLine(name, decision.Job, decision.Server)
+		}
+	}
+	var results []Input
+	for _, check := range output.Checks {
+		result := run.results[check.Server]
+		if result.Server = check.Server; !check.NeedsLoad {
+			result.TokenCapacity = 0
+		}
+		if results = append(results, result); run.shown == "checks" {
+			run.printLine("check", check.Server, map[bool]string{true: "with load"}[check.NeedsLoad])
+		}
+	}
+	if len(results) > 0 {
+		run.step(results...)
+	}
+}
+
+func (run *scenario) printLimits() {
+	values := []any{"limits"}
+	for _, server := range run.cell.servers {
+		if values = append(values, fmt.Sprintf("%s=%d", server.url, server.limit)); server.tokenBudget > 0 {
+			values = append(values, fmt.Sprintf("(%d tokens)", server.tokenBudget))
+		}
+	}
+	run.printLine(values...)
+}
+
+func (run *scenario) printLine(values ...any) {
+	fmt.Fprintf(&run.output, "%.1fs %s\n", run.now.Sub(startTime).Seconds(), strings.TrimSpace(fmt.Sprintln(values...)))
+}
+
+func (run *scenario) parseInteger(text string) int {
+	value, err := strconv.Atoi(text)
+	if err != nil {
+		run.t.Fatal(err)
+	}
+	return value
+}
+
+func (run *scenario) parseDuration(text string) time.Duration {
+	value, err := time.ParseDuration(text)
+	if err != nil {
+		run.t.Fatal(err)
+	}
+	return value
+}

@@ -1,0 +1,77 @@
+package cell
+
+import (
+	"math"
+	"math/rand/v2"
+)
+
+const (
+	// loadMargin is the smallest difference of load, or loss of capacity, that is worth the loss of a cached prefix.
+	loadMargin = 0.1
+	// loadScale is the difference in jobs per slot that divides a cell's odds of selection by e.
+	loadScale = 0.05
+)
+
+// Load is a possibly stale view of one cell.
+type Load struct {
+	JobsPerSlot float64
+	// SlotCount is the number of usable slots. A cell with none is never selected.
+	SlotCount int
+	// IsDegraded tells that a significant part of the configured slots is unusable.
+	IsDegraded bool
+}
+
+// GetLoad returns the cell's current load.
+func (cell *Cell) GetLoad() Load {
+	isDegraded := float64(cell.usableSlotCount) <= (1-loadMargin)*float64(cell.configuredSlotCount)
+	return Load{JobsPerSlot: cell.scheduler.GetLoad(), SlotCount: cell.usableSlotCount, IsDegraded: isDegraded}
+}
+
+// CountFreeSlots returns the number of slots that the cell could grant now.
+func (cell *Cell) CountFreeSlots() int { return cell.scheduler.GetFreeSlotCount() }
+
+// FindAffineCell returns the same index for all turns of a conversation, and a random one if affinityKey is 0.
+func FindAffineCell(affinityKey uint64, cellCount int, random *rand.Rand) int {
+	if affinityKey == 0 {
+		return random.IntN(cellCount)
+	}
+	return findOwningCell(affinityKey, cellCount)
+}
+
+// SelectCell draws between the affine cell and a random one, and returns its index in loads, or -1 if no cell has a slot.
+// Always selecting the lower load would send every job to the same cell while the views are stale.
+func SelectCell(loads []Load, affinityKey uint64, random *rand.Rand) int {
+	findCandidate := func(startIndex, excludedIndex int) int {
+		for offset := range loads {
+			if index := (startIndex + offset) % len(loads); index != excludedIndex && loads[index].SlotCount > 0 {
+				return index
+			}
+		}
+		return -1
+	}
+	first := findCandidate(FindAffineCell(affinityKey, len(loads), random), -1)
+	if first < 0 || len(loads) == 1 {
+		return first
+	}
+	second := findCandidate(first+1+random.IntN(len(loads)-1), first)
+	if second < 0 {
+		return first
+	}
+	excessLoad := loads[first].JobsPerSlot - loads[second].JobsPerSlot
+	if affinityKey != 0 && loads[first].JobsPerSlot < 1-loadMargin && excessLoad < loadMargin {
+		return first
+	}
+	sizeRatio := float64(loads[first].SlotCount) / float64(loads[second].SlotCount)
+	if random.Float64() < 1/(1+sizeRatio*math.Exp(-excessLoad/loadScale)) {
+		return second
+	}
+	return first
+}
+
+// IsOverloaded reports whether the cell has lost capacity that its jobs need.
+func (load Load) IsOverloaded() bool { return load.IsDegraded && load.JobsPerSlot > 1 }
+
+// ShouldMoveTo reports whether a waiting job should leave the cell for the one with the load destination.
+func (load Load) ShouldMoveTo(destination Load) bool {
+	return load.IsOverloaded() && load.JobsPerSlot > (1+loadMargin)*destination.JobsPerSlot
+}

@@ -1,0 +1,175 @@
+package cellservice
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lengthwise/internal/scheduling/capacity"
+	"lengthwise/internal/scheduling/cell"
+)
+
+// cellLink is the session's end of a link.
+type cellLink struct {
+	pool         *sessionPool
+	key          cellKey
+	reservations map[uint64]*SlotReservation
+
+	// host is zero until the first snapshot is sent.
+	host                                      leadership
+	generation                                uint64
+	nextOutboundSequence, nextInboundSequence uint64
+	// lateTickCount counts the ticks for which the cell has owed an answer, or has been recovering.
+	lateTickCount int
+	isAnswerDue   bool
+	// isResponsive is cleared by a snapshot, a recovering cell or a late answer to Reserve.
+	isResponsive bool
+	// lateTime is the last time at which the host owed an answer for too long.
+	lateTime time.Time
+
+	health        *HealthReport
+	load          cell.Load
+	hasSpareSlots bool
+}
+
+func (link *cellLink) hasReservations() bool { return len(link.reservations) > 0 }
+
+// isUsable reports whether the cell is expected to answer.
+func (link *cellLink) isUsable() bool {
+	return link.isResponsive && link.lateTickCount < silentTickCount && link.pool.session.service.isPeerConnected(link.host.replica)
+}
+
+// isSlow reports whether the cell has recently answered late. A host that stalls repeatedly stays slow between its stalls.
+func (link *cellLink) isSlow(now time.Time) bool {
+	return now.Sub(link.lateTime) < capacity.ProbeInterval
+}
+
+func (link *cellLink) send(message *SessionMessage, urgency urgency) {
+	session := link.pool.session
+	if link.host.replica == "" || session.ctx.Err() != nil {
+		return
+	}
+	message.Header = newHeader(link.key, link.host.term, session.key, link.generation, link.nextOutboundSequence)
+	link.nextOutboundSequence++
+	session.service.send(link.host.replica, kindSessionMessage, message, urgency)
+}
+
+// sendSnapshot starts a generation with the cell's current host. Grants of earlier generations are void from here on.
+func (link *cellLink) sendSnapshot() {
+	pool, session := link.pool, link.pool.session
+	if session.recoveryTime.IsZero() {
+		return
+	}
+	session.lastGeneration++
+	session.service.snapshotCount.Add(1)
+	link.host, link.generation = session.service.getCellLeader(link.key), session.lastGeneration
+	link.nextOutboundSequence, link.nextInboundSequence, link.isResponsive = 0, 0, false
+	message := &SessionMessage{Snapshot: &Snapshot{
+		CellCount: uint32(len(pool.links)), PredecessorReplica: session.predecessor.replica, PredecessorTerm: session.predecessor.term,
+		Health: link.health,
+	}}
+	if time.Since(session.recoveryTime) > cell.EvidenceLifetime {
+		pool.predecessorServers = nil
+	}
+	for _, server := range pool.predecessorServers {
+		if cell.FindServerCell(server, len(pool.links)) == link.key.index {
+			message.Snapshot.PredecessorServers = append(message.Snapshot.PredecessorServers, server)
+		}
+	}
+	for _, serial := range slices.Sorted(maps.Keys(link.reservations)) {
+		message.Reservations = append(message.Reservations, link.reservations[serial].encodeState())
+	}
+	link.send(message, urgent)
+}
+
+// runTick sends a heartbeat, on an idle link only at every second tick.
+func (link *cellLink) runTick() {
+	now := time.Now()
+	if link.isAnswerDue {
+		if link.lateTickCount++; link.isResponsive {
+			link.lateTime = now
+		}
+	}
+	link.rebalanceReservations()
+	if link.hasReservations() || !link.isResponsive || link.isSlow(now) || link.pool.session.tickCount%2 == 0 {
+		link.isAnswerDue = true
+		link.sendHeartbeat(deferred)
+	}
+}
+
+// sendHeartbeat reports all changed token counts in one message. The cell answers with its load.
+func (link *cellLink) sendHeartbeat(urgency urgency) {
+	message, hasWithheldTokens := &SessionMessage{}, false
+	for serial, reservation := range link.reservations {
+		if reservation.state != stateRunning {
+			continue
+		}
+		tokenCount, withheldCount := reservation.runner.GetTokenCount(), reservation.getWithheldTokenCount()
+		if tokenCount != reservation.reportedTokenCount {
+			reservation.reportedTokenCount, hasWithheldTokens = tokenCount, hasWithheldTokens || withheldCount > 0
+			message.ProgressSerials = append(message.ProgressSerials, serial)
+			message.ProgressTokenCounts = append(message.ProgressTokenCounts, uint32(tokenCount))
+			message.ProgressWithheldCounts = append(message.ProgressWithheldCounts, uint32(withheldCount))
+		}
+	}
+	if !hasWithheldTokens {
+		message.ProgressWithheldCounts = nil
+	}
+	link.send(message, urgency)
+}
+
+func (link *cellLink) handleMessage(message *CellMessage) {
+	switch header := message.Header; {
+	case header.Generation != link.generation:
+	case message.NeedsSnapshot, header.Sequence > link.nextInboundSequence:
+		link.sendSnapshot()
+	case header.Sequence == link.nextInboundSequence:
+		link.nextInboundSequence++
+		link.applyMessage(message)
+	}
+}
+
+func (link *cellLink) applyMessage(message *CellMessage) {
+	if link.isResponsive = !message.Recovering; link.isResponsive {
+		link.lateTickCount, link.isAnswerDue = 0, false
+	}
+	if message.Health != nil {
+		link.health = message.Health
+	}
+	link.hasSpareSlots = message.HasSpareSlots
+	link.setLoad(cell.Load{JobsPerSlot: message.Load, SlotCount: int(message.UsableSlotCount), IsDegraded: message.Degraded})
+	for _, decision := range message.Decisions {
+		if reservation := link.reservations[decision.Serial]; reservation != nil {
+			reservation.applyDecision(decision, message.UsableSlotCount > 0)
+		}
+	}
+	link.recordServerEvidence(message.ProgressingSerials, true)
+	link.recordServerEvidence(message.SuspectedSerials, false)
+	if cellCount := max(1, int(message.CellCount)); link.key.index == 0 && cellCount != len(link.pool.links) {
+		link.pool.setCellCount(cellCount)
+	}
+}
+
+func (link *cellLink) recordServerEvidence(serials []uint64, isProgressing bool) {
+	for _, serial := range serials {
+		if reservation := link.reservations[serial]; reservation != nil && reservation.state == stateRunning {
+			if reservation.isServerSuspected.Store(!isProgressing); isProgressing {
+				reservation.serverProgressCount.Add(1)
+			}
+		}
+	}
+}
+
+// setLoad makes load visible after Options.LoadViewDelay.
+func (link *cellLink) setLoad(load cell.Load) {
+	session := link.pool.session
+	if delay := session.service.options.LoadViewDelay; delay > 0 {
+		time.AfterFunc(delay, func() {
+			session.mutex.Lock()
+			defer session.mutex.Unlock()
+			link.load = load
+		})
+		return
+	}
+	link.load = load
+}

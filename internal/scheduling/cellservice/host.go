@@ -1,0 +1,236 @@
+package cellservice
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/scheduler"
+)
+
+const (
+	// recoveryTimeout bounds a new cell's wait for the snapshots of all shards.
+	recoveryTimeout = 500 * time.Millisecond
+	checkTimeout    = 2 * time.Second
+)
+
+// host runs one cell during one epoch. It turns the sessions' messages into inputs, and the cell's decisions into messages.
+type host struct {
+	cellInstance
+	service        *Service
+	ctx            context.Context
+	cancel         context.CancelFunc
+	inbox          chan func()
+	statusRequests chan chan cell.CellStatus
+	isReady        atomic.Bool
+
+	// Only the goroutine of run uses the remaining fields.
+	cell *cell.Cell
+	// inputs awaits the next step.
+	inputs   []cell.Input
+	tickTime time.Time
+	// recoveryDeadline is zero once the cell grants slots.
+	recoveryDeadline time.Time
+	idleTickCount    int
+
+	// links holds the link to the latest known session of each shard.
+	links []*sessionLink
+	// deposedReplicas holds the replica of each session that has a successor or is unreachable, and may still hold slots.
+	deposedReplicas map[sessionKey]string
+	jobs            map[scheduler.JobID]*hostedJob
+	lastJobID       scheduler.JobID
+	// health is immutable, and replaced when it changes.
+	health *HealthReport
+
+	layout *poolLayout
+	seed   uint64
+	// The cell owns the servers that all cellCounts assign to it. From moveDeadline on they equal liveCellCounts.
+	cellCounts, liveCellCounts []int
+	moveDeadline               time.Time
+}
+
+func newHost(ctx context.Context, service *Service, instance cellInstance, layout *poolLayout) *host {
+	now := time.Now()
+	created := &host{
+		cellInstance:     instance,
+		service:          service,
+		inbox:            make(chan func(), queueSize),
+		statusRequests:   make(chan chan cell.CellStatus),
+		tickTime:         now.Add(cell.TickInterval),
+		recoveryDeadline: now.Add(recoveryTimeout),
+		deposedReplicas:  map[sessionKey]string{},
+		jobs:             map[scheduler.JobID]*hostedJob{},
+		layout:           layout,
+		seed:             rand.Uint64(),
+	}
+	created.cell = cell.New(created.getSchedulerOptions(), now)
+	for shard := range service.options.ShardCount {
+		created.links = append(created.links, &sessionLink{key: sessionKey{shard: shard}, state: linkClosed})
+	}
+	created.ctx, created.cancel = context.WithCancel(ctx)
+	return created
+}
+
+// post queues handle for the host's goroutine, or drops it if the inbox is full. The links and the tick recover from that.
+func (host *host) post(handle func()) {
+	select {
+	case host.inbox <- handle:
+	default:
+	}
+}
+
+// run serves the cell until its shard's session ends or no session uses it.
+func (host *host) run() {
+	wakeTime := host.tickTime
+	timer := time.NewTimer(time.Until(wakeTime))
+	defer timer.Stop()
+	for {
+		var statusReply chan cell.CellStatus
+		select {
+		case handle := <-host.inbox:
+			handle()
+		case statusReply = <-host.statusRequests:
+		case <-timer.C:
+			wakeTime = time.Time{}
+		case <-host.ctx.Done():
+		}
+		if host.ctx.Err() != nil {
+			host.notifyStop()
+			return
+		}
+		for range len(host.inbox) {
+			(<-host.inbox)()
+		}
+		if nextTime := host.runStep(time.Now()); wakeTime.IsZero() || nextTime.Before(wakeTime) {
+			wakeTime = nextTime
+			timer.Reset(time.Until(wakeTime))
+		}
+		if statusReply != nil {
+			statusReply <- host.cell.GetStatus()
+		}
+	}
+}
+
+// runStep passes the collected inputs to the cell, sends each session one message, and returns the time of the next step.
+func (host *host) runStep(now time.Time) time.Time {
+	isTickDue := !now.Before(host.tickTime)
+	if isTickDue {
+		host.tickTime = now.Add(cell.TickInterval)
+		host.runTick()
+	}
+	if host.isRecovering() {
+		host.checkRecovery(now)
+	}
+	output := host.cell.Step(now, host.inputs...)
+	clear(host.inputs)
+	host.inputs = host.inputs[:0]
+	for _, decision := range output.Decisions {
+		host.addDecision(decision)
+	}
+	for _, check := range output.Checks {
+		host.startCheck(check)
+	}
+	for _, event := range output.Events {
+		host.enqueueLog("server state changed", "server", event.Server, "state", event.State, "cause", event.Cause)
+	}
+	if isTickDue || !host.isReady.Load() {
+		host.isReady.Store(host.cell.HasVerifiedCapacity() && !host.layout.isRemoved)
+	}
+	if isTickDue {
+		host.refreshHealthReport()
+		host.probeDeposedSessions()
+	}
+	host.flushLinks()
+	wakeTimes := []time.Time{output.WakeTime, host.tickTime}
+	if host.isRecovering() {
+		wakeTimes = append(wakeTimes, host.recoveryDeadline)
+	}
+	return slices.MinFunc(wakeTimes, time.Time.Compare)
+}
+
+func (host *host) addInput(input cell.Input) { host.inputs = append(host.inputs, input) }
+
+func (host *host) runTick() {
+	host.closeCrashedSessions()
+	for _, link := range host.links {
+		host.checkSilence(link)
+	}
+	host.refreshLayout()
+	host.refreshOwnership()
+	if host.idleTickCount++; host.idleTickCount >= 3*failoverTickCount {
+		host.cancel()
+	}
+}
+
+func (host *host) isRecovering() bool { return !host.recoveryDeadline.IsZero() }
+
+func (host *host) checkRecovery(now time.Time) {
+	isIncomplete := slices.ContainsFunc(host.links, func(link *sessionLink) bool { return link.state == linkClosed })
+	if isIncomplete && now.Before(host.recoveryDeadline) {
+		return
+	}
+	host.enqueueLog("cell started", "job_count", len(host.jobs), "all_shards_reported", !isIncomplete)
+	host.recoveryDeadline = time.Time{}
+	var start cell.Start
+	for _, link := range host.links {
+		start.DownServers = append(start.DownServers, link.health.GetDownServers()...)
+		link.markUnflushed(urgent)
+	}
+	slices.Sort(start.DownServers)
+	start.DownServers = slices.Compact(start.DownServers)
+	host.addInput(start)
+	host.health = &HealthReport{DownServers: start.DownServers}
+}
+
+func (host *host) refreshHealthReport() {
+	if urls := host.cell.ListDownServers(); !slices.Equal(urls, host.health.GetDownServers()) && !host.isRecovering() {
+		host.health = &HealthReport{DownServers: urls}
+	}
+}
+
+func (host *host) startCheck(check cell.Check) {
+	host.service.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(host.ctx, checkTimeout)
+		defer cancel()
+		result := host.service.options.CheckServer(ctx, host.model, check)
+		select {
+		case host.inbox <- func() { host.addInput(result) }:
+		case <-host.ctx.Done():
+		}
+	})
+}
+
+// notifyStop makes the sessions avoid the cell without waiting for a timeout.
+func (host *host) notifyStop() {
+	for _, link := range host.links {
+		if link.state == linkSynchronized {
+			host.requestSnapshot(link.replica, link.key, link.generation, urgent)
+		}
+	}
+}
+
+// fetchStatus returns false if the cell has stopped.
+func (host *host) fetchStatus() (status cell.CellStatus, isRunning bool) {
+	reply := make(chan cell.CellStatus, 1)
+	select {
+	case host.statusRequests <- reply:
+	case <-host.ctx.Done():
+		return status, false
+	}
+	select {
+	case status = <-reply:
+	case <-host.ctx.Done():
+		return status, false
+	}
+	status.Model, status.Index, status.Epoch = host.model, host.index, host.epoch
+	status.Shard = host.getShard(host.service.options.ShardCount)
+	return status, true
+}
+
+func (host *host) enqueueLog(message string, arguments ...any) {
+	host.service.enqueueLog(slog.LevelInfo, message, append([]any{"model", host.model, "cell", host.index, "epoch", host.epoch}, arguments...)...)
+}

@@ -1,0 +1,131 @@
+package cellservice
+
+import (
+	"cmp"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/scheduler"
+)
+
+// hostedJob ties a job of the cell to a session's reservation.
+type hostedJob struct {
+	id     scheduler.JobID
+	link   *sessionLink
+	serial uint64
+	// server is empty while the job waits.
+	server string
+}
+
+var wireActions = [...]Decision_Action{
+	cell.ActionAdmit: Decision_ADMIT, cell.ActionRefuse: Decision_REFUSE, cell.ActionGrant: Decision_GRANT,
+	cell.ActionPreempt: Decision_PREEMPT, cell.ActionDefer: Decision_DEFER,
+}
+
+func (host *host) applyChanges(link *sessionLink, message *SessionMessage) {
+	link.silentTickCount = 0
+	for _, state := range message.Reservations {
+		host.applyReservationState(link, state)
+	}
+	host.applyProgress(link, message)
+	if message.Update == nil {
+		link.markUnflushed(deferred)
+	} else if job := link.jobs[message.Update.Serial]; job != nil {
+		host.applyUpdate(job, message.Update)
+	}
+}
+
+func (host *host) applyReservationState(link *sessionLink, state *ReservationState) {
+	if known := link.jobs[state.Serial]; known != nil {
+		update := &ReservationUpdate{Operation: ReservationUpdate_REPORT, TokenCount: state.TokenCount, LowPriority: state.LowPriority}
+		if host.applyUpdate(known, update); !state.Continuable {
+			host.addInput(cell.Pin{Job: known.id})
+		}
+		return
+	}
+	host.lastJobID++
+	added := &hostedJob{id: host.lastJobID, link: link, serial: state.Serial, server: state.Server}
+	host.jobs[added.id], link.jobs[added.serial] = added, added
+	job := scheduler.Job{
+		ID: added.id, PromptTokenCount: int(state.PromptTokenCount), MaxTokenCount: int(state.MaxTokenCount),
+		AffinityKey: state.AffinityKey, Continuable: state.Continuable, MayPin: state.OffersTools, LowPriority: state.LowPriority,
+	}
+	copy(job.Distribution[:], state.Survival)
+	if state.NeedsAdmission {
+		host.addInput(cell.Submit{Job: job})
+		return
+	}
+	host.addInput(cell.Adopt{Job: job, History: scheduler.History{
+		Age: time.Duration(state.AgeNanoseconds), Waited: time.Duration(state.WaitedNanoseconds), TokenCount: int(state.TokenCount),
+		Started: state.Started, Interrupted: state.Interrupted, RunningOn: state.Server, PreviousServer: state.PreviousServer,
+	}})
+}
+
+func (host *host) applyProgress(link *sessionLink, message *SessionMessage) {
+	count := min(len(message.ProgressSerials), len(message.ProgressTokenCounts))
+	if count == 0 {
+		return
+	}
+	input := make(cell.Progress, 0, count)
+	for index := range count {
+		if job := link.jobs[message.ProgressSerials[index]]; job != nil {
+			progress := cell.JobProgress{Job: job.id, TokenCount: int(message.ProgressTokenCounts[index])}
+			if index < len(message.ProgressWithheldCounts) {
+				progress.WithheldTokenCount = int(message.ProgressWithheldCounts[index])
+			}
+			input = append(input, progress)
+		}
+	}
+	host.addInput(input)
+}
+
+func (host *host) applyUpdate(job *hostedJob, update *ReservationUpdate) {
+	end := cmp.Or(cell.AttemptEnd(update.AttemptEnd), cell.ConvertStopReason(request.StopReason(update.StopReason)))
+	switch tokenCount := int(update.TokenCount); update.Operation {
+	case ReservationUpdate_REQUEUE:
+		job.server = ""
+		host.addInput(cell.EndAttempt{Job: job.id, End: end, TokenCount: tokenCount})
+	case ReservationUpdate_RELEASE:
+		host.removeJob(job, end, tokenCount)
+	case ReservationUpdate_PIN:
+		host.addInput(cell.Progress{{Job: job.id, TokenCount: tokenCount}})
+		host.addInput(cell.Pin{Job: job.id})
+	case ReservationUpdate_REPORT:
+		host.addInput(cell.Progress{{Job: job.id, TokenCount: tokenCount}})
+		host.addInput(cell.SetLowPriority{Job: job.id, IsLowPriority: update.LowPriority})
+	}
+}
+
+func (host *host) removeJob(job *hostedJob, end cell.AttemptEnd, tokenCount int) {
+	host.addInput(cell.RemoveJob{Job: job.id, End: end, TokenCount: tokenCount})
+	host.forgetJob(job)
+}
+
+func (host *host) forgetJob(job *hostedJob) {
+	delete(host.jobs, job.id)
+	delete(job.link.jobs, job.serial)
+}
+
+// addDecision adds decision to the next message of its job's link.
+func (host *host) addDecision(decision cell.Decision) {
+	job := host.jobs[decision.Job]
+	if job == nil { // A later input of the same step removed it.
+		return
+	}
+	switch message := job.link.markUnflushed(deferred); decision.Action {
+	case cell.ActionServerProgresses:
+		message.ProgressingSerials = append(message.ProgressingSerials, job.serial)
+	case cell.ActionServerSuspected:
+		message.SuspectedSerials = append(message.SuspectedSerials, job.serial)
+	default:
+		encoded := &Decision{Serial: job.serial, Action: wireActions[decision.Action], Server: decision.Server}
+		if refusal := decision.Refusal; refusal != nil {
+			encoded.RefusalReason, encoded.RetryAfterNanoseconds = refusal.Reason, int64(refusal.RetryAfter)
+			host.forgetJob(job)
+		}
+		job.server = cmp.Or(decision.Server, job.server)
+		message.Decisions = append(message.Decisions, encoded)
+		job.link.markUnflushed(urgent)
+	}
+}

@@ -1,0 +1,60 @@
+package cellservice
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"lengthwise/internal/scheduling/cell"
+)
+
+// poolLayout is an immutable pool with its number of cells.
+type poolLayout struct {
+	cell.Pool
+	cellCount int
+	// isRemoved marks a pool that left the topology. It serves its remaining reservations and admits none.
+	isRemoved bool
+}
+
+func newPoolLayout(pool cell.Pool, serversPerCell int) *poolLayout {
+	pool.Servers = slices.Clone(pool.Servers)
+	return &poolLayout{Pool: pool, cellCount: cell.CountCells(len(pool.Servers), serversPerCell)}
+}
+
+// cellInstance names a cell in one epoch.
+type cellInstance struct {
+	cellKey
+	epoch uint64
+}
+
+// cellKey names a cell.
+type cellKey struct {
+	model string
+	index int
+}
+
+// getShard returns the shard whose leader hosts the cell. A pool's cells take consecutive shards.
+func (key cellKey) getShard(shardCount int) int {
+	return (int(xxhash.Sum64String(key.model)%uint64(shardCount)) + key.index) % shardCount
+}
+
+// sessionKey names one term of one shard.
+type sessionKey struct {
+	shard int
+	term  uint64
+}
+
+func (header *Header) getCellKey() cellKey {
+	return cellKey{header.GetModel(), int(header.GetCellIndex())}
+}
+
+func (header *Header) getSessionKey() sessionKey {
+	return sessionKey{int(header.GetShard()), header.GetTerm()}
+}
+
+func newHeader(cell cellKey, epoch uint64, session sessionKey, generation, sequence uint64) *Header {
+	return &Header{
+		Model: cell.model, CellIndex: uint32(cell.index), Epoch: epoch,
+		Shard: uint32(session.shard), Term: session.term, Generation: generation, Sequence: sequence,
+	}
+}

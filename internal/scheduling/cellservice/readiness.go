@@ -1,0 +1,65 @@
+package cellservice
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// readinessInterval is the age at which an answer is renewed. It stays valid through the failover of its cell.
+const readinessInterval = failoverTimeout / 4
+
+var (
+	errNoCapacity = errors.New("no reachable cell has a healthy generation server")
+	errIsolated   = errors.New("this replica is cut off from the cells or the generation servers")
+)
+
+// readinessState holds the latest answer to a ReadinessQuery.
+type readinessState struct {
+	mutex      sync.Mutex
+	replica    string
+	answerTime time.Time
+}
+
+func (state *readinessState) getLastAnswer() (replica string, age time.Duration) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return state.replica, time.Since(state.answerTime)
+}
+
+// CheckReady returns nil if some pool has a reachable cell with a healthy server. It needs no open session.
+func (service *Service) CheckReady() error {
+	if service.IsIsolated() {
+		return errIsolated
+	}
+	if _, age := service.readiness.getLastAnswer(); age > readinessInterval+failoverTimeout {
+		return errNoCapacity
+	}
+	return nil
+}
+
+// queryReadiness asks the replica that answered last and, if its answer is overdue, the host of a random cell of each pool.
+func (service *Service) queryReadiness() {
+	replica, age := service.readiness.getLastAnswer()
+	if age >= readinessInterval {
+		service.send(replica, kindReadinessQuery, &ReadinessQuery{}, deferred)
+	}
+	if age >= 2*readinessInterval {
+		for model, layout := range service.getPools() {
+			leader := service.getCellLeader(cellKey{model, rand.IntN(layout.cellCount)})
+			service.send(leader.replica, kindReadinessQuery, &ReadinessQuery{}, deferred)
+		}
+	}
+}
+
+func (service *Service) handleReadinessQuery(from string, query *ReadinessQuery) {
+	if query.IsAnswer {
+		service.readiness.mutex.Lock()
+		defer service.readiness.mutex.Unlock()
+		service.readiness.replica, service.readiness.answerTime = from, time.Now()
+	} else if slices.ContainsFunc(service.listHosts(), func(hosted *host) bool { return hosted.isReady.Load() }) {
+		service.send(from, kindReadinessQuery, &ReadinessQuery{IsAnswer: true}, deferred)
+	}
+}

@@ -1,0 +1,269 @@
+package cellservice
+
+import (
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
+)
+
+// Job describes a request to the cells.
+type Job struct {
+	ID   request.ID
+	Spec *request.Spec
+	// Continuable is false if the request or its pool's engine rules out a continuation.
+	Continuable bool
+	// LowPriority makes the request yield to all others.
+	LowPriority bool
+	TokenCount  int
+	Started     bool
+	// Age is the time since acceptance, and Waited the duration of the current wait or pause.
+	Age, Waited time.Duration
+	// PreviousServer ran the last attempt. PreviousAttemptOpen is set if an earlier leader did not close that attempt.
+	PreviousServer      string
+	PreviousAttemptOpen bool
+}
+
+// Runner runs a reservation's attempts. Its methods are called under the session's
+// mutex, so they must neither block nor call the session or its reservations.
+type Runner interface {
+	// Preempt requests the end of the attempt. The answer is EndAttempt or Pin.
+	Preempt()
+	// GetTokenCount returns the number of tokens of all attempts. It may fall just before EndAttempt.
+	GetTokenCount() int
+}
+
+// withholdingRunner is a Runner that would discard a part of its tokens if it were preempted now.
+type withholdingRunner interface{ GetWithheldTokenCount() int }
+
+// Grant is the right to use one slot of Server until EndAttempt or Release.
+type Grant struct{ Server string }
+
+type reservationState uint8
+
+const (
+	stateReserving reservationState = iota
+	stateWaiting
+	stateRunning
+	stateReleased
+)
+
+// SlotReservation is an admitted request's claim on a slot. No method blocks.
+type SlotReservation struct {
+	pool   *sessionPool
+	runner Runner
+	grants chan Grant
+	// answered wakes Reserve after an admission, a refusal or a crash of the cell's host.
+	answered            chan struct{}
+	serverProgressCount atomic.Uint64
+	isServerSuspected   atomic.Bool
+
+	// The session's mutex guards the remaining fields.
+	spec  *request.Spec
+	state reservationState
+	link  *cellLink
+	// refusal is the last refusal, and refusingLinks lists the cells that refused. refusalCount counts those with capacity.
+	refusal       *request.RefusedError
+	refusingLinks []*cellLink
+	refusalCount  int
+	// deferredSerial equals serial if the reservation's cell has deferred its admission.
+	deferredSerial uint64
+	// serial changes with the link, so that a decision made before a move matches no reservation.
+	serial                                   uint64
+	server, previousServer                   string
+	acceptTime, waitStartTime, attachTime    time.Time
+	reportedTokenCount                       int
+	isContinuable, isLowPriority, hasStarted bool
+	// isInterrupted is set if a failure, not a preemption, ended the last attempt.
+	isInterrupted bool
+}
+
+func newReservation(pool *sessionPool, job Job, runner Runner, state reservationState) *SlotReservation {
+	now := time.Now()
+	return &SlotReservation{
+		pool: pool, runner: runner, grants: make(chan Grant, 1), answered: make(chan struct{}, 1),
+		spec: job.Spec, state: state, previousServer: job.PreviousServer,
+		acceptTime: now.Add(-job.Age), waitStartTime: now.Add(-job.Waited),
+		isContinuable: job.Continuable, isLowPriority: job.LowPriority, hasStarted: job.Started, isInterrupted: job.PreviousAttemptOpen,
+	}
+}
+
+// Grants delivers one Grant after admission and one after each EndAttempt.
+func (reservation *SlotReservation) Grants() <-chan Grant { return reservation.grants }
+
+// GetServerProgressCount returns a number that changes, about twice a second, while the attempt
+// is silent and others on its server produce tokens. It never changes in a cell of cluster version 1.
+func (reservation *SlotReservation) GetServerProgressCount() uint64 {
+	return reservation.serverProgressCount.Load()
+}
+
+// IsServerSuspected reports whether the cell last found the attempt's server out of service and without any progress.
+func (reservation *SlotReservation) IsServerSuspected() bool {
+	return reservation.isServerSuspected.Load()
+}
+
+// ReportProgress reports the token count before the next heartbeat. Call it after an attempt's first token.
+func (reservation *SlotReservation) ReportProgress() {
+	reservation.pool.session.mutex.Lock()
+	defer reservation.pool.session.mutex.Unlock()
+	if reservation.state == stateRunning {
+		// After a failure, this token lets the cell eject the failed server.
+		reservation.sendUpdate(ReservationUpdate_REPORT, 0, urgency(reservation.isInterrupted))
+	}
+}
+
+// SetLowPriority makes the request yield to all others, or ends that.
+func (reservation *SlotReservation) SetLowPriority(isLowPriority bool) {
+	reservation.pool.session.mutex.Lock()
+	defer reservation.pool.session.mutex.Unlock()
+	if reservation.link != nil && reservation.isLowPriority != isLowPriority {
+		reservation.isLowPriority = isLowPriority
+		reservation.sendUpdate(ReservationUpdate_REPORT, 0, deferred)
+	}
+}
+
+// Pin reports that the request can no longer be continued, so it must not be preempted.
+func (reservation *SlotReservation) Pin() {
+	reservation.pool.session.mutex.Lock()
+	defer reservation.pool.session.mutex.Unlock()
+	if reservation.link != nil {
+		reservation.isContinuable = false
+		reservation.sendUpdate(ReservationUpdate_PIN, 0, urgent)
+	}
+}
+
+// EndAttempt frees the granted slot and waits for another.
+func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) {
+	reservation.pool.session.mutex.Lock()
+	defer reservation.pool.session.mutex.Unlock()
+	if reservation.state != stateRunning {
+		return
+	}
+	select {
+	case <-reservation.grants:
+	default:
+	}
+	reservation.state, reservation.previousServer, reservation.server = stateWaiting, reservation.server, ""
+	reservation.isServerSuspected.Store(false)
+	if reservation.isInterrupted = end != cell.EndDisconnected; reservation.isInterrupted {
+		reservation.previousServer = "" // A cell that adopts the reservation would prefer that server.
+	}
+	// After a refusal, or before the first token, the request may have had no slot, so the previous deadline still applies.
+	if (end == cell.EndDisconnected || end == cell.EndFailed) && reservation.runner.GetTokenCount() > 0 {
+		reservation.hasStarted, reservation.waitStartTime = true, time.Now()
+	}
+	reservation.sendUpdate(ReservationUpdate_REQUEUE, end, urgent)
+}
+
+// Release ends the reservation in any state. end applies if it holds a slot.
+func (reservation *SlotReservation) Release(end cell.AttemptEnd) {
+	reservation.pool.session.mutex.Lock()
+	defer reservation.pool.session.mutex.Unlock()
+	if reservation.state != stateRunning {
+		end = cell.EndUnused // A grant in flight was never used.
+	}
+	reservation.withdraw(end)
+	reservation.state = stateReleased
+}
+
+// sendUpdate defers no update while a job may wait for a slot of the cell.
+func (reservation *SlotReservation) sendUpdate(operation ReservationUpdate_Operation, end cell.AttemptEnd, minUrgency urgency) {
+	reservation.link.send(&SessionMessage{Update: &ReservationUpdate{
+		Serial: reservation.serial, Operation: operation, AttemptEnd: uint32(end), StopReason: int32(end.GetStopReason()),
+		TokenCount: uint32(reservation.runner.GetTokenCount()), LowPriority: reservation.isLowPriority,
+	}}, minUrgency || urgency(!reservation.link.hasSpareSlots))
+}
+
+func (reservation *SlotReservation) getWithheldTokenCount() int {
+	if runner, withholds := reservation.runner.(withholdingRunner); withholds {
+		return runner.GetWithheldTokenCount()
+	}
+	return 0
+}
+
+// withdraw removes the reservation from its cell, if it has one.
+func (reservation *SlotReservation) withdraw(end cell.AttemptEnd) {
+	if reservation.link != nil {
+		reservation.sendUpdate(ReservationUpdate_RELEASE, end, deferred)
+		reservation.detach()
+	}
+}
+
+// moveTo transfers a reservation that holds no slot to the cell of link.
+func (reservation *SlotReservation) moveTo(link *cellLink) {
+	if reservation.link != nil {
+		reservation.pool.session.service.moveCount.Add(1)
+	}
+	reservation.withdraw(cell.EndUnused)
+	reservation.attachTo(link)
+	link.send(&SessionMessage{Reservations: []*ReservationState{reservation.encodeState()}}, urgent)
+}
+
+func (reservation *SlotReservation) attachTo(link *cellLink) {
+	reservation.detach()
+	reservation.pool.session.lastSerial++
+	reservation.link, reservation.serial, reservation.attachTime = link, reservation.pool.session.lastSerial, time.Now()
+	link.reservations[reservation.serial] = reservation
+}
+
+func (reservation *SlotReservation) detach() {
+	if reservation.link != nil {
+		delete(reservation.link.reservations, reservation.serial)
+		reservation.link = nil
+	}
+}
+
+func (reservation *SlotReservation) encodeState() *ReservationState {
+	now := time.Now()
+	return &ReservationState{
+		Serial:            reservation.serial,
+		NeedsAdmission:    reservation.state == stateReserving,
+		Survival:          reservation.spec.Survival,
+		PromptTokenCount:  reservation.spec.PromptTokenCount,
+		MaxTokenCount:     reservation.spec.MaxTokenCount,
+		AffinityKey:       reservation.spec.AffinityKey,
+		OffersTools:       reservation.spec.OffersTools,
+		Continuable:       reservation.isContinuable,
+		LowPriority:       reservation.isLowPriority,
+		AgeNanoseconds:    int64(now.Sub(reservation.acceptTime)),
+		WaitedNanoseconds: int64(now.Sub(reservation.waitStartTime)),
+		TokenCount:        uint32(reservation.runner.GetTokenCount()),
+		Started:           reservation.hasStarted,
+		Interrupted:       reservation.isInterrupted,
+		Server:            reservation.server,
+		PreviousServer:    reservation.previousServer,
+	}
+}
+
+func (reservation *SlotReservation) applyDecision(decision *Decision, hasCapacity bool) {
+	switch action, state := decision.Action, reservation.state; {
+	case action == Decision_DEFER:
+		reservation.deferredSerial = reservation.serial
+	case state == stateReserving && action == Decision_ADMIT:
+		// The request is accepted only now, so time spent in Reserve does not count toward max_wait.
+		now := time.Now()
+		reservation.state, reservation.acceptTime, reservation.waitStartTime = stateWaiting, now, now
+		reservation.wakeReserve()
+	case state == stateReserving && action == Decision_REFUSE:
+		reservation.refusal = &request.RefusedError{Reason: decision.RefusalReason, RetryAfter: time.Duration(decision.RetryAfterNanoseconds)}
+		reservation.refusingLinks = append(reservation.refusingLinks, reservation.link)
+		if hasCapacity {
+			reservation.refusalCount++
+		}
+		reservation.detach()
+		reservation.wakeReserve()
+	case state == stateWaiting && action == Decision_GRANT:
+		reservation.state, reservation.server = stateRunning, decision.Server
+		reservation.grants <- Grant{Server: decision.Server}
+	case state == stateRunning && action == Decision_PREEMPT && reservation.isContinuable:
+		reservation.runner.Preempt()
+	}
+}
+
+func (reservation *SlotReservation) wakeReserve() {
+	select {
+	case reservation.answered <- struct{}{}:
+	default:
+	}
+}

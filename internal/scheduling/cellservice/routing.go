@@ -1,0 +1,145 @@
+package cellservice
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
+)
+
+// answerTimeout is the wait for a cell's answer before a reservation moves. Reserve doubles it with each move.
+const answerTimeout = 50 * time.Millisecond
+
+// Reserve asks a cell to admit job, and a second cell if the first refuses. If a slot is free, the reservation already holds
+// its Grant. The error is a *request.RefusedError, or wraps request.ErrUnavailable if no cell answers before ctx ends.
+func (session *Session) Reserve(ctx context.Context, job Job, runner Runner) (*SlotReservation, error) {
+	if layout := session.service.getPools()[job.Spec.Model]; layout == nil || layout.isRemoved {
+		return nil, fmt.Errorf("reserve a slot for %s: model %q has no pool: %w", job.ID, job.Spec.Model, request.ErrUnavailable)
+	}
+	session.mutex.Lock()
+	reservation := newReservation(session.ensurePool(job.Spec.Model), job, runner, stateReserving)
+	if link := reservation.pool.selectLink(reservation, nil); link != nil {
+		reservation.moveTo(link)
+	} else {
+		reservation.moveTo(reservation.pool.getAffineLink(reservation))
+	}
+	session.mutex.Unlock()
+
+	timeout := answerTimeout
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for ; ctx.Err() == nil && session.ctx.Err() == nil; timer.Reset(timeout) {
+		select {
+		case <-reservation.answered:
+		case <-timer.C:
+		case <-ctx.Done():
+			continue
+		}
+		if isAdmitted, refusal := reservation.advanceAdmission(&timeout); isAdmitted {
+			return reservation, nil
+		} else if refusal != nil {
+			session.service.refusalCount.Add(1)
+			return nil, refusal
+		}
+	}
+	reservation.Release(cell.EndUnused)
+	return nil, fmt.Errorf("reserve a slot for %s: no cell of model %q answered: %w", job.ID, job.Spec.Model, request.ErrUnavailable)
+}
+
+// advanceAdmission returns the final answer, or tries another cell after a refusal, a crash or a timeout.
+func (reservation *SlotReservation) advanceAdmission(timeout *time.Duration) (isAdmitted bool, refusal *request.RefusedError) {
+	pool := reservation.pool
+	pool.session.mutex.Lock()
+	defer pool.session.mutex.Unlock()
+	switch link := reservation.link; {
+	case reservation.state != stateReserving:
+		return true, nil
+	case link == nil:
+		next := pool.selectLink(reservation, reservation.refusingLinks)
+		if next == nil || reservation.refusalCount > 1 {
+			return false, reservation.refusal
+		}
+		reservation.moveTo(next)
+	case reservation.deferredSerial == reservation.serial && link.isUsable():
+		// The cell has answered, and decides later.
+	case time.Since(reservation.attachTime) >= *timeout, pool.session.service.isPeerDown(link.host.replica):
+		if link.isResponsive {
+			link.isResponsive, link.lateTime = false, time.Now()
+		}
+		if next := pool.selectLink(reservation, nil); next != nil {
+			*timeout *= 2
+			reservation.moveTo(next)
+		}
+	}
+	return false, nil
+}
+
+func (pool *sessionPool) getAffineLink(reservation *SlotReservation) *cellLink {
+	return pool.links[cell.FindAffineCell(reservation.spec.AffinityKey, len(pool.links), pool.session.random)]
+}
+
+// selectLink returns a usable cell with capacity, a slow one only if no other is left, or nil.
+func (pool *sessionPool) selectLink(reservation *SlotReservation, excluded []*cellLink) *cellLink {
+	now := time.Now()
+	for _, acceptsSlow := range [...]bool{false, true} {
+		pool.loads = pool.loads[:0]
+		for _, link := range pool.links {
+			load := link.load
+			if !link.isUsable() || link.isSlow(now) && !acceptsSlow || slices.Contains(excluded, link) {
+				load.SlotCount = 0
+			}
+			pool.loads = append(pool.loads, load)
+		}
+		if index := cell.SelectCell(pool.loads, reservation.spec.AffinityKey, pool.session.random); index >= 0 {
+			return pool.links[index]
+		}
+	}
+	return nil
+}
+
+// rebalanceReservations moves waiting reservations out of a cell that is silent or has lost capacity.
+func (link *cellLink) rebalanceReservations() {
+	if len(link.pool.links) == 1 || link.isUsable() && !link.load.IsOverloaded() {
+		return
+	}
+	excluded, reservationCount := []*cellLink{link}, len(link.reservations)
+	for _, reservation := range link.reservations {
+		if reservation.state != stateWaiting {
+			continue
+		}
+		destination := link.pool.selectLink(reservation, excluded)
+		if destination == nil {
+			break
+		}
+		if link.shouldMove(reservation, destination) {
+			reservation.moveTo(destination)
+			link.adjustLoad(-1)
+			destination.adjustLoad(1)
+		}
+	}
+	if len(link.reservations) < reservationCount {
+		link.sendHeartbeat(urgent) // The answer replaces the estimated load before the next tick.
+	}
+}
+
+func (link *cellLink) shouldMove(reservation *SlotReservation, destination *cellLink) bool {
+	isSettled := time.Since(reservation.attachTime) >= 2*answerTimeout
+	switch {
+	case link.isUsable():
+		return isSettled && link.load.ShouldMoveTo(destination.load)
+	case reservation.hasStarted && !reservation.isInterrupted:
+		return link.lateTickCount >= failoverTickCount
+	default:
+		// One late answer is no reason to bypass another cell's admission; a crash or a missed heartbeat is.
+		return link.pool.session.service.isPeerDown(link.host.replica) || isSettled && link.lateTickCount > 0
+	}
+}
+
+// adjustLoad corrects the load for jobCount moved reservations, assuming that every session moves as many.
+func (link *cellLink) adjustLoad(jobCount int) {
+	shardCount := link.pool.session.service.options.ShardCount
+	link.load.JobsPerSlot += float64(jobCount*shardCount) / float64(max(1, link.load.SlotCount))
+}

@@ -1,0 +1,171 @@
+package cellservice
+
+import "lengthwise/internal/scheduling/cell"
+
+type linkState uint8
+
+const (
+	// linkClosed has no jobs: the session has not reported yet, or has ended.
+	linkClosed linkState = iota
+	// linkSuspended may have missed a message. Its running jobs keep their slots until the next snapshot.
+	linkSuspended
+	linkSynchronized
+)
+
+// sessionLink is the cell's end of a link.
+type sessionLink struct {
+	key       sessionKey
+	replica   string
+	state     linkState
+	cellCount int
+	// health is the report that the session has.
+	health *HealthReport
+	// jobs is keyed by reservation serial.
+	jobs map[uint64]*hostedJob
+
+	generation                                uint64
+	nextOutboundSequence, nextInboundSequence uint64
+	silentTickCount                           int
+	// outbound is the message that the current step sends, or nil.
+	outbound *CellMessage
+	urgency  urgency
+}
+
+// markUnflushed makes the current step send a message, and returns it.
+func (link *sessionLink) markUnflushed(urgency urgency) *CellMessage {
+	if link.outbound == nil {
+		link.outbound = &CellMessage{}
+	}
+	link.urgency = link.urgency || urgency
+	return link.outbound
+}
+
+func (host *host) handleMessage(from string, message *SessionMessage) {
+	header := message.Header
+	key := header.getSessionKey()
+	link := host.links[key.shard]
+	isNewGeneration := key.term > link.key.term || header.Generation > link.generation
+	switch {
+	case message.Closed:
+		host.closeSession(key)
+	case key.term < link.key.term:
+	case isNewGeneration && message.Snapshot != nil:
+		host.applySnapshot(from, message)
+	case !isNewGeneration && (header.Generation < link.generation || header.Sequence < link.nextInboundSequence):
+		// A late or duplicated message.
+	case isNewGeneration, header.Sequence > link.nextInboundSequence, link.state != linkSynchronized:
+		if key == link.key {
+			link.silentTickCount = 0
+		}
+		host.suspendLink(link)
+		host.requestSnapshot(from, key, header.Generation, urgent)
+	default:
+		link.nextInboundSequence++
+		host.idleTickCount = 0
+		host.applyChanges(link, message)
+	}
+}
+
+// applySnapshot keeps the jobs on whose slot both ends agree, and replaces all others.
+func (host *host) applySnapshot(from string, message *SessionMessage) {
+	key := message.Header.getSessionKey()
+	link := host.links[key.shard]
+	if key != link.key {
+		host.deposeSession(link, message.Snapshot)
+		link = &sessionLink{key: key, replica: from, jobs: map[uint64]*hostedJob{}}
+		host.links[key.shard] = link
+	}
+	link.state, link.cellCount, link.health = linkSynchronized, int(message.Snapshot.CellCount), message.Snapshot.Health
+	link.generation, link.nextInboundSequence, link.nextOutboundSequence = message.Header.Generation, 1, 0
+	servers := make(map[uint64]string, len(message.Reservations))
+	for _, reservation := range message.Reservations {
+		servers[reservation.Serial] = reservation.Server
+	}
+	for serial, job := range link.jobs {
+		if job.server == "" || job.server != servers[serial] {
+			host.removeJob(job, cell.EndDisconnected, 0)
+		}
+	}
+	host.releaseDeposedSlots(key, true)
+	host.applyChanges(link, message)
+	link.markUnflushed(urgent)
+	host.refreshOwnership()
+}
+
+// suspendLink drops the link's waiting jobs, so that no slot is granted to a session that cannot use it.
+func (host *host) suspendLink(link *sessionLink) {
+	if link.state != linkSynchronized {
+		return
+	}
+	link.state = linkSuspended
+	for _, job := range link.jobs {
+		if job.server == "" {
+			host.removeJob(job, cell.EndUnused, 0)
+		}
+	}
+}
+
+// closeSession frees the slots of a session that is known to hold no connection.
+func (host *host) closeSession(key sessionKey) {
+	if link := host.links[key.shard]; link.key == key {
+		link.state = linkClosed
+		for _, job := range link.jobs {
+			host.removeJob(job, cell.EndDisconnected, 0)
+		}
+	}
+	host.releaseDeposedSlots(key, false)
+}
+
+func (host *host) closeCrashedSessions() {
+	for _, link := range host.links {
+		if link.state != linkClosed && host.service.isPeerDown(link.replica) {
+			host.closeSession(link.key)
+		}
+	}
+	for key, replica := range host.deposedReplicas {
+		if host.service.isPeerDown(replica) {
+			host.releaseDeposedSlots(key, false)
+		}
+	}
+}
+
+func (host *host) checkSilence(link *sessionLink) {
+	link.silentTickCount++
+	switch {
+	case link.state == linkClosed:
+	case link.silentTickCount == failoverTickCount:
+		host.holdSlotsOfLink(link)
+	case link.silentTickCount%silentTickCount == 0:
+		host.suspendLink(link)
+		host.requestSnapshot(link.replica, link.key, link.generation, urgent)
+	}
+}
+
+// requestSnapshot is also a probe: a replica that does not have the session answers that it is closed.
+func (host *host) requestSnapshot(replica string, key sessionKey, generation uint64, urgency urgency) {
+	header := newHeader(host.cellKey, host.epoch, key, generation, 0)
+	host.service.send(replica, kindCellMessage, &CellMessage{Header: header, NeedsSnapshot: true}, urgency)
+}
+
+func (host *host) flushLinks() {
+	for _, link := range host.links {
+		if link.outbound != nil && link.state == linkSynchronized {
+			host.sendMessage(link, link.outbound)
+		}
+		link.outbound, link.urgency = nil, deferred
+	}
+}
+
+func (host *host) sendMessage(link *sessionLink, message *CellMessage) {
+	load := host.cell.GetLoad()
+	message.Header = newHeader(host.cellKey, host.epoch, link.key, link.generation, link.nextOutboundSequence)
+	message.Load, message.UsableSlotCount, message.Degraded = load.JobsPerSlot, uint32(load.SlotCount), load.IsDegraded
+	message.Recovering, message.CellCount = host.isRecovering(), uint32(host.layout.cellCount)
+	// A deferred release is missed only if the free slots run out before it arrives.
+	message.HasSpareSlots = host.cell.CountFreeSlots() >= len(host.links)
+	if !host.isRecovering() && link.health != host.health {
+		message.Health, link.health = host.health, host.health
+	}
+	link.nextOutboundSequence++
+	host.service.send(link.replica, kindCellMessage, message, link.urgency)
+}
