@@ -27,6 +27,7 @@ type Server struct {
 	cancelCalls      context.CancelFunc
 	goroutines       sync.WaitGroup
 	idleScanner      idleScanner
+	writeQueue       writeQueue
 	batchBuffers     sync.Pool
 	largeBodyParsers *semaphore.Weighted
 	uploadPacer      *uploadPacer

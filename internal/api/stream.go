@@ -40,7 +40,7 @@ func (stream *stream) followSubscription(subscription request.Subscription) erro
 		return stream.followMultiplexed(subscription)
 	}
 	stream.connection.socket.StartDeferring()
-	subscription.SetInlineReader(func() bool { return stream.tryWriteUpdate(subscription) })
+	subscription.SetInlineReader(stream.newInlineReader(subscription))
 	err := stream.writeUntilEnd(subscription)
 	if err != nil && stream.observation.Status != 0 { // Otherwise an error response follows.
 		return err

@@ -6,5 +6,5 @@ import "lengthwise/internal/cluster/transport"
 const (
 	kindVerdictRequest transport.Kind = 128 + iota // a model name
 	kindVerdict                                    // a verdictMessage
-	kindCPUPressure                                // no payload
+	_                                              // cluster version 1 sends its CPU pressure with this kind
 )

@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/testing/testutil"
 )
 
 // countOutputUpdates polls a request for one second and returns how often its committed token count changed.
@@ -18,25 +21,19 @@ func (r *replica) countOutputUpdates(id string) int {
 	return len(tokenCounts) - 1
 }
 
-// Only the shard's leader reads from the servers, so its successor knows of the pressure only from a peer message.
-func TestPressureOnOneReplicaTurnsOnCoalescingOnAnother(t *testing.T) {
+func TestLongReplyIsCoalescedOnlyUnderLoad(t *testing.T) {
 	runConfiguredScript(t, 16, func(c *cluster) { c.SlotCount = 16; c.config = c.buildConfig() }, func(c *cluster) {
-		random := newRandom(c.Seed)
-		leader := c.claimReplica(c.findTarget(shardLeader, random), random)
-		follower := c.claimReplica(nil, random)
 		id := c.submitAndDisconnect("a", 4000, "a")
-		time.Sleep(10 * time.Second) // The reply passes upstream.CoalescingThreshold.
-		if updateCount := follower.countOutputUpdates(id); updateCount < 20 {
-			c.t.Errorf("updates per second before pressure: expected at least 20, actual %d", updateCount)
-		}
+		time.Sleep(10 * time.Second) // The reply passes engine.CoalescingThreshold.
+		testutil.ExpectInRange(t, "updates per second of the only stream", 20, 40, c.replicas[0].countOutputUpdates(id))
 
-		c.startBurst(200, 80)
-		c.clients.Wait()
-		leader.process.terminate()
-		<-leader.process.exited
-		time.Sleep(2 * time.Second)
-		if updateCount := follower.countOutputUpdates(id); updateCount < 4 || updateCount > 6 {
-			c.t.Errorf("updates per second under the next leader: expected 4 to 6, actual %d", updateCount)
+		for index := range 200 {
+			c.submitAndDisconnect(fmt.Sprint(index), 1500, fmt.Sprint(index))
 		}
+		time.Sleep(time.Second)
+		testutil.ExpectInRange(t, "updates per second among 200 streams", 4, 6, c.replicas[0].countOutputUpdates(id))
+
+		time.Sleep(50 * time.Second)
+		testutil.ExpectInRange(t, "updates per second after the load", 20, 40, c.replicas[0].countOutputUpdates(id))
 	})
 }
