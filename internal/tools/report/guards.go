@@ -93,23 +93,28 @@ func evaluateGuards(report *Report, options *Options, evidence Evidence) []Guard
 	return guards
 }
 
+// addSlowdownGuards leaves out the classes without a measurement, which would pass with a slowdown of 0.
 func (guards *guardList) addSlowdownGuards(report *Report, options *Options) {
-	guards.add("short p99 slowdown", report.Short.Slowdown.P99, AtMost, 1.05, UnitRatio)
-	if options.Workload == workload.Trace {
-		guards.add("medium p99 slowdown", report.Medium.Slowdown.P99, AtMost, 1.1, UnitRatio)
+	addGuard := func(name string, class *ClassFigures, actual, limit Figure) {
+		if class.Slowdown.Count > 0 {
+			guards.add(name, actual, AtMost, limit, UnitRatio)
+		}
+	}
+	short, medium, reports := &report.Short, &report.Medium, &report.Reports
+	addGuard("short p99 slowdown", short, short.Slowdown.P99, 1.05)
+	isBurst := options.Workload == workload.Burst || options.Workload == workload.Mixed
+	if isBurst {
+		addGuard("medium p99 slowdown", medium, medium.Slowdown.P99, 1.5)
+	} else if options.Workload == workload.Trace {
+		addGuard("medium p99 slowdown", medium, medium.Slowdown.P99, 1.1)
 	}
 	limit := Figure(options.MaxSlowdown)
-	isBurst := options.Workload == workload.Burst || options.Workload == workload.Mixed
-	hasMediumReplies := report.Medium.RequestCount > 0
-	if isBurst && hasMediumReplies {
-		guards.add("medium p99 slowdown", report.Medium.Slowdown.P99, AtMost, 1.5, UnitRatio)
-	}
 	// Medium replies add load, as a load factor does.
-	if isBurst && options.LoadFactor <= 1 && !hasMediumReplies {
-		guards.add("report mean slowdown", report.Reports.Slowdown.Mean, AtMost, 1.5, UnitRatio)
+	if isBurst && options.LoadFactor <= 1 && medium.RequestCount == 0 {
+		addGuard("report mean slowdown", reports, reports.Slowdown.Mean, 1.5)
 		limit = 2.1
 	}
-	guards.add("report p99 slowdown", report.Reports.Slowdown.P99, AtMost, limit, UnitRatio)
+	addGuard("report p99 slowdown", reports, reports.Slowdown.P99, limit)
 }
 
 func (guards *guardList) addPoolGuards(report *Report) {

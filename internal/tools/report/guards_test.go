@@ -25,6 +25,9 @@ func TestRunWithoutMeasurementFails(t *testing.T) {
 		if err := report.WriteTable(&table); err != nil || !strings.HasSuffix(table.String(), "added wait: not measured (guards: FAIL)\n") {
 			t.Errorf("workload %s: expected failed guards, actual %s, error %v", name, &table, err)
 		}
+		if strings.Contains(table.String(), "p99 slowdown") {
+			t.Errorf("workload %s: expected no slowdown guard, actual %s", name, &table)
+		}
 		if report.CheckMeasured() == nil {
 			t.Errorf("workload %s: expected an error from CheckMeasured", name)
 		}
