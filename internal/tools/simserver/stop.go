@@ -44,7 +44,7 @@ func (matcher *stopMatcher) releaseText(pending []byte) int {
 	case matcher.lags:
 		return max(0, len(pending)-matcher.partialByteCount)
 	case matcher.includesStop:
-		tail := append(matcher.releasedTail, pending...)
+		tail := slices.Concat(matcher.releasedTail, pending)
 		matcher.releasedTail = tail[max(0, len(tail)-matcher.partialByteCount):]
 		return len(pending)
 	}
