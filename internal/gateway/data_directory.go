@@ -32,6 +32,11 @@ func (directory dataDirectory) getPredictorPath(model string) string {
 	return directory.getReplicaPath("predictor-" + url.PathEscape(model))
 }
 
+func (directory dataDirectory) hasQuarantinedData() bool {
+	_, err := directory.fs.Stat(directory.fs.PathJoin(directory.path, corruptDirectoryName))
+	return err == nil
+}
+
 // quarantine moves the replica's data aside, so that the next start catches up from the peers.
 func (directory dataDirectory) quarantine() error {
 	corruptPath := directory.fs.PathJoin(directory.path, corruptDirectoryName)

@@ -67,6 +67,7 @@ func (options *Options) applyDefaults() {
 func Run(ctx context.Context, options Options) error {
 	options.applyDefaults()
 	directory := dataDirectory{fs: options.FS, path: options.DataDirectory}
+	options.Replication.HasDiscardedData = directory.hasQuarantinedData()
 	err := runReplica(ctx, options, directory)
 	if !errors.Is(err, database.ErrCorrupt) {
 		return err
@@ -75,5 +76,6 @@ func Run(ctx context.Context, options Options) error {
 	if err := directory.quarantine(); err != nil {
 		return err
 	}
+	options.Replication.HasDiscardedData = true
 	return runReplica(ctx, options, directory)
 }

@@ -5,8 +5,10 @@ package database
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -50,25 +52,52 @@ func Open(directory string, options *pebble.Options, logger *slog.Logger, onCorr
 		return nil, fmt.Errorf("create directory %s: %w", directory, err)
 	}
 	opened, err := pebble.Open(directory, options)
+	if err != nil && removeRejectedOptionsFile(directory, options, err) {
+		logger.Warn("removed a damaged options file", "error", err)
+		opened, err = pebble.Open(directory, options)
+	}
 	switch {
 	case err == nil:
 		return opened, nil
-	case isDamaged(err):
-		return nil, fmt.Errorf("open database %s: %w: %w", directory, ErrCorrupt, err)
 	case errors.Is(err, syscall.EAGAIN):
 		return nil, fmt.Errorf("open database %s: another process is using the directory: %w", directory, err)
 	default:
-		return nil, fmt.Errorf("open database %s: %w", directory, err)
+		return nil, fmt.Errorf("open database %s: %w", directory, ClassifyError(err))
 	}
 }
 
-// isDamaged distinguishes bad or missing content from an environment error,
-// such as a full disk or a held lock, for which discarding the data would be wrong.
-func isDamaged(err error) bool {
-	// Pebble does not mark all damage, such as an unparsable OPTIONS file, as corruption.
-	_, isSystemError := errors.AsType[syscall.Errno](err)
-	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) ||
-		!isSystemError && !strings.Contains(err.Error(), "lock held") && !strings.Contains(err.Error(), "format major version")
+// removeRejectedOptionsFile removes the OPTIONS file that caused openError, if any.
+// That file has no checksum, and only repeats the options of the previous start.
+func removeRejectedOptionsFile(directory string, options *pebble.Options, openError error) bool {
+	options = options.Clone()
+	options.EnsureDefaults()
+	names, _ := options.FS.List(directory)
+	return slices.ContainsFunc(names, func(name string) bool {
+		if !strings.HasPrefix(name, "OPTIONS-") {
+			return false
+		}
+		path := options.FS.PathJoin(directory, name)
+		file, err := options.FS.Open(path)
+		if err != nil {
+			return false
+		}
+		content, err := io.ReadAll(file)
+		if errors.Join(err, file.Close()) != nil {
+			return false
+		}
+		err = options.CheckCompatibility(directory, string(content))
+		return err != nil && strings.Contains(openError.Error(), err.Error()) && options.FS.Remove(path) == nil
+	})
+}
+
+// ClassifyError wraps ErrCorrupt if err reports a failed checksum or missing content.
+// Any other error, known or not, is no reason to discard data.
+func ClassifyError(err error) error {
+	isTableTruncated := strings.Contains(err.Error(), "object size mismatch") // Pebble has no error value for it.
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || isTableTruncated {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 // CreateDirectory syncs the parent of each directory that it creates, so that

@@ -111,6 +111,10 @@ type Options struct {
 	// runs on the event loop and must not block.
 	IsTransferSafe func(shard int) bool
 
+	// HasDiscardedData means that this replica once had data that was moved aside. It may
+	// join a cluster, but no cluster is founded with it: that would hide the loss of the earlier one.
+	HasDiscardedData bool
+
 	// LogRetention and LogRetentionBytes bound the applied entries kept on disk
 	// for lagging replicas. The defaults are 5 minutes and 1 GiB.
 	LogRetention      time.Duration

@@ -67,7 +67,7 @@ func (a *applier) runTasks() {
 func (a *applier) applyEntries(task applyTask) error {
 	s := a.shard
 	if err := s.node.disk.loadEntries(task.reads); err != nil {
-		return classifyReadError(err)
+		return err
 	}
 	byteCount := 0
 	for _, entry := range task.entries {

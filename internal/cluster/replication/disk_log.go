@@ -1,33 +1,39 @@
 package replication
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
-	"syscall"
+	"io"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lengthwise/internal/cluster/database"
 )
 
-// Record types. A record is formatVersion, its type and its body.
+// Record types. A record is a version, its type and its body.
 const (
 	recordEntry   = 1 // shard, commit index, entry
 	recordShard   = 2 // schema.ShardRecord
 	recordReplica = 3 // schema.ReplicaRecord
+
+	maxEntryRecordHeaderSize = 4*binary.MaxVarintLen64 + maxEntryHeaderSize
 )
 
 const (
-	memTableBytes = 16 << 20
-	keySize       = 8
+	lockFileName = "segment-lock"
+	// segmentsOnlyFileName states that the directory has no Pebble database. To the first
+	// release it states an unknown Pebble format, so that it refuses the directory.
+	segmentsOnlyFileName = "marker.format-version.999999.999"
 )
+
+var errRecordDeleted = errors.New("log record has been deleted")
 
 // record is one value of the log: header followed by body.
 type record struct {
@@ -35,160 +41,164 @@ type record struct {
 	header, body []byte
 }
 
+// recordVisitor must not retain value.
+type recordVisitor = func(sequence uint64, value []byte) error
+
 // entryRead names the record that holds a placeholder entry's data.
 type entryRead struct {
 	entry    *raftpb.Entry
 	sequence uint64
 }
 
-// diskLog stores the records of all shards in Pebble under consecutive sequence
-// numbers. Tables therefore never overlap and are never compacted. Only one
-// goroutine may write; any may read or delete. See journal/log-layout.md.
+// diskLog stores the records of all shards under consecutive sequence numbers: in Pebble up to the first
+// record of cluster version 2, and in segment files after it. Only one goroutine may write; any may read or delete.
 type diskLog struct {
-	database *pebble.DB
-	batch    *pebble.Batch // reused by writeRecords
-	// writeError holds the result of the last write. Receiving it excludes other writes and flushes.
-	writeError chan error
+	options      Options
+	lock         io.Closer
+	segments     *segmentLog
+	usesSegments bool // belongs to the writer
+
+	pebbleMutex sync.RWMutex
+	pebble      *pebbleLog // nil if the log has no record of version 1
 }
 
 func openDiskLog(options Options) (*diskLog, error) {
-	pebbleOptions := &pebble.Options{
-		FS:                          options.FS,
-		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: 4,
-		DisableAutomaticCompactions: true,
-		L0StopWritesThreshold:       math.MaxInt32,
-		DisableTableStats:           true,
+	fs := options.FS
+	if err := database.CreateDirectory(fs, options.Directory); err != nil {
+		return nil, fmt.Errorf("create directory %q: %w", options.Directory, err)
 	}
-	pebbleOptions.Levels[0].BlockSize = 32 << 10
-	pebbleOptions.TargetFileSizes[0] = 2 * memTableBytes
-	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	// Without compactions only reads find corruption, and they return it as an error.
-	opened, err := database.Open(options.Directory, pebbleOptions, options.Logger, func(error) {})
+	lock, err := fs.Lock(fs.PathJoin(options.Directory, lockFileName))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("lock directory %q, which another process may be using: %w", options.Directory, err)
 	}
-	l := &diskLog{opened, opened.NewBatch(pebble.WithMaxRetainedSizeBytes(memTableBytes)), make(chan error, 1)}
-	l.writeError <- nil
-	if options.FS == vfs.Default {
-		if err := l.prefillWALFiles(); err != nil {
-			return nil, fmt.Errorf("allocate log files in directory %q: %w", options.Directory, errors.Join(err, l.close()))
-		}
+	names, err := fs.List(options.Directory)
+	l := &diskLog{options: options, lock: lock, segments: newSegmentLog(fs, options.Directory, names)}
+	switch {
+	case err != nil:
+	case slices.Contains(names, segmentsOnlyFileName):
+		l.usesSegments, err = true, l.removePebble() // A crash may have interrupted the removal.
+	case slices.ContainsFunc(names, isPebbleFile):
+		l.pebble, err = openPebbleLog(options)
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.close())
 	}
 	return l, nil
 }
 
-// prefillWALFiles writes the three files that Pebble then reuses in turn.
-// Overwriting allocated blocks needs no file system journal commit per sync.
-func (l *diskLog) prefillWALFiles() error {
-	padding := make([]byte, memTableBytes/3)
-	// Memtables otherwise grow from 256 KiB, each with a new file.
-	growMemTable := func() error {
-		l.batch.Reset()
-		return errors.Join(l.batch.Set(encodeKey(0), padding, nil), l.batch.Delete(encodeKey(0), nil), database.CommitSynced(l.batch))
-	}
-	for _, rotateFile := range []func() error{growMemTable, l.database.Flush, l.database.Flush} {
-		for range 3 {
-			l.batch.Reset()
-			if err := errors.Join(l.batch.LogData(padding, nil), database.CommitSynced(l.batch)); err != nil {
-				return err
-			}
-		}
-		if err := rotateFile(); err != nil {
-			return err
-		}
-	}
-	return nil
+func isPebbleFile(name string) bool {
+	return !strings.HasPrefix(name, "segment-") && name != segmentsOnlyFileName
 }
 
-// classifyReadError wraps ErrCorrupt unless the cause is one that an empty
-// directory would not fix, such as a denied permission or a full disk.
-func classifyReadError(err error) error {
-	errno, isSystemError := errors.AsType[syscall.Errno](err)
-	if errors.Is(err, ErrIncompatible) || isSystemError && errno != syscall.ENOENT {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrCorrupt, err)
-}
+func hasLaterVersion(value []byte) bool { return len(value) > 0 && value[0] > formatVersion }
 
-func encodeKey(sequence uint64) []byte { return binary.BigEndian.AppendUint64(nil, sequence) }
+// scanRecords visits all records in order. It must precede all other calls.
+func (l *diskLog) scanRecords(visit recordVisitor) error {
+	if l.pebble != nil {
+		if err := l.pebble.scanRecords(func(sequence uint64, value []byte) error {
+			l.usesSegments = l.usesSegments || hasLaterVersion(value)
+			return visit(sequence, value)
+		}); err != nil {
+			return database.ClassifyError(err)
+		}
+	}
+	if len(l.segments.segments) > 0 && !l.usesSegments {
+		return fmt.Errorf("%w: the log has segment files but no record of their version", ErrCorrupt)
+	}
+	return l.segments.scanRecords(visit)
+}
 
 // writeRecords stores records atomically with one sync.
 func (l *diskLog) writeRecords(records []record) error {
-	l.batch.Reset()
-	for _, record := range records {
-		operation := l.batch.SetDeferred(keySize, len(record.header)+len(record.body))
-		binary.BigEndian.PutUint64(operation.Key, record.sequence)
-		copy(operation.Value[copy(operation.Value, record.header):], record.body)
-		if err := operation.Finish(); err != nil {
+	if l.usesSegments {
+		return l.segments.writeRecords(records)
+	}
+	l.usesSegments = slices.ContainsFunc(records, func(r record) bool { return hasLaterVersion(r.header) })
+	if l.pebble == nil && l.usesSegments {
+		if err := l.removePebble(); err != nil {
+			return err
+		}
+		return l.segments.writeRecords(records)
+	}
+	if l.pebble == nil {
+		opened, err := openPebbleLog(l.options)
+		if err != nil {
+			return err
+		}
+		l.pebbleMutex.Lock()
+		l.pebble = opened
+		l.pebbleMutex.Unlock()
+	}
+	return l.pebble.writeRecords(records)
+}
+
+// loadEntries replaces placeholder data. The sequences must ascend. It can return errRecordDeleted.
+func (l *diskLog) loadEntries(reads []entryRead) error {
+	if len(reads) == 0 {
+		return nil
+	}
+	firstSequence := l.segments.getFirstSequence()
+	count := sort.Search(len(reads), func(index int) bool { return reads[index].sequence >= firstSequence })
+	l.pebbleMutex.RLock()
+	defer l.pebbleMutex.RUnlock()
+	if count > 0 && l.pebble == nil {
+		return errRecordDeleted
+	}
+	if count > 0 {
+		if err := l.pebble.loadEntries(reads[:count]); err != nil {
+			return database.ClassifyError(err)
+		}
+	}
+	return l.segments.loadEntries(reads[count:])
+}
+
+// deleteRecordsBefore may keep earlier records. Calls must not overlap.
+func (l *diskLog) deleteRecordsBefore(ctx context.Context, sequence uint64) error {
+	l.pebbleMutex.RLock()
+	pebble := l.pebble
+	l.pebbleMutex.RUnlock()
+	switch firstSequence := l.segments.getFirstSequence(); {
+	case pebble != nil && firstSequence == noSequence:
+		return pebble.deleteRecordsBefore(ctx, sequence)
+	case sequence < firstSequence:
+		return nil // Pebble keeps the record of version 2 until it is removed as a whole.
+	case pebble != nil:
+		if err := l.removePebble(); err != nil {
 			return err
 		}
 	}
-	return l.runUnlessFailed(func() error { return database.CommitSynced(l.batch) })
+	return l.segments.deleteRecordsBefore(sequence)
 }
 
-// runUnlessFailed keeps operation from following a failed sync, after which Pebble panics when it rotates its log.
-func (l *diskLog) runUnlessFailed(operation func() error) error {
-	err := <-l.writeError
-	if err == nil {
-		err = operation()
+func (l *diskLog) removePebble() error {
+	fs, directory := l.options.FS, l.options.Directory
+	file, err := fs.OpenReadWrite(fs.PathJoin(directory, segmentsOnlyFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
-	l.writeError <- err
+	if err := errors.Join(file.Sync(), file.Close(), database.SyncDirectory(fs, directory), l.closePebble()); err != nil {
+		return err
+	}
+	names, err := fs.List(directory)
+	for _, name := range names {
+		if isPebbleFile(name) {
+			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(directory, name)))
+		}
+	}
 	return err
 }
 
-// scanRecords visits all records in order. value is valid only during the call.
-func (l *diskLog) scanRecords(visit func(sequence uint64, value []byte) error) error {
-	iterator, err := l.database.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		if len(iterator.Key()) != keySize {
-			err = fmt.Errorf("%w: key_size=%d, expected %d", ErrIncompatible, len(iterator.Key()), keySize)
-			break
-		}
-		err = visit(binary.BigEndian.Uint64(iterator.Key()), iterator.Value())
-	}
-	return errors.Join(err, iterator.Close())
-}
-
-// loadEntries replaces placeholder data. It wraps pebble.ErrNotFound if a
-// record has been deleted.
-func (l *diskLog) loadEntries(reads []entryRead) error {
-	// The sequences ascend, so one iterator reads each block once.
-	iterator, err := l.database.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	for _, read := range reads {
-		if key := encodeKey(read.sequence); !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
-			return fmt.Errorf("read log record sequence=%d: %w", read.sequence, cmp.Or(iterator.Close(), pebble.ErrNotFound))
-		}
-		value := iterator.Value()
-		read.entry.Data = bytes.Clone(value[len(value)-len(read.entry.Data):])
-	}
-	return iterator.Close()
-}
-
-// deleteRecordsBefore unlinks tables without writing a tombstone, which would
-// overlap all of them.
-func (l *diskLog) deleteRecordsBefore(ctx context.Context, sequence uint64) error {
-	// An excise that overlaps a memtable blocks commits during the flush.
-	var flushed <-chan struct{}
-	err := l.runUnlessFailed(func() (err error) {
-		flushed, err = l.database.AsyncFlush()
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		return l.database.Excise(ctx, pebble.KeyRange{Start: encodeKey(0), End: encodeKey(sequence)})
-	case <-ctx.Done():
+func (l *diskLog) closePebble() error {
+	l.pebbleMutex.Lock()
+	closed := l.pebble
+	l.pebble = nil
+	l.pebbleMutex.Unlock()
+	if closed == nil {
 		return nil
 	}
+	return closed.close()
 }
 
-func (l *diskLog) close() error { return l.database.Close() }
+func (l *diskLog) close() error {
+	return errors.Join(l.segments.close(), l.closePebble(), l.lock.Close())
+}

@@ -29,7 +29,7 @@ func (n *Node) adoptIdentity(identity *schema.Identity) {
 // its report, so a founding that a crash interrupts continues or starts again.
 func (n *Node) foundClusterIfAgreed() {
 	founders := n.configured
-	if founders.Members[0].Name != n.options.Name || !n.haveAllReported(listNames(founders)) {
+	if founders.Members[0].Name != n.options.Name || !n.haveAllReported(listNames(founders)) || len(n.listDiscardingReplicas()) > 0 {
 		return
 	}
 	n.raiseClusterVersionIfSupported()
@@ -38,6 +38,16 @@ func (n *Node) foundClusterIfAgreed() {
 	for _, member := range founders.Members[1:] {
 		n.sendControlMessage(n.getPeer(member.Name), kindReport, transport.MustMarshal(n.buildReport()))
 	}
+}
+
+// listDiscardingReplicas returns the replicas that prevent a founding.
+func (n *Node) listDiscardingReplicas() []string {
+	return slices.DeleteFunc(listNames(n.configured), func(name string) bool {
+		if name == n.options.Name {
+			return !n.options.HasDiscardedData
+		}
+		return !n.getPeer(name).report.GetHasDiscardedData()
+	})
 }
 
 // checkCompatible refuses the report of a peer with a conflicting configuration.

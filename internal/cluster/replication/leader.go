@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -190,8 +189,8 @@ func (s *shard) sendAppend(message *raftpb.Message) {
 func (n *Node) loadMessages(loads []messageLoad) {
 	for _, load := range loads {
 		err := n.disk.loadEntries(load.reads)
-		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
-			n.reportFailure(classifyReadError(err))
+		if err != nil && !errors.Is(err, errRecordDeleted) {
+			n.reportFailure(err)
 		}
 		if n.ctx.Err() != nil {
 			return

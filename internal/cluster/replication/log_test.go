@@ -52,7 +52,7 @@ func TestDamagedLogRecoversOrReportsCorruption(t *testing.T) {
 			return content
 		},
 	}
-	for _, pattern := range []string{".log", ".sst", "MANIFEST", "OPTIONS"} {
+	for _, pattern := range []string{".log", "segment-spare", "marker"} {
 		for name, damage := range damages {
 			t.Run(pattern+" "+name, func(t *testing.T) {
 				runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 3, retentionBytes: 32 << 10}, func(c *testCluster) {
@@ -132,7 +132,7 @@ func TestDeletedRecordsFreeDiskSpace(t *testing.T) {
 			synctest.Wait()
 		}
 		err = errors.Join(err, disk.deleteRecordsBefore(context.Background(), recordCount))
-		metrics := disk.database.Metrics()
+		metrics := disk.pebble.database.Metrics()
 		if err := errors.Join(err, disk.close()); err != nil {
 			t.Fatal(err)
 		}

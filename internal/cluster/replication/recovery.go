@@ -28,7 +28,7 @@ func (n *Node) pollPeer(p *peer) {
 }
 
 func (n *Node) buildReport() *schema.Report {
-	report := &schema.Report{Identity: n.identity, Membership: n.members.Load()}
+	report := &schema.Report{Identity: n.identity, Membership: n.members.Load(), HasDiscardedData: n.options.HasDiscardedData}
 	for _, s := range n.shards {
 		report.Shards = append(report.Shards, s.buildReport())
 	}
@@ -107,6 +107,11 @@ func (n *Node) warnIfRecoveryIsBlocked() {
 		}
 	}
 	slices.Sort(missing)
+	if names := n.listDiscardingReplicas(); n.identity == nil && len(missing) == 0 && len(names) > 0 {
+		n.options.Logger.Error("no replica has the cluster's data; restore a data directory, or found an empty cluster by "+
+			`removing the directory "corrupt" from --data-dir on these replicas and restarting them`, "replicas", names)
+		return
+	}
 	n.options.Logger.Warn("waiting for peers to report their log positions", "missing_peers", missing, "founded", n.identity != nil)
 }
 

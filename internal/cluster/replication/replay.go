@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 
 	"lengthwise/internal/cluster/replication/schema"
@@ -17,6 +16,8 @@ type logReplay struct {
 	retention      retention
 }
 
+// replayLog wraps ErrCorrupt only if records or state are missing or fail their checksums.
+// A record that is intact but not understood must not cause the data to be discarded.
 func replayLog(disk *diskLog, options Options) (*logReplay, error) {
 	replay := &logReplay{
 		logs:      make(map[uint64]*shardLog),
@@ -27,7 +28,7 @@ func replayLog(disk *diskLog, options Options) (*logReplay, error) {
 		err = replay.checkConsistency(options)
 	}
 	if err != nil {
-		return nil, classifyReadError(err)
+		return nil, err
 	}
 	return replay, nil
 }
@@ -41,7 +42,7 @@ func (r *logReplay) getLog(shard uint64) *shardLog {
 
 func (r *logReplay) replayRecord(sequence uint64, value []byte) error {
 	if r.lastSequence != 0 && sequence != r.lastSequence+1 {
-		return fmt.Errorf("record sequence=%d, expected %d", sequence, r.lastSequence+1)
+		return fmt.Errorf("%w: record sequence=%d, expected %d", ErrCorrupt, sequence, r.lastSequence+1)
 	}
 	r.lastSequence = sequence
 	r.retention.addRecord(sequence, len(value), 0)
@@ -94,7 +95,7 @@ func (r *logReplay) replayShardRecord(body []byte) error {
 func (r *logReplay) checkConsistency(options Options) error {
 	switch {
 	case r.replica == nil && r.lastSequence != 0:
-		return errors.New("replica record is missing")
+		return fmt.Errorf("%w: replica record is missing", ErrCorrupt)
 	case r.replica == nil:
 	case r.replica.Name != options.Name:
 		return fmt.Errorf("%w: it belongs to replica %q, not %q", ErrIncompatible, r.replica.Name, options.Name)
@@ -105,11 +106,11 @@ func (r *logReplay) checkConsistency(options Options) error {
 		log, durableIndex := r.getLog(uint64(shard)), stateMachine.GetDurableIndex()
 		switch {
 		case log.base.Membership == nil && (r.replica != nil || durableIndex > 0):
-			return fmt.Errorf("shard=%d with durable_index=%d has no base record", shard, durableIndex)
+			return fmt.Errorf("%w: shard=%d with durable_index=%d has no base record", ErrCorrupt, shard, durableIndex)
 		case log.commit > log.getLastIndex():
 			return fmt.Errorf("shard=%d has commit_index=%d after last_index=%d", shard, log.commit, log.getLastIndex())
 		case durableIndex < log.base.Index:
-			return fmt.Errorf("shard=%d has durable_index=%d, but its log starts after index %d", shard, durableIndex, log.base.Index)
+			return fmt.Errorf("%w: shard=%d has durable_index=%d, but its log starts after index %d", ErrCorrupt, shard, durableIndex, log.base.Index)
 		}
 	}
 	return nil

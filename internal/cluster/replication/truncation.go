@@ -44,9 +44,10 @@ func (r *retention) addRecord(sequence uint64, size int, now time.Duration) {
 // nothing expired.
 func (r *retention) expireSegments(now time.Duration, requiredSequence uint64, factor int64) uint64 {
 	var firstSequence uint64
-	for len(r.segments) > 1 {
+	for len(r.segments) > 0 {
 		oldest := r.segments[0]
-		withinLimits := r.byteCount/factor <= r.maxBytes && (now-oldest.endTime)/time.Duration(factor) <= r.maxAge
+		withinLimits := (r.byteCount/factor <= r.maxBytes || len(r.segments) == 1) &&
+			(now-oldest.endTime)/time.Duration(factor) <= r.maxAge
 		if withinLimits || oldest.endSequence > requiredSequence {
 			break
 		}

@@ -9,7 +9,6 @@ import (
 	"net"
 	"time"
 
-	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/timing"
 )
 
@@ -141,7 +140,7 @@ func (t *Transport) runHandshake(ctx context.Context, rawSocket net.Conn,
 	if err := t.exchangePreambles(rawSocket); err != nil {
 		return nil, err
 	}
-	var socket net.Conn = nonblocking.NewDeferringConn(rawSocket)
+	var socket net.Conn = newPeerSocket(rawSocket)
 	if t.tlsConfig != nil {
 		socket = wrap(socket, t.tlsConfig)
 	}

@@ -9,7 +9,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math/big"
-	"net"
 )
 
 const (
@@ -51,14 +50,3 @@ func deriveTLSConfig(secret string) (*tls.Config, error) {
 		},
 	}, nil
 }
-
-// unwrapTLS returns the connection that carries socket.
-func unwrapTLS(socket net.Conn) net.Conn {
-	if secured, ok := socket.(*tls.Conn); ok {
-		return secured.NetConn()
-	}
-	return socket
-}
-
-// abortSocket closes socket without the TLS closure alert, whose write can block.
-func abortSocket(socket net.Conn) { _ = unwrapTLS(socket).Close() }

@@ -459,10 +459,12 @@ type Report struct {
 	// Absent if the sender belongs to no cluster yet.
 	Identity *Identity `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The sender's configured members if identity is absent, otherwise those of shard 0.
-	Membership    *Membership    `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
-	Shards        []*ShardReport `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Membership *Membership    `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	Shards     []*ShardReport `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Options.HasDiscardedData of the sender.
+	HasDiscardedData bool `protobuf:"varint,4,opt,name=has_discarded_data,json=hasDiscardedData,proto3" json:"has_discarded_data,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -514,6 +516,13 @@ func (x *Report) GetShards() []*ShardReport {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Report) GetHasDiscardedData() bool {
+	if x != nil {
+		return x.HasDiscardedData
+	}
+	return false
 }
 
 type ShardReport struct {
@@ -771,13 +780,14 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x120\n" +
 	"\x04base\x18\x05 \x01(\v2\x1c.lengthwise.replication.BaseR\x04base\x12 \n" +
 	"\vinitialized\x18\x06 \x01(\bR\vinitialized\x12)\n" +
-	"\x10discards_entries\x18\a \x01(\bR\x0fdiscardsEntries\"\xc7\x01\n" +
+	"\x10discards_entries\x18\a \x01(\bR\x0fdiscardsEntries\"\xf5\x01\n" +
 	"\x06Report\x12<\n" +
 	"\bidentity\x18\x01 \x01(\v2 .lengthwise.replication.IdentityR\bidentity\x12B\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\".lengthwise.replication.MembershipR\n" +
 	"membership\x12;\n" +
-	"\x06shards\x18\x03 \x03(\v2#.lengthwise.replication.ShardReportR\x06shards\"\xf4\x01\n" +
+	"\x06shards\x18\x03 \x03(\v2#.lengthwise.replication.ShardReportR\x06shards\x12,\n" +
+	"\x12has_discarded_data\x18\x04 \x01(\bR\x10hasDiscardedData\"\xf4\x01\n" +
 	"\vShardReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
