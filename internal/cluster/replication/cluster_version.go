@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"fmt"
-
-	"lengthwise/internal/cluster/transport"
-)
+import "fmt"
 
 // The cluster version selects the formats that replicas may write and send. A
 // replica raises it once every member has announced support for the next one.
@@ -12,10 +8,9 @@ import (
 // envelope, and a recipient stores it ahead of the entries in that message. A log
 // that holds data of a version therefore also holds a record that older builds refuse.
 
-// supportedVersionShift positions transport.LatestVersion in envelope.flags. The first release sends 0.
-const supportedVersionShift = 8
-
-func (e envelope) getSupportedVersion() uint64 { return max(e.flags>>supportedVersionShift, 1) }
+func (e envelope) getSupportedVersion() uint64 {
+	return max(uint64(uint8(e.flags>>supportedVersionShift)), 1)
+}
 
 // GetClusterVersion returns 1 while a member may run the first release, and 2 for
 // good once all members support it. Replicas learn of a change at slightly different
@@ -36,10 +31,10 @@ func (n *Node) raiseClusterVersion(version uint64) {
 
 // raiseClusterVersionIfSupported raises the version if all members, of any shard, are running a build that supports it.
 func (n *Node) raiseClusterVersionIfSupported() {
-	if n.clusterVersion.Load() == transport.LatestVersion {
+	if n.clusterVersion.Load() == n.supportedVersion {
 		return
 	}
-	version := uint64(transport.LatestVersion)
+	version := n.supportedVersion
 	for name := range n.peerAddresses {
 		p := n.getPeer(name)
 		if !p.isReachable() {

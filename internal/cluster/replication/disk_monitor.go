@@ -8,9 +8,8 @@ import (
 const (
 	slowSyncThreshold = 100 * time.Millisecond
 	// slowDiskThreshold is the time in slow syncs after which a disk counts as
-	// slow, until slowDiskPenalty has passed without one.
+	// slow, until impairmentPenalty has passed without one.
 	slowDiskThreshold = 2 * time.Second
-	slowDiskPenalty   = 30 * time.Second
 )
 
 // diskMonitor detects a persistently slow or stalled disk. The writer goroutine
@@ -32,7 +31,7 @@ func (m *diskMonitor) endSync(duration time.Duration) {
 	if duration < slowSyncThreshold {
 		m.slowDuration /= 2
 	} else if m.slowDuration += duration; m.slowDuration >= slowDiskThreshold {
-		m.slowUntil.Store(int64(m.startTime + duration + slowDiskPenalty))
+		m.slowUntil.Store(int64(m.startTime + duration + impairmentPenalty))
 	}
 	m.lastDuration.Store(int64(duration))
 	m.syncDeadline.Store(0)

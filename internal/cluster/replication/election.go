@@ -34,31 +34,14 @@ func orderVoters(voters []uint64, shard int) []uint64 {
 	return slices.Concat(voters[first:first+1], others[second:], others[:second])
 }
 
-func (n *Node) computeFlags() uint64 {
-	flags := uint64(flagEligible | flagCurrent)
-	if n.mustTransferLeadership() || n.diskMonitor.isSlow(n.now) || n.isRecovering() {
-		flags &^= flagEligible
-	}
-	if slices.ContainsFunc(n.shards, func(s *shard) bool { return !s.published.current.Load() }) {
-		flags &^= flagCurrent
-	}
-	return flags
-}
-
-func (n *Node) mustTransferLeadership() bool {
-	member := findMember(n.members.Load(), n.options.Name)
-	return n.ineligible.Load() || member == nil || member.Leaving
-}
-
-// computeRank returns the number of reachable voters that campaign before this
-// replica. Eligible voters precede ineligible ones.
+// computeRank returns the number of reachable voters that campaign before this replica.
 func (s *shard) computeRank() int {
-	rank, precedes, ownEligibility := 0, true, s.node.flags&flagEligible
+	rank, precedes, ownFitness := 0, true, computeFitness(s.node.flags)
 	for _, id := range s.voters {
 		if id == s.node.id {
 			precedes = false
 		} else if p := s.node.peers[id]; p.isReachable() {
-			if eligibility := p.received.flags & flagEligible; eligibility > ownEligibility || eligibility == ownEligibility && precedes {
+			if fitness := computeFitness(p.received.flags); fitness > ownFitness || fitness == ownFitness && precedes {
 				rank++
 			}
 		}
@@ -150,50 +133,4 @@ func (s *shard) publishLeader() {
 		s.node.counters.leaderChanges.Add(1)
 	}
 	s.published.leader.Store(leader)
-}
-
-// findSuccessor returns the first of candidates that could lead at once, or raft.None.
-func (s *shard) findSuccessor(candidates []uint64, requiredFlags uint64) uint64 {
-	for _, id := range candidates {
-		if p := s.node.peers[id]; p != nil && p.received.flags&requiredFlags == requiredFlags && s.isCaughtUp(id) {
-			return id
-		}
-	}
-	return raft.None
-}
-
-// balanceLeadership transfers the shard to a preferred replica. A transfer
-// interrupts the shard's generations, so those made only for balance are
-// delayed and spaced.
-func (s *shard) balanceLeadership() {
-	n, l := s.node, s.leadership
-	candidates, isEligible := s.voters, n.flags&flagEligible != 0
-	if ownRank := slices.Index(candidates, n.id); isEligible && ownRank >= 0 {
-		candidates = candidates[:ownRank]
-	}
-	if id := s.findSuccessor(candidates, flagEligible|flagCurrent); id != l.successorID {
-		l.successorID, l.successorTime = id, n.now
-	}
-	switch stableDuration := n.now - l.successorTime; {
-	case l.successorID == raft.None:
-	case n.mustTransferLeadership(), !isEligible && stableDuration >= electionTimeout:
-		// The delay for a slow disk lets peers that share the disk report it too.
-		s.transferLeadership(l.successorID)
-	case stableDuration >= rebalanceDelay && n.now-n.rebalanceTime >= rebalanceInterval &&
-		(n.options.IsTransferSafe == nil || n.options.IsTransferSafe(s.number)):
-		n.rebalanceTime = n.now
-		s.transferLeadership(l.successorID)
-	}
-}
-
-// transferLeadership pauses proposals for up to electionTimeout if the
-// successor fails, so attempts within a term are spaced.
-func (s *shard) transferLeadership(id uint64) {
-	if l := s.leadership; id != raft.None && s.node.now >= l.nextTransferTime {
-		l.nextTransferTime = s.node.now + electionTimeout + rebalanceInterval
-		s.submitProposals()
-		s.raft.TransferLeader(id)
-		s.node.scheduleUrgentBatch(s.node.peers[id])
-		s.markPending()
-	}
 }

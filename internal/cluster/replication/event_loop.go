@@ -134,6 +134,8 @@ func (n *Node) requestTick() { n.tickTime = min(n.tickTime, n.now+tickInterval) 
 func (n *Node) handleTick() {
 	isHeartbeatTick := n.now >= n.heartbeatTime
 	if isHeartbeatTick {
+		n.placement.pauses.recordTick(n.now, n.now-n.heartbeatTime)
+		n.updateBusyState()
 		n.heartbeatTime = n.now + heartbeatInterval
 		n.heartbeatCount++
 	}
@@ -144,6 +146,9 @@ func (n *Node) handleTick() {
 		}
 	}
 	if flags := n.computeFlags(); flags != n.flags {
+		if n.flags&flagEligible != 0 {
+			n.placement.eligibleTime = n.now
+		}
 		n.flags = flags
 		for _, p := range n.peers {
 			n.scheduleBatch(p)

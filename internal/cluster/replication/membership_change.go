@@ -206,7 +206,7 @@ func (s *shard) proposeMember(name string, replacement *schema.Member) bool {
 		return false
 	}
 	if name == s.node.options.Name && replacement == nil {
-		s.transferLeadership(s.findSuccessor(s.voters, flagCurrent))
+		s.transferLeadership(s.findSuccessor(s.voters, 0))
 		return true
 	}
 	membership.Revision = s.node.members.Load().Revision

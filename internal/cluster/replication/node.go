@@ -26,10 +26,12 @@ type Node struct {
 	id          uint64
 	incarnation uint64
 	openTime    time.Time
-	shards      []*shard
-	disk        *diskLog
-	writer      recordWriter
-	observer    LeadershipObserver
+	// supportedVersion is transport.LatestVersion, except in tests.
+	supportedVersion uint64
+	shards           []*shard
+	disk             *diskLog
+	writer           recordWriter
+	observer         LeadershipObserver
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -44,6 +46,7 @@ type Node struct {
 	snapshotSlots *semaphore.Weighted
 
 	ineligible     atomic.Bool
+	clientLoad     atomic.Uint64
 	clusterID      atomic.Uint64
 	clusterVersion atomic.Uint64
 	members        atomic.Pointer[schema.Membership]
@@ -69,7 +72,7 @@ type Node struct {
 	lastSequence   uint64
 	syncedSequence uint64
 	retention      retention
-	rebalanceTime  time.Duration
+	placement      placementState
 }
 
 // Open reads the log and registers the node's handlers on the transport. It
@@ -129,7 +132,8 @@ func validateOptions(options Options) error {
 func newNode(options Options, disk *diskLog, replay *logReplay) *Node {
 	n := &Node{
 		options: options, id: computeRaftID(options.Name), incarnation: generateID(), openTime: time.Now(), disk: disk, writer: disk,
-		failures: make(chan error, 1), snapshotSlots: semaphore.NewWeighted(maxConcurrentSnapshots),
+		supportedVersion: transport.LatestVersion,
+		failures:         make(chan error, 1), snapshotSlots: semaphore.NewWeighted(maxConcurrentSnapshots),
 		events: newQueue[event](), writes: newQueue[logWrite](), loads: newQueue[messageLoad](), deletions: newQueue[uint64](),
 		configured: buildMembership(options.Members), peers: make(map[uint64]*peer),
 		lastSequence: replay.lastSequence, syncedSequence: replay.lastSequence, retention: replay.retention,
@@ -227,12 +231,4 @@ func (n *Node) GetLeader(shard int) (name string, term uint64) {
 // an ordinary election.
 func (n *Node) IsCurrent(shard int) bool {
 	return n.shards[shard].published.current.Load() && n.ctx.Err() == nil
-}
-
-// SetLeadershipEligible with false transfers all leadership and takes none,
-// unless no eligible replica can lead.
-func (n *Node) SetLeadershipEligible(eligible bool) {
-	if n.ineligible.Swap(!eligible) == eligible {
-		n.postFunction(n.requestTick)
-	}
 }

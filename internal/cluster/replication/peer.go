@@ -233,7 +233,7 @@ func (n *Node) sendControlMessage(p *peer, kind transport.Kind, body []byte) {
 
 // encodeEnvelope returns a buffer with spare capacity for bodySize bytes.
 func (n *Node) encodeEnvelope(p *peer, bodySize int) []byte {
-	flags := n.flags | transport.LatestVersion<<supportedVersionShift
+	flags := n.flags | n.supportedVersion<<supportedVersionShift | n.clientLoad.Load()<<clientLoadShift
 	if p.isBatchUrgent {
 		flags |= flagUrgent
 	}

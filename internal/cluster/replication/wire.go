@@ -31,6 +31,14 @@ const (
 	flagEligible = 1 << iota // the sender accepts leadership
 	flagCurrent              // all of the sender's shards are current
 	flagUrgent               // the sender waits until the recipient has synced its log and acknowledged
+	flagPausing              // the sender's process pauses repeatedly
+	flagBusy                 // the sender has far more client streams than the mean
+)
+
+// The higher bits of envelope.flags hold numbers, which are 0 from the first release.
+const (
+	supportedVersionShift = 8  // transport.LatestVersion
+	clientLoadShift       = 16 // the value of SetClientLoad
 )
 
 // envelope starts every message between replicas. An incarnation is a random
