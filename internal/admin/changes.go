@@ -99,6 +99,9 @@ func (server *Server) changeMembership(call *http.Request, operation, name strin
 	if server.waitForMajority(ctx, 0, majorityTimeout) != nil {
 		return nil, request.ErrUnavailable
 	}
+	if err := server.options.Executor.WaitUntilBodiesReplicated(ctx); err != nil {
+		return nil, err
+	}
 	if err := change(ctx); errors.Is(err, context.DeadlineExceeded) {
 		return nil, newError(http.StatusGatewayTimeout, "the change is still in progress; repeat the call to wait for it")
 	} else if err != nil {

@@ -1,12 +1,15 @@
 package executor
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
 )
 
 // acceptance is the commit of a new request, which its first attempt may overlap.
@@ -16,6 +19,8 @@ type acceptance struct {
 	err  error
 	// serial names the request in the log. It is 0 until the commit.
 	serial atomic.Uint64
+	// isAwaited is set once output or the job's next record waits for the commit.
+	isAwaited atomic.Bool
 
 	// mutex guards earlyFragments, the output that has arrived before the serial.
 	mutex          sync.Mutex
@@ -30,7 +35,20 @@ func (acceptance *acceptance) complete(serial uint64) {
 // acceptAndRun commits a new request, together with its first attempt if a slot is already granted.
 // Under a lease that attempt starts at once, so that the commit overlaps the server's prefill.
 func (job *job) acceptAndRun(submitted *request.Accept, onAccepted func(error)) error {
-	accept := &request.Accept{Id: submitted.Id, Spec: submitted.Spec.WithBody(submitted.Spec.Body), KeyDigest: submitted.KeyDigest}
+	err := job.commitAndRun(submitted, onAccepted)
+	if errors.Is(err, bodystore.ErrNotStored) { // Nothing was proposed, so only the slot remains.
+		job.leader.service.options.Logger.Warn("request was not accepted", "id", job.id, "error", err)
+		job.ticket.Release(cell.ConvertStopReason(request.StopReason_PREEMPTED))
+		return nil
+	}
+	return err
+}
+
+func (job *job) commitAndRun(submitted *request.Accept, onAccepted func(error)) error {
+	job.body = submitted.Spec.Body
+	accept := &request.Accept{
+		Id: submitted.Id, Spec: submitted.Spec.WithBody(job.body), KeyDigest: submitted.KeyDigest, KeyLookupIndex: submitted.KeyLookupIndex,
+	}
 	accept.Spec.MaxWait = job.pool.MaxWait.Microseconds()
 	select {
 	case grant := <-job.ticket.Grants():
@@ -63,7 +81,7 @@ func (job *job) commitAcceptance(accept *request.Accept, urgency urgency) error 
 	acceptance.mutex.Lock()
 	defer acceptance.mutex.Unlock()
 	if acceptance.err = err; err != nil {
-		job.cancel(err)
+		job.abort(newCancelledFailure()) // This ends the attempt. The result is never proposed.
 		close(acceptance.done)
 		return err
 	}
@@ -81,8 +99,16 @@ func (job *job) commitAcceptance(accept *request.Accept, urgency urgency) error 
 
 // storeRequest makes the request durable on a majority and returns its committed state.
 func (job *job) storeRequest(accept *request.Accept, urgency urgency) (request.View, error) {
-	record := &request.Record{Operation: &request.Record_Accept{Accept: accept}}
-	if err := job.leader.waitFor(job.leader.ctx, job.leader.proposer.addRecord(record, job.reader, urgency)); err != nil {
+	leader := job.leader
+	err := leader.service.options.Bodies.Commit(leader.ctx, accept.Spec, func(logged *request.Spec) error {
+		accept.Spec = logged
+		applied := leader.proposer.addRecord(&request.Record{Operation: &request.Record_Accept{Accept: accept}}, job.reader, urgency)
+		if job.acceptance.isAwaited.Load() { // The body took longer than the prefill.
+			leader.proposer.expedite(job.reader)
+		}
+		return leader.waitFor(leader.ctx, applied)
+	})
+	if err != nil {
 		return request.View{}, err
 	}
 	if err := job.subscribe(); err != nil {
@@ -99,13 +125,18 @@ func (job *job) waitForAcceptance() error {
 	select {
 	case <-job.acceptance.done:
 	default:
-		job.leader.proposer.expedite(job.reader)
+		job.expediteAcceptance()
 		<-job.acceptance.done
 	}
 	if job.acceptance.err != nil {
 		return job.acceptance.err
 	}
 	return job.refreshView()
+}
+
+func (job *job) expediteAcceptance() {
+	job.acceptance.isAwaited.Store(true)
+	job.leader.proposer.expedite(job.reader)
 }
 
 // proposeFragment proposes output, whose Serial it sets. Only a request's first output is urgent.
@@ -130,7 +161,7 @@ func (job *job) holdEarlyFragment(fragment request.Fragment) bool {
 		return false
 	}
 	if acceptance.earlyFragments == nil {
-		job.leader.proposer.expedite(job.reader)
+		job.expediteAcceptance()
 	}
 	fragment.Events = slices.Clone(fragment.Events)
 	acceptance.earlyFragments = append(acceptance.earlyFragments, fragment)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/request"
 )
 
@@ -82,15 +83,6 @@ func (service *Service) Get(ctx context.Context, caller string, id request.ID) (
 	return service.readView(ctx, caller, id)
 }
 
-// GetKeptBody returns the body of caller's finished request with Spec.KeepsBody.
-func (service *Service) GetKeptBody(ctx context.Context, caller string, id request.ID) ([]byte, error) {
-	view, err := service.readView(ctx, caller, id)
-	if err == nil && (!view.Spec.KeepsBody || len(view.Spec.Body) == 0) {
-		err = request.ErrNotFound
-	}
-	return view.GetSpec().GetBody(), err
-}
-
 // Cancel ends caller's request as failed, unless it has already ended.
 func (service *Service) Cancel(ctx context.Context, caller string, id request.ID) error {
 	return service.sendCancel(ctx, &Cancel{Id: id[:], Caller: caller})
@@ -144,4 +136,37 @@ func (service *Service) waitForBarrier(ctx context.Context, shard int) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	return wrapUnavailable(service.options.Node.ReadBarrier(ctx, shard))
+}
+
+// IsKeyUnused returns true if nothing is stored or pending under caller's idempotency key, so that a refusal may claim it.
+func (service *Service) IsKeyUnused(ctx context.Context, caller, idempotencyKey string) (bool, error) {
+	if _, isID := request.ParseID(idempotencyKey); isID || !service.hasBodyStore() {
+		return false, nil
+	}
+	digest := request.DigestKey(caller, idempotencyKey)
+	reply, err := service.runCommand(ctx, &Command{
+		Shard: uint32(digest.Shard(len(service.shards))), Operation: &Command_FindKey{FindKey: digest[:]},
+	})
+	return err == nil && len(reply.Id) == 0, err
+}
+
+// GetKeptBody returns the body of caller's request, with the errors of Get, or request.ErrNotFound without Spec.KeepsBody.
+func (service *Service) GetKeptBody(ctx context.Context, caller string, id request.ID) ([]byte, error) {
+	if id.Shard() >= len(service.shards) {
+		return nil, request.ErrNotFound
+	}
+	if err := service.waitForBarrier(ctx, id.Shard()); err != nil {
+		return nil, err
+	}
+	spec, err := service.shards[id.Shard()].ReadKeptBody(caller, id)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	body, err := service.options.Bodies.Load(ctx, spec)
+	if errors.Is(err, bodystore.ErrLost) {
+		return nil, request.ErrExpired
+	}
+	return body, wrapUnavailable(err)
 }

@@ -27,6 +27,8 @@ func (leader *leader) executeCommand(ctx context.Context, sender string, command
 	switch operation := command.Operation.(type) {
 	case *Command_Submit:
 		id, err = leader.submit(ctx, sender, command)
+	case *Command_FindKey:
+		id, err = leader.findKey(ctx, operation.FindKey)
 	case *Command_Cancel:
 		err = leader.cancelRequest(ctx, sender, operation.Cancel)
 	case *Command_Settings:
@@ -113,6 +115,7 @@ func (leader *leader) claim(ctx context.Context, accept *request.Accept) (releas
 func (leader *leader) findDuplicate(sender string, command *Command) ([]byte, error) {
 	accept := command.GetSubmit()
 	if len(accept.KeyDigest) > 0 {
+		accept.KeyLookupIndex = leader.state.GetAppliedIndex()
 		record, err := leader.state.FindKey(request.KeyDigest(accept.KeyDigest))
 		if record != nil && !bytes.Equal(record.Fingerprint, accept.Spec.Fingerprint) {
 			return nil, request.ErrKeyConflict
@@ -199,4 +202,16 @@ func (leader *leader) cancelRequest(ctx context.Context, sender string, cancel *
 	}
 	record := &request.Delete{Id: cancel.Id, Caller: cancel.Caller, Retention: leader.service.options.ResultRetention.Microseconds()}
 	return leader.commit(ctx, &request.Record{Operation: &request.Record_Delete{Delete: record}}, sender)
+}
+
+func (leader *leader) findKey(ctx context.Context, digest []byte) ([]byte, error) {
+	releaseClaim, err := leader.claim(ctx, &request.Accept{KeyDigest: digest})
+	if err != nil {
+		return nil, err
+	}
+	record, err := leader.state.FindKey(request.KeyDigest(digest))
+	if releaseClaim(); record != nil || err != nil {
+		return record.GetId(), err
+	}
+	return nil, leader.confirmLeadership(ctx)
 }

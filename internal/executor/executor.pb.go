@@ -95,6 +95,7 @@ type Command struct {
 	//	*Command_Submit
 	//	*Command_Cancel
 	//	*Command_Settings
+	//	*Command_FindKey
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -192,6 +193,15 @@ func (x *Command) GetSettings() *request.Settings {
 	return nil
 }
 
+func (x *Command) GetFindKey() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FindKey); ok {
+			return x.FindKey
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -208,11 +218,18 @@ type Command_Settings struct {
 	Settings *request.Settings `protobuf:"bytes,7,opt,name=settings,proto3,oneof"`
 }
 
+type Command_FindKey struct {
+	// The digest of an idempotency key. The reply has the ID of its request, or none if nothing is stored or pending.
+	FindKey []byte `protobuf:"bytes,8,opt,name=find_key,json=findKey,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Operation() {}
 
 func (*Command_Cancel) isCommand_Operation() {}
 
 func (*Command_Settings) isCommand_Operation() {}
+
+func (*Command_FindKey) isCommand_Operation() {}
 
 // Cancel ends a live request. The sender has verified that the caller owns it.
 type Cancel struct {
@@ -411,7 +428,7 @@ var File_internal_executor_executor_proto protoreflect.FileDescriptor
 
 const file_internal_executor_executor_proto_rawDesc = "" +
 	"\n" +
-	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/record.proto\"\xaf\x02\n" +
+	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/record.proto\"\xcc\x02\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -419,7 +436,8 @@ const file_internal_executor_executor_proto_rawDesc = "" +
 	"\x10sender_disk_full\x18\x04 \x01(\bR\x0esenderDiskFull\x124\n" +
 	"\x06submit\x18\x05 \x01(\v2\x1a.lengthwise.request.AcceptH\x00R\x06submit\x125\n" +
 	"\x06cancel\x18\x06 \x01(\v2\x1b.lengthwise.executor.CancelH\x00R\x06cancel\x12:\n" +
-	"\bsettings\x18\a \x01(\v2\x1c.lengthwise.request.SettingsH\x00R\bsettingsB\v\n" +
+	"\bsettings\x18\a \x01(\v2\x1c.lengthwise.request.SettingsH\x00R\bsettings\x12\x1b\n" +
+	"\bfind_key\x18\b \x01(\fH\x00R\afindKeyB\v\n" +
 	"\toperation\"H\n" +
 	"\x06Cancel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
@@ -487,6 +505,7 @@ func file_internal_executor_executor_proto_init() {
 		(*Command_Submit)(nil),
 		(*Command_Cancel)(nil),
 		(*Command_Settings)(nil),
+		(*Command_FindKey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

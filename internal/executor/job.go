@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +50,8 @@ type job struct {
 	// view is the committed state as of the job's last record. Only the job's goroutine uses these fields.
 	view         request.View
 	subscription *store.Subscription
+	// body is the request's body, which the committed state lacks if it is in the body store.
+	body []byte
 	// recoveredFailureCount counts the failures before the last attempt that produced output.
 	recoveredFailureCount int
 	// attemptError explains why the last attempt ended.
@@ -124,6 +128,7 @@ func (job *job) resumeAndRun() error {
 	if err != nil {
 		return err
 	}
+	job.loadBody()
 	return job.run()
 }
 
@@ -225,7 +230,7 @@ func (job *job) finish(result *request.Result, releaseReason request.StopReason)
 		Serial:          job.view.Serial,
 		Attempt:         job.view.AttemptCount,
 		Result:          result,
-		ResultRetention: options.ResultRetention.Microseconds(),
+		ResultRetention: options.getResultRetention(job.view.Spec).Microseconds(),
 		KeyRetention:    options.KeyRetention.Microseconds(),
 	}}}, job.selectUrgency(result.Failure == nil))
 }
@@ -247,7 +252,9 @@ func (job *job) commit(record *request.Record, urgency urgency) error {
 }
 
 func (job *job) refreshView() (err error) {
-	job.view, err = job.subscription.Read()
+	if job.view, err = job.subscription.Read(); err == nil {
+		job.attachBody()
+	}
 	return err
 }
 
@@ -264,5 +271,23 @@ func (job *job) subscribe() (err error) {
 func (job *job) unsubscribe() {
 	if job.subscription != nil {
 		job.subscription.Close()
+	}
+}
+
+// loadBody reads the body of an inherited request, or aborts the job.
+func (job *job) loadBody() {
+	ctx, cancel := context.WithTimeout(job.ctx, restartGracePeriod)
+	defer cancel()
+	var err error
+	if job.body, err = job.leader.service.options.Bodies.Load(ctx, job.view.Spec); err != nil {
+		job.abort(newServerFailure(http.StatusBadGateway, "prompt_lost", fmt.Sprintf("The request cannot be continued: %v.", err)))
+	}
+	job.attachBody()
+}
+
+// attachBody completes the spec of job.view.
+func (job *job) attachBody() {
+	if len(job.view.Spec.BodyChunks) > 0 {
+		job.view.Summary = job.view.WithSpec(job.view.Spec.WithBody(job.body))
 	}
 }

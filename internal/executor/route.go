@@ -6,9 +6,21 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
+)
+
+const (
+	// maxControlBytes is the size of the largest command that shares the connection with heartbeats.
+	maxControlBytes = 256 << 10
+	// maxBulkCommands leaves part of a peer's bulk lane to the chunks that its own submissions wait for.
+	maxBulkCommands = 8
+	// uploadTimePerMiB extends the timeout of a submission by the time to send its body to every replica.
+	uploadTimePerMiB = 500 * time.Millisecond
 )
 
 const (
@@ -25,7 +37,7 @@ var (
 // runCommand repeats command at the shard's current leader until it has a
 // definite reply, then waits until its effect is visible locally.
 func (service *Service) runCommand(ctx context.Context, command *Command) (*Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout+computeUploadTime(command))
 	defer cancel()
 	shard := int(command.Shard)
 	var indeterminateTerm uint64
@@ -61,7 +73,7 @@ func (service *Service) sendCommand(ctx context.Context, command *Command) *Repl
 		return &Reply{Status: ReplyStatus_NOT_LEADER}
 	}
 	var reply Reply
-	payload, err := service.options.Transport.Call(ctx, name, kindCommand, transport.MustMarshal(command))
+	payload, err := service.callLeader(ctx, name, transport.MustMarshal(command))
 	if err != nil || reply.UnmarshalVT(payload) != nil {
 		return &Reply{Status: ReplyStatus_INDETERMINATE}
 	}
@@ -122,4 +134,27 @@ func wrapUnavailable(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", request.ErrUnavailable, err)
+}
+
+func computeUploadTime(command *Command) time.Duration {
+	return time.Duration(len(command.GetSubmit().GetSpec().GetBody())>>20) * uploadTimePerMiB
+}
+
+// hasBodyStore reports whether every replica has the bulk lane and knows Command.FindKey.
+func (service *Service) hasBodyStore() bool {
+	return service.options.Node.GetClusterVersion() >= bodystore.RequiredClusterVersion
+}
+
+// callLeader sends an encoded command, on the bulk lane if it is large.
+func (service *Service) callLeader(ctx context.Context, name string, command []byte) ([]byte, error) {
+	if len(command) <= maxControlBytes || !service.hasBodyStore() {
+		return service.options.Transport.Call(ctx, name, kindCommand, command)
+	}
+	value, _ := service.bulkPermits.LoadOrStore(name, semaphore.NewWeighted(maxBulkCommands))
+	permits := value.(*semaphore.Weighted)
+	if err := permits.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer permits.Release(1)
+	return service.options.Transport.CallBulk(ctx, name, kindCommand, command)
 }

@@ -19,12 +19,20 @@ import (
 	"time"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cellservice"
+)
+
+const (
+	// transientRetention is the time for which a result with store: false can still be resumed.
+	transientRetention = 2 * time.Minute
+	// maxClockStep bounds the delay that an idle shard adds to that expiry.
+	maxClockStep = 30 * time.Second
 )
 
 const (
@@ -52,6 +60,7 @@ type Pool struct {
 type Options struct {
 	Node      *replication.Node
 	Store     *store.Store
+	Bodies    *bodystore.Store
 	Cells     *cellservice.Service
 	Transport *transport.Transport
 	// Descriptors is charged one descriptor per running attempt.
@@ -76,8 +85,10 @@ type Service struct {
 	pacer   *pacer
 	readers readerSet
 	disks   diskTracker
-	stop    context.CancelFunc
-	workers sync.WaitGroup
+	// bulkPermits maps a peer to the *semaphore.Weighted of the large submissions that are forwarded to it.
+	bulkPermits sync.Map
+	stop        context.CancelFunc
+	workers     sync.WaitGroup
 
 	isDraining atomic.Bool
 	failures   chan error
@@ -190,7 +201,7 @@ func (service *Service) CheckReady() error {
 			return fmt.Errorf("shard %d: %w", shard, errNotCurrent)
 		}
 	}
-	return nil
+	return service.options.Bodies.CheckReady()
 }
 
 func (service *Service) runMonitor(ctx context.Context) {
@@ -215,7 +226,7 @@ func (service *Service) runMonitor(ctx context.Context) {
 
 func (service *Service) advanceIdleClocks() {
 	for leader := range service.listLeaders {
-		leader.proposer.advanceClock(max(service.options.ResultRetention/clockStepsPerRetention, time.Second))
+		leader.proposer.advanceClock(min(max(service.options.ResultRetention/clockStepsPerRetention, time.Second), maxClockStep))
 	}
 }
 
@@ -233,4 +244,16 @@ func (service *Service) Close() {
 	service.stop()
 	service.workers.Wait()
 	service.pacer.timer.Stop()
+}
+
+func (options *Options) getResultRetention(spec *request.Spec) time.Duration {
+	if spec.Transient {
+		return min(options.ResultRetention, transientRetention)
+	}
+	return options.ResultRetention
+}
+
+// WaitUntilBodiesReplicated returns once a majority of the voters has every accepted body. It precedes a membership change.
+func (service *Service) WaitUntilBodiesReplicated(ctx context.Context) error {
+	return wrapUnavailable(service.options.Bodies.WaitUntilReplicated(ctx))
 }

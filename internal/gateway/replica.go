@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lengthwise/internal/api"
+	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
@@ -36,6 +37,7 @@ type replica struct {
 	transport *transport.Transport
 	store     *store.Store
 	node      *replication.Node
+	bodies    *bodystore.Store
 	cells     *cellservice.Service
 	executor  *executor.Service
 	clientAPI *api.Server
@@ -135,6 +137,7 @@ func (replica *replica) openStore() (err error) {
 	options.Directory, options.FS = replica.directory.getReplicaPath(stateDirectoryName), replica.directory.fs
 	options.ShardCount, options.Logger = replica.config.ShardCount, replica.options.Logger
 	options.OnApply = func(shard int, term, sequence uint64) { replica.executor.OnApply(shard, term, sequence) }
+	options.GetClusterVersion = func() int { return replica.node.GetClusterVersion() }
 	options.OnProgress = replica.recordProgress
 	if replica.store, err = store.Open(options); err == nil {
 		replica.addCloser("store", replica.store.Close)
@@ -181,11 +184,15 @@ func (replica *replica) startReplication() (err error) {
 	if replica.node, err = replication.Open(replica.buildReplicationOptions()); err != nil {
 		return err
 	}
+	if err := replica.openBodies(); err != nil {
+		return errors.Join(err, replica.node.Close())
+	}
 	replica.cells = replica.newCellService()
 	replica.addCleanup(replica.cells.Close)
 	replica.executor = executor.New(executor.Options{
 		Node:            replica.node,
 		Store:           replica.store,
+		Bodies:          replica.bodies,
 		Cells:           replica.cells,
 		Transport:       replica.transport,
 		Descriptors:     replica.options.Descriptors,

@@ -37,8 +37,6 @@ func TestBodyIsDurableOnMajorityBeforeProposal(t *testing.T) {
 		c.c.isLagging.Store(true) // It repairs nothing.
 		c.c.start()
 		c.c.expectBody(spec, body)
-		testutil.ExpectEqual(t, "local bytes on a replica outside the majority", 0, len(c.c.LoadLocal(spec)))
-		testutil.ExpectEqual(t, "local bytes on a replica of the majority", len(body), len(c.b.LoadLocal(spec)))
 	})
 }
 

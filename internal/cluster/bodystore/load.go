@@ -30,21 +30,6 @@ func (store *Store) Load(ctx context.Context, spec *request.Spec) ([]byte, error
 	return assembleBody(spec, records)
 }
 
-// LoadLocal returns the body of spec, or nil unless this replica has all of it.
-func (store *Store) LoadLocal(spec *request.Spec) []byte {
-	records, _ := store.chunks.readRecords(spec.BodyChunks, math.MaxInt)
-	if len(removeFound(spec.BodyChunks, records)) > 0 {
-		return nil
-	}
-	body, _ := assembleBody(spec, records)
-	return body
-}
-
-// EstimateBodySize returns the approximate size of the body of spec, wherever it is stored.
-func EstimateBodySize(spec *request.Spec) int {
-	return len(spec.Body) + len(spec.BodyChunks)/digestSize*(2<<smallChunkBits)
-}
-
 // assembleBody takes the records of all chunks of spec, in any order.
 func assembleBody(spec *request.Spec, records []record) (body []byte, err error) {
 	if len(spec.BodyChunks) == 0 {
@@ -54,7 +39,7 @@ func assembleBody(spec *request.Spec, records []record) (body []byte, err error)
 	for _, stored := range records {
 		recordsByDigest[stored.getDigest()] = stored
 	}
-	body = make([]byte, 0, EstimateBodySize(spec))
+	body = make([]byte, 0, len(records)*(2<<smallChunkBits))
 	for name := range splitDigests(spec.BodyChunks) {
 		if body, err = appendChunk(body, spec.Caller, recordsByDigest[name]); err != nil {
 			return nil, err

@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"context"
+
+	"lengthwise/internal/cluster/bodystore"
+	"lengthwise/internal/request"
+)
+
+const bodyDirectoryName = "bodies"
+
+func (replica *replica) openBodies() (err error) {
+	options := replica.options.Bodies
+	options.Directory, options.FS = replica.directory.getReplicaPath(bodyDirectoryName), replica.directory.fs
+	options.Transport, options.Cluster, options.Logger = replica.transport, replica.node, replica.options.Logger
+	for _, shard := range replica.store.GetShards() {
+		options.Shards = append(options.Shards, shard)
+	}
+	if replica.bodies, err = bodystore.Open(options); err == nil {
+		replica.addCleanup(replica.bodies.Close)
+	}
+	return err
+}
+
+// loadBody is the learners' Options.LoadBody. They start before the body store, but call it only for an applied request.
+func (replica *replica) loadBody(ctx context.Context, spec *request.Spec) ([]byte, error) {
+	return replica.bodies.Load(ctx, spec)
+}
