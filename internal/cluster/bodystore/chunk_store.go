@@ -204,7 +204,7 @@ func (chunks *chunkStore) readRecord(name digest) (record, error) {
 		if !isStored {
 			return nil, nil
 		}
-		data, err := chunks.directory.AppendData(nil, entry.location)
+		data, err := chunks.directory.ReadRecord(entry.location)
 		if err == nil {
 			return data, nil
 		} else if !errors.Is(err, database.ErrCorrupt) {

@@ -66,15 +66,18 @@ func (directory Directory) GetFileSize(file uint32) (int64, error) {
 	return info.Size(), nil
 }
 
-// AppendData appends the data of the records at locations to destination. It
-// wraps database.ErrCorrupt if a record is missing, damaged or erased.
-func (directory Directory) AppendData(destination []byte, locations ...Location) ([]byte, error) {
-	size := HeaderSize
-	for _, location := range locations {
-		size += int(location.Size) - HeaderSize
+// ReadRecord is ReadRecords for one record.
+func (directory Directory) ReadRecord(location Location) ([]byte, error) {
+	records, err := directory.ReadRecords(location)
+	if err != nil {
+		return nil, err
 	}
-	destination = slices.Grow(destination, max(size, 0))
-	err := visitByFile(locations, func(file uint32, locations []Location) error {
+	return records[0], nil
+}
+
+// ReadRecords returns the data of the records at locations. It wraps database.ErrCorrupt if one is missing, damaged or erased.
+func (directory Directory) ReadRecords(locations ...Location) (records [][]byte, err error) {
+	err = visitByFile(locations, func(file uint32, locations []Location) error {
 		handle, err := directory.FS.Open(directory.buildPath(file))
 		if errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%w: %w", database.ErrCorrupt, err)
@@ -83,7 +86,7 @@ func (directory Directory) AppendData(destination []byte, locations ...Location)
 		}
 		defer handle.Close()
 		for _, location := range locations {
-			record := destination[len(destination):][:location.Size]
+			record := make([]byte, location.Size)
 			count, err := handle.ReadAt(record, int64(location.Offset))
 			if err != nil && !errors.Is(err, io.EOF) {
 				return err
@@ -91,11 +94,11 @@ func (directory Directory) AppendData(destination []byte, locations ...Location)
 			if !isIntact(record[:count]) {
 				return fmt.Errorf("%w: file %s has no intact record at offset=%d", database.ErrCorrupt, directory.buildPath(file), location.Offset)
 			}
-			destination = append(destination, record[HeaderSize:]...)
+			records = append(records, record[HeaderSize:])
 		}
 		return nil
 	})
-	return destination, err
+	return records, err
 }
 
 // visitByFile calls visit for each run of locations in one file.

@@ -36,9 +36,9 @@ func TestSyncedRecordsSurvivePowerLoss(t *testing.T) {
 	locations = append(locations, addTexts(t, writer, "two")...)
 	locations = append(locations, addTexts(t, writer, "three")...)
 	directory := Directory{files.CrashClone(vfs.CrashCloneCfg{}), "/a/b"}
-	data, err := directory.AppendData([]byte("zero"), locations...)
+	records, err := directory.ReadRecords(locations...)
 	testutil.RequireNoError(t, err)
-	testutil.ExpectEqual(t, "data is complete", true, string(data) == "zeroone"+large+"twothree")
+	testutil.ExpectEqual(t, "data is complete", true, string(bytes.Join(records, nil)) == "one"+large+"twothree")
 	testutil.ExpectEqual(t, "file of the last record", 2, locations[3].File)
 }
 
@@ -52,7 +52,7 @@ func TestErasedRecordIsGoneAndSkipped(t *testing.T) {
 	texts, isClean := scanTexts(t, directory, 1)
 	testutil.ExpectEqual(t, "scanned records", "onetwo", texts)
 	testutil.ExpectEqual(t, "isClean", true, isClean)
-	_, err := directory.AppendData(nil, locations[1])
+	_, err := directory.ReadRecord(locations[1])
 	testutil.ExpectEqual(t, "reading it is corruption", true, errors.Is(err, database.ErrCorrupt))
 }
 
@@ -69,7 +69,7 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			_, err = file.WriteAt(content, 0)
 			testutil.RequireNoError(t, errors.Join(err, file.Close()))
-			_, err = directory.AppendData(nil, locations...)
+			_, err = directory.ReadRecords(locations...)
 			texts, isClean := scanTexts(t, directory, 1)
 			endsAtRecord := len(content) == 0 || len(content) == int(locations[1].Offset)
 			if !errors.Is(err, database.ErrCorrupt) || isClean != endsAtRecord || !strings.Contains(",one,two,", texts+",") {

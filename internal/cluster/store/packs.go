@@ -9,12 +9,16 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/klauspost/compress/s2"
+
 	"lengthwise/internal/cluster/database"
 	"lengthwise/internal/cluster/packfile"
 )
 
 const (
 	packDirectoryName = "packs"
+	// minCompressedBytes is above the plain text of one checkpoint, which S2 hardly shrinks, and below that of JSON chunks.
+	minCompressedBytes = 4 << 10
 	// rotationCheckpointCount is the number of checkpoints after which a file takes no more data, so that it can be removed.
 	rotationCheckpointCount = 12
 )
@@ -127,7 +131,12 @@ func (packs *packSet) moveContent(segment *Segment) error {
 	size := summary.SizeVT()
 	packs.buffer = slices.Grow(packs.buffer[:0], size)[:size]
 	_, err := summary.MarshalToSizedBufferVT(packs.buffer)
-	segment.SummaryLocation, segment.OutputLocation = addRecord(&packs.results, packs.buffer), addRecord(&packs.results, segment.Output)
+	segment.SummaryLocation = addRecord(&packs.results, packs.buffer)
+	if segment.OutputCompressed = len(segment.Output) >= minCompressedBytes; segment.OutputCompressed {
+		packs.buffer = s2.Encode(packs.buffer[:cap(packs.buffer)], segment.Output)
+		segment.Output = packs.buffer
+	}
+	segment.OutputLocation = addRecord(&packs.results, segment.Output)
 	segment.Summary, segment.Output = nil, nil
 	return err
 }

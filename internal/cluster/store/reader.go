@@ -1,10 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/klauspost/compress/s2"
 
 	"lengthwise/internal/cluster/packfile"
 	"lengthwise/internal/request"
@@ -52,7 +53,7 @@ func readRecord(series *packSeries, encodedLocation []byte) ([]byte, error) {
 	if len(encodedLocation) == 0 {
 		return nil, nil
 	}
-	return series.AppendData(nil, packfile.DecodeLocation(encodedLocation))
+	return series.ReadRecord(packfile.DecodeLocation(encodedLocation))
 }
 
 // readSummary fills segment.Summary.
@@ -106,6 +107,32 @@ func (reader requestReader) readState(id request.ID) (*requestState, error) {
 	return state, nil
 }
 
+// readOutput returns the concatenated output of segments.
+func (reader requestReader) readOutput(segments ...*Segment) (request.Output, error) {
+	var locations []packfile.Location
+	for _, segment := range segments {
+		if len(segment.OutputLocation) > 0 {
+			locations = append(locations, packfile.DecodeLocation(segment.OutputLocation))
+		}
+	}
+	records, err := reader.packs.results.ReadRecords(locations...)
+	if err != nil {
+		return nil, err
+	}
+	parts := make([][]byte, len(segments))
+	for index, segment := range segments {
+		if parts[index] = segment.Output; len(segment.OutputLocation) > 0 {
+			parts[index], records = records[0], records[1:]
+		}
+		if segment.OutputCompressed {
+			if parts[index], err = s2.Decode(nil, parts[index]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return slices.Concat(parts...), nil
+}
+
 // readContent returns the output of the first segmentCount segments and, for a live request, the body.
 func (reader requestReader) readContent(id request.ID, segmentCount uint32) (loaded content, err error) {
 	stored, err := reader.readSegments(id)
@@ -115,18 +142,7 @@ func (reader requestReader) readContent(id request.ID, segmentCount uint32) (loa
 	if len(stored.segments) < int(segmentCount) || stored.segments[0].Deleted {
 		return content{}, request.ErrExpired
 	}
-	var (
-		inlineOutputs [][]byte // Segments of format 1 precede the others.
-		locations     []packfile.Location
-	)
-	for _, segment := range stored.segments[:segmentCount] {
-		if len(segment.OutputLocation) > 0 {
-			locations = append(locations, packfile.DecodeLocation(segment.OutputLocation))
-		} else {
-			inlineOutputs = append(inlineOutputs, segment.Output)
-		}
-	}
-	if loaded.output, err = reader.packs.results.AppendData(bytes.Join(inlineOutputs, nil), locations...); err != nil {
+	if loaded.output, err = reader.readOutput(stored.segments[:segmentCount]...); err != nil {
 		return content{}, err
 	}
 	if loaded.body = stored.inlineBody; loaded.body == nil && stored.segments[len(stored.segments)-1].ExpiryClock == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -117,6 +118,8 @@ func TestReadersShareOneCopyOfStoredOutput(t *testing.T) {
 	for _, view := range views {
 		copies[&view.Output[0]] = true
 	}
+	testutil.ExpectEqual(t, "the text is complete", true, openai.ExtractText(views[0].Output) == strings.Repeat(" word", 128<<10))
+	testutil.ExpectInRange(t, "bytes of the compressed output", 0, 64<<10, replica.packs.byteCount.Load())
 	testutil.ExpectEqual(t, "copies of the output", 1, len(copies))
 	log.addDelete(id)
 	replica.applyAndCheckpoint(&log)

@@ -95,7 +95,7 @@ func (source *snapshot) convertValue(key, value []byte) ([]byte, error) {
 	if err := stored.UnmarshalVT(value); err != nil || len(stored.SummaryLocation) == 0 {
 		return value, err
 	}
-	output, err := readRecord(&source.packs.results, stored.OutputLocation)
+	output, err := source.readOutput(stored)
 	if err := errors.Join(err, source.readSummary(stored)); err != nil {
 		return nil, err
 	}

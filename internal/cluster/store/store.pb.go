@@ -129,6 +129,8 @@ type Segment struct {
 	PromptLocation []byte `protobuf:"bytes,8,opt,name=prompt_location,json=promptLocation,proto3" json:"prompt_location,omitempty"`
 	// Instead, a body that is kept as long as the result, in the result files.
 	KeptBodyLocation []byte `protobuf:"bytes,9,opt,name=kept_body_location,json=keptBodyLocation,proto3" json:"kept_body_location,omitempty"`
+	// The record at output_location is an S2 block.
+	OutputCompressed bool `protobuf:"varint,10,opt,name=output_compressed,json=outputCompressed,proto3" json:"output_compressed,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *Segment) GetKeptBodyLocation() []byte {
 		return x.KeptBodyLocation
 	}
 	return nil
+}
+
+func (x *Segment) GetOutputCompressed() bool {
+	if x != nil {
+		return x.OutputCompressed
+	}
+	return false
 }
 
 // PackState describes a replica's own pack files of one shard. It is not part of a snapshot.
@@ -549,7 +558,7 @@ const file_internal_cluster_store_store_proto_rawDesc = "" +
 	"lastSerial\x12&\n" +
 	"\x0flast_expired_id\x18\x04 \x01(\fR\rlastExpiredId\x128\n" +
 	"\bsettings\x18\x05 \x01(\v2\x1c.lengthwise.request.SettingsR\bsettings\x12\x19\n" +
-	"\blive_ids\x18\x06 \x03(\fR\aliveIds\"\xe1\x02\n" +
+	"\blive_ids\x18\x06 \x03(\fR\aliveIds\"\x8e\x03\n" +
 	"\aSegment\x125\n" +
 	"\asummary\x18\x01 \x01(\v2\x1b.lengthwise.request.SummaryR\asummary\x12\x16\n" +
 	"\x06output\x18\x02 \x01(\fR\x06output\x12\x1f\n" +
@@ -560,7 +569,9 @@ const file_internal_cluster_store_store_proto_rawDesc = "" +
 	"\x10summary_location\x18\x06 \x01(\fR\x0fsummaryLocation\x12'\n" +
 	"\x0foutput_location\x18\a \x01(\fR\x0eoutputLocation\x12'\n" +
 	"\x0fprompt_location\x18\b \x01(\fR\x0epromptLocation\x12,\n" +
-	"\x12kept_body_location\x18\t \x01(\fR\x10keptBodyLocation\"}\n" +
+	"\x12kept_body_location\x18\t \x01(\fR\x10keptBodyLocation\x12+\n" +
+	"\x11output_compressed\x18\n" +
+	" \x01(\bR\x10outputCompressed\"}\n" +
 	"\tPackState\x127\n" +
 	"\aresults\x18\x01 \x01(\v2\x1d.lengthwise.store.SeriesStateR\aresults\x127\n" +
 	"\aprompts\x18\x02 \x01(\v2\x1d.lengthwise.store.SeriesStateR\aprompts\"\xdd\x01\n" +

@@ -167,7 +167,7 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 					accept.KeyLookupIndex = absentIndexes[key]
 				}))
 			case choice < 14:
-				log.addText(strings.Repeat(fmt.Sprint(" ", random.IntN(1000)), 1+random.IntN(20)), serial)
+				log.addText(strings.Repeat(fmt.Sprint(" ", random.IntN(1000)), 1+random.IntN(20)+1500*(step%16/15)), serial)
 			case choice < 17:
 				log.addFinish(serial)
 			case choice < 18:

@@ -136,6 +136,16 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutputCompressed {
+		i--
+		if m.OutputCompressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.KeptBodyLocation) > 0 {
 		i -= len(m.KeptBodyLocation)
 		copy(dAtA[i:], m.KeptBodyLocation)
@@ -598,6 +608,9 @@ func (m *Segment) SizeVT() (n int) {
 	l = len(m.KeptBodyLocation)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OutputCompressed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1244,6 +1257,26 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				m.KeptBodyLocation = []byte{}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutputCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutputCompressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
