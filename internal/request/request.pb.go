@@ -228,9 +228,11 @@ type Spec struct {
 	// The caller asked not to store the result, so it expires early and is then erased from disk.
 	Transient bool `protobuf:"varint,30,opt,name=transient,proto3" json:"transient,omitempty"`
 	// If set, body is not in the log. These are the concatenated digests of its chunks in the body store.
-	BodyChunks    []byte `protobuf:"bytes,31,opt,name=body_chunks,json=bodyChunks,proto3" json:"body_chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BodyChunks []byte `protobuf:"bytes,31,opt,name=body_chunks,json=bodyChunks,proto3" json:"body_chunks,omitempty"`
+	// The request is the first turn of a conversation, so no server has cached its prefix.
+	StartsConversation bool `protobuf:"varint,32,opt,name=starts_conversation,json=startsConversation,proto3" json:"starts_conversation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -408,6 +410,13 @@ func (x *Spec) GetBodyChunks() []byte {
 		return x.BodyChunks
 	}
 	return nil
+}
+
+func (x *Spec) GetStartsConversation() bool {
+	if x != nil {
+		return x.StartsConversation
+	}
+	return false
 }
 
 // Usage counts a request's tokens across all attempts.
@@ -884,7 +893,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xb6\x05\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xe7\x05\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -911,7 +920,8 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"keeps_body\x18\x1d \x01(\bR\tkeepsBody\x12\x1c\n" +
 	"\ttransient\x18\x1e \x01(\bR\ttransient\x12\x1f\n" +
 	"\vbody_chunks\x18\x1f \x01(\fR\n" +
-	"bodyChunks\"\x85\x01\n" +
+	"bodyChunks\x12/\n" +
+	"\x13starts_conversation\x18  \x01(\bR\x12startsConversation\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +
