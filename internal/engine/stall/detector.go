@@ -21,7 +21,7 @@ const tickInterval = 100 * time.Millisecond
 type Options struct {
 	// FirstTokenTimeout and StallTimeout, if positive, replace the rule before and after a stream's first token.
 	FirstTokenTimeout, StallTimeout time.Duration
-	// CheckHealth is required if any Attempt has Evidence.
+	// CheckHealth returns nil if this replica reaches server. It is required if any Attempt has Evidence.
 	CheckHealth func(ctx context.Context, server string) error
 }
 
@@ -76,6 +76,9 @@ func (detector *Detector) AddStream(attempt Attempt) *Stream {
 		attempt.History = new(History)
 	}
 	stream := &Stream{detector: detector, attempt: attempt}
+	if attempt.Evidence != nil { // The count may include an earlier attempt's server.
+		stream.evidenceCount = attempt.Evidence.GetServerProgressCount()
+	}
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
 	if stream.server = detector.servers[attempt.Server]; stream.server == nil {

@@ -27,12 +27,12 @@ type History struct {
 	decodeStallCount  int
 }
 
-// Evidence is what the cell knows about an attempt's server. The Detector calls it under its mutex,
-// and only while the stream is silent. The methods must not block.
+// Evidence is what the cell knows about an attempt's server. The methods must not block.
 type Evidence interface {
 	// GetServerProgressCount returns a counter that changes when another stream of the server, on any replica, has progressed.
 	GetServerProgressCount() uint64
 	// IsServerSuspected reports whether the server fails its health checks, or other streams have stalled on it.
+	// For a prefill, it excludes streams that stopped when the prefill began.
 	IsServerSuspected() bool
 }
 
