@@ -49,3 +49,52 @@ With a single hung server, five doubling timeouts would have taken about 26 minu
 Doubling was wrong in the other direction too: after a prefix cache hit, an uncached 12,000-token prompt got 3, 6, 12, 24 and 48 s, so
 a 2-minute prefill could never finish. The third attempt now gets the whole silence limit, and passing that limit ends the request.
 A wholly hung pool therefore still exceeds `max_wait` before its error; no signal separates it from a slow prefill.
+
+# One rule over server evidence
+
+Everything above describes the watchdog that "Replace the watchdog with the stall package" removed. It had 22 constants.
+
+## Problem
+
+It judged each stream alone, so any healthy silence was a failure. `TestSilentHealthyRequestCompletesInOneAttempt`, in virtual time:
+
+| Healthy silence | Watchdog | Now |
+| --- | --- | --- |
+| Tool call buffered for 15 s | Repeated | One attempt |
+| 48 s before a first tool call, only server | `start_timeout` | One attempt |
+| KV pause of 34 s, JSON reply | `server_lost` | One attempt |
+| Cache miss of 9 s among hits, 12,000 tokens | Three attempts | One attempt |
+| Cold pool, 10 s prefill | Repeated | One attempt |
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| Longer timeouts | A hang must still move a stream in 3 s. |
+| A multiple of an upper quantile, doubled per failure | The first cache miss is outside every sample, and doubling from 2 s repeats a 9 s prefill three times. |
+| A one-token request to a silent server | It needs a slot that admission did not count, and may queue behind the same prefill. |
+| **The server's silence, with backoff by the cost of an abort** | Other streams are evidence that costs nothing. |
+
+The timeout runs from the last progress of any stream on the server. Each reason to doubt an abort multiplies it by ten, and
+evidence of a hang divides it by ten. Three constants remain, and seven in the latency model, besides the 100 ms tick. Each of 41 single
+changes to the rule fails a scenario in `timeout_test.go`. The first scenarios missed six of them.
+
+Progress on another replica counts only after a check from this one. Otherwise one broken link would hold a stream for as long as the
+server serves others. The crawl rule is gone, because the cell compares servers and evicts a slow one's streams.
+
+## What failed
+
+- A margin of 2 s added to every prediction took hang detection from 2.1 to 2.3 s. The margin is now the prediction itself, up to 2 s.
+- On an engine that queues and frees a slot 2 s late, waiting requests were aborted at 2.1 s, and one missed `max_wait` in 21 of 30 runs.
+  The wrong guess was that the model trusted its first samples too soon. A prior that shrank with the sample count still failed 10 of 12 runs,
+  and a slower one would have been fitted to the test. The cause was the gateway's own disconnect, so a prefill now waits for that release: 0 of 12.
+- Stalled neighbors seemed to prove a hang. But an engine may suspend decoding during a prefill, which was then aborted as a result of
+  the stalls that it caused. They now count against a prefill only if they stopped before it began.
+
+## What remains
+
+- On an idle server a small prompt that takes 9 s looks like a hang. It is repeated once, or ends at `max_wait` on an only server.
+- A prefill that suspends decoding for over 2 s, where such prefills are rare, moves the other streams and can eject the server until it answers again.
+- Without evidence, a hang takes 20 s to detect with tools (10 s before), and 200 s for a pinned reply (10 s before).
