@@ -26,6 +26,8 @@ type call struct {
 	observation   Observation
 	hasUnreadBody bool
 	reservedBytes int64
+	// isDelivering reports that the call owes the backend an EndDelivery.
+	isDelivering bool
 }
 
 func (server *Server) adaptHandler(route string, protocol Protocol, handle handler) http.HandlerFunc {
@@ -161,6 +163,9 @@ func (call *call) writeJSON(status int, body []byte) error {
 }
 
 func (call *call) writeHeader(status int) {
+	if call.isDelivering && status == http.StatusOK && call.request.Context().Err() == nil {
+		call.endDelivery(true)
+	}
 	call.observation.Status = status
 	call.writer.Header().Set("Cache-Control", "no-store")
 	call.extendWriteDeadline()

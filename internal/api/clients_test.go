@@ -1,9 +1,12 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -48,6 +51,35 @@ func TestSchedulingParametersReachSpec(t *testing.T) {
 		testutil.ExpectEqual(f, "body", body, string(spec.Body))
 		testutil.ExpectEqual(f, "no limit, LowPriority and Transient", true, spec.MaxTokenCount == 0 && spec.LowPriority && spec.Transient)
 	})
+}
+
+func TestOnlyRetryOfUndeliveredCallAttaches(t *testing.T) {
+	for _, body := range []string{chatBody, streamingChatBody} {
+		runWithFixture(t, Options{}, func(f *fixture) {
+			f.backend.onSubmit = (*fakeRequest).setRunning
+			ctx, cancel := context.WithTimeout(f.Context(), 100*time.Millisecond)
+			defer cancel()
+			timedOut, err := http.NewRequestWithContext(ctx, http.MethodPost, f.baseURL+chatPath, strings.NewReader(body))
+			testutil.RequireNoError(f, err)
+			timedOut.Header.Set("X-Stainless-Retry-Count", "0")
+			_, err = f.client.Do(timedOut) //nolint:bodyclose // There is no response.
+			testutil.ExpectErrorContains(f, err, "deadline")
+			synctest.Wait()
+			undelivered := f.backend.getLatest()
+			completeImmediately(undelivered)
+			f.backend.onSubmit = completeImmediately
+			isAttached := func(headers ...string) bool {
+				response := f.sendPost(chatPath, body, headers...)
+				response.readBody(http.StatusOK)
+				return response.header.Get("X-Request-Id") == undelivered.id.String()
+			}
+			testutil.ExpectEqual(f, "first try attaches", false, isAttached(firstTry))
+			testutil.ExpectEqual(f, "retry with a key attaches", false, isAttached(secondTry, "Idempotency-Key: k"))
+			testutil.ExpectEqual(f, "retry attaches", true, isAttached(secondTry))
+			testutil.ExpectEqual(f, "retry after the delivery attaches", false, isAttached(secondTry))
+			testutil.ExpectEqual(f, "request count", 4, len(f.backend.requests))
+		})
+	}
 }
 
 func TestUpgradeKeepsVersion1Formats(t *testing.T) {

@@ -64,6 +64,16 @@ func parseIdempotencyKey(header http.Header) (string, error) {
 	return key, nil
 }
 
+// parseRetryCount reads the header with which the official SDKs number their automatic retries.
+func parseRetryCount(header http.Header) (retryCount int, isPresent bool) {
+	text := header.Get("X-Stainless-Retry-Count")
+	if text == "" {
+		return 0, false
+	}
+	retryCount, err := strconv.Atoi(text)
+	return retryCount, err == nil
+}
+
 func parseLastEventID(header http.Header) (int, error) {
 	return parseEventNumber(lastEventIDHeader, header.Get(lastEventIDHeader))
 }

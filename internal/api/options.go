@@ -18,6 +18,11 @@ type Backend interface {
 	// Submit returns after the request is committed. For a known idempotencyKey it
 	// returns the existing ID, request.ErrKeyConflict or request.ErrExpired.
 	Submit(ctx context.Context, spec *request.Spec, idempotencyKey string) (request.ID, error)
+	// AttachRetry returns an undelivered request of spec's caller with spec's fingerprint, if there is one that no other call waits for.
+	AttachRetry(ctx context.Context, spec *request.Spec) (request.ID, bool)
+	// EndDelivery follows a successful AttachRetry, or Submit of a retriable spec. It does not block.
+	// Unless isDelivered is set, a later retry can attach to the request.
+	EndDelivery(id request.ID, isDelivered bool)
 	// GetKeptBody returns the body of a finished request with Spec.KeepsBody.
 	GetKeptBody(ctx context.Context, caller string, id request.ID) ([]byte, error)
 	// Subscribe follows a request on the local replica.

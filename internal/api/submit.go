@@ -23,6 +23,7 @@ func createRequest(call *call) error {
 	if err != nil {
 		return err
 	}
+	defer call.endDelivery(false)
 	switch {
 	case call.observation.Stream:
 		return call.streamStored(resumeAfter, newRenderer)
@@ -48,19 +49,27 @@ func (call *call) submitRequest(key string) (*request.Spec, error) {
 	}
 	call.observation.Stream = submitted.Chat.Stream
 	spec := call.buildSpec(submitted)
+	retryCount, isSDK := parseRetryCount(call.request.Header)
 	if !isUpgrading { // An older replica would drop these fields.
-		spec.KeepsBody = submitted.KeepsBody
+		spec.KeepsBody, spec.Retriable = submitted.KeepsBody, isSDK && key == ""
 		spec.LowPriority, spec.Transient = submitted.Chat.LowPriority, submitted.Chat.Transient
 	}
 	if size := spec.SizeVT(); size > maxSpecBytes {
 		return nil, newError(http.StatusRequestEntityTooLarge, "request_too_large",
 			"The request takes %d bytes in stored form; expected at most %d.", size, maxSpecBytes)
 	}
-	id, err := call.storeRequest(spec, key)
-	if err != nil {
-		return nil, err
+	var id request.ID
+	isAttached := false
+	if spec.Retriable && retryCount > 0 {
+		id, isAttached = call.backend.AttachRetry(call.request.Context(), spec)
+	}
+	if !isAttached {
+		if id, err = call.storeRequest(spec, key); err != nil {
+			return nil, err
+		}
 	}
 	call.setRequestID(id)
+	call.isDelivering = spec.Retriable
 	return spec.WithBody(nil), nil
 }
 
@@ -70,6 +79,14 @@ func (call *call) storeRequest(spec *request.Spec, key string) (id request.ID, e
 		return err
 	})
 	return id, err
+}
+
+// endDelivery tells the backend, once, whether the client of a retriable request gets a response that an SDK does not retry.
+func (call *call) endDelivery(isDelivered bool) {
+	if call.isDelivering {
+		call.isDelivering = false
+		call.backend.EndDelivery(call.observation.ID, isDelivered)
+	}
 }
 
 // readSubmission parses the body a second time if it refers to stored responses.

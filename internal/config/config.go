@@ -30,6 +30,7 @@ type Config struct {
 	Retention     Retention     `yaml:"retention,omitempty"`
 	Streams       Streams       `yaml:"streams,omitempty"`
 	Limits        Limits        `yaml:"limits,omitempty"`
+	CORS          CORS          `yaml:"cors,omitempty"`
 	ShutdownGrace time.Duration `yaml:"shutdown_grace,omitempty"`
 }
 

@@ -29,11 +29,14 @@ func (service *Service) Submit(ctx context.Context, spec *request.Spec, idempote
 		shard, accept.KeyDigest = digest.Shard(len(service.shards)), digest[:]
 	}
 	id := request.NewID(shard, time.Now())
-	accept.Id = id[:]
+	if accept.Id = id[:]; spec.Retriable {
+		service.retries.tracker.Hold(id)
+	}
 	reply, err := service.runCommand(ctx, &Command{
 		Shard: uint32(shard), SenderDiskFull: service.disks.isLocalFull.Load(), Operation: &Command_Submit{Submit: accept},
 	})
 	if err != nil {
+		service.EndDelivery(id, false)
 		return request.ID{}, err
 	}
 	if existingID := request.ID(reply.Id); existingID != id {

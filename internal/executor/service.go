@@ -84,6 +84,7 @@ type Service struct {
 	leaders []atomic.Pointer[leader]
 	pacer   *pacer
 	readers readerSet
+	retries retryState
 	disks   diskTracker
 	// bulkPermits maps a peer to the *semaphore.Weighted of the large submissions that are forwarded to it.
 	bulkPermits sync.Map
@@ -118,6 +119,7 @@ func New(options Options) *Service {
 
 	ctx, stop := context.WithCancel(context.Background())
 	service.stop = stop
+	service.startRetryTracking(ctx)
 	service.workers.Go(func() { service.runMonitor(ctx) })
 	return service
 }

@@ -138,7 +138,10 @@ func (replica *replica) openStore() (err error) {
 	options.ShardCount, options.Logger = replica.config.ShardCount, replica.options.Logger
 	options.OnApply = func(shard int, term, sequence uint64) { replica.executor.OnApply(shard, term, sequence) }
 	options.GetClusterVersion = func() int { return replica.node.GetClusterVersion() }
-	options.OnProgress = replica.recordProgress
+	options.OnProgress = func(progress store.Progress) {
+		replica.executor.OnProgress(progress)
+		replica.recordProgress(progress)
+	}
 	if replica.store, err = store.Open(options); err == nil {
 		replica.addCloser("store", replica.store.Close)
 	}
@@ -206,44 +209,5 @@ func (replica *replica) startReplication() (err error) {
 	replica.configureTopology()
 	replica.node.Start(replica.executor)
 	replica.addCloser("replication", replica.node.Close)
-	return nil
-}
-
-// clientBackend is the executor with the readiness of the whole replica.
-type clientBackend struct {
-	*executor.Service
-	replica *replica
-}
-
-func (backend clientBackend) CheckReady() error { return backend.replica.CheckReady() }
-
-func (replica *replica) startClientAPI() error {
-	tlsConfig, err := replica.config.TLS.LoadConfig()
-	if err != nil {
-		return err
-	}
-	listener, err := replica.listen("listen", replica.addresses.Listen)
-	if err != nil {
-		return err
-	}
-	limits := replica.config.Limits
-	replica.clientAPI = api.NewServer(api.Options{
-		Backend:           clientBackend{Service: replica.executor, replica: replica},
-		Predict:           replica.pools.predict,
-		GetModels:         replica.pools.getModels,
-		APIKeys:           replica.secrets.APIKeys,
-		TLS:               tlsConfig,
-		KeepAliveInterval: replica.config.Streams.KeepAlive,
-		Descriptors:       replica.options.Descriptors,
-		Limits: api.Limits{
-			MaxBodyBytes:         int64(limits.MaxBodyBytes),
-			MaxBufferedBodyBytes: int64(limits.MaxBufferedBytes),
-			MaxConnections:       limits.MaxConnections,
-		},
-		Observer: replica.recorder.RecordCall,
-		Logger:   replica.options.Logger,
-	})
-	replica.addCloser("client API", replica.clientAPI.Close)
-	go func() { replica.serveErrors <- replica.clientAPI.Serve(listener) }()
 	return nil
 }

@@ -1,0 +1,76 @@
+package executor
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/executor/delivery"
+	"lengthwise/internal/request"
+)
+
+// maxRetryCatchUp bounds a keyless retry's wait for shards that are electing a leader.
+const maxRetryCatchUp = 2 * time.Second
+
+// retryState serves the retries that have no idempotency key.
+type retryState struct {
+	tracker *delivery.Tracker
+	// confirmedTerms holds, by shard, the last term in which this replica is known to have applied all earlier terms.
+	confirmedTerms []atomic.Uint64
+}
+
+func (service *Service) startRetryTracking(ctx context.Context) {
+	service.retries = retryState{
+		tracker: delivery.NewTracker(service.options.Transport), confirmedTerms: make([]atomic.Uint64, len(service.shards)),
+	}
+	service.workers.Go(func() { service.retries.tracker.Run(ctx) })
+}
+
+// OnProgress is part of the store's Options.OnProgress.
+func (service *Service) OnProgress(progress store.Progress) {
+	if progress.IsAcceptance() {
+		service.retries.tracker.RecordAcceptance(progress.Summary)
+	} else if progress.Summary.IsFinished() {
+		service.retries.tracker.RecordEnd(progress.Summary)
+	}
+}
+
+// AttachRetry returns an undelivered request with spec's caller and fingerprint that no other call waits for.
+func (service *Service) AttachRetry(ctx context.Context, spec *request.Spec) (request.ID, bool) {
+	service.catchUpWithElections(ctx)
+	id, isAttached := service.retries.tracker.Attach(ctx, spec)
+	if !isAttached {
+		return request.ID{}, false
+	}
+	if _, err := service.readView(ctx, spec.Caller, id); isAbsent(err) { // It was deleted, or has a short retention.
+		service.EndDelivery(id, true)
+		return request.ID{}, false
+	}
+	return id, true
+}
+
+// EndDelivery follows AttachRetry, or the Submit of a retriable spec.
+func (service *Service) EndDelivery(id request.ID, isDelivered bool) {
+	service.retries.tracker.Release(id, isDelivered)
+}
+
+// catchUpWithElections applies what a crashed leader accepted last. Within a term the local
+// log lags far less than an SDK's backoff, so the retries of an overloaded cluster need no barrier.
+func (service *Service) catchUpWithElections(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxRetryCatchUp)
+	defer cancel()
+	var barriers sync.WaitGroup
+	for shard := range service.shards {
+		confirmedTerm := &service.retries.confirmedTerms[shard]
+		if _, term := service.options.Node.GetLeader(shard); term != confirmedTerm.Load() || !service.isShardAvailable(shard) {
+			barriers.Go(func() {
+				if service.waitForBarrier(ctx, shard) == nil {
+					confirmedTerm.Store(term)
+				}
+			})
+		}
+	}
+	barriers.Wait()
+}

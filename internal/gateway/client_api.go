@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"lengthwise/internal/api"
+	"lengthwise/internal/executor"
+)
+
+// clientBackend is the executor with the readiness of the whole replica.
+type clientBackend struct {
+	*executor.Service
+	replica *replica
+}
+
+func (backend clientBackend) CheckReady() error { return backend.replica.CheckReady() }
+
+func (replica *replica) startClientAPI() error {
+	tlsConfig, err := replica.config.TLS.LoadConfig()
+	if err != nil {
+		return err
+	}
+	listener, err := replica.listen("listen", replica.addresses.Listen)
+	if err != nil {
+		return err
+	}
+	limits := replica.config.Limits
+	replica.clientAPI = api.NewServer(api.Options{
+		Backend:           clientBackend{Service: replica.executor, replica: replica},
+		Predict:           replica.pools.predict,
+		GetModels:         replica.pools.getModels,
+		APIKeys:           replica.secrets.APIKeys,
+		AllowedOrigins:    replica.config.CORS.Origins,
+		TLS:               tlsConfig,
+		KeepAliveInterval: replica.config.Streams.KeepAlive,
+		Descriptors:       replica.options.Descriptors,
+		Limits: api.Limits{
+			MaxBodyBytes:         int64(limits.MaxBodyBytes),
+			MaxBufferedBodyBytes: int64(limits.MaxBufferedBytes),
+			MaxConnections:       limits.MaxConnections,
+		},
+		Observer: replica.recorder.RecordCall,
+		Logger:   replica.options.Logger,
+	})
+	replica.addCloser("client API", replica.clientAPI.Close)
+	go func() { replica.serveErrors <- replica.clientAPI.Serve(listener) }()
+	return nil
+}
