@@ -1,4 +1,4 @@
-// Package sdk tests the official OpenAI SDKs and the examples against a cluster of real processes.
+// Package sdk tests the official OpenAI and Anthropic SDKs, Vercel's AI SDK and the examples against a cluster of real processes.
 package sdk
 
 import (
@@ -26,7 +26,9 @@ const (
 func startCluster(t *testing.T) (context.Context, *devcluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	cluster, err := devcluster.Start(ctx, devcluster.Options{ServerCount: 2, TimeScale: 4, APIKeys: "tester:" + apiKey})
+	cluster, err := devcluster.Start(ctx, devcluster.Options{
+		ServerCount: 2, TimeScale: 4, APIKeys: "tester:" + apiKey, ServerArguments: []string{"--max-input-tokens", "5000"},
+	})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, cluster.Close()) })
 	return ctx, cluster
@@ -36,7 +38,7 @@ func buildClientCommand(ctx context.Context, t *testing.T, cluster *devcluster.C
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(),
 		"LENGTHWISE_URLS="+strings.Join(cluster.GetURLs(), "/v1,")+"/v1",
-		"LENGTHWISE_API_KEY="+apiKey,
+		"LENGTHWISE_API_KEY="+apiKey, "PYTHONPATH=../../examples/python",
 		"FIRST_GATEWAY_PID="+strconv.Itoa(cluster.Gateways[0].GetPID()))
 	command.Stderr = t.Output()
 	return command

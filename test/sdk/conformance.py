@@ -40,6 +40,26 @@ class ConformanceTest(unittest.TestCase):
         with self.assertRaisesRegex(openai.BadRequestError, "previous_response_id"):
             SECOND.responses.create(input="Hi", previous_response_id="resp_1", **SHORT)
 
+    def test_server_rejection_keeps_status_for_stream(self) -> None:
+        with self.assertRaises(openai.BadRequestError):
+            SECOND.chat.completions.create(model="sim", messages=[{"role": "user", "content": "word " * 20000}], stream=True)
+
+    def test_previous_response_extends_prompt(self) -> None:
+        first = SECOND.responses.create(input="Hi", **SHORT)
+        second = THIRD.responses.create(input="Hi", previous_response_id=first.id, **SHORT)
+        self.assertGreaterEqual(second.usage.input_tokens, first.usage.input_tokens + TOKEN_COUNT)
+
+    def test_custom_tool_in_namespace_round_trip(self) -> None:
+        adapter = pydantic.TypeAdapter(openai.types.responses.ResponseStreamEvent)
+        tools = [{"type": "namespace", "name": "files", "description": "Files", "tools": [{"type": "custom", "name": "patch"}]}]
+        stream = SECOND.responses.create(input="Hi", tools=tools, tool_choice="required", background=True, stream=True, **SHORT)
+        events = [adapter.validate_python(event.to_dict()) for event in stream]
+        self.assertEqual("response.queued", events[1].type)
+        call = events[-1].response.output[0]
+        self.assertEqual(("custom_tool_call", "files", "patch"), (call.type, call.namespace, call.name))
+        output = [{"type": "custom_tool_call_output", "call_id": call.call_id, "output": "done"}]
+        self.assert_complete(THIRD.responses.create(input=output, previous_response_id=events[-1].response.id, **SHORT).output_text)
+
     def test_chat_stream_equals_stored_result(self) -> None:
         with SECOND.chat.completions.stream(messages=MESSAGES, n=2, logprobs=True, stream_options={"include_usage": True}, **SHORT) as stream:
             live = stream.get_final_completion()
@@ -76,6 +96,7 @@ class ConformanceTest(unittest.TestCase):
     def test_background_response_cancel_and_delete(self) -> None:
         response = SECOND.responses.create(model="sim", input="Write a report of 5000 words.", background=True)
         self.assertEqual("cancelled", THIRD.responses.cancel(response.id).status)
+        openai.types.responses.Response.model_validate(THIRD.responses.retrieve(response.id).to_dict())
         THIRD.responses.delete(response.id)
         with self.assertRaisesRegex(openai.APIStatusError, "410"):
             SECOND.responses.retrieve(response.id)

@@ -31,8 +31,8 @@ func installNodeScript(t *testing.T, sourcePath string) string {
 	return installedPath
 }
 
-// verifyConformance runs a test script, and checks the chat and Responses texts that it received across a crash.
-func verifyConformance(t *testing.T, arguments ...string) {
+// verifyConformance runs a test script, and checks the texts that it received across a crash.
+func verifyConformance(t *testing.T, expectedTextCount int, arguments ...string) {
 	ctx, cluster := startCluster(t)
 	outputPath := filepath.Join(t.TempDir(), "texts.json")
 	command := buildClientCommand(ctx, t, cluster, arguments...)
@@ -40,21 +40,37 @@ func verifyConformance(t *testing.T, arguments ...string) {
 	testutil.RequireNoError(t, command.Run())
 	output, err := os.ReadFile(outputPath)
 	testutil.RequireNoError(t, err)
-	var texts [2]string
+	var texts []string
 	testutil.RequireNoError(t, json.Unmarshal(output, &texts))
+	testutil.ExpectEqual(t, "text count", expectedTextCount, len(texts))
 	for _, text := range texts {
 		testutil.RequireNoError(t, simtext.VerifyText(longReply, text))
 	}
 }
 
-func TestPythonSDK(t *testing.T) { verifyConformance(t, getPythonPath(t), "conformance.py") }
+func TestPythonSDK(t *testing.T) { verifyConformance(t, 2, getPythonPath(t), "conformance.py") }
+
+func TestPythonAnthropicSDKAndTransports(t *testing.T) {
+	verifyConformance(t, 5, getPythonPath(t), "clients.py")
+}
 
 func TestPythonExample(t *testing.T) {
 	verifyExample(t, getPythonPath(t), "../../examples/python/resume.py")
 }
 
-func TestNodeSDK(t *testing.T) { verifyConformance(t, "node", installNodeScript(t, "conformance.mjs")) }
+func getNodePath(t *testing.T) string {
+	installNodeScript(t, "../../examples/node/resuming-fetch.mjs")
+	return filepath.Join(getSDKDirectory(t), "node22/bin/node")
+}
+
+func TestNodeSDK(t *testing.T) {
+	verifyConformance(t, 2, getNodePath(t), installNodeScript(t, "conformance.mjs"))
+}
+
+func TestNodeAnthropicAndVercelSDKs(t *testing.T) {
+	verifyConformance(t, 4, getNodePath(t), installNodeScript(t, "clients.mjs"))
+}
 
 func TestNodeExample(t *testing.T) {
-	verifyExample(t, "node", installNodeScript(t, "../../examples/node/resume.mjs"))
+	verifyExample(t, getNodePath(t), installNodeScript(t, "../../examples/node/resume.mjs"))
 }
