@@ -49,29 +49,38 @@ func (service *Service) Submit(ctx context.Context, spec *request.Spec, idempote
 
 // Subscribe follows caller's request on this replica.
 func (service *Service) Subscribe(ctx context.Context, caller string, id request.ID) (request.Subscription, error) {
-	if err := service.checkShard(id); err != nil {
+	subscription, view, err := service.openSubscription(ctx, caller, id)
+	if err != nil {
 		return nil, err
 	}
+	if subscription.isCounted = !view.IsFinished(); subscription.isCounted {
+		service.countReader(id, view.Status)
+	}
+	return subscription, nil
+}
+
+func (service *Service) openSubscription(ctx context.Context, caller string, id request.ID) (*clientSubscription, request.View, error) {
+	if err := service.checkShard(id); err != nil {
+		return nil, request.View{}, err
+	}
 	shard := service.shards[id.Shard()]
-	subscription, err := shard.Subscribe(caller, id)
+	stored, err := shard.Subscribe(caller, id)
 	if isAbsent(err) {
 		// Absence from a lagging copy proves nothing.
 		if err = service.waitForBarrier(ctx, id.Shard()); err == nil {
-			subscription, err = shard.Subscribe(caller, id)
+			stored, err = shard.Subscribe(caller, id)
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, request.View{}, err
 	}
+	subscription := &clientSubscription{Subscription: stored, service: service, id: id}
 	view, err := subscription.Read()
 	if err != nil {
 		subscription.Close()
-		return nil, err
+		return nil, request.View{}, err
 	}
-	if view.IsAbandonable() {
-		service.readers.adjustCount(id, 1)
-	}
-	return &clientSubscription{Subscription: subscription, service: service, id: id, isAbandonable: view.IsAbandonable()}, nil
+	return subscription, view, nil
 }
 
 // Get returns the state of caller's request, including everything committed before the call.
@@ -124,14 +133,16 @@ func isAbsent(err error) bool {
 	return errors.Is(err, request.ErrNotFound) || errors.Is(err, request.ErrExpired)
 }
 
-// readView returns the locally applied state of caller's request.
+// readView returns the locally applied state of caller's request. It counts as a poll.
 func (service *Service) readView(ctx context.Context, caller string, id request.ID) (request.View, error) {
-	subscription, err := service.Subscribe(ctx, caller, id)
+	subscription, view, err := service.openSubscription(ctx, caller, id)
 	if err != nil {
 		return request.View{}, err
 	}
-	defer subscription.Close()
-	return subscription.Read()
+	if subscription.Close(); !view.IsFinished() {
+		service.readers.recordPoll(id)
+	}
+	return view, nil
 }
 
 // waitForBarrier blocks until this replica has applied everything that the shard committed before the call.

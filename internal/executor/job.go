@@ -35,11 +35,10 @@ type job struct {
 	pool   *Pool
 	ticket *cellservice.SlotReservation
 	// reader is the replica that received the request, or empty for an inherited one.
-	reader            string
-	acceptance        acceptance
-	isAbandonable     bool
-	missedReportCount atomic.Int32
-	tokenCount        atomic.Int64
+	reader     string
+	acceptance acceptance
+	readers    readership
+	tokenCount atomic.Int64
 	// isPinned reports that the request's parameters or output rule out a continuation.
 	isPinned atomic.Bool
 	// ctx ends with the term, or with an abortError.
@@ -69,19 +68,19 @@ type job struct {
 
 func (leader *leader) newJob(view request.View, pool *Pool, reader string) *job {
 	created := &job{
-		leader:        leader,
-		id:            request.ID(view.Id),
-		caller:        view.Spec.Caller,
-		pool:          pool,
-		reader:        reader,
-		isAbandonable: view.IsAbandonable(),
-		done:          make(chan struct{}),
-		acceptance:    acceptance{done: make(chan struct{})},
-		attemptError:  errLeadershipLost,
+		leader:       leader,
+		id:           request.ID(view.Id),
+		caller:       view.Spec.Caller,
+		pool:         pool,
+		reader:       reader,
+		done:         make(chan struct{}),
+		acceptance:   acceptance{done: make(chan struct{})},
+		attemptError: errLeadershipLost,
 	}
 	if view.TokenCount > 0 {
 		created.recoveredFailureCount = int(view.FailureCount)
 	}
+	created.readers.initialize(view.Summary)
 	created.tokenCount.Store(int64(view.TokenCount))
 	created.isPinned.Store(view.Pinned || !view.Spec.Continuable)
 	created.ctx, created.cancel = context.WithCancelCause(leader.ctx)
@@ -94,6 +93,7 @@ func (job *job) describe(view request.View) cellservice.Job {
 		ID:                  job.id,
 		Spec:                view.Spec,
 		Continuable:         job.isContinuable(),
+		LowPriority:         view.Spec.LowPriority,
 		TokenCount:          view.TokenCount,
 		Started:             view.FirstTokenTime != 0,
 		Age:                 job.leader.proposer.measureSince(view.AcceptClock),
@@ -145,6 +145,8 @@ func (job *job) run() error {
 			err = job.finish(&request.Result{Failure: failure}, request.StopReason_PREEMPTED)
 		case job.view.Status == request.Status_RUNNING:
 			err = job.runAttempt()
+		case job.readers.isSuspended.Load():
+			job.waitForReader()
 		default:
 			err = job.waitForSlot()
 		}
@@ -194,6 +196,7 @@ func (job *job) waitForSlot() error {
 		if job.getMaxWait() <= maxWait {
 			job.abort(newStartTimeoutFailure(job.view.Spec.Model, maxWait))
 		}
+	case <-job.readers.changes:
 	case <-job.ctx.Done():
 	}
 	return nil

@@ -1,24 +1,41 @@
 package executor
 
 import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/cellservice"
 )
 
-// reportsPerGracePeriod is the number of reader reports that a request must miss to be abandoned.
-// Counting reports instead of time keeps a pause of the leader from cancelling anything.
-const reportsPerGracePeriod = 30
+// kindPollReport carries a ReaderReport of the requests that were only polled.
+const kindPollReport transport.Kind = 79
+
+// The leader counts missed reports instead of time, so that its own pause affects no request.
+const (
+	maxReportInterval = 500 * time.Millisecond
+	// minReportsPerGracePeriod shortens the interval for a short AbandonAfter.
+	minReportsPerGracePeriod = 30
+	// readerlessReportCount is the number of missed reports after which a request has no reader.
+	readerlessReportCount = 4
+)
 
 // clientSubscription is a client's subscription. It fails once the replica no
-// longer follows the shard, and keeps an abandonable request alive while open.
+// longer follows the shard, and counts as the request's reader while open.
 type clientSubscription struct {
 	*store.Subscription
-	service       *Service
-	id            request.ID
-	isAbandonable bool
+	service   *Service
+	id        request.ID
+	isCounted bool
 }
 
 func (subscription *clientSubscription) Read() (request.View, error) {
@@ -31,60 +48,149 @@ func (subscription *clientSubscription) Read() (request.View, error) {
 
 func (subscription *clientSubscription) Close() {
 	subscription.Subscription.Close()
-	if subscription.isAbandonable {
-		subscription.isAbandonable = false
+	if subscription.isCounted {
+		subscription.isCounted = false
 		subscription.service.readers.adjustCount(subscription.id, -1)
 	}
 }
 
-// readerSet counts the local readers of abandonable requests.
+// readerSet holds the local readers of live requests.
 type readerSet struct {
 	mutex sync.Mutex
-	// counts keeps a zero count until it has been reported, so that a short poll is not missed.
+	// counts keeps a zero count until it has been reported, so that a short read is not missed.
 	counts map[request.ID]int
+	polled map[request.ID]struct{}
 }
 
 func (readers *readerSet) adjustCount(id request.ID, delta int) {
 	readers.mutex.Lock()
 	defer readers.mutex.Unlock()
 	readers.counts[id] += delta
+	delete(readers.polled, id)
 }
 
-// collectReports returns, by shard, the requests that had a reader since the previous call.
+func (readers *readerSet) recordPoll(id request.ID) {
+	readers.mutex.Lock()
+	defer readers.mutex.Unlock()
+	if readers.counts[id] == 0 {
+		readers.counts[id], readers.polled[id] = 0, struct{}{}
+	}
+}
+
+// collectReports returns, by shard, the requests that were read or polled since the previous call.
 func (readers *readerSet) collectReports() map[int]*ReaderReport {
 	readers.mutex.Lock()
 	defer readers.mutex.Unlock()
+	defer maps.DeleteFunc(readers.counts, func(_ request.ID, count int) bool { return count == 0 })
+	return buildReaderReports(maps.Keys(readers.counts))
+}
+
+// collectPollReports returns, by shard, the requests whose last client since the previous call only polled.
+func (readers *readerSet) collectPollReports() map[int]*ReaderReport {
+	readers.mutex.Lock()
+	defer readers.mutex.Unlock()
+	defer clear(readers.polled)
+	return buildReaderReports(maps.Keys(readers.polled))
+}
+
+func buildReaderReports(ids iter.Seq[request.ID]) map[int]*ReaderReport {
 	reports := map[int]*ReaderReport{}
-	for id, count := range readers.counts {
+	for id := range ids {
 		shard := id.Shard()
 		if reports[shard] == nil {
 			reports[shard] = &ReaderReport{Shard: uint32(shard)}
 		}
 		reports[shard].Ids = append(reports[shard].Ids, id[:])
-		if count == 0 {
-			delete(readers.counts, id)
-		}
 	}
 	return reports
 }
 
-// exchangeReaderReports reports the local readers and cancels the led requests that nobody reads.
-func (service *Service) exchangeReaderReports() {
-	for shard, report := range service.readers.collectReports() {
+// readership is what a job's leader knows about its clients.
+type readership struct {
+	isAbandonable, isFlex bool
+	missedReportCount     atomic.Int32
+	// isPolled reports that the last client only polled. It may do so as rarely as AbandonAfter allows.
+	isPolled atomic.Bool
+	// isSuspended keeps an abandonable request from a slot until a client returns.
+	isSuspended atomic.Bool
+	// changes receives a value after isSuspended has changed.
+	changes chan struct{}
+}
+
+func (readers *readership) initialize(summary *request.Summary) {
+	readers.isAbandonable, readers.isFlex = summary.IsAbandonable(), summary.Spec.LowPriority
+	readers.isPolled.Store(summary.Spec.Background)
+	readers.changes = make(chan struct{}, 1)
+}
+
+// setSuspended reports whether it changed the state.
+func (readers *readership) setSuspended(isSuspended bool) bool {
+	if readers.isSuspended.Swap(isSuspended) == isSuspended {
+		return false
+	}
+	select {
+	case readers.changes <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (service *Service) startReaderTracking(ctx context.Context) {
+	service.readers.counts, service.readers.polled = map[request.ID]int{}, map[request.ID]struct{}{}
+	for _, kind := range []transport.Kind{kindReaderReport, kindPollReport} {
+		service.options.Transport.HandleMessage(kind, func(from string, payload []byte) {
+			service.handleReaderReport(from, payload, kind == kindPollReport)
+		})
+	}
+	interval := min(service.options.AbandonAfter/minReportsPerGracePeriod, maxReportInterval)
+	service.workers.Go(func() {
+		timing.RunPeriodically(ctx, interval, func() {
+			polled := service.readers.collectPollReports() // The leader must receive them last.
+			service.sendReaderReports(kindReaderReport, service.readers.collectReports())
+			service.sendReaderReports(kindPollReport, polled)
+			service.checkReaders(int32(service.options.AbandonAfter / interval))
+		})
+	})
+}
+
+// countReader also tells the leader at once about a request that may be suspended.
+func (service *Service) countReader(id request.ID, status request.Status) {
+	if service.readers.adjustCount(id, 1); status == request.Status_PAUSED {
+		service.sendReaderReports(kindReaderReport, buildReaderReports(slices.Values([]request.ID{id})))
+	}
+}
+
+func (service *Service) sendReaderReports(kind transport.Kind, reports map[int]*ReaderReport) {
+	for shard, report := range reports {
 		if name, _ := service.options.Node.GetLeader(shard); name != "" {
-			service.options.Transport.Send(name, kindReaderReport, transport.MustMarshal(report))
+			service.options.Transport.SendDeferred(name, kind, transport.MustMarshal(report))
 		}
 	}
+}
+
+// checkReaders makes the led requests that nobody reads yield. It suspends the abandonable ones, and later cancels them.
+func (service *Service) checkReaders(graceReportCount int32) {
+	hasCompleteReports := service.GetClusterVersion() >= 2 // Version 1 reports rarely, and only abandonable requests.
 	for leader := range service.listLeaders {
 		leader.visitJobs(func(job *job) {
-			if job.isAbandonable && job.missedReportCount.Add(1) > reportsPerGracePeriod {
+			readers := &job.readers
+			missedCount := readers.missedReportCount.Add(1)
+			if readers.isAbandonable && missedCount > graceReportCount {
 				job.abort(newAbandonedFailure(service.options.AbandonAfter))
+			}
+			isReaderless := hasCompleteReports && (missedCount > graceReportCount || missedCount >= readerlessReportCount && !readers.isPolled.Load())
+			if job.ticket != nil {
+				job.ticket.SetLowPriority(isReaderless || readers.isFlex)
+			}
+			// A request without a token keeps its claim, so that it starts within max_wait.
+			if isReaderless && readers.isAbandonable && job.GetTokenCount() > 0 && job.isContinuable() && readers.setSuspended(true) {
+				job.Preempt()
 			}
 		})
 	}
 }
 
-func (service *Service) handleReaderReport(from string, payload []byte) {
+func (service *Service) handleReaderReport(from string, payload []byte, isPoll bool) {
 	var report ReaderReport
 	if err := report.UnmarshalVTUnsafe(payload); err != nil {
 		service.options.Logger.Warn("invalid reader report", "peer", from, "error", err)
@@ -96,7 +202,33 @@ func (service *Service) handleReaderReport(from string, payload []byte) {
 	}
 	for _, id := range report.Ids {
 		if job := leader.findJob(request.ID(id)); job != nil {
-			job.missedReportCount.Store(0)
+			job.readers.missedReportCount.Store(0)
+			job.readers.isPolled.Store(isPoll)
+			job.readers.setSuspended(false)
 		}
 	}
+}
+
+// waitForReader gives up a suspended job's reservation until a client returns or the job is aborted.
+func (job *job) waitForReader() {
+	job.ticket.Release(cell.EndUnused)
+	for job.readers.isSuspended.Load() {
+		select {
+		case <-job.readers.changes:
+		case <-job.ctx.Done():
+			job.replaceTicket(nil)
+			return
+		}
+	}
+	job.mutex.Lock()
+	job.isPreemptRequested = false
+	job.mutex.Unlock()
+	job.replaceTicket(job.leader.session.Enqueue(job.describe(job.view), job))
+}
+
+// replaceTicket orders the write with checkReaders.
+func (job *job) replaceTicket(ticket *cellservice.SlotReservation) {
+	job.leader.mutex.Lock()
+	defer job.leader.mutex.Unlock()
+	job.ticket = ticket
 }

@@ -106,7 +106,6 @@ func New(options Options) *Service {
 		failures: make(chan error, 1),
 		leaders:  make([]atomic.Pointer[leader], len(shards)),
 	}
-	service.readers.counts = map[request.ID]int{}
 	service.disks.reportTimes = map[string]time.Time{}
 	service.pacer = newPacer(func() {
 		for leader := range service.listLeaders {
@@ -114,11 +113,11 @@ func New(options Options) *Service {
 		}
 	})
 	options.Transport.HandleCall(kindCommand, service.handleCommand)
-	options.Transport.HandleMessage(kindReaderReport, service.handleReaderReport)
 	options.Transport.HandleMessage(kindDiskFull, service.disks.handleReport)
 
 	ctx, stop := context.WithCancel(context.Background())
 	service.stop = stop
+	service.startReaderTracking(ctx)
 	service.startRetryTracking(ctx)
 	service.workers.Go(func() { service.runMonitor(ctx) })
 	return service
@@ -209,8 +208,6 @@ func (service *Service) CheckReady() error {
 func (service *Service) runMonitor(ctx context.Context) {
 	monitorTicker := time.NewTicker(monitorInterval)
 	defer monitorTicker.Stop()
-	reportTicker := time.NewTicker(service.options.AbandonAfter / reportsPerGracePeriod)
-	defer reportTicker.Stop()
 	for {
 		select {
 		case <-monitorTicker.C:
@@ -218,8 +215,6 @@ func (service *Service) runMonitor(ctx context.Context) {
 			service.advanceIdleClocks()
 			service.exchangeDiskReports()
 			service.pacer.updateLoad(min(len(service.options.Node.GetMembers()), len(service.shards)))
-		case <-reportTicker.C:
-			service.exchangeReaderReports()
 		case <-ctx.Done():
 			return
 		}
