@@ -71,6 +71,7 @@ func Parse(fileName string, data []byte) (*Config, error) {
 		return nil, err
 	}
 	document.validateConfig(config)
+	document.validateCORS(&config.CORS)
 	if err := document.joinErrors(); err != nil {
 		return nil, err
 	}

@@ -31,7 +31,6 @@ func (d *document) validateConfig(config *Config) {
 	d.validateScheduler("scheduler", &config.Scheduler)
 	d.validateKeyPair("tls", config.TLS.CertFile, config.TLS.KeyFile)
 	d.validateRetention(&config.Retention)
-	d.validateCORS(&config.CORS)
 	d.normalizeChoice("streams.coalescing", &config.Streams.Coalescing, CoalescingAuto, CoalescingAlways, CoalescingNever)
 	if len(config.Pools) == 0 {
 		d.reportError("pools", "at least one pool is required")

@@ -43,7 +43,6 @@ type replica struct {
 	clientAPI *api.Server
 
 	topology   topologyState
-	coalescing coalescingState
 	isDraining atomic.Bool
 	// serveErrors receives the result of each HTTP server.
 	serveErrors chan error

@@ -24,6 +24,8 @@ type promptSummary struct {
 	replyTokenCounts []int
 	tokenCount       int
 	promptCount      int
+	// isFirstTurn is set for a chat without an assistant or tool message.
+	isFirstTurn bool
 	// extensible tells whether reply text can be appended to the input.
 	extensible bool
 }
@@ -31,7 +33,7 @@ type promptSummary struct {
 const contentExpectation = "a string or an array of content parts"
 
 func readMessages(object *objectReader) promptSummary {
-	summary := promptSummary{promptCount: 1, extensible: true, tokenCount: estimateTokenCount(object.getValue("tools").Raw)}
+	summary := promptSummary{promptCount: 1, isFirstTurn: true, extensible: true, tokenCount: estimateTokenCount(object.getValue("tools").Raw)}
 	messages, messageCount := object.GetMember("messages"), 0
 	if messages.IsArray() {
 		object.VisitElements(messages, func(message Field) {
@@ -54,7 +56,9 @@ func (summary *promptSummary) addMessage(validator *Validator, message Object) {
 		summary.firstUserText, summary.lastUserText = cmp.Or(summary.firstUserText, text), text
 	case "assistant":
 		summary.replyTokenCounts = append(summary.replyTokenCounts, estimateTokenCount(text))
+		summary.isFirstTurn = false
 	case "tool", "function":
+		summary.isFirstTurn = false
 	default:
 		validator.Check(role, false, "one of system, developer, user, assistant, tool and function")
 	}

@@ -141,16 +141,17 @@ func checkStops(object *objectReader) {
 // Presentation, Background, Survival and Traceparent.
 func (parsed *Request) BuildSpec(caller string) *request.Spec {
 	return &request.Spec{
-		Caller:           caller,
-		Model:            parsed.Model,
-		Endpoint:         parsed.Endpoint,
-		Body:             parsed.Body,
-		Continuable:      parsed.Continuable,
-		Traits:           uint32(parsed.traits),
-		OffersTools:      parsed.offersTools,
-		MaxTokenCount:    uint32(parsed.MaxTokenCount),
-		PromptTokenCount: uint32(parsed.prompt.tokenCount),
-		AffinityKey:      hashStrings(caller, parsed.prompt.systemText, parsed.prompt.firstUserText),
+		Caller:             caller,
+		Model:              parsed.Model,
+		Endpoint:           parsed.Endpoint,
+		Body:               parsed.Body,
+		Continuable:        parsed.Continuable,
+		Traits:             uint32(parsed.traits),
+		StartsConversation: parsed.prompt.isFirstTurn,
+		OffersTools:        parsed.offersTools,
+		MaxTokenCount:      uint32(parsed.MaxTokenCount),
+		PromptTokenCount:   uint32(parsed.prompt.tokenCount),
+		AffinityKey:        hashStrings(caller, parsed.prompt.systemText, parsed.prompt.firstUserText),
 	}
 }
 

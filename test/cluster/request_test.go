@@ -82,8 +82,10 @@ func TestAbandonedRequestsAreCancelledAndKeyedOnesResume(t *testing.T) {
 		s.body.Close()
 	}
 	testutil.WaitUntil(t, "only the keyed request runs", func() bool { return f.countRunningAttempts() <= 1 })
-	// The result is committed after the attempt's connection is closed.
-	testutil.WaitUntil(t, "an abandoned request has failed", func() bool { return streams[1].fetchStatus(f.Gateways[1]).Get("status").Str == "failed" })
+	testutil.WaitUntil(t, "an abandoned request has failed", func() bool {
+		time.Sleep(3 * time.Second) // A poll within abandon_after would keep it alive.
+		return streams[1].fetchStatus(f.Gateways[1]).Get("status").Str == "failed"
+	})
 	f.setServerFaults(simserver.Faults{})
 	streams[0].resumeByKey(f.Gateways[2])
 	streams[0].requireIntactReply()
