@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"path"
 	"runtime"
@@ -19,6 +20,7 @@ const (
 	dataDirectory  = "/data"
 	logDirectory   = dataDirectory + "/replica/log"
 	stateDirectory = dataDirectory + "/replica/state"
+	bodyDirectory  = dataDirectory + "/replica/bodies"
 	diskBytes      = 1 << 40
 )
 
@@ -29,6 +31,7 @@ type faultyDisk struct {
 	isFailing, isFull atomic.Bool
 	// failsNextTableRead makes one read of a state table return EIO.
 	failsNextTableRead, hasFailedRead atomic.Bool
+	failsBodySyncs                    atomic.Bool
 	// beforeSync, if set, runs between a file's writes and their sync.
 	beforeSync atomic.Pointer[func(filePath string)]
 }
@@ -40,7 +43,7 @@ func newFaultyDisk(files *vfs.MemFS, syncLatency time.Duration) *faultyDisk {
 	return disk
 }
 
-// interceptOperation delays and fails only the syncs of the write-ahead log. Pebble retries a failed
+// interceptOperation delays and fails only the syncs of the write-ahead log and of bodies. Pebble retries a failed
 // table without delay, and ends the whole process after a failed manifest write.
 func (disk *faultyDisk) interceptOperation(operation errorfs.Op) error {
 	isTableRead := operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, stateDirectory) && path.Ext(operation.Path) == ".sst"
@@ -54,11 +57,12 @@ func (disk *faultyDisk) interceptOperation(operation errorfs.Op) error {
 	if hook := disk.beforeSync.Load(); hook != nil {
 		(*hook)(operation.Path)
 	}
-	if path.Ext(operation.Path) != ".log" || isClosingLogFile() {
+	isBodyFile := strings.HasPrefix(operation.Path, bodyDirectory+"/")
+	if !isBodyFile && (path.Ext(operation.Path) != ".log" || isClosingLogFile()) {
 		return nil
 	}
 	time.Sleep(time.Duration(disk.syncLatency.Load()))
-	if disk.isFailing.Load() {
+	if disk.isFailing.Load() || isBodyFile && disk.failsBodySyncs.Load() {
 		return syscall.EIO
 	}
 	return nil
@@ -80,13 +84,21 @@ func (disk *faultyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}, nil
 }
 
-// corruptFiles overwrites 8 bytes in about half of the files of the log or of the state.
+// corruptFiles overwrites 8 bytes in about half of the files of the log or of the state, and of the bodies.
 func corruptFiles(files *vfs.MemFS, random *rand.Rand) error {
-	directory := drawElement(random, logDirectory, stateDirectory)
+	return errors.Join(corruptDirectory(files, drawElement(random, logDirectory, stateDirectory), random), corruptDirectory(files, bodyDirectory, random))
+}
+
+func corruptDirectory(files *vfs.MemFS, directory string, random *rand.Rand) error {
 	names, err := files.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	slices.Sort(names)
 	for _, name := range names {
-		if random.IntN(2) == 0 {
+		if info, _ := files.Stat(path.Join(directory, name)); info != nil && info.IsDir() {
+			err = errors.Join(err, corruptDirectory(files, path.Join(directory, name), random))
+		} else if random.IntN(2) == 0 {
 			err = errors.Join(err, corruptFile(files, path.Join(directory, name), random))
 		}
 	}

@@ -72,6 +72,7 @@ func (p *process) buildOptions() gateway.Options {
 		Logger:      slog.New(handler).With("replica", p.replica.Name),
 		Replication: replication.Options{LogRetention: c.LogRetention},
 		Store:       store.Options{CheckpointInterval: c.CheckpointInterval, MemoryBytes: 2 << 20},
+		Bodies:      c.Bodies,
 		FS:          p.disk, Listen: p.openListener, Dial: p.openConnection, Descriptors: c.descriptors,
 		Getenv: func(name string) string { return environment[name] },
 	}

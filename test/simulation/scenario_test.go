@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"time"
+
+	"lengthwise/internal/cluster/bodystore"
 )
 
 const (
@@ -30,6 +32,7 @@ type settings struct {
 	RefuseWhenFull                                   bool
 	NetworkLatency, SyncLatency                      time.Duration
 	CheckpointInterval, LogRetention                 time.Duration
+	Bodies                                           bodystore.Options
 }
 
 // round is a set of overlapping faults under load. The cluster recovers between rounds.
@@ -79,6 +82,9 @@ func generateScenario(seed uint64) *scenario {
 		CheckpointInterval: drawElement(random, 300*time.Millisecond, time.Second, 5*time.Second),
 		LogRetention:       drawElement(random, time.Second, 3*time.Second, time.Minute),
 	}}
+	if seed%2 == 1 { // Every body leaves the log, and unused ones are erased within a round.
+		generated.Bodies = bodystore.Options{MaxInlineBytes: 1, Retention: 2 * time.Second}
+	}
 	if random.IntN(25) == 0 {
 		generated.ServerCount, generated.SlotCount = twoCellServerCount, 1
 	}
