@@ -78,7 +78,7 @@ Only the last was built. The others were rejected by reasoning.
 | **The server's silence, with backoff by the cost of an abort** | Other streams are evidence that costs nothing. |
 
 The timeout runs from the last progress of any stream on the server. Each reason to doubt an abort multiplies it by ten, and
-evidence of a hang divides it by ten. Three constants remain, and seven in the latency model, besides the 100 ms tick. Each of 41 single
+evidence of a hang divides it by ten. Three constants remain, and seven in the latency model, besides the 100 ms tick. Each of 45 single
 changes to the rule fails a scenario in `timeout_test.go`. The first scenarios missed six of them.
 
 Progress on another replica counts only after a check from this one. Otherwise one broken link would hold a stream for as long as the
@@ -92,6 +92,8 @@ server serves others. The crawl rule is gone, because the cell compares servers 
   and a slower one would have been fitted to the test. The cause was the gateway's own disconnect, so a prefill now waits for that release: 0 of 12.
 - Stalled neighbors seemed to prove a hang. But an engine may suspend decoding during a prefill, which was then aborted as a result of
   the stalls that it caused. They now count against a prefill only if they stopped before it began.
+- A request without output ended at its second stall past `max_wait`. In 2 of 120 simulation seeds it had only been placed on a hung server
+  twice, while others were idle. The pool now counts as unresponsive after three distinct servers, or all of a smaller pool.
 
 ## What remains
 

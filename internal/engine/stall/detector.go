@@ -6,6 +6,7 @@ package stall
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -75,6 +76,9 @@ func (detector *Detector) AddStream(attempt Attempt) *Stream {
 	if attempt.History == nil {
 		attempt.History = new(History)
 	}
+	if attempt.HasAlternative {
+		attempt.AlternativeCount = max(1, attempt.AlternativeCount)
+	}
 	stream := &Stream{detector: detector, attempt: attempt}
 	if attempt.Evidence != nil { // The count may include an earlier attempt's server.
 		stream.evidenceCount = attempt.Evidence.GetServerProgressCount()
@@ -143,7 +147,10 @@ func (detector *Detector) observeStream(stream *Stream) {
 		detector.model.AddTokenSample(nil, stream.idleDuration, int(newCount))
 	}
 	stream.observedTokenCount += newCount
-	stream.idleDuration, attempt.History.prefillStallCount = 0, 0
+	if stream.observedTokenCount == newCount {
+		attempt.History.prefillStallCount, attempt.History.prefillStallServers = 0, nil
+	}
+	stream.idleDuration = 0
 	stream.server.idleDuration, stream.server.hasStalledStream = 0, false
 }
 
@@ -171,10 +178,13 @@ func (detector *Detector) confirmRemoteProgress(ctx context.Context, stream *Str
 }
 
 func (detector *Detector) abortStream(stream *Stream, cause error) {
-	if stream.isPrefilling() {
-		stream.attempt.History.prefillStallCount++
+	if history := stream.attempt.History; stream.isPrefilling() {
+		history.prefillStallCount++
+		if !slices.Contains(history.prefillStallServers, stream.attempt.Server) {
+			history.prefillStallServers = append(history.prefillStallServers, stream.attempt.Server)
+		}
 	} else {
-		stream.attempt.History.decodeStallCount++
+		history.decodeStallCount++
 	}
 	if stream.isTokenDue() && !stream.server.isProgressing() {
 		stream.server.hasStalledStream = true

@@ -56,9 +56,10 @@ type scenario struct {
 	attempt      Attempt
 	isOnlyServer bool
 	isPinned     bool
-	// attempts has each attempt's timeline. Later attempts are healthy. Each runs on a new server, unless isOnlyServer.
-	attempts  []timeline
-	neighbors []neighbor
+	// attempts has each attempt's timeline. Later attempts are healthy. Each runs on a new server, unless isOnlyServer or keepsServer.
+	keepsServer bool
+	attempts    []timeline
+	neighbors   []neighbor
 	// The cell reports other replicas' progress until remoteProgressEnd, or a suspected server from the start.
 	remoteProgressEnd time.Duration
 	isSuspected       bool
@@ -86,7 +87,7 @@ func (run *scenarioRun) advanceTick(ctx context.Context, stream *Stream, timelin
 		if run.now == neighbor.start {
 			run.neighborStreams[index] = run.detector.AddStream(Attempt{
 				Server: "server0", PromptTokenCount: neighbor.promptTokenCount, MayBuffer: neighbor.mayBuffer,
-				HasAlternative: !run.isOnlyServer, Abort: func(error) {},
+				AlternativeCount: 1, Abort: func(error) {},
 			})
 		}
 	}
@@ -127,7 +128,10 @@ func (run *scenarioRun) listOutcomes(ctx context.Context) (outcomes []string) {
 		run.advanceTick(ctx, nil, timeline{})
 	}
 	attempt, deadline := run.attempt, run.now+cmp.Or(run.maxWait, 10*second)
-	attempt.Server, attempt.HasAlternative, attempt.History, attempt.Evidence = "server0", !run.isOnlyServer, new(History), run
+	attempt.Server, attempt.History, attempt.Evidence = "server0", new(History), run
+	if !run.isOnlyServer {
+		attempt.AlternativeCount = max(1, attempt.AlternativeCount)
+	}
 	attempt.IsReadSuspended = func() bool { return run.now <= run.suspensionEnd }
 	for index := 0; ; index++ {
 		var timeline timeline
@@ -148,7 +152,7 @@ func (run *scenarioRun) listOutcomes(ctx context.Context) (outcomes []string) {
 		default:
 			outcomes = append(outcomes, fmt.Sprint("failed ", elapsed))
 		}
-		if !run.isOnlyServer {
+		if !run.isOnlyServer && !run.keepsServer {
 			attempt.Server, attempt.Evidence = fmt.Sprint("server", index+1), nil
 		}
 	}

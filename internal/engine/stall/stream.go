@@ -2,6 +2,7 @@ package stall
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,17 @@ var (
 type History struct {
 	// prefillStallCount counts the consecutive attempts that stalled before their first token.
 	prefillStallCount int
-	decodeStallCount  int
+	// prefillStallServers lists those attempts' distinct servers.
+	prefillStallServers []string
+	decodeStallCount    int
+}
+
+// countOtherServers returns the number of prefillStallServers other than server.
+func (history *History) countOtherServers(server string) int {
+	if slices.Contains(history.prefillStallServers, server) {
+		return len(history.prefillStallServers) - 1
+	}
+	return len(history.prefillStallServers)
 }
 
 // Evidence is what the cell knows about an attempt's server. The methods must not block.
@@ -46,6 +57,8 @@ type Attempt struct {
 	RemainingWait time.Duration
 	// HasAlternative is set if the pool has another server.
 	HasAlternative bool
+	// AlternativeCount is the number of the pool's other servers.
+	AlternativeCount int
 	// IsLast is set if a failure would end the request.
 	IsLast bool
 	// MayBuffer is set if the engine may generate without sending, as for a tool call or hidden reasoning.

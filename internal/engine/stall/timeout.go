@@ -74,9 +74,13 @@ func (detector *Detector) computeTimeout(stream *Stream) time.Duration {
 // computeLevel returns the backoff level, from 0 to maxLevel.
 func (stream *Stream) computeLevel(isSuspected bool) int {
 	attempt := &stream.attempt
-	level := attempt.History.prefillStallCount
-	if !stream.isPrefilling() { // One earlier stall is usually a hung server, and says nothing about this request.
-		level = max(0, attempt.History.decodeStallCount-1)
+	// One earlier stall is usually a hung server. Only another server's silence before the first token suggests a slow prompt.
+	level := max(0, attempt.History.decodeStallCount-1)
+	if stream.isPrefilling() {
+		level = max(attempt.History.prefillStallCount-1, attempt.History.countOtherServers(attempt.Server))
+	}
+	if !stream.hasOutput() { // The start deadline is near or past, and the next server may be healthy.
+		level = min(level, 1)
 	}
 	if attempt.MayBuffer {
 		level++
@@ -95,7 +99,7 @@ func computeStreamLimit(stream *Stream, timeout time.Duration) time.Duration {
 	switch {
 	case stream.isIrreversible() || stream.isStartingOnOnlyServer():
 		return maxTimeout
-	case stream.isTokenDue() && stream.attempt.HasAlternative: // The engine has suspended it, and another server can continue it now.
+	case stream.isTokenDue() && stream.attempt.AlternativeCount > 0: // The engine has suspended it, and another server can continue it now.
 		return timeout
 	default:
 		return applyBackoff(timeout, 1)
@@ -108,7 +112,7 @@ func applyBackoff(timeout time.Duration, level int) time.Duration {
 
 // isStartingOnOnlyServer reports whether a retry could only repeat the prefill on the same server.
 func (stream *Stream) isStartingOnOnlyServer() bool {
-	return !stream.hasOutput() && !stream.attempt.HasAlternative
+	return !stream.hasOutput() && stream.attempt.AlternativeCount == 0
 }
 
 // isServerSuspected reports whether there is evidence of a hang other than this stream's silence. Stalled streams are
@@ -129,8 +133,16 @@ func (server *serverRecord) isProgressing() bool {
 	return server.idleDuration < minTimeout-evidenceDelay
 }
 
-func buildStallError(stream *Stream) error {
+// isPoolUnresponsive reports whether a request without output is past its start deadline, and has stalled on every server or on
+// one per backoff level. A request that is placed on the same hung server again and again gets the timeout of maxLevel in total.
+func (stream *Stream) isPoolUnresponsive() bool {
 	attempt := &stream.attempt
+	overdueDuration := stream.idleDuration - attempt.RemainingWait
+	return overdueDuration >= applyBackoff(minTimeout, maxLevel) ||
+		overdueDuration >= 0 && attempt.History.countOtherServers(attempt.Server) >= min(attempt.AlternativeCount, maxLevel)
+}
+
+func buildStallError(stream *Stream) error {
 	err := fmt.Errorf("%w: no token for %s after %d tokens", ErrStalled, stream.idleDuration, stream.observedTokenCount)
 	switch {
 	case stream.hasOutput():
@@ -138,7 +150,7 @@ func buildStallError(stream *Stream) error {
 			return fmt.Errorf("%w, so %w", err, ErrRelocated)
 		}
 		return err
-	case stream.idleDuration >= attempt.RemainingWait && (!attempt.HasAlternative || attempt.History.prefillStallCount > 0):
+	case stream.isPoolUnresponsive():
 		return fmt.Errorf("%w, so %w", err, ErrUnresponsive)
 	default:
 		return fmt.Errorf("%w, so %w", err, ErrRelocated)

@@ -1,6 +1,8 @@
 package stall
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -115,6 +117,14 @@ func TestHangIsDetected(t *testing.T) {
 			expected: "failed 20.1s, failed 3m20.1s, failed 3m20.1s, completed"},
 		{name: "after the disconnect of a silent stream", attempts: []timeline{{start: 2 * second, prefill: forever}},
 			neighbors: []neighbor{{timeline: hangInDecode, disconnectTime: 2 * second}}, expected: "relocated 2.1s, completed"},
+		{name: "two servers of many", attempt: Attempt{AlternativeCount: 7}, attempts: []timeline{hangInPrefill, hangInPrefill},
+			expected: "relocated 2.1s, relocated 20.1s, completed"},
+		{name: "three servers of many", attempt: Attempt{AlternativeCount: 7}, attempts: slices.Repeat([]timeline{hangInPrefill}, 3),
+			expected: "relocated 2.1s, relocated 20.1s, unresponsive 20.1s"},
+		{name: "same server again", keepsServer: true, attempts: slices.Repeat([]timeline{hangInPrefill}, 3),
+			expected: "relocated 2.1s, relocated 2.1s, relocated 20.1s, completed"},
+		{name: "same server for ever", keepsServer: true, attempts: slices.Repeat([]timeline{hangInPrefill}, 99),
+			expected: "relocated 2.1s, relocated 2.1s, " + strings.Repeat("relocated 20.1s, ", 10) + "unresponsive 20.1s"},
 		{name: "after a suspension of reads", attempts: []timeline{hangInPrefill}, suspensionEnd: 5 * second,
 			expected: "relocated 7.1s, completed"},
 		{name: "configured first token timeout", options: Options{FirstTokenTimeout: second / 5},
