@@ -80,6 +80,9 @@ func (call *call) reserveBodyBytes(byteCount int64) error {
 }
 
 func (call *call) releaseBody() {
+	if call.reservedBytes > minGatedBytes {
+		call.server.uploadGate.remove(call)
+	}
 	call.server.bufferedBodyBytes.Add(-call.reservedBytes)
 	call.reservedBytes = 0
 }

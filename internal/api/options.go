@@ -35,6 +35,8 @@ type Backend interface {
 	Delete(ctx context.Context, caller string, id request.ID) error
 	// GetClusterVersion returns the version whose stored formats every replica knows.
 	GetClusterVersion() int
+	// IsKeyUnused returns true if nothing is stored or pending under caller's idempotency key.
+	IsKeyUnused(ctx context.Context, caller, idempotencyKey string) (bool, error)
 	// CheckReady returns nil if this replica can accept and run a request.
 	CheckReady() error
 }
@@ -65,7 +67,7 @@ type Options struct {
 
 // Limits bounds the resources that clients can hold.
 type Limits struct {
-	// MaxBodyBytes bounds one request body. The default is 8 MiB.
+	// MaxBodyBytes bounds one request body. The default is 32 MiB.
 	MaxBodyBytes int64
 	// MaxBufferedBodyBytes bounds the sum of the bodies that are being read or
 	// submitted. The default is 256 MiB, and the minimum twice MaxBodyBytes.
@@ -89,7 +91,7 @@ func (options *Options) applyDefaults() {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Descriptors = cmp.Or(options.Descriptors, descriptor.NewBudget(0))
 	limits := &options.Limits
-	limits.MaxBodyBytes = cmp.Or(limits.MaxBodyBytes, 8<<20)
+	limits.MaxBodyBytes = cmp.Or(limits.MaxBodyBytes, 32<<20)
 	limits.MaxBufferedBodyBytes = max(cmp.Or(limits.MaxBufferedBodyBytes, 256<<20), 2*limits.MaxBodyBytes)
 	limits.MaxHeaderBytes = cmp.Or(limits.MaxHeaderBytes, 32<<10)
 	limits.MaxConnections = cmp.Or(limits.MaxConnections, options.Descriptors.GetClientLimit())

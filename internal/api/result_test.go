@@ -15,6 +15,7 @@ import (
 
 func measureHeap() int64 {
 	runtime.GC()
+	runtime.GC() // The second cycle empties the sync.Pools.
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	return int64(statistics.HeapAlloc)
@@ -36,7 +37,7 @@ func TestStatusReadsShareOneRendering(t *testing.T) {
 			f.sendUnreadGet(f.getRequestPath())
 		}
 		// Each body has 8 MB. The in-memory sockets take up to 1 MiB of each.
-		testutil.ExpectInRange(f, "heap growth in MiB", 0, 2*readerCount, (measureHeap()-initialHeap)>>20)
+		testutil.ExpectInRange(f, "heap growth in MiB", 0, 2*readerCount, max(measureHeap()-initialHeap, 0)>>20)
 		status := f.sendGet(f.getRequestPath()).readBody(http.StatusOK)
 		testutil.ExpectEqual(f, "text size", 32*tokenCount, len(gjson.Get(status, "result.choices.0.message.content").Str))
 	})

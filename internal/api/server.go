@@ -10,27 +10,23 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // Server is one replica's client API.
 type Server struct {
-	options          Options
-	httpServer       *http.Server
-	mux              *http.ServeMux
-	authenticator    atomic.Pointer[authenticator]
-	results          *resultRenderer
-	cancelCalls      context.CancelFunc
-	goroutines       sync.WaitGroup
-	idleScanner      idleScanner
-	writeQueue       writeQueue
-	batchBuffers     sync.Pool
-	largeBodyParsers *semaphore.Weighted
-	uploadPacer      *uploadPacer
+	options       Options
+	httpServer    *http.Server
+	mux           *http.ServeMux
+	authenticator atomic.Pointer[authenticator]
+	results       *resultRenderer
+	cancelCalls   context.CancelFunc
+	goroutines    sync.WaitGroup
+	idleScanner   idleScanner
+	writeQueue    writeQueue
+	batchBuffers  sync.Pool
+	uploadGate    *uploadGate
 
 	// multiplexedCalls is read-locked by each HTTP/2 call, which can outlive its connection.
 	multiplexedCalls sync.RWMutex
@@ -49,10 +45,9 @@ type Server struct {
 func NewServer(options Options) *Server {
 	options.applyDefaults()
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &Server{options: options, results: newResultRenderer(), cancelCalls: cancel, uploadPacer: newUploadPacer()}
+	server := &Server{options: options, results: newResultRenderer(), cancelCalls: cancel, uploadGate: newUploadGate()}
 	server.SetAPIKeys(options.APIKeys)
 	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
-	server.largeBodyParsers = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
 	server.goroutines.Go(func() { server.idleScanner.run(ctx, options.KeepAliveInterval/2) })
 	server.mux = server.buildMux()
 	server.httpServer = &http.Server{

@@ -40,7 +40,7 @@ func createRequest(call *call) error {
 func (call *call) submitRequest(key string) (*request.Spec, error) {
 	defer call.releaseBody()
 	isUpgrading := call.backend.GetClusterVersion() < 2
-	submitted, err := call.readSubmission(isUpgrading)
+	submitted, err := call.readSubmission(key, isUpgrading)
 	if err != nil {
 		return nil, err
 	}
@@ -64,21 +64,13 @@ func (call *call) submitRequest(key string) (*request.Spec, error) {
 		id, isAttached = call.backend.AttachRetry(call.request.Context(), spec)
 	}
 	if !isAttached {
-		if id, err = call.storeRequest(spec, key); err != nil {
+		if id, err = call.backend.Submit(call.request.Context(), spec, key); err != nil {
 			return nil, err
 		}
 	}
 	call.setRequestID(id)
 	call.isDelivering = spec.Retriable
 	return spec.WithBody(nil), nil
-}
-
-func (call *call) storeRequest(spec *request.Spec, key string) (id request.ID, err error) {
-	err = call.server.uploadPacer.runSubmission(call.request.Context(), len(spec.Body), func() (err error) {
-		id, err = call.backend.Submit(call.request.Context(), spec, key)
-		return err
-	})
-	return id, err
 }
 
 // endDelivery tells the backend, once, whether the client of a retriable request gets a response that an SDK does not retry.
@@ -90,32 +82,28 @@ func (call *call) endDelivery(isDelivered bool) {
 }
 
 // readSubmission parses the body a second time if it refers to stored responses.
-func (call *call) readSubmission(isUpgrading bool) (Submission, error) {
+func (call *call) readSubmission(key string, isUpgrading bool) (Submission, error) {
+	if err := call.admitUpload(key, call.request.ContentLength); err != nil {
+		return Submission{}, err
+	}
 	body, err := call.readBody()
 	if err != nil {
 		return Submission{}, err
 	}
 	options := ParseOptions{IsUpgrading: isUpgrading, Responses: responses.Options{MaxBytes: int(call.server.options.Limits.MaxBodyBytes)}}
-	submitted, err := call.parseBody(body, options)
+	submitted, err := call.parseBody(body, int64(len(body)), options)
 	if err != nil || len(submitted.Missing) == 0 {
 		return submitted, err
 	}
+	reservedForBody := call.reservedBytes
 	if options.Responses.Histories, err = call.loadHistories(submitted.Missing); err != nil {
 		return Submission{}, err
 	}
-	return call.parseBody(body, options)
-}
-
-// parseBody parses large bodies on at most a quarter of the processors, so
-// that they do not delay other calls. See journal/large-request-bodies.md.
-func (call *call) parseBody(body []byte, options ParseOptions) (Submission, error) {
-	if len(body) > smallBodyBytes || call.reservedBytes > 2*smallBodyBytes {
-		if err := call.server.largeBodyParsers.Acquire(call.request.Context(), 1); err != nil {
-			return Submission{}, err
-		}
-		defer call.server.largeBodyParsers.Release(1)
+	expandedSize := int64(len(body)) + call.reservedBytes - reservedForBody
+	if err := call.admitUpload(key, expandedSize); err != nil {
+		return Submission{}, err
 	}
-	return call.protocol.ParseRequest(body, options)
+	return call.parseBody(body, expandedSize, options)
 }
 
 func (call *call) buildSpec(submitted Submission) *request.Spec {
