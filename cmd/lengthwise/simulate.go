@@ -32,7 +32,7 @@ func newSimulateCommand() *cobra.Command {
 	var values simulateFlags
 	command := &cobra.Command{
 		Use:   "simulate",
-		Short: "Run the production scheduler and predictor in virtual time",
+		Short: "Run the production cell, scheduler and predictor in virtual time",
 		Example: `  lengthwise simulate --workload burst --scale 0.1
   lengthwise simulate --scale 0.1 --policy gittins,fcfs --max-wait 24h --html burst.html
   lengthwise simulate --workload replay --trace requests.csv --find-servers`,
@@ -44,6 +44,7 @@ func newSimulateCommand() *cobra.Command {
 	values.workload.registerFlags(command, 1)
 	flags.UintSliceVar(&values.seeds, "seed", []uint{1}, "random seeds, one run each")
 	flags.Float64Var(&values.options.NonContinuableFraction, "non-continuable", 0, "fraction of requests that cannot be preempted")
+	flags.BoolVar(&values.options.PinsReasoning, "pin-reasoning", false, "a reply that reasons cannot be preempted after its first token")
 	flags.IntVar(&values.options.ExtraInputTokenCount, "extra-input-tokens", 0, "tokens added to every request's history")
 	flags.IntVar(&values.options.MaxRetryCount, "retries", 0, "times that a refused client tries again, each after its Retry-After")
 	values.registerServerFlags(command)
@@ -64,6 +65,7 @@ func (values *simulateFlags) registerServerFlags(command *cobra.Command) {
 	flags.BoolVar(&servers.RefuseWhenFull, "refuse-when-full", false, "a full server answers 429 instead of queueing")
 	flags.Float64Var(&servers.BatchSlowdown, "batch-slowdown", 0, "relative increase of the time per token when every slot is busy")
 	flags.IntVar(&servers.PrefixCacheTokenCount, "prefix-cache-tokens", 0, "capacity of each server's prefix cache")
+	flags.IntVar(&servers.TokenCapacity, "kv-cache-tokens", 0, "size of each server's KV cache (default: unlimited)")
 	flags.Float64Var(&servers.SlowFraction, "slow-servers", 0, "fraction of servers with half the slots and half the speed")
 }
 

@@ -170,31 +170,37 @@ func (scheduler *Scheduler) canPinSlot() bool {
 	return reservedCount == 0 || scheduler.demand.pinnedCount+reservedCount < scheduler.capacity
 }
 
-// canMeetMaxSlowdown is the demand-bound test for an unbounded horizon. A job that outlasts its first quantum needs
-// 1/max_slowdown of a slot, or a whole one if it is pinned, and short jobs need their mean demand. Above that bound
-// the admitted amount of expected work falls continuously, so the longest predictions are refused first.
+// canMeetMaxSlowdown is the demand-bound test over the lifetime of a long job. Short jobs need their mean demand, and the
+// long ones share the other slots. Above that bound the admitted work falls continuously, so the longest predictions go first.
 func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
-	demand := &scheduler.demand
-	if !job.wasPolicyPreemptive || job.isPreemptible() && scheduler.freeCount > len(scheduler.jobs)-scheduler.runningCount-scheduler.yieldedJobs.Len() {
+	waitingCount := len(scheduler.jobs) - scheduler.runningCount - scheduler.yieldedJobs.Len()
+	if !job.wasPolicyPreemptive || job.isPreemptible() && scheduler.freeCount > waitingCount {
 		return true
 	}
-	slowdown := scheduler.computeTargetSlowdown()
-	ageTokenCount := (demand.longCount*scheduler.now.Seconds() - demand.longAcceptTime) / scheduler.computeDecodingTime(1).Seconds()
-	slackCount := (demand.longOutputCount - ageTokenCount/slowdown) / scheduler.computeMeanLongTokenCount()
-	neededCount := demand.pinnedLongCount + (demand.longCount-max(0, slackCount))/slowdown
+	neededCount := scheduler.computeLongDemand()
 	headroom, _ := scheduler.computeHeadroom()
-	pinnedShare := demand.pinnedLongCount / max(1, neededCount)
-	slotCount := float64(scheduler.capacity-headroom) - scheduler.computeReserve(scheduler.load.shortSlotCount, pinnedShare)
-	// Refusing a job does not shrink a backlog that would drain even if every arrival were like it.
-	if neededCount <= slotCount || scheduler.load.arrivalRate*scheduler.computeDecodingTime(job.forecast.longTokenCount).Seconds() < slotCount && job.forecast.longProbability < 0.5 {
+	reserve := scheduler.computeReserve(scheduler.load.shortSlotCount, scheduler.demand.pinnedLongCount/max(1, neededCount))
+	slotCount := float64(scheduler.capacity-headroom) - reserve
+	// Refusing a job does not help a backlog that would drain even if every arrival were like it.
+	sustainedCount := scheduler.load.arrivalRate * scheduler.computeDecodingTime(job.forecast.longTokenCount).Seconds()
+	if neededCount <= slotCount || job.forecast.longProbability < 0.5 && sustainedCount < slotCount {
 		return true
 	}
-	workRatio := job.forecast.longTokenCount / scheduler.computeMeanLongTokenCount()
+	// The excess is measured in standard deviations of a Poisson count.
+	excess := (neededCount - slotCount) / math.Sqrt(safetyFactor*max(1, slotCount))
 	if scheduler.retries.isDueRetry(job, scheduler.now) {
-		workRatio /= math.E
+		excess--
 	}
-	// The unit of the excess is the standard deviation of a Poisson count.
-	return workRatio <= math.Exp((slotCount-neededCount)/(1.5*math.Sqrt(max(1, slotCount))))
+	return job.forecast.longTokenCount <= scheduler.computeMeanLongTokenCount()*math.Exp(-excess)
+}
+
+// computeLongDemand returns the number of slots that the jobs past their first quantum need. A pinned one needs a slot, and
+// any other 1/max_slowdown of one, less the slack that it has earned. The arrivals of the near future count too.
+func (scheduler *Scheduler) computeLongDemand() float64 {
+	demand, slowdown := &scheduler.demand, scheduler.options.MaxSlowdown
+	ageTokenCount := (demand.longCount*scheduler.now.Seconds() - demand.longAcceptTime) / scheduler.computeDecodingTime(1).Seconds()
+	slackCount := max(0, demand.longOutputCount-ageTokenCount/slowdown) / scheduler.computeMeanLongTokenCount()
+	return demand.pinnedLongCount + (demand.longCount+safetyFactor*scheduler.load.longCount-slackCount)/slowdown
 }
 
 // computeMeanLongTokenCount returns the expected remainder of a job that outlasts its first quantum.

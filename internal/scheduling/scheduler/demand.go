@@ -7,7 +7,7 @@ import (
 
 const (
 	// loadWindowQuantumCount is the time constant of the offered load, in durations of a quantum.
-	loadWindowQuantumCount = 4
+	loadWindowQuantumCount = 2
 	// sampleWindow is the approximate number of recent jobs that a learned probability or mean covers.
 	sampleWindow = 1000
 )
@@ -108,12 +108,15 @@ type offeredLoad struct {
 	// shortSlotCount is the mean number of slots needed by the jobs that end within their first quantum.
 	// continuableSlotCount is the part of that for preemptible jobs.
 	shortSlotCount, continuableSlotCount float64
+	// longCount is the expected number of arrivals in one time constant that outlast their first quantum.
+	longCount float64
 }
 
 func (load *offeredLoad) decay(elapsed, window time.Duration) {
 	factor := math.Exp(-float64(elapsed) / float64(window))
 	load.arrivalRate *= factor
 	load.shortSlotCount *= factor
+	load.longCount *= factor
 	load.continuableSlotCount *= factor
 }
 
@@ -132,6 +135,7 @@ func (scheduler *Scheduler) recordArrival(job *jobRecord) {
 	slotCount := float64(prefill+scheduler.computeDecodingTime(job.forecast.shortTokenCount)) / float64(window)
 	load.arrivalRate += 1 / window.Seconds()
 	load.shortSlotCount += slotCount
+	load.longCount += job.forecast.longProbability
 	if job.isPreemptible() {
 		load.continuableSlotCount += slotCount
 	}

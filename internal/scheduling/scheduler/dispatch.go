@@ -133,12 +133,6 @@ func (scheduler *Scheduler) HasStandingQueue() bool {
 	return scheduler.now-scheduler.starts.jobs[0].waitStartTime > safetyFactor*minTurn
 }
 
-// IsStartOverdue reports whether the job has no token after half of max_wait.
-func (scheduler *Scheduler) IsStartOverdue(id JobID, now time.Time) bool {
-	job := scheduler.findJob(id, now)
-	return job != nil && job.tokenCount == 0 && scheduler.now-job.acceptTime >= job.maxWait/safetyFactor
-}
-
 // selectWaitingJob returns the job that gets the next free slot, or nil to keep the slot free.
 func (scheduler *Scheduler) selectWaitingJob(headroom, hysteresis int) *jobRecord {
 	critical := scheduler.computeUrgency()

@@ -6,6 +6,9 @@ import (
 	"lengthwise/internal/scheduling/predictor"
 )
 
+// rankStepTokenCount is the progress after which an unprotected job is ranked again. It only saves CPU time.
+const rankStepTokenCount = 32
+
 // JobID identifies a job. The caller chooses it, and it must be unique among live jobs.
 type JobID uint64
 
@@ -93,7 +96,7 @@ type attempt struct {
 	// quantumEnd is the token count at which tierResumed ends.
 	quantumEnd         int
 	withheldTokenCount int
-	// footprint is the job's part of server.tokenCounts[tier].
+	// footprint is the job's part of server.tokenCount.
 	footprint     int
 	hasProgressed bool
 	// isTestingRelease tells that the attempt took a server's last slot just after a disconnect freed it.
@@ -109,6 +112,8 @@ type jobRecord struct {
 	state      jobState
 	attempt    attempt
 	tokenCount int
+	// rankedTokenCount is the token count that forecast is conditioned on.
+	rankedTokenCount int
 	// wasPolicyPreemptive stays set after a change of policy, because admission has counted on preempting the job.
 	wasPolicyPreemptive            bool
 	hasStarted, hasDiscardedTokens bool
@@ -148,6 +153,7 @@ func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 }
 
 func (scheduler *Scheduler) updateForecast(job *jobRecord) {
+	job.rankedTokenCount = job.tokenCount
 	job.forecast = job.hazards.computeForecast(job.tokenCount, scheduler.options.QuantumTokenCount, job.getTokenLimit())
 }
 

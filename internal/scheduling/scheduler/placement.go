@@ -1,7 +1,5 @@
 package scheduler
 
-import "time"
-
 // Preference tells which jobs a server should get.
 type Preference uint8
 
@@ -43,46 +41,50 @@ const (
 	fitnessFree fitness = iota
 	// fitnessRisky has room, but may fail a job that cannot afford it.
 	fitnessRisky
-	// fitnessFailed has room, but has failed this job.
-	fitnessFailed
 	// fitnessAfterPreemption has room once unprotected jobs are preempted.
 	fitnessAfterPreemption
 	// fitnessAfterTurn has room once protected jobs yield.
 	fitnessAfterTurn
-	// fitnessBlocked has room only when pinned jobs end.
+	// fitnessDistrusted has room, but has failed this job, or is under probe while the job has failed elsewhere.
+	// In a full pool a faulty server has the only free slots, and would use up the job's attempts.
+	fitnessDistrusted
+	// fitnessBlocked has no room that the job can count on.
 	fitnessBlocked
 	fitnessExcluded
 )
 
 func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord) fitness {
 	footprint, hasFailed := scheduler.computeFootprint(job, server), job.failedServer != ""
+	hasRoom := server.freeCount > 0 && server.canHoldTokens(server.tokenCount+footprint)
+	isRisky := hasFailed && server.Preference != PreferenceNormal || !job.Continuable && server.Preference == PreferenceProbe
+	isDistrusted := server.name == job.failedServer || hasFailed && server.Preference == PreferenceProbe
 	switch {
 	case server.usableCount == 0, server.CannotContinue && job.tokenCount > 0:
 		return fitnessExcluded
-	case server.freeCount == 0 || !server.canHoldTokens(server.tokenCount+footprint):
-		return server.computeFullFitness(footprint)
-	case server.name == job.failedServer:
-		return fitnessFailed
-	case hasFailed && server.Preference != PreferenceNormal, !job.Continuable && server.Preference == PreferenceProbe:
+	case hasRoom && isDistrusted:
+		return fitnessDistrusted
+	case hasRoom && isRisky:
 		return fitnessRisky
-	default:
+	case hasRoom:
 		return fitnessFree
-	}
-}
-
-func (server *serverRecord) computeFullFitness(footprint int) fitness {
-	pinnedCount, protectedCount := server.tierTokenCounts[tierPinned], 0
-	for _, tokenCount := range server.tierTokenCounts[tierProtected:] {
-		protectedCount += tokenCount
-	}
-	switch {
-	case server.canHoldTokens(protectedCount + footprint):
+	case isDistrusted || isRisky:
+		return fitnessBlocked
+	case server.canHoldBeside(tierProtected, footprint):
 		return fitnessAfterPreemption
-	case server.canHoldTokens(pinnedCount + footprint):
+	case server.canHoldBeside(tierPinned, footprint):
 		return fitnessAfterTurn
 	default:
 		return fitnessBlocked
 	}
+}
+
+// canHoldBeside reports whether the server has a slot and footprint tokens beside its jobs of minTier and above.
+func (server *serverRecord) canHoldBeside(minTier tier, footprint int) bool {
+	total := occupancy{slotCount: 1, tokenCount: footprint}
+	for _, used := range server.tierOccupancies[minTier:] {
+		total.slotCount, total.tokenCount = total.slotCount+used.slotCount, total.tokenCount+used.tokenCount
+	}
+	return server.canHold(total)
 }
 
 // selectServer returns the first of these that is free for job: a server under probe, the server that holds the job's prefix,
@@ -112,7 +114,7 @@ func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness
 func (scheduler *Scheduler) placeJob(job *jobRecord) bool {
 	server, fitness := scheduler.selectServer(job)
 	switch {
-	case fitness <= fitnessFailed:
+	case fitness <= fitnessRisky, fitness == fitnessDistrusted:
 		scheduler.occupySlot(job, server, stateRunning)
 		scheduler.decisions.Grants = append(scheduler.decisions.Grants, Grant{Job: job.ID, Server: server.name})
 	case job.deadlineQueue == nil:
@@ -121,7 +123,7 @@ func (scheduler *Scheduler) placeJob(job *jobRecord) bool {
 		scheduler.occupySlot(job, server, stateReserved)
 	default:
 		scheduler.setState(job, statePaused)
-		scheduler.dueTimers.setKey(&job.timerNode, float64(scheduler.now+time.Duration(reportLatency)))
+		scheduler.dueTimers.setKey(&job.timerNode, float64(scheduler.now+reportLatency))
 	}
 	return true
 }

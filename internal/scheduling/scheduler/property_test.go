@@ -18,7 +18,7 @@ func (f *fixture) applyRandomOperation(random *rand.Rand) {
 	case 0:
 		f.SetServer(server, random.IntN(8))
 	case 1:
-		f.SetForeignSlots(server, random.IntN(2))
+		f.SetPlacement(server, Placement{Preference(random.IntN(3)), 4000 * random.IntN(3), random.IntN(4) == 0})
 	case 2:
 		f.RemoveServer(fmt.Sprint("s", random.IntN(16)))
 	case 3:
@@ -48,6 +48,9 @@ func (f *fixture) checkStepInvariants() {
 	}
 	runningCounts := make(map[string]int)
 	for _, job := range f.jobs {
+		if job.state == stateReserved {
+			continue
+		}
 		if job.attempt.server != nil {
 			runningCounts[job.attempt.server.name]++
 		} else if job.rankNode.queue == nil && job.deadlineQueue == nil {
@@ -55,7 +58,7 @@ func (f *fixture) checkStepInvariants() {
 		}
 	}
 	for _, grant := range decisions.Grants {
-		if server := f.servers[grant.Server]; runningCounts[server.name]+server.releasingCount+server.foreignCount > server.slotCount {
+		if server := f.servers[grant.Server]; runningCounts[server.name]+server.releasingCount > server.slotCount {
 			f.t.Fatalf("grant %+v exceeds the slots of %+v", grant, server)
 		}
 	}
@@ -77,9 +80,6 @@ func TestRandomOperationsNeverOvercommitOrLeakSlots(t *testing.T) {
 			}
 			for id := range f.jobs {
 				f.Finish(id, request.StopReason_PREEMPTED, f.now)
-			}
-			for name := range f.servers {
-				f.SetForeignSlots(name, 0)
 			}
 			f.now = f.now.Add(time.Hour)
 			if wakeTime := f.checkDecisions(""); !wakeTime.IsZero() || f.freeCount != f.capacity || f.runningCount != 0 {

@@ -146,6 +146,9 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 	}
 	job.lifeTable.recordProgress(job.tokenCount, tokenCount)
 	job.tokenCount, job.hasStarted = tokenCount, true
+	if job.attempt.tier == tierRanked && tokenCount < job.rankedTokenCount+rankStepTokenCount {
+		return
+	}
 	scheduler.updateJob(job)
 	if wasProtected && !job.isProtected() {
 		scheduler.recordTurnEnd()

@@ -195,26 +195,6 @@ func TestAdoptedJobKeepsItsDeadline(t *testing.T) {
 	}
 }
 
-func TestServerChangesLimitGrants(t *testing.T) {
-	f := newFixture(t, Options{}, 2, 2)
-	f.SetForeignSlots("s0", 2)
-	f.Adopt(buildJob(1, 6000), History{RunningOn: "s1", TokenCount: 900}, f.now)
-	f.RemoveServer("s1")
-	expected := []ServerStatus{{Name: "s0", SlotCount: 2, BlockedCount: 2}, {Name: "s1", LongCount: 1}}
-	if actual := f.GetStatus().Servers; !slices.Equal(actual, expected) {
-		t.Errorf("expected servers %+v, actual %+v", expected, actual)
-	}
-	f.checkAdmission(buildJob(2, 100), ReasonNoCapacity)
-	f.Requeue(1, request.StopReason_SERVER_FAILED, f.now)
-	f.checkDecisions("")
-	f.SetForeignSlots("s0", 1)
-	f.checkDecisions("grant 1 s0")
-	f.generateTokens(10, 1)
-	if actual := f.GetStatus().Servers; len(actual) != 1 || f.GetLoad() != 1 {
-		t.Errorf("expected only s0, at load 1; actual %+v at load %g", actual, f.GetLoad())
-	}
-}
-
 func TestPlacementPrefersServerWithPrefix(t *testing.T) {
 	for isDisabled, expected := range map[bool]string{
 		false: "grant 0 s0, grant 1 s0, grant 2 s1",

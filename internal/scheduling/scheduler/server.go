@@ -13,16 +13,17 @@ type serverRecord struct {
 	name string
 	Placement
 	// slotCount is the number of slots that the caller offers, which may be below the number in use.
-	slotCount, foreignCount int
+	slotCount int
 	// usableCount is the part of slotCount that the token budget allows for typical jobs.
 	usableCount, releasingCount, freeCount int
 	isListed                               bool
 	// jobs holds the jobs that occupy a slot, in grant order. reservedCount counts those of stateReserved.
 	jobs          []*jobRecord
 	reservedCount int
-	// tokenCount sums the footprints of jobs and of slots under release, and tierTokenCounts the former by tier.
-	tokenCount      int
-	tierTokenCounts [tierCount]int
+	// tokenCount sums the footprints of jobs and of slots under release.
+	tokenCount int
+	// tierOccupancies divides the slots and tokens of jobs by tier.
+	tierOccupancies [tierCount]occupancy
 	// requestedPreemptionCount counts the calls of PreemptOn since the last Schedule step.
 	requestedPreemptionCount int
 	latency                  latency.Server
@@ -50,15 +51,7 @@ func (scheduler *Scheduler) SetServer(name string, usableSlotCount int) {
 // RemoveServer ends grants to a server. Its jobs stay until they are finished or requeued.
 func (scheduler *Scheduler) RemoveServer(name string) {
 	if server := scheduler.servers[name]; server != nil {
-		server.slotCount, server.foreignCount, server.isListed = 0, 0, false
-		scheduler.indexServer(server)
-	}
-}
-
-// SetForeignSlots sets the number of a server's slots that are held by something other than this scheduler's jobs.
-func (scheduler *Scheduler) SetForeignSlots(name string, slotCount int) {
-	if server := scheduler.servers[name]; server != nil {
-		server.foreignCount = max(0, slotCount)
+		server.slotCount, server.isListed = 0, false
 		scheduler.indexServer(server)
 	}
 }
@@ -74,15 +67,11 @@ func (scheduler *Scheduler) ensureServer(name string) *serverRecord {
 	return server
 }
 
-func (server *serverRecord) getOfferedCount() int {
-	return max(0, server.slotCount-server.foreignCount)
-}
-
 func (server *serverRecord) getUsedCount() int { return len(server.jobs) + server.releasingCount }
 
 // computeLoad returns the fraction of the slots or of the token budget that is in use after one more job starts.
 func (server *serverRecord) computeLoad() float64 {
-	load := float64(server.getUsedCount()+server.foreignCount+1) / float64(max(1, server.slotCount))
+	load := float64(server.getUsedCount()+1) / float64(max(1, server.slotCount))
 	if server.TokenBudget > 0 {
 		return max(load, float64(server.tokenCount)/float64(server.TokenBudget))
 	}
@@ -91,7 +80,7 @@ func (server *serverRecord) computeLoad() float64 {
 
 // indexServer updates the slot counts and the placement order after any change to server.
 func (scheduler *Scheduler) indexServer(server *serverRecord) {
-	usedCount, usableCount := server.getUsedCount(), server.getOfferedCount()
+	usedCount, usableCount := server.getUsedCount(), server.slotCount
 	if server.TokenBudget > 0 {
 		roomCount := int(float64(max(0, server.TokenBudget-server.tokenCount)) / max(1, scheduler.typicalFootprint))
 		usableCount = min(usableCount, max(1, usedCount+roomCount))
@@ -124,6 +113,7 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, sta
 		server.reservedCount++
 	}
 	server.jobs = append(server.jobs, job)
+	server.tierOccupancies[job.attempt.tier].slotCount++
 	scheduler.runningCount++
 	scheduler.affinity.storeValue(job.AffinityKey, server.name, scheduler.capacity)
 	scheduler.setState(job, state)
@@ -134,12 +124,15 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, sta
 func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason) {
 	server, footprint := job.attempt.server, job.attempt.footprint
 	scheduler.setFootprint(job, job.attempt.tier, 0)
+	server.tierOccupancies[job.attempt.tier].slotCount--
 	job.attempt, job.previousServer = attempt{}, server.name
 	server.jobs = slices.DeleteFunc(server.jobs, func(other *jobRecord) bool { return other == job })
 	scheduler.runningCount--
 	isFailure := reason == request.StopReason_SERVER_FAILED || reason == request.StopReason_SERVER_BUSY
 	if isFailure {
 		job.failedServer = server.name
+	} else if job.state != stateReserved {
+		job.failedServer = ""
 	}
 	if reason == request.StopReason_SERVER_BUSY && server.lastRelease != nil {
 		if server.latency.AddLateRelease(scheduler.now - server.lastRelease.startTime) {

@@ -1,108 +1,116 @@
 package simulator
 
 import (
-	"strconv"
 	"time"
 
-	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-const (
-	// progressPeriod is the interval at which a cell learns the token counts of its jobs.
-	progressPeriod = 250 * time.Millisecond
-	// An attempt with more than sparseTokenCount tokens reports only every sparseProgressPeriod. Its
-	// rank hardly changes in that time, and its reports would dominate the simulation's cost.
-	sparseTokenCount     = 512
-	sparseProgressPeriod = 8 * progressPeriod
-	// preemptionLatency is the time from a preemption decision to the disconnect and its confirmation.
-	preemptionLatency = 20 * time.Millisecond
-)
+// preemptionLatency is the time from a preemption decision to the disconnect and its confirmation.
+const preemptionLatency = 20 * time.Millisecond
 
-// cell connects a production scheduler to simulated servers.
-type cell struct {
-	simulation *simulation
-	scheduler  *scheduler.Scheduler
-	// servers is indexed by the decimal name that the scheduler knows.
-	servers []*server
-	timer   wakeTimer
-	// viewedLoad is the load at the last refresh of the load view.
-	viewedLoad scheduler.CellLoad
-	slotCount  int
+// cellHost connects a production cell to simulated servers and clients.
+type cellHost struct {
+	simulation    *simulation
+	cell          *cell.Cell
+	configuration cell.Configure
+	servers       []*server
+	timer         wakeTimer
+	progress      cell.Progress
 }
 
-func newCell(simulation *simulation, index int) *cell {
+func newCellHost(simulation *simulation, index int) *cellHost {
 	options := simulation.options.Scheduler
 	options.Seed = simulation.options.Workload.Seed<<16 + uint64(index)
 	if options.Policy == PolicyOracle {
 		options.Policy, options.DisableCalibration = scheduler.PolicyGittins, true
 	}
-	cell := &cell{simulation: simulation, scheduler: scheduler.New(options, virtualEpoch)}
-	cell.timer = wakeTimer{clock: &simulation.clock, callback: cell.applyDecisions}
-	return cell
+	host := &cellHost{
+		simulation: simulation, cell: cell.New(options, virtualEpoch), configuration: cell.Configure{Scheduler: options, AssumesHealthy: true},
+	}
+	host.timer = wakeTimer{clock: &simulation.clock, callback: func() { host.runStep() }}
+	return host
 }
 
-func (cell *cell) addServer(server *server) {
-	cell.scheduler.SetServer(strconv.Itoa(len(cell.servers)), server.slotCount)
-	cell.servers = append(cell.servers, server)
-	cell.slotCount += server.slotCount
-	cell.applyDecisions()
+// addServer takes effect with the next step that has host.configuration among its inputs.
+func (host *cellHost) addServer(server *server) {
+	host.servers = append(host.servers, server)
+	host.configuration.Servers = append(host.configuration.Servers, cell.Server{URL: server.url, Slots: server.slotCount})
 }
 
-func (cell *cell) applyDecisions() {
-	clock := &cell.simulation.clock
-	decisions := cell.scheduler.Schedule(clock.getTime())
-	for _, grant := range decisions.Grants {
-		serverIndex, _ := strconv.Atoi(grant.Server) // addServer produced the name.
-		if !cell.servers[serverIndex].submitJob(cell.simulation.jobs[grant.Job]) {
-			cell.scheduler.Requeue(grant.Job, request.StopReason_SERVER_BUSY, clock.getTime())
-			cell.timer.requestWake(clock.now)
+// runStep steps the cell and applies its output. Whatever that causes in a cell happens in a later event.
+func (host *cellHost) runStep(inputs ...cell.Input) {
+	simulation, clock := host.simulation, &host.simulation.clock
+	output := host.cell.Step(clock.getTime(), inputs...)
+	for _, decision := range output.Decisions {
+		switch job := simulation.jobs[decision.Job]; decision.Action {
+		case cell.ActionAdmit:
+			simulation.recordAcceptance(job)
+		case cell.ActionRefuse:
+			clock.callAfter(0, func() { simulation.handleRefusal(job, decision.Refusal) })
+		case cell.ActionGrant:
+			if !simulation.serversByURL[decision.Server].submitJob(job) {
+				clock.callAfter(0, func() { host.runStep(cell.EndAttempt{Job: job.id, End: cell.EndBusy, TokenCount: job.tokenCount}) })
+			}
+		case cell.ActionPreempt:
+			clock.callAfter(preemptionLatency, func() { host.preemptJob(job) })
+		default: // The other actions matter only to timeouts, which are not simulated.
 		}
 	}
-	for _, id := range decisions.Preemptions {
-		job := cell.simulation.jobs[id]
-		clock.callAfter(preemptionLatency, func() { cell.preemptJob(job) })
+	for _, check := range output.Checks {
+		if server := simulation.serversByURL[check.Server]; server.tokenCapacity > 0 {
+			clock.callAfter(0, func() {
+				host.runStep(cell.CheckResult{Server: server.url, TokenCapacity: server.tokenCapacity, UsedTokenCount: server.countCachedTokens()})
+			})
+		}
 	}
-	if !decisions.WakeTime.IsZero() {
-		cell.timer.requestWake(decisions.WakeTime.Sub(virtualEpoch))
-	}
+	host.timer.requestWake(output.WakeTime.Sub(virtualEpoch))
 }
 
-func (cell *cell) preemptJob(job *job) {
-	attempt, now := job.attempt, cell.simulation.clock.getTime()
-	if attempt == nil {
+func (host *cellHost) preemptJob(job *job) {
+	attempt := job.attempt
+	if attempt == nil || job.isPinned {
 		return
 	}
 	attempt.server.closeAttempt(attempt)
+	progress := job.describeProgress(job.tokenCount)
+	job.tokenCount -= progress.WithheldTokenCount
 	if attempt.hasSlot {
-		cell.simulation.recordPause(job)
+		host.simulation.recordPause(job)
 	}
-	cell.scheduler.ReportProgress(job.id, job.tokenCount, now)
-	cell.scheduler.Requeue(job.id, request.StopReason_PREEMPTED, now)
-	cell.applyDecisions()
+	host.runStep(cell.Progress{progress}, cell.EndAttempt{Job: job.id, End: cell.EndDisconnected, TokenCount: job.tokenCount})
 }
 
-func (cell *cell) finishJob(job *job) {
-	now := cell.simulation.clock.getTime()
-	cell.simulation.observeLength(job, job.tokenCount, true)
-	cell.scheduler.ReportProgress(job.id, job.tokenCount, now)
-	cell.scheduler.Finish(job.id, request.StopReason_FINISHED, now)
-	cell.applyDecisions()
+func (host *cellHost) finishJob(job *job) {
+	host.simulation.observeLength(job, job.tokenCount, true)
+	host.runStep(cell.RemoveJob{Job: job.id, End: cell.EndCompleted, TokenCount: job.tokenCount})
 }
 
-func (cell *cell) reportProgress() {
-	now := cell.simulation.clock.getTime()
-	isSparseReportDue := cell.simulation.clock.now%sparseProgressPeriod == 0
-	for _, server := range cell.servers {
+func (host *cellHost) reportFirstToken(attempt *attempt) {
+	job := attempt.job
+	progress := cell.Progress{job.describeProgress(attempt.prefixTokenCount + 1)}
+	if host.simulation.options.PinsReasoning && job.arrival.ReasoningTokenCount > 0 {
+		job.isPinned = true
+		host.runStep(cell.Pin{Job: job.id}, progress)
+	} else {
+		host.runStep(progress)
+	}
+}
+
+func (host *cellHost) reportProgress() {
+	host.progress = host.progress[:0]
+	for _, server := range host.servers {
 		server.advanceTokenClock()
 		for _, attempt := range server.decoding {
 			tokenCount := attempt.getTokenCount()
-			if !isSparseReportDue && tokenCount-attempt.prefixTokenCount > sparseTokenCount {
-				continue
-			}
-			cell.scheduler.ReportProgress(attempt.job.id, tokenCount, now)
-			cell.simulation.observeLength(attempt.job, tokenCount, false)
+			host.progress = append(host.progress, attempt.job.describeProgress(tokenCount))
+			host.simulation.observeLength(attempt.job, tokenCount, false)
+		}
+		if server.tokenCapacity > 0 {
+			result := &host.simulation.result
+			result.PeakCacheShare = max(result.PeakCacheShare, float64(server.countCachedTokens())/float64(server.tokenCapacity))
 		}
 	}
-	cell.applyDecisions()
+	host.runStep(host.progress)
 }

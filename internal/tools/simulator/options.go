@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/predictor"
 	"lengthwise/internal/scheduling/scheduler"
 	"lengthwise/internal/tools/simserver"
@@ -27,7 +28,6 @@ const (
 )
 
 const (
-	serversPerCell       = 200
 	replicaCount         = 20
 	maxServerCount       = 1_000_000
 	herdLoadViewDelay    = 200 * time.Millisecond
@@ -48,6 +48,8 @@ type ServerOptions struct {
 	BatchSlowdown float64
 	// PrefixCacheTokenCount is the capacity of each server's prefix cache. Each user is one conversation.
 	PrefixCacheTokenCount int
+	// TokenCapacity is the size of each server's KV cache, or 0 if the servers report none.
+	TokenCapacity int
 	// SlowFraction is the fraction of servers with half the slots and twice the time per token.
 	SlowFraction float64
 }
@@ -66,6 +68,8 @@ type Options struct {
 	LoadViewDelay time.Duration
 	// NonContinuableFraction is the fraction of requests that cannot be preempted.
 	NonContinuableFraction float64
+	// PinsReasoning pins a reply that reasons at its first token, as a pool that cannot continue reasoning does.
+	PinsReasoning bool
 	// ExtraInputTokenCount is added to every request's history.
 	ExtraInputTokenCount int
 	// MaxRetryCount is the number of times that a refused client tries again, each after its Retry-After.
@@ -77,7 +81,7 @@ func (options Options) applyDefaults(resolved workload.Options) (Options, error)
 	servers.Count = cmp.Or(servers.Count, resolved.GetServerCount())
 	servers.SlotCount = cmp.Or(servers.SlotCount, workload.ReferenceSlotCount)
 	servers.Cost = cmp.Or(servers.Cost, simserver.GetDefaultCostModel())
-	options.CellCount = cmp.Or(options.CellCount, max(1, (servers.Count+serversPerCell/2)/serversPerCell))
+	options.CellCount = cmp.Or(options.CellCount, cell.CountCells(servers.Count, cell.DefaultServersPerCell))
 	options.Routing = cmp.Or(strings.ToLower(options.Routing), RoutingCells)
 	options.Scheduler.MaxWait = cmp.Or(options.Scheduler.MaxWait, scheduler.DefaultMaxWait)
 	if resolved.Name == workload.Herd {
@@ -114,6 +118,7 @@ func (options Options) validateRanges() error {
 		{"server release delay in seconds", servers.ReleaseDelay.Seconds(), 0, 600},
 		{"batch slowdown", servers.BatchSlowdown, 0, 100},
 		{"prefix cache token count", float64(servers.PrefixCacheTokenCount), 0, maxTokenCount},
+		{"KV cache token count", float64(servers.TokenCapacity), 0, maxTokenCount},
 		{"slow server fraction", servers.SlowFraction, 0, 1},
 		{"non-continuable fraction", options.NonContinuableFraction, 0, 1},
 		{"extra input token count", float64(options.ExtraInputTokenCount), 0, maxTokenCount},

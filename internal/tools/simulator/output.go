@@ -43,6 +43,9 @@ func (result *Result) describeExtras() (text string) {
 	if result.PrefixCacheHitShare > 0 {
 		text += "; prefix cache hits " + report.UnitShare.Format(report.Figure(result.PrefixCacheHitShare))
 	}
+	if result.PeakCacheShare > 0 {
+		text += "; peak KV cache use " + report.UnitShare.Format(report.Figure(result.PeakCacheShare))
+	}
 	if result.RetriedCount > 0 {
 		text += fmt.Sprintf("; %s of %d retrying clients admitted", formatShare(result.RetryAdmittedCount, result.RetriedCount), result.RetriedCount)
 	}

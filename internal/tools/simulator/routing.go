@@ -3,7 +3,7 @@ package simulator
 import (
 	"slices"
 
-	"lengthwise/internal/scheduling/scheduler"
+	"lengthwise/internal/scheduling/cell"
 )
 
 // drawOtherIndex returns a random index below count, which differs from index if count permits.
@@ -11,21 +11,21 @@ func (simulation *simulation) drawOtherIndex(index, count int) int {
 	return (index + 1 + simulation.random.IntN(max(1, count-1))) % count
 }
 
-// admitToCell draws between the job's affine cell and a random one, and tries the other if the first refuses.
-func (simulation *simulation) admitToCell(job *job) (refusal *scheduler.Refusal) {
-	description := simulation.describeJob(job)
-	affineIndex := int(description.AffinityKey>>33) % len(simulation.cells)
-	candidates := []*cell{simulation.cells[affineIndex], simulation.cells[simulation.drawOtherIndex(affineIndex, len(simulation.cells))]}
-	if len(simulation.cells) > 1 && simulation.random.Float64() < scheduler.ComputeDiversionProbability(candidates[0].viewedLoad, candidates[1].viewedLoad, true) {
-		slices.Reverse(candidates)
+// maxRefusalCount is the number of cells whose refusal is final.
+const maxRefusalCount = 2
+
+// selectCell returns the index of a cell that has not refused job, or -1.
+func (simulation *simulation) selectCell(job *job) int {
+	loads := slices.Clone(simulation.cellLoadView)
+	for _, index := range job.triedCells {
+		loads[index] = cell.Load{}
 	}
-	for _, cell := range slices.Compact(candidates) {
-		if refusal = cell.scheduler.Admit(description, simulation.clock.getTime()); refusal == nil {
-			job.cell = cell
-			break
-		}
-	}
-	return refusal
+	return cell.SelectCell(loads, job.description.AffinityKey, simulation.random)
+}
+
+func (simulation *simulation) submitToCell(job *job, index int) {
+	job.host, job.triedCells = simulation.hosts[index], append(job.triedCells, index)
+	job.host.runStep(cell.Submit{Job: job.description})
 }
 
 // selectServerFromView routes without a scheduler. A replica's view is the shared one plus its own requests since.
@@ -47,8 +47,8 @@ func (simulation *simulation) selectServerFromView(job *job) *server {
 }
 
 func (simulation *simulation) refreshLoadViews() {
-	for _, cell := range simulation.cells {
-		cell.viewedLoad = scheduler.CellLoad{JobsPerSlot: cell.scheduler.GetLoad(), SlotCount: cell.slotCount}
+	for index, host := range simulation.hosts {
+		simulation.cellLoadView[index] = host.cell.GetLoad()
 	}
 	if simulation.options.Routing == RoutingCells {
 		return

@@ -23,8 +23,11 @@ type attempt struct {
 
 // server models one generation server. All of its streams decode in step, on one token clock.
 type server struct {
-	simulation           *simulation
-	cost                 simserver.CostModel
+	simulation *simulation
+	url        string
+	cost       simserver.CostModel
+	// tokenCapacity is the size of the KV cache that the server reports, or 0.
+	tokenCapacity        int
 	slotCount, busyCount int
 	decoding, queue      []*attempt
 	tokenClock           float64
@@ -46,7 +49,15 @@ func (server *server) advanceTokenClock() {
 
 // getTokenCount returns the job's tokens as of the last advanceTokenClock call.
 func (attempt *attempt) getTokenCount() int {
-	return attempt.prefixTokenCount + int(max(0, attempt.server.tokenClock-attempt.decodeStart))
+	return attempt.prefixTokenCount + int(max(0, attempt.server.tokenClock-attempt.decodeStart)+tokenTolerance)
+}
+
+// countCachedTokens returns the contexts of the decoding attempts, as of the last advanceTokenClock call.
+func (server *server) countCachedTokens() (tokenCount int) {
+	for _, attempt := range server.decoding {
+		tokenCount += attempt.job.inputTokenCount + attempt.getTokenCount()
+	}
+	return tokenCount
 }
 
 func (server *server) addBusySlots(delta int) {
@@ -62,7 +73,7 @@ func (server *server) submitJob(job *job) bool {
 	isFull := server.busyCount >= server.slotCount
 	if isFull {
 		simulation.usage.overflowCount++
-		if simulation.options.Servers.RefuseWhenFull && job.cell != nil {
+		if simulation.options.Servers.RefuseWhenFull && job.host != nil {
 			return false
 		}
 	}
@@ -98,11 +109,16 @@ func (server *server) startDecoding(attempt *attempt) {
 	attempt.decodeStart = server.tokenClock
 	attempt.decodeEnd = server.tokenClock + float64(job.sample.OutputTokenCount-job.tokenCount)
 	server.decoding = append(server.decoding, attempt)
-	if job.tokenCount == 0 {
-		job.sample.FirstToken = server.simulation.clock.now + time.Duration(server.getTokenInterval()) - job.acceptTime
+	if job.sample.FirstToken == 0 {
+		job.sample.FirstToken = server.simulation.clock.now + time.Duration(server.getTokenInterval()) - job.submitTime
 		job.sample.IdleFirstToken = server.cost.ComputeFirstTokenTime(job.inputTokenCount)
 		job.sample.IdleCompletion = server.cost.ComputeTotalTime(job.inputTokenCount, job.sample.OutputTokenCount)
 	}
+	server.simulation.clock.callAfter(time.Duration(server.getTokenInterval()), func() {
+		if job.attempt == attempt && job.host != nil {
+			job.host.reportFirstToken(attempt)
+		}
+	})
 	server.scheduleCompletion()
 }
 
@@ -144,6 +160,7 @@ func (server *server) closeAttempt(attempt *attempt) {
 
 func (server *server) removeAttempt(removed *attempt, tokenCount int) {
 	isRemoved := func(other *attempt) bool { return other == removed }
+	removed.job.generatedTokenCount += tokenCount - removed.prefixTokenCount
 	removed.job.attempt, removed.job.tokenCount = nil, tokenCount
 	if removed.hasSlot {
 		server.decoding = slices.DeleteFunc(server.decoding, isRemoved)

@@ -1,4 +1,4 @@
-// Package simulator runs the production scheduler and predictor against modelled
+// Package simulator runs the production cell, scheduler and predictor against modelled
 // servers in virtual time. It models slots, prefill, late slot release, periodic
 // progress reports and preemption latency, but no network, replication or faults,
 // so a wait that it reports is the wait for a slot. Equal Options give equal results.
@@ -8,8 +8,10 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"time"
 
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/predictor"
 	"lengthwise/internal/scheduling/scheduler"
 	"lengthwise/internal/tools/report"
@@ -32,6 +34,8 @@ type Result struct {
 	LongestWaitSeconds float64 `json:"longest_wait_seconds"`
 	// PrefixCacheHitShare is the share of input tokens that needed no prefill.
 	PrefixCacheHitShare float64 `json:"prefix_cache_hit_share"`
+	// PeakCacheShare is the highest sampled use of a server's KV cache, relative to ServerOptions.TokenCapacity.
+	PeakCacheShare float64 `json:"peak_cache_share,omitempty"`
 	// RetriedCount counts the requests that were refused and sent again, and RetryAdmittedCount those then admitted.
 	RetriedCount       int `json:"retried_count"`
 	RetryAdmittedCount int `json:"retry_admitted_count"`
@@ -47,12 +51,16 @@ type simulation struct {
 	random, continuationRandom *rand.Rand
 
 	servers                []*server
-	cells                  []*cell
+	serversByURL           map[string]*server
+	hosts                  []*cellHost
+	cellLoadView           []cell.Load
 	serverLoadViews        [replicaCount][]float64
 	jobs                   map[scheduler.JobID]*job
 	pendingSubmissionCount int
-	usage                  usageMeter
-	result                 Result
+	// overtakenCount counts the preemptions within a first quantum.
+	overtakenCount int
+	usage          usageMeter
+	result         Result
 }
 
 // RunSimulation simulates one workload until every accepted request has completed.
@@ -71,7 +79,7 @@ func RunSimulation(ctx context.Context, options Options) (*Result, error) {
 		simulation.clock.runNextEvent()
 	}
 	result, usage := simulation.result, &simulation.usage
-	result.Report = simulation.collector.BuildReport(report.Evidence{Pool: usage.buildPoolUsage()})
+	result.Report = simulation.collector.BuildReport(report.Evidence{Pool: usage.buildPoolUsage(), OvertakenCount: &simulation.overtakenCount})
 	result.PrefixCacheHitShare = float64(usage.cachedTokenCount) / float64(max(1, usage.inputTokenCount))
 	return &result, nil
 }
@@ -102,6 +110,7 @@ func newSimulation(options Options) (*simulation, error) {
 		}),
 		random:             rand.New(rand.NewPCG(resolved.Seed, 2)),
 		continuationRandom: rand.New(rand.NewPCG(resolved.Seed, 3)),
+		serversByURL:       make(map[string]*server),
 		jobs:               make(map[scheduler.JobID]*job),
 		result:             Result{Seed: resolved.Seed, ServerCount: options.Servers.Count},
 	}, nil
@@ -110,18 +119,25 @@ func newSimulation(options Options) (*simulation, error) {
 func (simulation *simulation) startPool() {
 	options, clock := &simulation.options, &simulation.clock
 	for index := 0; options.Routing == RoutingCells && index < options.CellCount; index++ {
-		cell := newCell(simulation, index)
-		simulation.cells = append(simulation.cells, cell)
-		clock.callPeriodically(progressPeriod, cell.reportProgress)
+		simulation.hosts = append(simulation.hosts, newCellHost(simulation, index))
 	}
 	for range options.Servers.Count {
 		simulation.addServer()
+	}
+	simulation.cellLoadView = make([]cell.Load, len(simulation.hosts))
+	for _, host := range simulation.hosts {
+		host.runStep(host.configuration, cell.Start{})
+		clock.callPeriodically(cell.TickInterval, host.reportProgress)
 	}
 	if simulation.generator.GetOptions().Name == workload.Herd {
 		joinCount := time.Duration(math.Ceil(herdJoinFraction * float64(options.Servers.Count)))
 		start := simulation.generator.GetPhaseEnd(workload.PhaseWarmUp)
 		for index := range joinCount {
-			clock.callAfter(start+(simulation.generator.GetDuration()-start)/joinCount*index, simulation.addServer)
+			clock.callAfter(start+(simulation.generator.GetDuration()-start)/joinCount*index, func() {
+				if host := simulation.addServer(); host != nil {
+					host.runStep(host.configuration)
+				}
+			})
 		}
 	}
 	simulation.refreshLoadViews()
@@ -129,10 +145,12 @@ func (simulation *simulation) startPool() {
 	clock.callPeriodically(usageSamplePeriod, simulation.usage.recordPoint)
 }
 
-func (simulation *simulation) addServer() {
+// addServer returns the host of the new server's cell, or nil without cells.
+func (simulation *simulation) addServer() *cellHost {
 	options, index := &simulation.options.Servers, len(simulation.servers)
 	server := &server{
-		simulation: simulation, cost: options.Cost, slotCount: options.SlotCount,
+		simulation: simulation, url: "server" + strconv.Itoa(index), cost: options.Cost,
+		slotCount: options.SlotCount, tokenCapacity: options.TokenCapacity,
 		cache: prefixCache{capacity: options.PrefixCacheTokenCount, entries: make(map[int]cacheEntry)},
 	}
 	if float64(index) < options.SlowFraction*float64(options.Count) {
@@ -142,7 +160,11 @@ func (simulation *simulation) addServer() {
 	server.completionTimer = wakeTimer{clock: &simulation.clock, callback: server.completeNextAttempt}
 	simulation.servers = append(simulation.servers, server)
 	simulation.usage.slotCount += server.slotCount
-	if len(simulation.cells) > 0 {
-		simulation.cells[index%len(simulation.cells)].addServer(server)
+	simulation.serversByURL[server.url] = server
+	if len(simulation.hosts) == 0 {
+		return nil
 	}
+	host := simulation.hosts[cell.FindServerCell(server.url, len(simulation.hosts))]
+	host.addServer(server)
+	return host
 }
