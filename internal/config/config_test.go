@@ -55,7 +55,7 @@ func TestParseAppliesDefaults(t *testing.T) {
 	pool := config.Pools[0]
 	checkEqual(t, "shards", 20, config.ShardCount)
 	checkEqual(t, "retention", Retention{time.Hour, 24 * time.Hour}, config.Retention)
-	checkEqual(t, "max_body_bytes", 8<<20, config.Limits.MaxBodyBytes)
+	checkEqual(t, "max_body_bytes", 32<<20, config.Limits.MaxBodyBytes)
 	checkEqual(t, "continuation", "auto", pool.Continuation)
 	checkEqual(t, "servers", []Server{{"http://a:10001", 16}, {"http://b:10002", 4}}, pool.Servers)
 	checkEqual(t, "max_wait", 10*time.Second, pool.Scheduler.MaxWait)
@@ -99,7 +99,7 @@ func TestEquivalentSpellingsParseIdentically(t *testing.T) {
 		"quoted number":            editMinimalFile("slots: 16", `slots: "16"`),
 		"leading zero":             editMinimalFile("slots: 16", "slots: 016"),
 		"merge key":                editMinimalFile("slots: 16", "<<: [{slots: 16}, {slots: 2, model: other}]"),
-		"units":                    minimalFile + "limits: {max_body_bytes: 8 mib}\nshutdown_grace: 5 S\n",
+		"units":                    minimalFile + "limits: {max_body_bytes: 32 mib}\nshutdown_grace: 5 S\n",
 	} {
 		checkEqual(t, name, expected, parseValidText(t, text))
 	}

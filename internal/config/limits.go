@@ -21,6 +21,7 @@ func newDefaultRetention() Retention {
 	return Retention{Results: time.Hour, Keys: 24 * time.Hour}
 }
 
+// newDefaultLimits fits an image of 20 MiB in Base64, and 128,000 tokens with 20 top_logprobs each.
 func newDefaultLimits() Limits {
-	return Limits{MaxBodyBytes: 8 << 20}
+	return Limits{MaxBodyBytes: 32 << 20, MaxOutputBytes: 256 << 20}
 }
