@@ -1,15 +1,17 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
 )
 
 // maxFinalFieldCount bounds the top-level fields kept for Result.FinalChunk.
@@ -17,15 +19,22 @@ const maxFinalFieldCount = 16
 
 // payload is what one server chunk adds to the output. It is empty for role, finish and usage chunks.
 type payload struct {
-	// text is the reply text of choice 0.
-	text []byte
-	// chunk is the data of a ChunkEvent, or nil if text says everything.
-	chunk []byte
-	// pinned is set if the reply cannot be continued after this chunk.
-	pinned bool
+	// text and reasoning are the additions to the two channels of choice 0.
+	text, reasoning []byte
+	reasoningKind   request.EventKind
+	// chunk is the data of a ChunkEvent, or nil if text and reasoning say everything.
+	chunk        []byte
+	hasToolCalls bool
+	// isOpaque is set for other output, such as a second choice.
+	isOpaque bool
 }
 
-func (payload payload) isEmpty() bool { return len(payload.text) == 0 && payload.chunk == nil }
+func (payload *payload) isEmpty() bool { return payload.chunk == nil && payload.isMetadata() }
+
+// isMetadata reports whether the payload holds no token.
+func (payload *payload) isMetadata() bool {
+	return len(payload.text) == 0 && len(payload.reasoning) == 0 && !payload.hasToolCalls && !payload.isOpaque
+}
 
 type rawField struct{ key, value string }
 
@@ -34,12 +43,16 @@ type rawField struct{ key, value string }
 type chunkParser struct {
 	isChat       bool
 	keepsTimings bool
-	template     chunkTemplate
+	// hidesReasoning keeps reasoning out of the stored chunks. The payload still has it, for its token count.
+	hidesReasoning        bool
+	storesReasoningAsText bool
+	template              chunkTemplate
+	// toolCallIndexers has an entry for each choice with a tool call.
+	toolCallIndexers map[int64]*openai.ToolCallIndexer
 
 	// reportedTokenCount is the server's running count of output tokens, or 0.
 	reportedTokenCount int
 	usage              gjson.Result
-	hasTimings         bool
 	// timedPromptTokenCount is the prompt size in llama.cpp's timings, or 0.
 	timedPromptTokenCount int64
 	finishReason          string
@@ -51,40 +64,47 @@ type chunkParser struct {
 
 // parsedChunk is a chunk's content while it is being parsed.
 type parsedChunk struct {
-	text gjson.Result
+	text, reasoning gjson.Result
+	reasoningKind   request.EventKind
 	// counter is the server's running token count, if the chunk has one.
 	counter gjson.Result
 	// choices is the bare list of stored choices.
 	choices     []byte
 	extraFields []rawField
-	structured  bool
-	pinned      bool
+	// isStructured is set if text and reasoning do not say everything.
+	isStructured, hasToolCalls, isOpaque bool
 }
 
-// parseChunk returns a payload that is valid until the next call. An error frame yields an *openai.Error.
-func (parser *chunkParser) parseChunk(data []byte) (payload, error) {
+// parseChunk fills the empty result, which is valid until the next call. An error frame yields an *openai.Error.
+func (parser *chunkParser) parseChunk(data []byte, result *payload) error {
 	if text, tokenCount, ok := parser.template.matchChunk(data); ok {
 		parser.reportedTokenCount = max(parser.reportedTokenCount, tokenCount)
-		return payload{text: text}, nil
+		if kind := parser.template.kind; kind == request.TextEvent {
+			result.text = text
+		} else {
+			result.reasoning, result.reasoningKind = text, kind
+		}
+		return nil
 	}
 	// A line feed can only be whitespace between the lines of a multi-line event.
 	source := strings.ReplaceAll(strings.ToValidUTF8(string(data), "\uFFFD"), "\n", " ")
 	if source = strings.TrimSpace(source); source == "" {
-		return payload{}, nil
+		return nil
 	}
 	if source[0] != '{' || openai.ExceedsNestingDepth(data) || !gjson.Valid(source) {
-		return payload{}, errors.New("an event is not a valid JSON object")
+		return errors.New("an event is not a valid JSON object")
 	}
 	var chunk parsedChunk
 	for key, value := range gjson.Parse(source).ForEach {
 		if key.Str == "error" && value.Type != gjson.Null || key.Str == "object" && value.Str == "error" {
-			return payload{}, openai.ParseError(0, data)
+			return openai.ParseError(0, data)
 		}
 		if err := parser.parseField(&chunk, key, value); err != nil {
-			return payload{}, err
+			return err
 		}
 	}
-	return parser.buildPayload(source, &chunk), nil
+	*result = parser.buildPayload(source, &chunk)
+	return nil
 }
 
 func (parser *chunkParser) parseField(chunk *parsedChunk, key, value gjson.Result) error {
@@ -99,7 +119,7 @@ func (parser *chunkParser) parseField(chunk *parsedChunk, key, value gjson.Resul
 		parser.usage, chunk.counter = value, value.Get("completion_tokens")
 	case "timings":
 		if counter := value.Get("predicted_n"); counter.Exists() {
-			parser.hasTimings, chunk.counter = true, counter
+			chunk.counter = counter
 			if cached := value.Get("cache_n"); cached.Exists() {
 				parser.timedPromptTokenCount = cached.Int() + value.Get("prompt_n").Int()
 			}
@@ -129,11 +149,18 @@ func (parser *chunkParser) buildPayload(source string, chunk *parsedChunk) paylo
 		}
 		return payload{}
 	}
-	result := payload{text: []byte(chunk.text.Str), pinned: chunk.pinned}
-	if chunk.structured || len(chunk.extraFields) > 0 {
+	result := payload{
+		text: []byte(chunk.text.Str), reasoning: []byte(chunk.reasoning.Str), reasoningKind: chunk.reasoningKind,
+		hasToolCalls: chunk.hasToolCalls, isOpaque: chunk.isOpaque,
+	}
+	switch hasText, hasReasoning := len(result.text) > 0, len(result.reasoning) > 0; {
+	case chunk.isStructured || len(chunk.extraFields) > 0 && (len(chunk.choices) > 0 || !hasReasoning):
 		result.chunk = encodeChunk(chunk.choices, chunk.extraFields)
-	} else if len(result.text) > 0 && parser.finishReason == "" {
-		parser.template.learnChunk(source, chunk.text, chunk.counter)
+	case parser.finishReason != "" || hasText == hasReasoning:
+	case hasText:
+		parser.template.learnChunk(source, request.TextEvent, chunk.text, chunk.counter)
+	case chunk.reasoningKind != 0:
+		parser.template.learnChunk(source, chunk.reasoningKind, chunk.reasoning, chunk.counter)
 	}
 	return result
 }
@@ -145,8 +172,19 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 		return fmt.Errorf("a choice is not an object with an index from 0 to %d", openai.MaxChoiceCount-1)
 	case choice.finishReason == "abort" || choice.finishReason == "error":
 		return fmt.Errorf("the generation ended with finish_reason %q", choice.finishReason)
+	case choice.toolCalls.Exists():
+		choice.numberToolCalls(parser.getToolCallIndexer(choice.index))
 	}
-	pinned := choice.index != 0 || len(choice.deltaFields) > 0
+	// A second choice 0 in one chunk is stored as it is.
+	isOpaque := choice.isOpaque || choice.index != 0 || chunk.text.Exists() || chunk.reasoning.Exists()
+	if choice.reasoning.Exists() && (choice.index == 0 || parser.hidesReasoning) {
+		chunk.reasoning, chunk.reasoningKind = choice.reasoning, choice.reasoningKind
+	}
+	if choice.reasoning.Exists() && parser.hidesReasoning {
+		if choice.reasoningFields = nil; !choice.hasOutput() && choice.finishReason == "" && choice.role == "" {
+			return nil // Its logprobs would reveal the reasoning.
+		}
+	}
 	switch {
 	case choice.index != 0:
 		hasStarted := parser.unfinished[choice.index] || choice.hasOutput() || choice.role != ""
@@ -154,13 +192,24 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 	case !parser.separateFinish(&choice):
 		return nil
 	default:
-		pinned = pinned || chunk.text.Exists() // A second choice 0 in one chunk is stored as it is.
 		chunk.text = choice.text
 	}
-	chunk.pinned = chunk.pinned || pinned
-	chunk.structured = chunk.structured || pinned || len(choice.extraFields) > 0
-	chunk.choices = choice.appendJSON(appendSeparator(chunk.choices), parser.isChat)
+	chunk.isOpaque = chunk.isOpaque || isOpaque
+	chunk.hasToolCalls = chunk.hasToolCalls || choice.toolCalls.Exists() || choice.hasFunctionCall
+	chunk.isStructured = chunk.isStructured || isOpaque || len(choice.deltaFields) > 0 || len(choice.extraFields) > 0 ||
+		len(choice.reasoningFields) > 0 && (!parser.storesReasoningAsText || choice.reasoningKind == 0)
+	chunk.choices = choice.appendJSON(jsonwrite.AppendSeparator(chunk.choices), parser.isChat)
 	return nil
+}
+
+func (parser *chunkParser) getToolCallIndexer(choiceIndex int64) *openai.ToolCallIndexer {
+	if parser.toolCallIndexers == nil {
+		parser.toolCallIndexers = map[int64]*openai.ToolCallIndexer{}
+	}
+	if parser.toolCallIndexers[choiceIndex] == nil {
+		parser.toolCallIndexers[choiceIndex] = &openai.ToolCallIndexer{}
+	}
+	return parser.toolCallIndexers[choiceIndex]
 }
 
 // separateFinish moves choice 0's ending to the result. It reports whether the choice still holds anything to store.
@@ -183,6 +232,13 @@ func (parser *chunkParser) setFinalField(field rawField) {
 	}
 }
 
+// setStopReason reports a stop string that the gateway has removed, as vLLM does.
+func (parser *chunkParser) setStopReason(stop string) {
+	if !bytes.Contains(parser.finalChoiceFields, []byte(`"stop_reason":`)) {
+		parser.finalChoiceFields = jsonwrite.AppendField(parser.finalChoiceFields, `"stop_reason"`, jsonwrite.Quote(stop))
+	}
+}
+
 // isFinished reports whether choice 0 and every other started choice have a finish_reason.
 func (parser *chunkParser) isFinished() bool {
 	return parser.finishReason != "" && !slices.Contains(parser.unfinished[:], true)
@@ -199,75 +255,7 @@ func (parser *chunkParser) buildFinalChunk() []byte {
 func encodeChunk(choices []byte, fields []rawField) []byte {
 	data := append(append([]byte(`{"choices":[`), choices...), ']')
 	for _, field := range fields {
-		data = appendField(data, field.key, field.value)
+		data = jsonwrite.AppendField(data, field.key, field.value)
 	}
 	return append(data, '}')
-}
-
-// choice is one element of a chunk's choices, without its null and empty fields.
-type choice struct {
-	index        int64
-	role         string
-	text         gjson.Result
-	finishReason string
-	// deltaFields and extraFields are bare lists of the other fields of the delta and of the choice.
-	deltaFields []byte
-	extraFields []byte
-}
-
-func readChoice(object gjson.Result) choice {
-	var result choice
-	for key, value := range object.ForEach {
-		switch {
-		case isEmptyValue(value):
-		case key.Str == "index":
-			result.index = value.Int()
-		case key.Str == "finish_reason":
-			result.finishReason = value.String()
-		case key.Str == "text" && value.Type == gjson.String:
-			result.text = value
-		case key.Str == "delta":
-			result.readDelta(value)
-		default:
-			result.extraFields = appendField(result.extraFields, key.Raw, value.Raw)
-		}
-	}
-	return result
-}
-
-func (choice *choice) readDelta(delta gjson.Result) {
-	for key, value := range delta.ForEach {
-		switch {
-		case isEmptyValue(value), key.Type != gjson.String:
-		case key.Str == "role":
-			choice.role = value.Raw
-		case key.Str == "content" && value.Type == gjson.String:
-			choice.text = value
-		default:
-			choice.deltaFields = appendField(choice.deltaFields, key.Raw, value.Raw)
-		}
-	}
-}
-
-func (choice *choice) hasOutput() bool { return choice.text.Exists() || len(choice.deltaFields) > 0 }
-
-func (choice *choice) appendJSON(data []byte, isChat bool) []byte {
-	data = strconv.AppendInt(append(data, `{"index":`...), choice.index, 10)
-	if isChat {
-		data = append(data, `,"delta":{`...)
-		if choice.role != "" {
-			data = appendField(data, `"role"`, choice.role)
-		}
-		if choice.text.Exists() {
-			data = appendField(data, `"content"`, choice.text.Raw)
-		}
-		data = append(appendList(data, choice.deltaFields), '}')
-	} else {
-		data = gjson.AppendJSONString(appendKey(data, `"text"`), choice.text.Str)
-	}
-	data = appendKey(appendList(data, choice.extraFields), `"finish_reason"`)
-	if choice.finishReason == "" {
-		return append(data, "null}"...)
-	}
-	return append(gjson.AppendJSONString(data, choice.finishReason), '}')
 }

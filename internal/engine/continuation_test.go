@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 	"pgregory.net/rapid"
 
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
@@ -68,7 +69,9 @@ func TestCutNearWhitespaceOrStopString(t *testing.T) {
 		{"partial stop is regenerated and matches", []string{"go", " E"}, []string{" E", "ND", " more"}, "go", "go "},
 		{"partial stop is regenerated and does not match", []string{"go", " E"}, []string{" E", "ast"}, "go", "go East"},
 		{"partial stop ends the reply", []string{"go"}, []string{" EN"}, "go", "go EN"},
-		{"stop starts in committed text", longRun, []string{"N", "D", "x"}, strings.Join(longRun, ""), strings.Join(longRun, "")},
+		{"stop starts in committed text", longRun, []string{"N", "D", "x"}, strings.Join(longRun[1:], ""), strings.Join(longRun[1:], "")},
+		{"line feed is withheld in text without spaces", []string{"第一段", "。\n"}, []string{"。\n", "\n", "第二段"}, "第一段", "第一段。\n\n第二段"},
+		{"long whitespace is never committed", slices.Concat([]string{"a"}, slices.Repeat([]string{"\n"}, 40)), []string{"\n", "b"}, "a", "a\nb"},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -86,9 +89,9 @@ func TestOutputBufferReleasesOnlyExactPrefixes(t *testing.T) {
 	vocabulary := rapid.SampledFrom([]string{" a", "b", " ", "\n", ".\n", "E", "N", " EN", "é"})
 	rapid.Check(t, func(t *rapid.T) {
 		tokens := append([]string{" start"}, rapid.SliceOfN(vocabulary, 0, maxHeldEventCount).Draw(t, "tokens")...)
-		buffer := newOutputBuffer("", []string{"END"}, true)
+		buffer := newOutputBuffer(&attemptPlan{adapter: adapter.Generic}, []string{"END"}, true)
 		for _, token := range tokens {
-			buffer.addPayload(payload{text: []byte(token)}, 1)
+			buffer.addEvent(outputEvent{Event: request.Event{Data: []byte(token)}, text: []byte(token), tokenCount: 1})
 			events, tokenCount := buffer.getReleased()
 			text := openai.ExtractText(events)
 			if text != strings.Join(tokens[:tokenCount], "") || strings.ContainsAny(text[len(text)-1:], " \nE") || strings.HasSuffix(text, "EN") {
@@ -100,59 +103,6 @@ func TestOutputBufferReleasesOnlyExactPrefixes(t *testing.T) {
 			t.Fatalf("after releaseAll: expected %q, actual %q as %d tokens", tokens, openai.ExtractText(events), tokenCount)
 		}
 	})
-}
-
-func TestBuildRequestBodyContinuesPrefix(t *testing.T) {
-	const (
-		user      = `{"role":"user","content":"Hi"}`
-		flags     = `,"continue_final_message":true,"add_generation_prompt":false`
-		streaming = `,"stream":true,"stream_options":{"include_usage":true,"continuous_usage_stats":true}`
-	)
-	testCases := []struct {
-		name             string
-		endpoint         request.Endpoint
-		isLlamaCpp       bool
-		fields, expected string
-	}{
-		{
-			name:     "limits shrink and unknown fields keep their bytes",
-			fields:   `"stream":false,"messages":[` + user + `],"max_completion_tokens":9,"max_tokens":7,"min_tokens":1,"seed":12345678901234567890,"x":{"a": 1.0}`,
-			expected: `"messages":[` + user + `,{"role":"assistant","content":"a\"b"}],"max_completion_tokens":7,"max_tokens":5,"min_tokens":0,"seed":12345678901234567890,"x":{"a": 1.0}` + flags + streaming,
-		},
-		{
-			name:     "client prefill is extended",
-			fields:   `"messages":[` + user + `,{"content":"Sure: ","role":"assistant","name":"n"}]` + flags,
-			expected: `"messages":[` + user + `,{"role":"assistant","name":"n","content":"Sure: a\"b"}]` + flags + streaming,
-		},
-		{
-			name:     "client prefill in content parts is extended",
-			fields:   `"messages":[{"role":"assistant","content":[{"type":"text","text":"1"},{"type":"text","text":"2"}]}]` + flags,
-			expected: `"messages":[{"role":"assistant","content":[{"type":"text","text":"1"},{"type":"text","text":"2a\"b"}]}]` + flags + streaming,
-		},
-		{
-			name:     "final assistant message without the flag is a complete turn",
-			fields:   `"messages":[{"role":"assistant","content":"Old"}]`,
-			expected: `"messages":[{"role":"assistant","content":"Old"},{"role":"assistant","content":"a\"b"}]` + flags + streaming,
-		},
-		{
-			name: "llama.cpp prefills without the flag", isLlamaCpp: true,
-			fields:   `"messages":[{"role":"assistant","content":"Old"}]`,
-			expected: `"messages":[{"role":"assistant","content":"Olda\"b"}]` + flags + `,"timings_per_token":true` + streaming,
-		},
-		{
-			name: "legacy prompt is extended", endpoint: request.Endpoint_COMPLETIONS,
-			fields:   `"prompt":["Once "],"stream_options":{"include_usage":false,"other":1}`,
-			expected: `"prompt":"Once a\"b"` + strings.TrimSuffix(streaming, "}") + `,"other":1}`,
-		},
-	}
-	for _, testCase := range testCases {
-		t.Run(testCase.name, func(t *testing.T) {
-			state := newRequest(t, testCase.endpoint, `{"model":"sim",`+testCase.fields+`}`)
-			state.Append(request.Output{}.Append(request.TextEvent, []byte(`a"b`)), 2, false)
-			actual := buildRequestBody(state.Attempt, true, testCase.isLlamaCpp)
-			testutil.ExpectEqual(t, "body", `{"model":"sim",`+testCase.expected+`}`, string(actual.data))
-		})
-	}
 }
 
 func TestRunningCountEndsContinuationLocally(t *testing.T) {

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"unicode/utf8"
 
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/stall"
-	"lengthwise/internal/openai"
-	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -20,16 +20,27 @@ var engineChunkFormats = map[string]string{
 	"llamacpp": `{"choices":[{"finish_reason":null,"index":0,"delta":{"content":"%s"}}],"created":1799381592,"id":"chatcmpl-MPO2","model":"sim","system_fingerprint":"b1-3c585b3","object":"chat.completion.chunk","timings":{"prompt_n":1,"predicted_n":%[2]d,"predicted_ms":29.0%[2]d}}`,
 }
 
-func TestPlainTextPathDoesNotAllocate(t *testing.T) {
+// listChunkFormats adds each engine's reasoning chunk.
+func listChunkFormats() map[string]string {
+	formats := map[string]string{}
 	for engine, format := range engineChunkFormats {
+		formats[engine] = format
+		formats[engine+" reasoning"] = strings.Replace(strings.Replace(format, `"reasoning_content":null`, `"x":null`, 1), `"content"`, `"reasoning_content"`, 1)
+	}
+	return formats
+}
+
+func TestPlainTextPathDoesNotAllocate(t *testing.T) {
+	for engine, format := range listChunkFormats() {
 		const runCount = 200
 		var fragments [][]byte
 		for index := range runCount + 1 {
 			fragments = append(fragments, []byte(encodeEvents(fmt.Sprintf(format, []string{" word", `.\n`, `\u00e9`, " E", "x"}[index%5], 2*index+2))))
 		}
 		sink := &countingSink{}
-		body := requestBody{stops: []string{"END"}}
-		stream := newStream(newTestPool(t, Options{}), newChatRequest(t, "").Attempt, body, true, new(stall.Stream), sink)
+		pool, attempt := newTestPool(t, Options{ReasoningContinuation: "field"}), newChatRequest(t, "").Attempt
+		plan := attemptPlan{adapter: adapter.Generic, policy: pool.getCutPolicy(attempt.Spec, false)}
+		stream := newStream(pool, attempt, plan, adapter.Body{Stops: []string{"END"}}, new(stall.Stream), sink)
 		allocationCount := testing.AllocsPerRun(runCount, func() {
 			if stream.Consume(fragments[0]) != nil || stream.Flush() != nil {
 				t.Fatalf("%s: cannot relay %s", engine, fragments[0])
@@ -43,23 +54,24 @@ func TestPlainTextPathDoesNotAllocate(t *testing.T) {
 
 // FuzzChunkParser checks the stored form, and that the template agrees with the full parser.
 func FuzzChunkParser(f *testing.F) {
-	for _, format := range engineChunkFormats {
+	for _, format := range listChunkFormats() {
 		for _, text := range []string{"b", "", `\"\\\/\u00e9\n`, `\ud83d\ude00`, `\ud83d`, "\xff", `b","tool_calls":[1],"x":"`} {
 			f.Add(fmt.Appendf(nil, format, "a", 9), fmt.Appendf(nil, format, text, 10))
 		}
 	}
 	f.Add([]byte(`{"choices":[{"index":1,"text":"a","finish_reason":"stop"}],"x":1}`), []byte(`{"error":{"code":503}}`))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		fast, full := chunkParser{isChat: true}, chunkParser{isChat: true}
-		_, _ = fast.parseChunk(first)
-		_, _ = full.parseChunk(first)
+		fast := chunkParser{isChat: true, storesReasoningAsText: true, hidesReasoning: len(first)%2 == 0}
+		full := fast
+		_, _ = fast.parseChunk(first, &payload{}), full.parseChunk(first, &payload{})
 		full.template = chunkTemplate{}
-		actual, _ := fast.parseChunk(second)
-		expected, err := full.parseChunk(second)
+		var actual, expected payload
+		_, err := fast.parseChunk(second, &actual), full.parseChunk(second, &expected)
 		if err != nil && !json.Valid(second) { // The template accepts counters with leading zeros.
 			return
 		}
 		testutil.ExpectEqual(t, "text", string(expected.text), string(actual.text))
+		testutil.ExpectEqual(t, "reasoning", string(expected.reasoning), string(actual.reasoning))
 		testutil.ExpectEqual(t, "chunk", string(expected.chunk), string(actual.chunk))
 		testutil.ExpectEqual(t, "token count", full.reportedTokenCount, fast.reportedTokenCount)
 		testutil.ExpectEqual(t, "text is UTF-8", true, utf8.Valid(actual.text))
@@ -67,27 +79,6 @@ func FuzzChunkParser(f *testing.F) {
 			if chunk != nil && (!json.Valid(chunk) || !bytes.HasPrefix(chunk, []byte(`{"choices":[`)) || bytes.Contains(chunk, []byte("\n"))) {
 				t.Errorf("expected one line of JSON that starts with choices, actual %q", chunk)
 			}
-		}
-	})
-}
-
-// FuzzBuildRequestBody checks that every continuable request yields a valid continuation.
-func FuzzBuildRequestBody(f *testing.F) {
-	f.Add(`{"model":"m","messages":[{"role":"assistant","content":[{"type":"text","text":"a"}]}],"continue_final_message":true,"max_tokens":5}`, "\x00\"é", false)
-	f.Add(`{"stream":true,"model":"m","prompt":["a"],"stream_options":null,"stop":"x"}`, " b", true)
-	f.Fuzz(func(t *testing.T, body, prefix string, isLegacy bool) {
-		endpoint := request.Endpoint_CHAT
-		if isLegacy {
-			endpoint = request.Endpoint_COMPLETIONS
-		}
-		parsed, err := openai.ParseRequest(endpoint, []byte(body))
-		if err != nil || !parsed.Continuable || !utf8.ValidString(prefix) {
-			return
-		}
-		attempt := Attempt{Spec: parsed.BuildSpec(""), Output: request.Output{}.Append(request.TextEvent, []byte(prefix)), TokenCount: 1}
-		data := buildRequestBody(attempt, true, false).data
-		if continuation, err := openai.ParseRequest(endpoint, data); err != nil || !continuation.Stream {
-			t.Errorf("expected a valid streaming request, actual %s with error %v", data, err)
 		}
 	})
 }

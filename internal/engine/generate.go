@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,11 +12,14 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/engine/stall"
-	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/predictor"
 )
+
+const jsonHeader = "Content-Type: application/json\r\n"
 
 // Attempt describes one run of a request on one server.
 type Attempt struct {
@@ -31,6 +33,8 @@ type Attempt struct {
 	TokenCount int
 	// IsLast is set if a failure would end the request.
 	IsLast bool
+	// MisconfiguredCount is the number of earlier attempts that ended with Outcome.IsMisconfigured.
+	MisconfiguredCount int
 	// RemainingWait is the time left until the start deadline of a request without output.
 	RemainingWait time.Duration
 	// StallHistory is shared by a request's attempts. Evidence is the cell's knowledge of Server. Either may be nil.
@@ -44,6 +48,13 @@ type Attempt struct {
 
 func (attempt *Attempt) isProbe() bool { return attempt.ID == request.ID{} }
 
+// isLong reports whether the reply has passed CoalescingThreshold, or more likely than not will.
+func (attempt *Attempt) isLong() bool {
+	survival := attempt.Spec.Survival
+	return attempt.TokenCount > CoalescingThreshold ||
+		len(survival) == predictor.ThresholdCount && predictor.Distribution(survival).ComputeMedian() > CoalescingThreshold
+}
+
 // Sink receives an attempt's output. Its calls are sequential and end before
 // Generate returns. They must not block, because one goroutine may serve many streams.
 type Sink interface {
@@ -51,94 +62,78 @@ type Sink interface {
 	// copy events. pinned means that the reply cannot be continued after these
 	// events. A result of false ends the attempt as PREEMPTED.
 	Append(events request.Output, tokenCount int, pinned bool) bool
+	// SetWithheldTokenCount receives the number of tokens that an interruption would discard, whenever it changes.
+	SetWithheldTokenCount(tokenCount int)
 }
 
-// Outcome tells how an attempt ended.
-type Outcome struct {
-	// Reason is FINISHED, PREEMPTED, SERVER_FAILED or SERVER_BUSY.
-	Reason request.StopReason
-	// Result is the request's terminal result, a success or a failure, if Reason is FINISHED.
-	Result *request.Result
-	// Err describes SERVER_FAILED and SERVER_BUSY. It may quote the server's error message.
-	Err error
-	// Unreached marks a SERVER_FAILED attempt whose request was never sent, because no connection was established.
-	Unreached bool
-	// Interrupted marks a FINISHED attempt that the gateway ended before the server did, so its slot may be freed late.
-	Interrupted bool
-	// PromptTokenCount is the size of the client's prompt by the server's count, or 0 if it reported none.
-	PromptTokenCount uint32
+// attemptPlan holds the decisions that precede an attempt.
+type attemptPlan struct {
+	adapter           *adapter.Adapter
+	policy            cutPolicy
+	prefix            adapter.Prefix
+	ignoresTokenLimit bool
 }
 
 // Generate runs one attempt and blocks until it ends. Cancelling ctx closes the
 // connection, after relaying what has arrived, which stops the generation; that is done when Generate returns.
-func (pool *Pool) Generate(ctx context.Context, attempt Attempt, sink Sink) Outcome {
+func (pool *Pool) Generate(ctx context.Context, attempt Attempt, sink Sink) (outcome Outcome) {
+	plan := attemptPlan{adapter: pool.records.getAdapter(attempt.Server), policy: pool.getCutPolicy(attempt.Spec, false)}
 	if len(attempt.Output) == 0 {
-		return pool.runAttempt(ctx, attempt, sink)
+		outcome = pool.runAttempt(ctx, attempt, plan, sink)
+	} else {
+		outcome = pool.continueReply(ctx, attempt, plan, sink)
 	}
-	spec := attempt.Spec
-	if spec.Continuable && spec.MaxTokenCount > 0 && attempt.TokenCount >= int(spec.MaxTokenCount) {
-		usage := &request.Usage{PromptTokenCount: cmp.Or(attempt.PromptTokenCount, spec.PromptTokenCount), CompletionTokenCount: uint32(attempt.TokenCount)}
-		return newFinishedOutcome(&request.Result{FinishReason: "length", Usage: usage})
-	}
-	isChat := spec.Endpoint == request.Endpoint_CHAT
-	if spec.Continuable && isChat && pool.prober.shouldProbe() {
-		// A failed probe is not the request's failure: the server may reject only the probe's prompt.
-		if outcome := pool.prober.probeServer(ctx, attempt.Server, 0); outcome.Unreached || outcome.Reason == request.StopReason_SERVER_BUSY {
-			return outcome
-		}
-	}
-	switch mode := pool.prober.getMode(); {
-	case !spec.Continuable || mode == ContinuationNone:
-		return newUnsupportedOutcome(attempt.Server)
-	case isChat && mode == ContinuationAuto:
-		return pool.runGuardedAttempt(ctx, attempt, sink)
-	default:
-		return pool.runAttempt(ctx, attempt, sink)
-	}
-}
-
-// runGuardedAttempt continues a reply on an engine that no probe has verified.
-func (pool *Pool) runGuardedAttempt(ctx context.Context, attempt Attempt, sink Sink) Outcome {
-	guard := &restartGuard{sink: sink, committed: attempt.Output}
-	outcome := pool.runAttempt(ctx, attempt, guard)
-	if outcome.Reason == request.StopReason_FINISHED && !guard.releaseHeld() {
-		outcome = Outcome{Reason: request.StopReason_PREEMPTED}
-	}
-	if guard.hasRestarted {
-		pool.prober.setMode(ContinuationNone, attempt.Server, "the server started a reply again")
-		outcome = newUnsupportedOutcome(attempt.Server)
-		outcome.Interrupted = true
+	if outcome.Unreached && outcome.Err != nil { // Another engine may start at that address.
+		pool.records.forgetServer(attempt.Server)
 	}
 	return outcome
 }
 
-func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, sink Sink) Outcome {
+func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	continuable := attempt.Spec.Continuable && pool.CanContinue()
-	body := buildRequestBody(attempt, continuable, pool.isLlamaCpp.Load())
-	progress := pool.superviseAttempt(&attempt, body.offersTools, cancel)
-	defer func() { progress.Close(parent.Err() != nil) }()
-	if !continuable {
-		progress.Pin()
+	body, err := pool.buildBody(ctx, &attempt, &plan)
+	var outcome Outcome
+	if err != nil {
+		outcome = pool.classifyError(&attempt, err, false)
+	} else {
+		// An abort restarts a withheld reply, so it gets the longer timeout too.
+		progress := pool.superviseAttempt(&attempt, body.OffersTools || plan.policy.isUnstreamed && !plan.policy.continuesText, cancel)
+		defer func() { progress.Close(parent.Err() != nil) }()
+		outcome = newStream(pool, attempt, plan, body, progress, sink).run(ctx, pool.buildHTTPRequest(attempt, body.Data))
 	}
-
-	outcome := newStream(pool, attempt, body, continuable, progress, sink).run(ctx, pool.buildHTTPRequest(attempt, body.data))
-	if outcome.Err == nil {
+	switch cause := context.Cause(ctx); {
+	case outcome.Err == nil:
 		return outcome
-	}
-	if parent.Err() != nil {
+	case parent.Err() != nil:
 		return Outcome{Reason: request.StopReason_PREEMPTED, PromptTokenCount: outcome.PromptTokenCount}
-	}
-	if descriptor.IsExhaustionError(outcome.Err) { // The failure is local, so it counts against neither server nor request.
+	case descriptor.IsExhaustionError(outcome.Err): // The failure is local, so it counts against neither server nor request.
 		time.Sleep(maintenanceInterval)
 		return Outcome{Reason: request.StopReason_PREEMPTED, Unreached: true}
-	}
-	if cause := context.Cause(ctx); errors.Is(cause, stall.ErrStalled) {
+	case errors.Is(cause, stall.ErrStalled):
 		outcome.Err = cause
 	}
 	outcome.Err = fmt.Errorf("server %s: %w", attempt.Server, outcome.Err)
 	return outcome
+}
+
+func (pool *Pool) buildBody(ctx context.Context, attempt *Attempt, plan *attemptPlan) (adapter.Body, error) {
+	input := adapter.Request{
+		Spec: attempt.Spec, Prefix: plan.prefix, IgnoresTokenLimit: plan.ignoresTokenLimit,
+		MayBeCut: plan.policy.continuesText || plan.policy.continuesReasoning,
+	}
+	if pool.options.StreamInterval > 1 && attempt.isLong() {
+		input.StreamInterval = pool.options.StreamInterval
+	}
+	if pool.options.UsesNativePriority {
+		if input.Priority = adapter.PriorityHigh; attempt.isLong() && !pool.CanPreempt(attempt.Spec) {
+			input.Priority = adapter.PriorityLow
+		}
+	}
+	return plan.adapter.BuildBody(input, func(path string, body []byte) ([]byte, error) {
+		post := httpstream.Request{Method: http.MethodPost, Path: path, Headers: jsonHeader, Body: body}
+		return pool.fetchBody(ctx, attempt.Server, post, tokenizeTimeout)
+	})
 }
 
 func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Request {
@@ -146,7 +141,7 @@ func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Requ
 	if attempt.Spec.Endpoint == request.Endpoint_COMPLETIONS {
 		path = "/v1/completions"
 	}
-	headers := "Content-Type: application/json\r\nAccept: text/event-stream\r\n"
+	headers := jsonHeader + "Accept: text/event-stream\r\n"
 	traceparent := attempt.Spec.Traceparent
 	if !attempt.isProbe() {
 		if build := pool.options.BuildTraceparent; build != nil {
@@ -158,39 +153,4 @@ func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Requ
 		headers += "Traceparent: " + traceparent + "\r\n"
 	}
 	return httpstream.Request{Method: http.MethodPost, Path: path, Headers: headers, Body: body}
-}
-
-// classifyServerError maps an error response or frame to an outcome. An error
-// after output is never the request's fault: vLLM labels any exception in a stream 400.
-func classifyServerError(serverError *openai.Error, afterOutput bool) Outcome {
-	err := fmt.Errorf("status %d: %w", serverError.Status, serverError)
-	switch status := serverError.Status; {
-	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:
-		return Outcome{Reason: request.StopReason_SERVER_BUSY, Err: err}
-	case status == http.StatusUnauthorized, status == http.StatusForbidden: // The message may quote the key.
-		return newGatewayErrorOutcome("upstream_authentication_failed",
-			"The generation server refused the gateway's credentials with status %d.", status)
-	case afterOutput, status/100 != 4, status == http.StatusRequestTimeout:
-		return newFailedOutcome(err)
-	default:
-		return newFinishedOutcome(&request.Result{Failure: serverError.BuildFailure()})
-	}
-}
-
-func newFinishedOutcome(result *request.Result) Outcome {
-	return Outcome{Reason: request.StopReason_FINISHED, Result: result}
-}
-
-func newFailedOutcome(err error) Outcome {
-	return Outcome{Reason: request.StopReason_SERVER_FAILED, Err: err, Unreached: errors.Is(err, httpstream.ErrUnreached)}
-}
-
-func newUnsupportedOutcome(server string) Outcome {
-	return newGatewayErrorOutcome("continuation_unsupported", "The generation was interrupted, and server %s cannot continue it.", server)
-}
-
-func newGatewayErrorOutcome(code, format string, arguments ...any) Outcome {
-	return newFinishedOutcome(&request.Result{Failure: &request.Failure{
-		HttpStatus: http.StatusBadGateway, Type: openai.TypeServer, Code: code, Message: fmt.Sprintf(format, arguments...),
-	}})
 }

@@ -76,7 +76,7 @@ func TestChunksAreStoredInDocumentedForm(t *testing.T) {
 			expectedEvents: `{"choices":[{"index":0,"delta":{"content":"a"},"logprobs":{"content":[{"logprob":-0.10}]},"finish_reason":null}],"vendor":[1]}`,
 		},
 		{
-			name: "tool call releases held text and pins",
+			name: "streamed tool call releases held text and pins",
 			chunks: []string{
 				`{"choices":[{"index":0,"delta":{"content":"\n"}}]}`,
 				`{"choices":[{"index":0,"delta":{"role":"assistant","tool_calls":[{"index":0,"id":"c"}]},"finish_reason":"tool_calls"}]}`,
@@ -85,9 +85,15 @@ func TestChunksAreStoredInDocumentedForm(t *testing.T) {
 			expectedPinned: true,
 		},
 		{
-			name:           "reasoning pins",
+			name:           "reasoning that is not continued pins",
 			chunks:         []string{`{"choices":[{"index":0,"delta":{"reasoning_content":"hm"}}]}`, finish},
-			expectedEvents: `{"choices":[{"index":0,"delta":{"reasoning_content":"hm"},"finish_reason":null}]}`,
+			expectedEvents: "hm",
+			expectedPinned: true,
+		},
+		{
+			name:           "reasoning under both names stays a chunk",
+			chunks:         []string{`{"choices":[{"index":0,"delta":{"reasoning":"hm","reasoning_content":"hm"}}]}`, finish},
+			expectedEvents: `{"choices":[{"index":0,"delta":{"reasoning":"hm","reasoning_content":"hm"},"finish_reason":null}]}`,
 			expectedPinned: true,
 		},
 		{
@@ -100,7 +106,7 @@ func TestChunksAreStoredInDocumentedForm(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			server, state := startScriptedServer(t, sendStream(encodeEvents(testCase.chunks...)+doneEvent)), newChatRequest(t, "")
-			result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{}), server.URL))
+			result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{StreamsToolCalls: true}), server.URL))
 			testutil.ExpectEqual(t, "events", testCase.expectedEvents, state.formatEvents())
 			testutil.ExpectEqual(t, "final chunk", testCase.expectedFinal, string(result.FinalChunk))
 			testutil.ExpectEqual(t, "pinned", testCase.expectedPinned, state.pinned)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -27,11 +29,15 @@ const (
 
 func encodeEvents(data ...string) string { return "data: " + strings.Join(data, "\n\ndata: ") + "\n\n" }
 
-func encodeTokens(tokens ...string) string {
+func encodeTokens(tokens ...string) string { return encodeDeltas("content", tokens...) }
+
+func encodeReasoning(tokens ...string) string { return encodeDeltas("reasoning_content", tokens...) }
+
+func encodeDeltas(field string, tokens ...string) string {
 	var stream []byte
 	for _, token := range tokens {
-		stream = fmt.Appendf(stream, `data: {"id":"a","choices":[{"index":0,"delta":{"content":%s},"finish_reason":null}]}`+"\n\n",
-			gjson.AppendJSONString(nil, token))
+		stream = fmt.Appendf(stream, `data: {"id":"a","choices":[{"index":0,"delta":{%q:%s},"finish_reason":null}]}`+"\n\n",
+			field, gjson.AppendJSONString(nil, token))
 	}
 	return string(stream)
 }
@@ -52,10 +58,16 @@ func requireSuccess(t testing.TB, outcome Outcome) *request.Result {
 	return outcome.Result
 }
 
-// newTestPool defaults to ContinuationPrefill, so that no probe reaches a scripted server.
+// identifiedAdapter makes newTestPool ask the servers for their engine.
+var identifiedAdapter = &adapter.Adapter{}
+
+// newTestPool defaults to ContinuationPrefill and the generic adapter, so that no other request reaches a scripted server.
 func newTestPool(t testing.TB, options Options) *Pool {
 	if options.Continuation == "" {
 		options.Continuation = ContinuationPrefill
+	}
+	if options.Adapter = cmp.Or(options.Adapter, adapter.Generic); options.Adapter == identifiedAdapter {
+		options.Adapter = nil
 	}
 	options.Model, options.Logger = "sim", slog.New(slog.DiscardHandler)
 	pool := NewPool(options)
@@ -69,6 +81,8 @@ type testRequest struct {
 	FailureCount int
 	pinned       bool
 	appendTimes  []time.Time
+	// withheldCounts lists the arguments of SetWithheldTokenCount.
+	withheldCounts []int
 	// onAppend, if set, runs after each Append and gives its result.
 	onAppend func() bool
 }
@@ -82,10 +96,10 @@ func newRequest(t testing.TB, endpoint request.Endpoint, body string) *testReque
 	return &testRequest{Attempt: Attempt{StallHistory: new(stall.History), ID: request.NewID(0, time.Now()), Spec: parsed.BuildSpec("caller")}}
 }
 
-// newChatRequest takes further top-level fields, each with a leading comma.
+// newChatRequest returns a streamed request with further top-level fields, each with a leading comma.
 func newChatRequest(t testing.TB, fields string) *testRequest {
 	t.Helper()
-	return newRequest(t, request.Endpoint_CHAT, `{"model":"sim","messages":[{"role":"user","content":"Hi"}]`+fields+`}`)
+	return newRequest(t, request.Endpoint_CHAT, `{"model":"sim","stream":true,"messages":[{"role":"user","content":"Hi"}]`+fields+`}`)
 }
 
 func (state *testRequest) Append(events request.Output, tokenCount int, pinned bool) bool {
@@ -96,17 +110,29 @@ func (state *testRequest) Append(events request.Output, tokenCount int, pinned b
 	return state.onAppend == nil || state.onAppend()
 }
 
+func (state *testRequest) SetWithheldTokenCount(tokenCount int) {
+	state.withheldCounts = append(state.withheldCounts, tokenCount)
+}
+
 func (state *testRequest) runAttempt(t testing.TB, pool *Pool, server string) Outcome {
 	state.Number++
 	state.Server = server
 	outcome := pool.Generate(t.Context(), state.Attempt, state)
-	if outcome.Reason == request.StopReason_SERVER_FAILED {
+	state.Output, state.TokenCount = append(state.Output, outcome.FinalOutput...), state.TokenCount+outcome.FinalTokenCount
+	if outcome.IsMisconfigured {
+		state.MisconfiguredCount++
+	} else if outcome.Reason == request.StopReason_SERVER_FAILED {
 		state.FailureCount++
 	}
 	return outcome
 }
 
 func (state *testRequest) getText() string { return openai.ExtractText(state.Output) }
+
+func (state *testRequest) getReasoning() string {
+	_, reasoning := openai.ExtractChannels(state.Output)
+	return reasoning
+}
 
 // formatEvents joins the events' data with "|".
 func (state *testRequest) formatEvents() string {
@@ -142,6 +168,11 @@ func (server *scriptedServer) getBodies() []string {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	return server.bodies
+}
+
+func (server *scriptedServer) getLastBody() string {
+	bodies := server.getBodies()
+	return bodies[len(bodies)-1]
 }
 
 func writeAndFlush(writer http.ResponseWriter, text string) {

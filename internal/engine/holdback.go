@@ -4,149 +4,236 @@ import (
 	"bytes"
 	"unicode"
 
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
-// maxHeldEventCount bounds the delay of a long run of whitespace or partial stop strings.
+// maxHeldEventCount bounds the delay of a run of events with visible text that each end in whitespace or a partial stop string.
 const maxHeldEventCount = 16
+
+// channel is the part of a reply that an event adds to.
+type channel uint8
+
+const (
+	channelText channel = iota
+	channelReasoning
+	channelOther
+)
+
+// outputEvent is an event with its meaning.
+type outputEvent struct {
+	request.Event
+	channel channel
+	// text is what the event adds to its channel.
+	text       []byte
+	tokenCount int
+	// isIncomplete is set if the next event comes from the same chunk, so that no cut may separate them.
+	isIncomplete bool
+}
 
 // heldEvent locates one event that is not yet released.
 type heldEvent struct{ encodedLength, textLength, tokenCount int }
 
-// outputBuffer collects an attempt's events and releases them only up to a
-// position from which a continuation is exact. It holds back whole events while
-// the text ends in whitespace, which a chat template may trim, or in the start
-// of a stop string, which the next server would not match.
+// outputBuffer collects an attempt's events and releases them only up to a position from which a continuation is
+// exact. It holds back whole events while the text ends in whitespace, which a chat template may trim, or in the
+// start of a stop string, which the next server would not match. It also removes the stop string from the text.
 type outputBuffer struct {
 	// events holds the released events, in the first releasedLength bytes, and then the held ones.
 	events             request.Output
 	releasedLength     int
 	releasedTokenCount int
 	held               []heldEvent
+	heldTokenCount     int
+	// heldVisibleCount counts the held events that have more than whitespace.
+	heldVisibleCount int
 
-	holdsBack bool
+	holdsWhitespace bool
+	// holdsAll stops every release until releaseAll.
+	holdsAll bool
+	// delaysRelease holds a releasable event until the next one shows that no stop string has cut it short.
+	delaysRelease, isReleaseDue bool
+	// isChat is set if a template renders the continued text.
+	isChat bool
 	// spacesLeadWords is set once the server has attached a space to the start of a
 	// word. Servers that attach it to the end would otherwise have every event held.
 	spacesLeadWords bool
-	// prefixWhitespace ends the committed text. It is removed if the continuation starts by repeating it.
-	prefixWhitespace []byte
+	// trimmedWhitespace ends the committed text, and the template may have removed it. The continuation must not repeat it.
+	trimmedWhitespace []byte
 
-	stops [][]byte
-	// matchesStops is set in a continuation, where a stop string may start in text that the server did not generate.
-	matchesStops bool
-	// recentText is the last maxStopLength bytes of released text, and then the held text. It is empty without stops.
+	channel channel
+	stops   [][]byte
+	// matchedStop is the stop string at which the text was truncated, or nil.
+	matchedStop []byte
+	// recentText is the channel's last maxStopLength bytes of released text, and then its held text. It is empty without stops.
 	recentText    []byte
 	maxStopLength int
 }
 
-func newOutputBuffer(prefix string, stops []string, continuable bool) outputBuffer {
-	buffer := outputBuffer{holdsBack: continuable, matchesStops: prefix != ""}
+func newOutputBuffer(plan *attemptPlan, stops []string, isChat bool) outputBuffer {
+	buffer := outputBuffer{holdsWhitespace: true, isChat: isChat, delaysRelease: len(stops) > 0 && plan.adapter.CutsTokenAtStop}
 	for _, stop := range stops {
 		buffer.stops = append(buffer.stops, []byte(stop))
 		buffer.maxStopLength = max(buffer.maxStopLength, len(stop))
 	}
-	text := []byte(prefix)
+	text := []byte(plan.prefix.Text)
+	if plan.prefix.Reasoning != "" && !plan.prefix.HasAnswer() {
+		text, buffer.channel = []byte(plan.prefix.Reasoning), channelReasoning
+	}
 	buffer.recentText = bytes.Clone(text[max(0, len(text)-buffer.maxStopLength):])
-	buffer.prefixWhitespace = bytes.Clone(text[len(trimTrailingWhitespace(text)):])
+	if isChat && plan.adapter.MayTrimPrefix {
+		buffer.trimmedWhitespace = bytes.Clone(text[len(trimTrailingWhitespace(text)):])
+	}
 	return buffer
 }
 
-// addPayload adds one event. It returns true if the text has reached a stop string, which ends the reply.
-func (buffer *outputBuffer) addPayload(payload payload, tokenCount int) (stopped bool) {
-	if len(buffer.prefixWhitespace) > 0 && payload.chunk == nil {
-		if payload.text = buffer.removeRepeatedWhitespace(payload.text); len(payload.text) == 0 {
-			return false
-		}
-	}
-	previousLength := len(buffer.events)
-	if payload.chunk != nil {
-		buffer.events = buffer.events.Append(request.ChunkEvent, payload.chunk)
-	} else {
-		buffer.events = buffer.events.Append(request.TextEvent, payload.text)
-	}
-	buffer.held = append(buffer.held, heldEvent{len(buffer.events) - previousLength, len(payload.text), tokenCount})
-	if len(buffer.stops) > 0 {
-		buffer.recentText = append(buffer.recentText, payload.text...)
-		if buffer.matchesStops && buffer.truncateAtStop(len(payload.text)) {
-			return true
-		}
-	}
-	buffer.holdsBack = buffer.holdsBack && !payload.pinned
-	if !buffer.holdsBack || len(buffer.held) > maxHeldEventCount || buffer.isSafeCut(payload.text) {
+// addEvent must not be called once matchedStop is set.
+func (buffer *outputBuffer) addEvent(event outputEvent) {
+	if buffer.isReleaseDue {
 		buffer.releaseAll()
 	}
-	return false
+	if event.channel != buffer.channel && (len(event.text) > 0 || event.tokenCount > 0) {
+		buffer.switchChannel(event.channel)
+	}
+	if len(buffer.trimmedWhitespace) > 0 && event.Kind != request.ChunkEvent {
+		if event.text = buffer.removeRepeatedWhitespace(event.text); len(event.text) == 0 {
+			return
+		}
+		event.Data = event.text
+	}
+	buffer.holdEvent(event)
+	if len(buffer.stops) > 0 {
+		buffer.recentText = append(buffer.recentText, event.text...)
+		if buffer.channel == channelText {
+			buffer.truncateAtStop(len(event.text))
+		}
+	}
+	if buffer.holdsAll || event.isIncomplete || buffer.matchedStop != nil {
+		return
+	}
+	partialStopLength := buffer.measurePartialStop()
+	switch isSafe := !buffer.holdsWhitespace || buffer.hasSafeEnding(event.text); {
+	case isSafe && partialStopLength == 0 && buffer.delaysRelease && buffer.holdsWhitespace:
+		buffer.isReleaseDue = true
+	case isSafe && partialStopLength == 0:
+		buffer.releaseAll()
+	case buffer.heldVisibleCount > maxHeldEventCount:
+		buffer.releaseBefore(partialStopLength)
+	}
 }
 
-// removeRepeatedWhitespace handles a template that trimmed whitespace which was committed despite the holdback.
+// switchChannel starts matching afresh, because the model's markers separate the channels.
+func (buffer *outputBuffer) switchChannel(channel channel) {
+	buffer.channel, buffer.recentText, buffer.trimmedWhitespace = channel, buffer.recentText[:0], nil
+	for index := range buffer.held {
+		buffer.held[index].textLength = 0
+	}
+}
+
+func (buffer *outputBuffer) holdEvent(event outputEvent) {
+	previousLength := len(buffer.events)
+	buffer.events = buffer.events.Append(event.Kind, event.Data)
+	buffer.held = append(buffer.held, heldEvent{len(buffer.events) - previousLength, len(event.text), event.tokenCount})
+	buffer.heldTokenCount += event.tokenCount
+	if len(buffer.held) == 1 || !isBlank(event.text) {
+		buffer.heldVisibleCount++
+	}
+}
+
 func (buffer *outputBuffer) removeRepeatedWhitespace(text []byte) []byte {
-	if remainder, ok := bytes.CutPrefix(buffer.prefixWhitespace, text); ok {
-		buffer.prefixWhitespace = remainder
+	if remainder, ok := bytes.CutPrefix(buffer.trimmedWhitespace, text); ok {
+		buffer.trimmedWhitespace = remainder
 		return nil
 	}
-	text = bytes.TrimPrefix(text, buffer.prefixWhitespace)
-	buffer.prefixWhitespace = nil
+	text = bytes.TrimPrefix(text, buffer.trimmedWhitespace)
+	buffer.trimmedWhitespace = nil
 	return text
 }
 
-func (buffer *outputBuffer) isSafeCut(text []byte) bool {
+// hasSafeEnding reports whether the last event's whitespace allows a cut after it.
+func (buffer *outputBuffer) hasSafeEnding(text []byte) bool {
 	switch trimmedLength := len(trimTrailingWhitespace(text)); {
 	case len(text) == 0:
 		return len(buffer.held) == 1
 	case trimmedLength == len(text):
 		buffer.spacesLeadWords = buffer.spacesLeadWords || text[0] == ' '
-	case trimmedLength == 0 || buffer.spacesLeadWords:
-		return false
+		return true
+	default:
+		return trimmedLength > 0 && !buffer.spacesLeadWords && (!buffer.isChat || string(text[trimmedLength:]) == " ")
 	}
-	return !buffer.endsInPartialStop()
 }
 
-func (buffer *outputBuffer) endsInPartialStop() bool {
+// measurePartialStop returns the length of the longest end of the text with which a stop string starts.
+func (buffer *outputBuffer) measurePartialStop() (length int) {
+	text := buffer.recentText
 	for _, stop := range buffer.stops {
-		for start := max(0, len(buffer.recentText)-len(stop)+1); start < len(buffer.recentText); start++ {
-			if buffer.recentText[start] == stop[0] && bytes.HasPrefix(stop, buffer.recentText[start:]) {
-				return true
+		for start := max(0, len(text)-len(stop)); start < len(text)-length; start++ {
+			if text[start] == stop[0] && bytes.HasPrefix(stop, text[start:]) {
+				length = len(text) - start
 			}
 		}
 	}
-	return false
+	return length
 }
 
-// truncateAtStop looks for a stop string that ends in the last newLength bytes of text.
-// If there is one, it releases the held text before it and discards the remainder.
-func (buffer *outputBuffer) truncateAtStop(newLength int) bool {
+// removeFinalStop removes a stop string at which the server has ended the reasoning. Not every engine matches them there.
+func (buffer *outputBuffer) removeFinalStop() {
+	if buffer.channel == channelReasoning && buffer.matchedStop == nil {
+		buffer.truncateAtStop(1)
+	}
+}
+
+// truncateAtStop looks for a stop string that ends in the last newLength bytes of text, and discards the held text from its start.
+func (buffer *outputBuffer) truncateAtStop(newLength int) {
 	text := buffer.recentText
 	stopStart := len(text)
 	for _, stop := range buffer.stops {
 		searchStart := max(0, len(text)-newLength-len(stop)+1)
-		if index := bytes.Index(text[searchStart:], stop); index >= 0 {
-			stopStart = min(stopStart, searchStart+index)
+		if index := bytes.Index(text[searchStart:], stop); index >= 0 && searchStart+index < stopStart {
+			stopStart, buffer.matchedStop = searchStart+index, stop
 		}
 	}
-	if stopStart == len(text) {
-		return false
-	}
-	textEnd := len(text)
+	textEnd, last := len(text), heldEvent{}
+	var kind request.EventKind
 	for len(buffer.held) > 0 && textEnd > stopStart {
-		last := buffer.held[len(buffer.held)-1]
-		buffer.held = buffer.held[:len(buffer.held)-1]
-		buffer.events = buffer.events[:len(buffer.events)-last.encodedLength]
-		textEnd -= last.textLength
+		last, buffer.held = buffer.held[len(buffer.held)-1], buffer.held[:len(buffer.held)-1]
+		start := len(buffer.events) - last.encodedLength
+		event, _ := buffer.events[start:].DecodeEvent()
+		kind, buffer.events = event.Kind, buffer.events[:start]
+		textEnd, buffer.heldTokenCount = textEnd-last.textLength, buffer.heldTokenCount-last.tokenCount
 	}
 	if textEnd < stopStart {
-		buffer.events = buffer.events.Append(request.TextEvent, text[textEnd:stopStart])
-		buffer.releasedTokenCount++
+		buffer.holdEvent(outputEvent{Event: buffer.encodeRemainder(kind, text[textEnd:stopStart]), tokenCount: last.tokenCount})
 	}
-	buffer.releaseAll()
-	return true
 }
 
-func (buffer *outputBuffer) releaseAll() {
-	for _, event := range buffer.held {
-		buffer.releasedTokenCount += event.tokenCount
+// encodeRemainder returns the event for the part of an event of the given kind that precedes a stop string.
+func (buffer *outputBuffer) encodeRemainder(kind request.EventKind, text []byte) request.Event {
+	switch {
+	case kind != request.ChunkEvent:
+		return request.Event{Kind: kind, Data: text}
+	case buffer.channel == channelText:
+		return request.Event{Kind: request.TextEvent, Data: text}
+	default:
+		return request.Event{Kind: kind, Data: openai.AppendReasoningChunk(nil, request.Event{Kind: request.ReasoningContentEvent, Data: text})}
 	}
-	buffer.held, buffer.releasedLength = buffer.held[:0], len(buffer.events)
-	if excess := len(buffer.recentText) - buffer.maxStopLength; excess > 0 {
+}
+
+func (buffer *outputBuffer) releaseAll() { buffer.releaseBefore(0) }
+
+// releaseBefore releases the held events that end before the last keptLength bytes of text.
+func (buffer *outputBuffer) releaseBefore(keptLength int) {
+	count, heldTextLength := len(buffer.held), 0
+	for ; count > 0 && heldTextLength < keptLength; count-- {
+		heldTextLength += buffer.held[count-1].textLength
+	}
+	for _, event := range buffer.held[:count] {
+		buffer.releasedLength += event.encodedLength
+		buffer.releasedTokenCount += event.tokenCount
+		buffer.heldTokenCount -= event.tokenCount
+	}
+	buffer.held = append(buffer.held[:0], buffer.held[count:]...)
+	buffer.heldVisibleCount, buffer.isReleaseDue = len(buffer.held), false
+	if excess := len(buffer.recentText) - heldTextLength - buffer.maxStopLength; excess > 0 {
 		buffer.recentText = append(buffer.recentText[:0], buffer.recentText[excess:]...)
 	}
 }
@@ -162,3 +249,5 @@ func (buffer *outputBuffer) discardReleased() {
 }
 
 func trimTrailingWhitespace(text []byte) []byte { return bytes.TrimRightFunc(text, unicode.IsSpace) }
+
+func isBlank(text []byte) bool { return len(trimTrailingWhitespace(text)) == 0 }

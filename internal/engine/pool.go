@@ -1,9 +1,9 @@
 // Package engine runs generations on OpenAI-compatible servers. It turns a
 // server's stream into request events, continues a reply from its committed
-// text, and tells a finished reply from a failed or busy server.
+// reasoning and text, and tells a finished reply from a failed or busy server.
 //
 // An attempt starts no goroutine and uses a connection that the package owns.
-// Relaying plain text allocates nothing and resets no timer per token.
+// Relaying plain text or reasoning allocates nothing and resets no timer per token.
 package engine
 
 import (
@@ -19,20 +19,11 @@ import (
 
 	"lengthwise/internal/base/sse"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/health"
 	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
-)
-
-// Values of Options.Continuation.
-const (
-	// ContinuationAuto probes whether the pool's engine continues a reply.
-	ContinuationAuto = "auto"
-	// ContinuationPrefill continues replies without a probe.
-	ContinuationPrefill = "prefill"
-	// ContinuationNone never continues a reply.
-	ContinuationNone = "none"
 )
 
 // DefaultMaxOutputBytes is the default of Options.MaxOutputBytes.
@@ -47,8 +38,27 @@ type Options struct {
 	Model string
 	// Continuation is ContinuationAuto (the default), ContinuationPrefill or ContinuationNone.
 	Continuation string
-	// DefersProbe makes the initial probe wait for StartProbe or AdoptVerdict.
+	// ReasoningContinuation defaults to ContinuationAuto if Continuation is, and otherwise to ContinuationNone.
+	ReasoningContinuation string
+	// ReasoningMarkers defaults to adapter.DefaultMarkers.
+	ReasoningMarkers adapter.Markers
+	// Adapter applies to all servers. By default each server is asked for its engine.
+	Adapter *adapter.Adapter
+	// StreamsToolCalls gives clients a call's arguments as they are generated. It is off because such a reply is pinned, and
+	// fails with its server. Turn it on for clients that show long arguments. See journal/withheld-output.md.
+	StreamsToolCalls bool
+	// StreamInterval asks for that many tokens per chunk of a long reply, which divides the gateway's reads by it. It is off
+	// because such replies then arrive in bursts. Turn it on for vLLM if gateway CPU matters. See journal/withheld-output.md.
+	StreamInterval int
+	// UsesNativePriority lets SGLang pause long replies that the gateway cannot. It is off because it needs more slots
+	// than SGLang runs, and that pause has no bound. Turn it on if most replies are constrained. See journal/withheld-output.md.
+	UsesNativePriority bool
+	// GetClusterVersion defaults to the current version.
+	GetClusterVersion func() int
+	// DefersProbe makes the initial probe wait for StartProbe or SetProbeResult.
 	DefersProbe bool
+	// ShareServerProfile receives each result for the other replicas' SetServerProfile. It must not block.
+	ShareServerProfile func(server string, profile Profile)
 	// APIKey is sent to the servers as a bearer token.
 	APIKey string
 	// TLS configures connections to https servers.
@@ -69,13 +79,34 @@ type Options struct {
 	Logger       *slog.Logger
 }
 
+func (options *Options) setDefaults() {
+	if options.Continuation = cmp.Or(options.Continuation, ContinuationAuto); options.Continuation == ContinuationAuto {
+		options.ReasoningContinuation = cmp.Or(options.ReasoningContinuation, ContinuationAuto)
+	}
+	options.ReasoningContinuation = cmp.Or(options.ReasoningContinuation, ContinuationNone)
+	options.ReasoningMarkers = cmp.Or(options.ReasoningMarkers, adapter.DefaultMarkers)
+	options.MaxOutputBytes = cmp.Or(options.MaxOutputBytes, DefaultMaxOutputBytes)
+	options.MaxEventBytes = cmp.Or(options.MaxEventBytes, sse.DefaultMaxEventBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.GetClusterVersion == nil {
+		options.GetClusterVersion = func() int { return reasoningVersion }
+	}
+	if options.ShareServerProfile == nil {
+		options.ShareServerProfile = func(string, Profile) {}
+	}
+}
+
 // Status is a snapshot of a Pool's state and counters.
 type Status struct {
 	httpstream.Status
 	// Continuation is ContinuationPrefill or ContinuationNone, or ContinuationAuto until the probe concludes.
 	Continuation string
-	StreamCount  int
-	StallCount   uint64
+	// ReasoningContinuation is an adapter.Encoding or ContinuationNone, or ContinuationAuto likewise.
+	ReasoningContinuation string
+	// Engine is the name of the adapter that all identified servers have, or else of the generic one.
+	Engine      string
+	StreamCount int
+	StallCount  uint64
 	// TokenInterval is the observed mean time per token, or 0 before the first observation.
 	TokenInterval      time.Duration
 	CoalescingInterval time.Duration
@@ -87,13 +118,12 @@ type Pool struct {
 	client    *httpstream.Client
 	stalls    *stall.Detector
 	prober    *prober
+	records   *serverRecords
 	checker   *health.Checker
 	startTime time.Time
 
 	servers            atomic.Pointer[[]string]
 	coalescingInterval atomic.Int64
-	// isLlamaCpp is set once a reply has carried llama.cpp's timings.
-	isLlamaCpp atomic.Bool
 
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -102,10 +132,7 @@ type Pool struct {
 
 // NewPool returns a Pool. The caller must call SetServers, and finally Close.
 func NewPool(options Options) *Pool {
-	options.Continuation = cmp.Or(options.Continuation, ContinuationAuto)
-	options.MaxOutputBytes = cmp.Or(options.MaxOutputBytes, DefaultMaxOutputBytes)
-	options.MaxEventBytes = cmp.Or(options.MaxEventBytes, sse.DefaultMaxEventBytes)
-	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.setDefaults()
 	ctx, stop := context.WithCancel(context.Background())
 	pool := &Pool{options: options, startTime: time.Now(), ctx: ctx, stop: stop}
 	pool.client = httpstream.NewClient(httpstream.Options{
@@ -115,6 +142,7 @@ func NewPool(options Options) *Pool {
 		Dial: options.Dial, TLS: options.TLS, GetAPIKey: func() string { return options.APIKey }, MaxIdleCount: options.MaxIdleCount,
 	})
 	pool.servers.Store(new([]string))
+	pool.records = newServerRecords(options.Adapter, &pool.servers)
 	probeContext, stopProbe := context.WithCancel(ctx)
 	pool.prober = newProber(pool, stopProbe)
 	pool.stalls = stall.NewDetector(stall.Options{
@@ -123,19 +151,17 @@ func NewPool(options Options) *Pool {
 	pool.goroutines.Go(func() { pool.stalls.Run(ctx) })
 	pool.goroutines.Go(func() { timing.RunPeriodically(ctx, maintenanceInterval, pool.client.CloseExpired) })
 	pool.goroutines.Go(func() { pool.prober.runInitialProbe(probeContext) })
+	pool.goroutines.Go(func() { pool.identifyServers(ctx) })
 	return pool
 }
 
 // SetServers sets the base URLs of the pool's servers. Generate and CheckHealth accept other URLs too.
 func (pool *Pool) SetServers(urls []string) {
-	pool.servers.Store(new(slices.Clone(urls)))
-	pool.prober.notifyServersChanged()
+	if previous := pool.servers.Swap(new(slices.Clone(urls))); !slices.Equal(*previous, urls) {
+		pool.records.removeUnlisted()
+		notify(pool.prober.serversChanged)
+	}
 }
-
-// CanContinue reports whether replies may be preempted and continued. It is
-// true while the probe is inconclusive: Generate then probes before it continues
-// a reply, so a replica that has just started does not fail the requests it inherits.
-func (pool *Pool) CanContinue() bool { return pool.prober.getMode() != ContinuationNone }
 
 // SetCoalescing makes streams past CoalescingThreshold tokens read once per interval. 0 turns that off.
 func (pool *Pool) SetCoalescing(interval time.Duration) {
@@ -157,8 +183,14 @@ func (pool *Pool) CheckHealth(ctx context.Context, server string) error {
 
 // GetStatus returns a snapshot of the pool's state.
 func (pool *Pool) GetStatus() Status {
-	status := Status{Continuation: pool.prober.getMode(), CoalescingInterval: time.Duration(pool.coalescingInterval.Load())}
-	status.Status = pool.client.GetStatus()
+	profile := pool.prober.getProfile()
+	if !pool.CanContinue() {
+		profile.Continuation = ContinuationNone
+	}
+	status := Status{
+		Status: pool.client.GetStatus(), Continuation: profile.Continuation, ReasoningContinuation: profile.getMode(true),
+		Engine: pool.records.getCommonAdapter().Name, CoalescingInterval: time.Duration(pool.coalescingInterval.Load()),
+	}
 	stalls := pool.stalls.GetStatus()
 	status.StreamCount, status.StallCount, status.TokenInterval = stalls.StreamCount, stalls.StallCount, stalls.TokenInterval
 	return status

@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/tidwall/gjson"
-
-	"lengthwise/internal/engine/stall"
+	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -20,185 +16,180 @@ import (
 const (
 	probePrompt     = "Repeat this sentence exactly: The quick brown fox jumps over the lazy dog and runs far into the green forest."
 	probeTokenCount = 6
-
-	minProbeRetryDelay = 250 * time.Millisecond
-	maxProbeRetryDelay = 30 * time.Second
-	// initialProbeWait is the first token timeout of the first probe, so that one hung server of several delays readiness little.
-	initialProbeWait = 2 * time.Second
-	// maxProbeWait is that timeout for the following probes, during which the pool still takes no request.
-	maxProbeWait = 10 * time.Second
-	// After maxProbeFailureCount failures, the engine counts as not answering the probe until reprobeInterval has passed.
-	maxProbeFailureCount = 2
-	reprobeInterval      = 5 * time.Minute
-	// maxBusyProbeCount is the number of probes that full servers refuse before the pool takes requests anyway.
-	maxBusyProbeCount = 5
-	// maxContinuationErrorCount is the number of probes whose continuation alone
-	// gets a server error after which the engine counts as rejecting continuations.
+	// probeAnswer is the start of the answer after the probe's reasoning.
+	probeAnswer = "The"
+	// maxContinuationErrorCount is the number of 5xx in a row after which a server counts as rejecting a continuation.
 	maxContinuationErrorCount = 3
+	// minTurnMarkerTokenCount is the least that common chat templates add for a new turn or an empty reasoning block.
+	minTurnMarkerTokenCount = 3
 )
 
-// prober determines whether the pool's engine continues a reply. It generates
-// a few tokens, asks for a continuation of the first half, and compares the two.
-type prober struct {
-	pool *Pool
-	// mode is ContinuationAuto until a probe concludes.
-	mode                   atomic.Pointer[string]
-	continuationErrorCount atomic.Int64
-	serversChanged         chan struct{}
+// errProbeRejected marks a server that works but gives the probe's prompt an error or no text.
+var errProbeRejected = errors.New("the probe request was rejected")
 
-	// pending ends with the verdict, at verdictTime.
-	pending       context.Context
-	cancelPending context.CancelFunc
-	verdictTime   atomic.Pointer[time.Time]
-	// start closes started, and stop ends the initial probe.
-	started     chan struct{}
-	start, stop func()
-
-	failureCount, busyCount atomic.Int64
-	// retryTime is the time before which the engine counts as not answering the probe.
-	retryTime atomic.Pointer[time.Time]
+// probe finds out how one server continues a reply. It generates a few tokens, asks for a
+// continuation of the first half, and compares the text, its channel and the prompt's size.
+type probe struct {
+	pool          *Pool
+	server        string
+	adapter       *adapter.Adapter
+	remainingWait time.Duration
+	// failure has a Reason once a request has failed in a way that allows no conclusion. No request is sent after that.
+	failure Outcome
 }
 
-func newProber(pool *Pool, stop func()) *prober {
-	prober := &prober{pool: pool, serversChanged: make(chan struct{}, 1), started: make(chan struct{}), stop: stop}
-	prober.mode.Store(&pool.options.Continuation)
-	prober.retryTime.Store(new(time.Time))
-	prober.start = sync.OnceFunc(func() { close(prober.started) })
-	prober.pending, prober.cancelPending = context.WithCancel(context.Background())
-	if pool.options.Continuation != ContinuationAuto {
-		prober.cancelPending()
-	} else if !pool.options.DefersProbe {
-		prober.start()
-	}
-	return prober
-}
+func (probe *probe) hasFailed() bool { return probe.failure.Reason != request.StopReason_NOT_STOPPED }
 
-func (prober *prober) getMode() string { return *prober.mode.Load() }
-
-func (prober *prober) shouldProbe() bool {
-	return prober.getMode() == ContinuationAuto && time.Now().After(*prober.retryTime.Load())
-}
-
-func (prober *prober) endPending() {
-	prober.verdictTime.CompareAndSwap(nil, new(time.Now()))
-	prober.cancelPending()
-}
-
-func (prober *prober) notifyServersChanged() {
-	select {
-	case prober.serversChanged <- struct{}{}:
-	default:
+// run returns the conclusions for the values that are ContinuationAuto in known, and ContinuationAuto for the others.
+func (probe *probe) run(ctx context.Context, known Profile) Profile {
+	result, needsReasoning := unverifiedProfile, known.Reasoning == ContinuationAuto
+	original := probe.generateOriginal(ctx, needsReasoning)
+	if needsReasoning && !probe.hasFailed() {
+		result.Reasoning = probe.verifyReasoning(ctx, original)
 	}
-}
-
-// runInitialProbe tries one server after another, with exponential backoff, until there is a verdict.
-// Later probes run in the slot of a request that is to be continued.
-func (prober *prober) runInitialProbe(ctx context.Context) {
-	select {
-	case <-prober.started:
-	case <-ctx.Done():
+	if known.Continuation != ContinuationAuto || probe.hasFailed() {
+		return result
 	}
-	retryDelay, remainingWait := minProbeRetryDelay, initialProbeWait
-	for serverIndex := 0; ctx.Err() == nil && prober.pool.IsProbing(); {
-		if servers := *prober.pool.servers.Load(); len(servers) > 0 {
-			if len(servers) == 1 {
-				remainingWait = maxProbeWait
-			}
-			outcome := prober.probeServer(ctx, servers[serverIndex%len(servers)], remainingWait)
-			if !outcome.Unreached { // A refused connection costs the server nothing.
-				retryDelay, remainingWait = min(2*retryDelay, maxProbeRetryDelay), maxProbeWait
-			}
-			serverIndex += 1 + rand.N(max(1, len(servers)-1)) // Adjacent servers often fail together.
-		}
-		select {
-		case <-ctx.Done():
-		case <-prober.serversChanged:
-		case <-time.After(retryDelay/2 + rand.N(retryDelay)):
-		}
+	if needsReasoning && original.startsWithReasoning() {
+		original = probe.generateOriginal(ctx, false)
 	}
-}
-
-// probeServer sets the mode if the probe concludes. Otherwise it records and returns the reason.
-func (prober *prober) probeServer(ctx context.Context, server string, remainingWait time.Duration) Outcome {
-	outcome := prober.classifyServer(ctx, server, remainingWait)
-	if outcome.Err == nil || outcome.Unreached || remainingWait == initialProbeWait && errors.Is(outcome.Err, stall.ErrStalled) {
-		return outcome
-	}
-	options := &prober.pool.options
-	options.Logger.Warn("continuation probe is inconclusive", "model", options.Model, "error", redactKey(outcome.Err.Error(), options.APIKey))
-	isBusy := outcome.Reason == request.StopReason_SERVER_BUSY
-	if !isBusy && prober.failureCount.Add(1) >= maxProbeFailureCount {
-		prober.retryTime.Store(new(time.Now().Add(reprobeInterval)))
-	}
-	if !prober.shouldProbe() || errors.Is(outcome.Err, stall.ErrStalled) || isBusy && prober.busyCount.Add(1) >= maxBusyProbeCount {
-		prober.endPending()
-	}
-	return outcome
-}
-
-// redactKey removes apiKey from a server's message, which may quote it.
-func redactKey(message, apiKey string) string {
-	if apiKey == "" {
-		return message
-	}
-	return strings.ReplaceAll(message, apiKey, "[redacted]")
-}
-
-func (prober *prober) classifyServer(ctx context.Context, server string, remainingWait time.Duration) Outcome {
-	original := prober.generateSample(ctx, Attempt{Server: server, RemainingWait: remainingWait}, nil)
-	if !original.isUsable() {
-		return original.describeFailure()
-	}
-	prefixLength := (len(original.texts) + 1) / 2
-	continued := prober.generateSample(ctx, Attempt{Server: server}, original.texts[:prefixLength])
-	_, isServerError := errors.AsType[*openai.Error](continued.outcome.Err)
-	isServerError = isServerError && continued.outcome.Reason == request.StopReason_SERVER_FAILED && len(continued.texts) == 0
+	result.Continuation = ContinuationPrefill
 	switch {
-	case isServerError && prober.continuationErrorCount.Add(1) < maxContinuationErrorCount:
-		return prober.classifyServer(ctx, server, 0)
-	case isServerError, continued.outcome.Result.GetFailure() != nil:
-		prober.setMode(ContinuationNone, server, "the server rejects continuations")
-	case continued.outcome.Reason != request.StopReason_FINISHED:
-		return continued.outcome
+	case probe.hasFailed():
+	case !original.startsWithReasoning():
+		if obstacle := probe.findTextObstacle(ctx, original); obstacle != "" {
+			result.Continuation = probe.reportObstacle("text", obstacle)
+		}
+	case !probe.pool.prober.getProfile().complete(result).continuesReasoning():
+		result.Continuation = probe.reportObstacle("text", "every reply starts with reasoning that is not continued")
+	}
+	return result
+}
+
+func (probe *probe) reportObstacle(channel, obstacle string) string {
+	if options := &probe.pool.options; !probe.hasFailed() {
+		options.Logger.Warn("server cannot continue replies", "model", options.Model, "server", probe.server,
+			"engine", probe.adapter.Name, "channel", channel, "reason", obstacle)
+	}
+	return ContinuationNone
+}
+
+// findTextObstacle returns "" unless there is evidence against the continuation, since output need not be deterministic.
+func (probe *probe) findTextObstacle(ctx context.Context, original *probeSample) string {
+	prefix, remainder := original.split()
+	continued := probe.generateContinuation(ctx, original, prefix)
+	growth := continued.measureGrowth(original)
+	hasMarker := strings.HasPrefix(strings.TrimSpace(prefix.Text), probe.pool.options.ReasoningMarkers.Opening) &&
+		probe.pool.options.ReasoningMarkers.Opening != ""
+	switch {
+	case !continued.isAccepted():
+		return "the server rejects continuations"
+	case continued.startsWithReasoning():
+		return "the server continues text as reasoning"
+	case repeatsStart(continued.joinText(), original.joinText(), remainder):
+		return "the server starts a new turn"
+	case (probe.adapter.CountsTokens || hasMarker) && max(growth, -growth) >= minTurnMarkerTokenCount:
+		return fmt.Sprintf("the chat template changes the continued prompt by %d tokens", growth)
+	case growth >= minTurnMarkerTokenCount && !haveCommonStart(continued.joinText(), remainder) &&
+		probe.generateSample(ctx, original.parameters, adapter.Prefix{}).joinText() == original.joinText():
+		return "a deterministic server answers differently after a longer prompt"
 	default:
-		verdict := compareSamples(original, continued, prefixLength)
-		if verdict == verdictNewTurnIfDeterministic {
-			repeated := prober.generateSample(ctx, Attempt{Server: server}, nil)
-			if !repeated.isUsable() {
-				return repeated.describeFailure()
-			}
-			if repeated.joinText() == original.joinText() {
-				verdict = verdictNewTurn
-			}
-		}
-		if verdict == verdictNewTurn {
-			prober.setMode(ContinuationNone, server, "the server starts a new turn instead of continuing")
-		} else {
-			prober.setMode(ContinuationPrefill, server, "the server continues a reply")
-		}
+		return ""
 	}
-	return Outcome{}
 }
 
-// setMode keeps the first conclusion.
-func (prober *prober) setMode(mode, server, reason string) {
-	if options := &prober.pool.options; prober.mode.CompareAndSwap(&options.Continuation, &mode) {
-		options.Logger.Info("continuation probe concluded", "model", options.Model, "continuation", mode, "server", server, "reason", reason)
+// verifyReasoning returns the first encoding that passes. Doubt gives ContinuationNone, which only pins replies.
+func (probe *probe) verifyReasoning(ctx context.Context, original *probeSample) string {
+	if !original.startsWithReasoning() {
+		return ContinuationNone
 	}
-	prober.endPending()
+	var obstacles []string
+	for _, encoding := range probe.adapter.Encodings {
+		obstacle := probe.findReasoningObstacle(ctx, original, encoding)
+		if obstacle == "" {
+			return string(encoding)
+		}
+		obstacles = append(obstacles, string(encoding)+": "+obstacle)
+	}
+	return probe.reportObstacle("reasoning", strings.Join(obstacles, "; "))
 }
 
-func (prober *prober) generateSample(ctx context.Context, attempt Attempt, prefix []string) *probeSample {
-	body := fmt.Appendf(nil, `{"model":%s,"messages":[{"role":"user","content":%q}],"temperature":0,"max_tokens":%d}`,
-		gjson.AppendJSONString(nil, prober.pool.options.Model), probePrompt, probeTokenCount)
-	attempt.Spec, attempt.TokenCount = &request.Spec{Body: body, Continuable: true}, len(prefix)
-	for _, text := range prefix {
-		attempt.Output = attempt.Output.Append(request.TextEvent, []byte(text))
+func (probe *probe) findReasoningObstacle(ctx context.Context, original *probeSample, encoding adapter.Encoding) string {
+	prefix, remainder := original.split()
+	prefix.Encoding, prefix.Markers = encoding, probe.pool.options.ReasoningMarkers
+	continued := probe.generateContinuation(ctx, original, prefix)
+	growth, isEqual := continued.measureGrowth(original), haveCommonStart(continued.joinText(), remainder)
+	switch {
+	case !continued.isAccepted():
+		return "rejected"
+	case !continued.startsWithReasoning():
+		return "the remainder is not reasoning"
+	case repeatsStart(continued.joinText(), original.joinText(), remainder):
+		return "the reasoning starts again"
+	case probe.adapter.CountsTokens && growth != 0, growth >= minTurnMarkerTokenCount:
+		return fmt.Sprintf("the prompt changes by %d tokens", growth)
+	case !isEqual && (continued.outcome.PromptTokenCount == 0 || growth <= -prefix.TokenCount):
+		return "neither the text nor the prompt size shows the prefix"
 	}
-	sample := &probeSample{}
-	sample.outcome = prober.pool.runAttempt(ctx, attempt, sample)
-	if len(sample.texts) > probeTokenCount { // The server ignores max_tokens, and Append ended the attempt.
-		sample.outcome = newFinishedOutcome(&request.Result{})
+	prefix.Text, prefix.TokenCount = probeAnswer, prefix.TokenCount+1
+	if answer := probe.generateContinuation(ctx, original, prefix); !answer.isAccepted() || answer.startsWithReasoning() {
+		return "an answer after reasoning is not continued as text"
+	}
+	return ""
+}
+
+// generateOriginal switches a hybrid model's reasoning on or off, unless the server rejects that parameter.
+func (probe *probe) generateOriginal(ctx context.Context, isThinking bool) *probeSample {
+	parameters := fmt.Sprintf(`,"chat_template_kwargs":{"enable_thinking":%t,"thinking":%[1]t}`, isThinking)
+	sample := probe.generateSample(ctx, parameters, adapter.Prefix{})
+	if openai.IsRejection(sample.outcome.Result.GetFailure()) {
+		sample = probe.generateSample(ctx, "", adapter.Prefix{})
+	}
+	switch failure := sample.outcome.Result.GetFailure(); {
+	case sample.outcome.Result == nil:
+		probe.failure = sample.outcome
+	case failure != nil:
+		probe.failure = newFailedOutcome(fmt.Errorf("%w with status %d: %s", errProbeRejected, failure.HttpStatus, failure.Message))
+	case len(sample.pieces) == 0:
+		probe.failure = newFailedOutcome(fmt.Errorf("%w with an empty reply", errProbeRejected))
+	}
+	return sample
+}
+
+// generateContinuation returns a sample that is not accepted if the server answers with a 4xx, or repeatedly with a 5xx.
+func (probe *probe) generateContinuation(ctx context.Context, original *probeSample, prefix adapter.Prefix) (sample *probeSample) {
+	for range maxContinuationErrorCount {
+		sample = probe.generateSample(ctx, original.parameters, prefix)
+		_, isServerError := errors.AsType[*openai.Error](sample.outcome.Err)
+		if sample.outcome.Result != nil {
+			break
+		}
+		if !isServerError || sample.outcome.Reason != request.StopReason_SERVER_FAILED || len(sample.pieces) > 0 {
+			probe.failure = sample.outcome
+			break
+		}
+	}
+	return sample
+}
+
+func (probe *probe) generateSample(ctx context.Context, parameters string, prefix adapter.Prefix) *probeSample {
+	sample := &probeSample{parameters: parameters, outcome: probe.failure}
+	if probe.hasFailed() {
+		return sample
+	}
+	body := fmt.Appendf(nil, `{"model":%s,"messages":[{"role":"user","content":%q}],"temperature":0,"max_tokens":%d%s}`,
+		jsonwrite.Quote(probe.pool.options.Model), probePrompt, max(probeTokenCount, prefix.TokenCount+2), parameters)
+	attempt := Attempt{
+		Server: probe.server, Spec: &request.Spec{Body: body, Continuable: true}, TokenCount: prefix.TokenCount,
+		RemainingWait: probe.remainingWait, MisconfiguredCount: maxMisconfiguredCount,
+	}
+	if probe.remainingWait > 0 { // The short timeout is only for finding a server that answers.
+		probe.remainingWait = maxProbeWait
+	}
+	policy := cutPolicy{continuesText: true, continuesReasoning: true, storesReasoningAsText: true}
+	sample.outcome = probe.pool.runAttempt(ctx, attempt, attemptPlan{adapter: probe.adapter, policy: policy, prefix: prefix}, sample)
+	if len(sample.pieces) > probeTokenCount { // The server ignores max_tokens, and Append ended the attempt.
+		sample.outcome.Reason, sample.outcome.Result = request.StopReason_FINISHED, &request.Result{}
 	}
 	return sample
 }

@@ -84,7 +84,7 @@ func TestProbeClassifiesEngines(t *testing.T) {
 		{"rejects with 400", &wordEngine{selectWord: selectNumberedWord, continuationStatus: 400}, ContinuationNone},
 		{"rejects with 500", &wordEngine{selectWord: selectNumberedWord, continuationStatus: 500}, ContinuationNone},
 		{"restarts its reply", &wordEngine{selectWord: selectLetterWord, startsNewTurn: true}, ContinuationNone},
-		{"restarts its numbering", &wordEngine{selectWord: selectTaggedWord, startsNewTurn: true}, ContinuationNone},
+		{"restarts with a slightly different reply", &wordEngine{selectWord: selectTaggedWord, startsNewTurn: true}, ContinuationNone},
 		{"answers a new turn differently", &wordEngine{selectWord: selectLetterWord, startsNewTurn: true, newTurnIndex: 15}, ContinuationNone},
 	}
 	for _, testCase := range testCases {
@@ -148,15 +148,14 @@ func TestUnansweredProbeNeitherFailsNorRepeatsReplies(t *testing.T) {
 		"hang": func(_ http.ResponseWriter, httpRequest *http.Request) { <-httpRequest.Context().Done() },
 	} {
 		for expected, engine := range map[string]*wordEngine{
-			" a b c d e f g h/":                   {selectWord: selectLetterWord},
-			" x x x x x x x x/":                   {selectWord: func(int, int) string { return " x" }},
-			" a b/continuation_unsupported":       {selectWord: selectLetterWord, startsNewTurn: true},
-			" r9-0 r9-1/continuation_unsupported": {selectWord: selectTaggedWord, startsNewTurn: true},
+			" a b c d e f g h/":             {selectWord: selectLetterWord},
+			" x x x x x x x x/":             {selectWord: func(int, int) string { return " x" }},
+			" a b/continuation_unsupported": {selectWord: selectLetterWord, startsNewTurn: true},
 		} {
 			synctest.Test(t, func(t *testing.T) {
 				pool := startVirtualPool(t, Options{Continuation: ContinuationAuto}, interceptProbe(answerProbe, engine))
 				pool.SetServers([]string{virtualServer})
-				testutil.ExpectEqual(t, name+": has a verdict", true, pool.WaitForVerdict(t.Context(), 11*time.Second))
+				testutil.ExpectEqual(t, name+": has a result", true, pool.WaitForProbe(t.Context(), 11*time.Second))
 				testutil.ExpectEqual(t, name+": text and error code", expected, continueAfterTwoTokens(t, pool, engine))
 				testutil.ExpectEqual(t, name+": CanContinue", !engine.startsNewTurn, pool.CanContinue())
 			})
@@ -164,17 +163,17 @@ func TestUnansweredProbeNeitherFailsNorRepeatsReplies(t *testing.T) {
 	}
 }
 
-func TestAdoptedVerdictReplacesProbeUntilItExpires(t *testing.T) {
-	for age, expected := range map[time.Duration]string{time.Minute: "none after 0 requests", MaxVerdictAge: "prefill after 2 requests"} {
+func TestAdoptedResultReplacesProbeUntilItExpires(t *testing.T) {
+	for age, expected := range map[time.Duration]string{time.Minute: "none after 0 requests", MaxProbeResultAge: "prefill after 2 requests"} {
 		synctest.Test(t, func(t *testing.T) {
 			engine := &wordEngine{selectWord: selectLetterWord}
 			pool := startVirtualPool(t, Options{Continuation: ContinuationAuto, DefersProbe: true}, engine)
 			pool.SetServers([]string{virtualServer})
-			testutil.ExpectEqual(t, "has a verdict before adoption", false, pool.WaitForVerdict(t.Context(), time.Minute))
-			pool.AdoptVerdict(Verdict{Continuation: ContinuationNone, Age: age}, "peer")
+			testutil.ExpectEqual(t, "has a result before adoption", false, pool.WaitForProbe(t.Context(), time.Minute))
+			pool.SetProbeResult(ProbeResult{Profile: Profile{Continuation: ContinuationNone}, Age: age}, "peer")
 			time.Sleep(time.Minute)
-			verdict, _ := pool.GetVerdict()
-			testutil.ExpectEqual(t, "verdict", expected, fmt.Sprintf("%s after %d requests", verdict.Continuation, engine.requestCount.Load()))
+			result, _ := pool.GetProbeResult()
+			testutil.ExpectEqual(t, "result", expected, fmt.Sprintf("%s after %d requests", result.Continuation, engine.requestCount.Load()))
 		})
 	}
 }

@@ -139,6 +139,8 @@ func (sink *countingSink) Append(_ request.Output, tokenCount int, _ bool) bool 
 	return err == nil
 }
 
+func (*countingSink) SetWithheldTokenCount(int) {}
+
 func getOwnCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
@@ -226,7 +228,7 @@ func BenchmarkParseChunk(b *testing.B) {
 				if !usesTemplate {
 					parser.template = chunkTemplate{}
 				}
-				if _, err := parser.parseChunk(chunk); err != nil {
+				if err := parser.parseChunk(chunk, &payload{}); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -11,10 +11,10 @@ import (
 // guardEventCount is the number of a continuation's text events that are compared with the reply's opening.
 const guardEventCount = 4
 
-// restartGuard is the Sink of a continuation on an engine that no probe has verified.
+// restartGuard is the Sink of a continuation on a server that no probe could verify.
 // It withholds the first events, and ends the attempt if they start the reply again.
 type restartGuard struct {
-	sink      Sink
+	Sink
 	committed request.Output
 
 	held           request.Output
@@ -26,7 +26,7 @@ type restartGuard struct {
 
 func (guard *restartGuard) Append(events request.Output, tokenCount int, pinned bool) bool {
 	if guard.isReleased {
-		return guard.sink.Append(events, tokenCount, pinned)
+		return guard.Sink.Append(events, tokenCount, pinned)
 	}
 	guard.held = append(guard.held, events...)
 	guard.heldTokenCount += tokenCount
@@ -41,7 +41,7 @@ func (guard *restartGuard) releaseHeld() bool {
 	}
 	guard.isReleased = true
 	guard.hasRestarted = repeatsOpening(guard.committed, listTexts(guard.held))
-	return !guard.hasRestarted && guard.sink.Append(guard.held, guard.heldTokenCount, guard.isPinned)
+	return !guard.hasRestarted && guard.Sink.Append(guard.held, guard.heldTokenCount, guard.isPinned)
 }
 
 // repeatsOpening is false for periodic text, whose true continuation may equal its opening.
@@ -50,8 +50,20 @@ func repeatsOpening(committed request.Output, continued []string) bool {
 	opening = opening[:min(len(opening), guardEventCount)]
 	openingText := strings.TrimSpace(strings.Join(opening, ""))
 	isConstant := len(continued) > 1 && len(slices.Compact(slices.Clone(continued))) == 1
-	if isConstant || strings.Count(openai.ExtractText(committed), openingText) != 1 {
+	if isConstant || strings.Count(strings.Join(listTexts(committed), ""), openingText) != 1 {
 		return false
 	}
-	return openingText != "" && strings.HasPrefix(strings.TrimSpace(strings.Join(continued, "")), openingText) || restartsNumbering(opening, continued)
+	return openingText != "" && strings.HasPrefix(strings.TrimSpace(strings.Join(continued, "")), openingText)
+}
+
+// listTexts returns the reasoning or text of each event that has any.
+func listTexts(events request.Output) (texts []string) {
+	for len(events) > 0 {
+		_, size := events.DecodeEvent()
+		if text, reasoning := openai.ExtractChannels(events[:size]); text != "" || reasoning != "" {
+			texts = append(texts, reasoning+text)
+		}
+		events = events[size:]
+	}
+	return texts
 }

@@ -96,7 +96,7 @@ func TestProbeClassifiesSimulatedServers(t *testing.T) {
 			server := newSimulatedServer(t, simserver.Options{Quirks: simserver.Quirks{Continuation: mode}})
 			pool := startVirtualPool(t, Options{Continuation: ContinuationAuto}, server)
 			pool.SetServers([]string{virtualServer})
-			time.Sleep(500 * time.Millisecond)
+			pool.WaitForProbe(t.Context(), time.Minute)
 			testutil.ExpectEqual(t, "continuation with mode "+string(mode), expected, pool.GetStatus().Continuation)
 		})
 	}

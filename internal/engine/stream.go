@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 
 	"lengthwise/internal/base/sse"
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
@@ -18,15 +18,28 @@ import (
 var (
 	errSinkClosed     = errors.New("the sink closed the attempt")
 	errOutputTooLarge = errors.New("output too large")
-	// errDone reports the [DONE] event, and errStopMatched a stop string that the gateway matched.
+	// errDone reports the [DONE] event, and errStopMatched output after a stop string.
 	errDone        = errors.New("[DONE] event")
 	errStopMatched = errors.New("stop string matched")
+)
+
+// continuity tells what becomes of a stream's next output. A stream leaves isContinuable at most once.
+type continuity uint8
+
+const (
+	// isContinuable output is committed, and a later attempt can continue from it.
+	isContinuable continuity = iota
+	// isWithheld output is committed with the result, and generated again after a cut.
+	isWithheld
+	// isPinned output is committed, and a cut ends the request in an error.
+	isPinned
 )
 
 // stream relays one attempt's response to its sink.
 type stream struct {
 	pool     *Pool
 	attempt  Attempt
+	plan     attemptPlan
 	sink     Sink
 	progress *stall.Stream
 
@@ -34,23 +47,35 @@ type stream struct {
 	parser  chunkParser
 	buffer  outputBuffer
 
-	// tokenCount counts this attempt's tokens, held ones included.
+	// tokenCount counts this attempt's tokens, held and hidden ones included.
 	tokenCount int
-	// outputBytes is the size of the request's output over all attempts.
+	// hiddenTokenCount counts the tokens of hidden reasoning since the last event.
+	hiddenTokenCount int
+	// withheldTokenCount is the last value that the sink has received.
+	withheldTokenCount int
+	// outputBytes is the size of the request's committed output.
 	outputBytes int
-	pinned      bool
-	// requiresDone is set if a choice that has not started could be missing from a cut stream.
-	requiresDone bool
+
+	continuity continuity
+	// hasReasoning and hasAnswer are set once the reply has continuable output on that channel.
+	hasReasoning, hasAnswer bool
+	// hasSeveralChoices is set if a choice that has not started could be missing from a cut stream.
+	hasSeveralChoices bool
 }
 
-func newStream(pool *Pool, attempt Attempt, body requestBody, continuable bool, progress *stall.Stream, sink Sink) *stream {
+func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body, progress *stall.Stream, sink Sink) *stream {
+	isChat := attempt.Spec.Endpoint == request.Endpoint_CHAT
 	return &stream{
-		pool: pool, attempt: attempt, sink: sink, progress: progress,
-		decoder:      sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes},
-		parser:       chunkParser{isChat: attempt.Spec.Endpoint == request.Endpoint_CHAT, keepsTimings: body.keepsTimings},
-		buffer:       newOutputBuffer(body.prefix, body.stops, continuable),
+		pool: pool, attempt: attempt, plan: plan, sink: sink, progress: progress,
+		decoder: sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes},
+		parser: chunkParser{
+			isChat: isChat, keepsTimings: body.KeepsTimings,
+			hidesReasoning: body.HidesReasoning, storesReasoningAsText: plan.policy.storesReasoningAsText,
+		},
+		buffer:       newOutputBuffer(&plan, body.Stops, isChat),
 		outputBytes:  len(attempt.Output),
-		requiresDone: body.hasSeveralChoices,
+		hasReasoning: plan.prefix.Reasoning != "", hasAnswer: plan.prefix.HasAnswer(),
+		hasSeveralChoices: body.HasSeveralChoices,
 	}
 }
 
@@ -61,7 +86,7 @@ func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) O
 	}
 	if response.Status != http.StatusOK {
 		defer response.Close()
-		return classifyServerError(openai.ParseError(response.Status, response.ReadBody()), false)
+		return stream.pool.classifyError(&stream.attempt, openai.ParseError(response.Status, response.ReadBody()), false)
 	}
 	err = response.Relay(ctx, stream)
 	if errors.Is(err, errDone) {
@@ -71,7 +96,8 @@ func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) O
 	}
 	outcome := stream.buildOutcome(err)
 	outcome.PromptTokenCount = stream.getPromptTokenCount()
-	outcome.Interrupted = outcome.Result != nil && (errors.Is(err, errStopMatched) || errors.Is(err, errOutputTooLarge) || errors.Is(err, sse.ErrEventTooLarge))
+	outcome.Interrupted = outcome.Result != nil &&
+		(errors.Is(err, errStopMatched) || errors.Is(err, errOutputTooLarge) || errors.Is(err, sse.ErrEventTooLarge))
 	return outcome
 }
 
@@ -79,7 +105,11 @@ func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) O
 func (stream *stream) Consume(fragment []byte) error {
 	stream.decoder.Feed(fragment)
 	for stream.decoder.Next() {
-		if err := stream.consumeEvent(stream.decoder.Event()); err != nil {
+		err := stream.consumeEvent(stream.decoder.Event())
+		if err == nil && stream.attempt.isProbe() { // A probe needs every position at which the reply can be cut.
+			err = stream.Flush()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -95,37 +125,102 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 	case string(event.Data) == "[DONE]":
 		return errDone
 	}
-	payload, err := stream.parser.parseChunk(event.Data)
-	if err != nil || payload.isEmpty() {
+	var payload payload
+	if err := stream.parser.parseChunk(event.Data, &payload); err != nil || payload.isEmpty() {
 		return err
 	}
-	tokenCount := max(1, stream.parser.reportedTokenCount-stream.tokenCount)
-	if len(payload.text) == 0 && !payload.pinned {
-		tokenCount = 0 // Only metadata.
-	}
-	stream.tokenCount += tokenCount
-	if payload.pinned {
-		stream.pinned = true
-		stream.progress.Pin()
-	}
-	if stream.buffer.addPayload(payload, tokenCount) {
-		stream.parser.finishReason = "stop"
+	if stream.buffer.matchedStop != nil {
 		return errStopMatched
 	}
+	tokenCount := 0
+	if !payload.isMetadata() {
+		tokenCount = max(1, stream.parser.reportedTokenCount-stream.tokenCount)
+	}
+	stream.tokenCount += tokenCount
+	if stream.parser.hidesReasoning && len(payload.reasoning) > 0 {
+		// The reasoning is not stored, so nothing after it can be continued.
+		payload.reasoning, stream.plan.policy.continuesText = nil, false
+	}
+	if tokenCount += stream.hiddenTokenCount; payload.isEmpty() {
+		stream.hiddenTokenCount = tokenCount
+		return nil
+	}
+	stream.hiddenTokenCount = 0
+	if stream.continuity == isContinuable && !stream.acceptsCutAfter(&payload) {
+		stream.endContinuity(&payload)
+	}
+	if stream.addPayload(&payload, tokenCount); stream.buffer.matchedStop != nil {
+		// The reply is complete. The server usually ends it too, which keeps the connection.
+		stream.parser.finishReason = cmp.Or(stream.parser.finishReason, "stop")
+	}
 	return nil
+}
+
+// acceptsCutAfter reports whether a later attempt can continue from the reply with payload, and notes its channels.
+func (stream *stream) acceptsCutAfter(payload *payload) bool {
+	policy := &stream.plan.policy
+	if payload.hasToolCalls || payload.isOpaque {
+		return false
+	}
+	if len(payload.reasoning) > 0 {
+		stream.hasReasoning = stream.hasReasoning || policy.continuesReasoning && stream.plan.adapter.CanContinueReasoning(stream.attempt.Spec)
+		if !stream.hasReasoning || stream.hasAnswer {
+			return false
+		}
+	}
+	if stream.hasAnswer = stream.hasAnswer || !isBlank(payload.text); stream.hasAnswer || payload.isMetadata() {
+		return policy.continuesText
+	}
+	return true // The buffer holds leading whitespace until the next event decides.
+}
+
+func (stream *stream) endContinuity(payload *payload) {
+	policy := &stream.plan.policy
+	if policy.isUnstreamed || payload.hasToolCalls && policy.withholdsToolCalls && !stream.hasSeveralChoices {
+		stream.continuity, stream.buffer.holdsAll = isWithheld, true
+		return
+	}
+	stream.continuity, stream.buffer.holdsWhitespace = isPinned, false
+	stream.progress.Pin()
+}
+
+func (stream *stream) addPayload(payload *payload, tokenCount int) {
+	event := outputEvent{Event: request.Event{Kind: request.TextEvent, Data: payload.text}, text: payload.text, tokenCount: tokenCount}
+	reasoning := outputEvent{Event: request.Event{Kind: payload.reasoningKind, Data: payload.reasoning}, channel: channelReasoning, text: payload.reasoning}
+	switch {
+	case len(payload.text) == 0 && len(payload.reasoning) > 0:
+		event, event.tokenCount = reasoning, tokenCount
+	case len(payload.text) == 0:
+		event.channel = channelOther
+	case len(payload.reasoning) > 0 && payload.chunk == nil:
+		reasoning.isIncomplete = true
+		stream.buffer.addEvent(reasoning)
+	}
+	if payload.chunk != nil {
+		event.Event = request.Event{Kind: request.ChunkEvent, Data: payload.chunk}
+	}
+	stream.buffer.addEvent(event)
 }
 
 // Flush implements httpstream.Consumer. It passes the released events to the sink.
 func (stream *stream) Flush() error {
 	stream.progress.SetTokenCount(max(stream.tokenCount, stream.parser.reportedTokenCount))
+	if stream.outputBytes+len(stream.buffer.events) > stream.pool.options.MaxOutputBytes {
+		return errOutputTooLarge
+	}
+	withheldTokenCount := stream.hiddenTokenCount
+	if stream.continuity == isWithheld || stream.buffer.heldTokenCount > maxHeldEventCount {
+		withheldTokenCount += stream.buffer.heldTokenCount
+	}
+	if withheldTokenCount != stream.withheldTokenCount {
+		stream.withheldTokenCount = withheldTokenCount
+		stream.sink.SetWithheldTokenCount(withheldTokenCount)
+	}
 	events, tokenCount := stream.buffer.getReleased()
 	if len(events) == 0 {
 		return nil
 	}
-	if stream.outputBytes += len(events); stream.outputBytes > stream.pool.options.MaxOutputBytes {
-		return errOutputTooLarge
-	}
-	if !stream.sink.Append(events, tokenCount, stream.pinned) {
+	if stream.outputBytes += len(events); !stream.sink.Append(events, tokenCount, stream.continuity == isPinned) {
 		return errSinkClosed
 	}
 	stream.buffer.discardReleased()
@@ -135,68 +230,38 @@ func (stream *stream) Flush() error {
 // buildOutcome interprets the error that ended the stream. After its
 // finish_reason a single choice is complete, however the stream then ends.
 func (stream *stream) buildOutcome(err error) Outcome {
+	options := &stream.pool.options
 	switch {
 	case errors.Is(err, errSinkClosed):
 		return Outcome{Reason: request.StopReason_PREEMPTED}
 	case errors.Is(err, errOutputTooLarge):
-		return newGatewayErrorOutcome("output_too_large", "The reply exceeds the output limit of %d bytes.", stream.pool.options.MaxOutputBytes)
+		return newGatewayErrorOutcome("output_too_large", "The reply exceeds the output limit of %d bytes.", options.MaxOutputBytes)
 	case errors.Is(err, sse.ErrEventTooLarge):
-		return newGatewayErrorOutcome("event_too_large", "The server sent an event over the limit of %d bytes.", stream.pool.options.MaxEventBytes)
-	case stream.parser.isFinished() && (!stream.requiresDone || errors.Is(err, errDone)):
+		return newGatewayErrorOutcome("event_too_large", "The server sent an event over the limit of %d bytes.", options.MaxEventBytes)
+	case stream.parser.isFinished() && (!stream.hasSeveralChoices || errors.Is(err, errDone)):
 		return stream.finishReply()
 	case errors.Is(err, errDone), errors.Is(err, io.EOF):
 		return newFailedOutcome(errors.New("the event stream ended without a finish_reason"))
+	default:
+		return stream.pool.classifyError(&stream.attempt, err, stream.tokenCount > 0)
 	}
-	if serverError, ok := errors.AsType[*openai.Error](err); ok {
-		return classifyServerError(serverError, stream.tokenCount > 0)
-	}
-	return newFailedOutcome(err)
 }
 
 func (stream *stream) finishReply() Outcome {
-	stream.buffer.releaseAll()
-	if err := stream.Flush(); err != nil {
-		return stream.buildOutcome(err)
+	if stream.parser.finishReason != "length" {
+		stream.buffer.removeFinalStop()
 	}
-	if stream.parser.hasTimings {
-		stream.pool.isLlamaCpp.Store(true)
+	if stop := stream.buffer.matchedStop; stop != nil {
+		stream.parser.setStopReason(string(stop))
 	}
-	return newFinishedOutcome(&request.Result{
+	outcome := newFinishedOutcome(&request.Result{
 		FinishReason: stream.parser.finishReason, Usage: stream.buildUsage(), FinalChunk: stream.parser.buildFinalChunk(),
 	})
-}
-
-// getPromptTokenCount returns the server's count without the prefix, or 0 if it has reported none.
-func (stream *stream) getPromptTokenCount() uint32 {
-	count := cmp.Or(stream.parser.usage.Get("prompt_tokens").Int(), stream.parser.timedPromptTokenCount)
-	return uint32(max(0, min(count, maxTokenCount)-int64(stream.attempt.TokenCount)))
-}
-
-// buildUsage moves the prefix, which the server counted as prompt, to the completion.
-// Without usage from the server it returns the estimated prompt size and the counted tokens.
-func (stream *stream) buildUsage() *request.Usage {
-	prefixCount := int64(stream.attempt.TokenCount)
-	usage := &request.Usage{
-		PromptTokenCount:     cmp.Or(stream.attempt.PromptTokenCount, stream.getPromptTokenCount(), stream.attempt.Spec.PromptTokenCount),
-		CompletionTokenCount: uint32(stream.attempt.TokenCount + stream.tokenCount),
+	// A reply that ends in whitespace, or after a stop string, is no prefix to continue from either.
+	if stream.buffer.releaseAll(); stream.attempt.isProbe() {
+		_ = stream.Flush() // The sample tells whether it has had too much.
+	} else {
+		outcome.FinalOutput, outcome.FinalTokenCount = stream.buffer.getReleased()
 	}
-	var details []byte
-	for key, value := range stream.parser.usage.ForEach {
-		switch count := min(value.Int(), maxTokenCount); key.Str {
-		case "", "total_tokens", "prompt_tokens":
-		case "completion_tokens":
-			if count > 0 {
-				usage.CompletionTokenCount = uint32(count + prefixCount)
-			}
-		default:
-			// A continuation's cached token count would include the prefix.
-			if !isEmptyValue(value) && (prefixCount == 0 || key.Str != "prompt_tokens_details") {
-				details = appendField(details, key.Raw, value.Raw)
-			}
-		}
-	}
-	if len(details) > 0 {
-		usage.Details = fmt.Appendf(nil, "{%s}", details)
-	}
-	return usage
+	return outcome
 }

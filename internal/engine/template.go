@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/request"
 )
 
 // maxTokenCount bounds a token count that a server reports; a larger one is ignored.
@@ -19,16 +21,18 @@ const maxTokenCount = 1 << 30
 type chunkTemplate struct {
 	// prefix ends with the text's opening quote, and suffix starts with its closing quote.
 	prefix, suffix string
+	// kind tells the channel of the text.
+	kind request.EventKind
 	// counterOffset is the position in suffix of the running token count, or negative.
 	counterOffset int
 	textBuffer    []byte
 }
 
-// learnChunk takes the envelope from source, a chunk that holds only text.
-func (template *chunkTemplate) learnChunk(source string, text, counter gjson.Result) {
+// learnChunk takes the envelope from source, a chunk that holds only text or only reasoning.
+func (template *chunkTemplate) learnChunk(source string, kind request.EventKind, text, counter gjson.Result) {
 	closingQuote := text.Index + len(text.Raw) - 1
 	template.prefix, template.suffix = source[:text.Index+1], source[closingQuote:]
-	template.counterOffset = counter.Index - closingQuote
+	template.kind, template.counterOffset = kind, counter.Index-closingQuote
 }
 
 // matchChunk returns the text of data and its running token count, or 0 if it

@@ -17,49 +17,64 @@ var errPreempted = errors.New("preempted")
 // runAttempt runs the committed open attempt, and commits the result or the attempt's end.
 func (job *job) runAttempt() error {
 	outcome := job.generate()
+	job.preemption.endAttempt()
 	job.promptTokenCount = cmp.Or(job.promptTokenCount, outcome.PromptTokenCount)
-	if outcome.Interrupted { // The server frees the slot as late as after a preemption.
-		return job.finish(outcome.Result, request.StopReason_PREEMPTED)
-	}
-	if outcome.Reason == request.StopReason_FINISHED {
-		return job.finish(outcome.Result, outcome.Reason)
-	}
-	if job.ctx.Err() != nil {
+	switch {
+	case outcome.Reason == request.StopReason_FINISHED:
+		return job.finishAttempt(outcome)
+	case job.ctx.Err() != nil:
 		return nil
-	}
-	if errors.Is(outcome.Err, stall.ErrUnresponsive) && job.GetTokenCount() == 0 {
+	case errors.Is(outcome.Err, stall.ErrUnresponsive) && job.GetTokenCount() == 0:
 		return job.finish(&request.Result{Failure: newUnresponsiveFailure(job.view.Spec.Model, outcome.Err)}, outcome.Reason)
+	case outcome.IsMisconfigured:
+		job.misconfiguredCount++
 	}
 	job.attemptError = cmp.Or(outcome.Err, errPreempted)
-	// The flag is cleared first, because the cell may preempt the next attempt as soon as it learns of this one's end.
-	job.mutex.Lock()
-	job.isPreemptRequested = false
-	job.mutex.Unlock()
 	// The cell learns of a failed server before the commit, so that it stops granting its slots.
 	job.ticket.EndAttempt(classifyAttemptEnd(outcome))
 	if errors.Is(outcome.Err, stall.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
-		job.relocationCount++
 		return job.commitStop(request.StopReason_SERVER_BUSY, false)
 	}
-	return job.commitStop(outcome.Reason, outcome.Unreached || outcome.Reason == request.StopReason_SERVER_BUSY)
+	return job.commitStop(outcome.Reason, outcome.Unreached || outcome.IsMisconfigured || outcome.Reason == request.StopReason_SERVER_BUSY)
+}
+
+func (job *job) finishAttempt(outcome engine.Outcome) error {
+	if len(outcome.FinalOutput) > 0 {
+		job.finalFragment = &request.Fragment{Attempt: job.view.AttemptCount, TokenCount: outcome.FinalTokenCount, Events: outcome.FinalOutput}
+		job.tokenCount.Add(int64(outcome.FinalTokenCount))
+	}
+	if outcome.Interrupted { // The server frees the slot as late as after a preemption.
+		return job.finish(outcome.Result, request.StopReason_PREEMPTED)
+	}
+	return job.finish(outcome.Result, outcome.Reason)
+}
+
+// listFinalRecords returns the records that commit in one entry with the result.
+func (job *job) listFinalRecords() []*request.Record {
+	if job.finalFragment == nil {
+		return nil
+	}
+	job.finalFragment.Serial = job.view.Serial
+	outputs := &request.Outputs{}
+	outputs.Append(*job.finalFragment)
+	return []*request.Record{{Operation: &request.Record_Outputs{Outputs: outputs}}}
 }
 
 func classifyAttemptEnd(outcome engine.Outcome) cell.AttemptEnd {
-	if outcome.Reason == request.StopReason_PREEMPTED && outcome.Unreached {
+	switch {
+	case outcome.CannotContinue:
+		return cell.EndCannotContinue
+	case outcome.Reason == request.StopReason_PREEMPTED && outcome.Unreached:
 		return cell.EndUnused
+	default:
+		return cell.ConvertStopReason(outcome.Reason)
 	}
-	return cell.ConvertStopReason(outcome.Reason)
 }
 
 func (job *job) generate() engine.Outcome {
 	ctx, stop := context.WithCancel(job.ctx)
 	defer stop()
-	job.mutex.Lock()
-	job.stopAttempt = stop
-	if job.isPreemptRequested {
-		stop()
-	}
-	job.mutex.Unlock()
+	job.startPreemptibleAttempt(stop)
 	descriptors := job.leader.service.options.Descriptors
 	if descriptors.Acquire(ctx) != nil {
 		return engine.Outcome{Reason: request.StopReason_PREEMPTED, Unreached: true}
@@ -71,43 +86,39 @@ func (job *job) generate() engine.Outcome {
 		remainingWait = job.getMaxWait() - job.leader.proposer.measureSince(view.AcceptClock)
 	}
 	return job.pool.Upstream.Generate(ctx, engine.Attempt{
-		ID:               job.id,
-		Number:           int(view.AttemptCount),
-		Server:           view.GetLastAttempt().Server,
-		Spec:             view.Spec,
-		Output:           view.Output,
-		TokenCount:       view.TokenCount,
-		IsLast:           int(view.FailureCount)+1 >= job.pool.MaxAttempts,
-		RemainingWait:    remainingWait,
-		StallHistory:     &job.stallHistory,
-		PromptTokenCount: job.promptTokenCount,
-		IsSinkFull:       &job.leader.proposer.isFull,
-	}, &attemptSink{job: job, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0})
+		ID:                 job.id,
+		Number:             int(view.AttemptCount),
+		Server:             view.GetLastAttempt().Server,
+		Spec:               view.Spec,
+		Output:             view.Output,
+		TokenCount:         view.TokenCount,
+		IsLast:             int(view.FailureCount)+1 >= job.pool.MaxAttempts,
+		MisconfiguredCount: job.misconfiguredCount,
+		RemainingWait:      remainingWait,
+		StallHistory:       &job.stallHistory,
+		Evidence:           job.ticket,
+		PromptTokenCount:   job.promptTokenCount,
+		IsSinkFull:         &job.leader.proposer.isFull,
+	}, &attemptSink{job: job, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0, hasStarted: view.FirstTokenTime != 0})
 }
 
-// Preempt implements cell.Runner. It has no effect once the job is pinned.
-func (job *job) Preempt() {
-	job.mutex.Lock()
-	defer job.mutex.Unlock()
-	if job.isContinuable() {
-		job.isPreemptRequested = true
-		if job.stopAttempt != nil {
-			job.stopAttempt()
-		}
-	} else if !job.isPinned.Swap(true) {
-		// The probe concluded after admission. The cell may hold its lock during this call.
-		go job.ticket.Pin()
-	}
+// canResume reports whether another attempt can follow the committed output.
+func (job *job) canResume() bool {
+	return len(job.view.Output) == 0 || !job.view.Pinned && job.pool.Upstream.CanResume(job.spec, job.view.Output)
 }
 
-// GetTokenCount implements cell.Runner.
-func (job *job) GetTokenCount() int { return int(job.tokenCount.Load()) }
+// canRecover reports whether the request would survive a change of leader.
+func (job *job) canRecover() bool {
+	return job.pool != nil && !job.isPinned.Load() && job.pool.Upstream.CanRecover(job.spec)
+}
 
 // attemptSink proposes one attempt's output.
 type attemptSink struct {
-	job           *job
-	attempt       uint32
-	isFirstOutput bool
+	job     *job
+	attempt uint32
+	// isFirstOutput is set until the request has an event, and hasStarted once it has a FirstTokenTime.
+	isFirstOutput, hasStarted bool
+	hasReported               bool
 }
 
 // Append implements engine.Sink.
@@ -119,18 +130,24 @@ func (sink *attemptSink) Append(events request.Output, tokenCount int, pinned bo
 	fragment := request.Fragment{Attempt: sink.attempt, TokenCount: tokenCount, Pinned: pinned, Events: events}
 	job.proposeFragment(fragment, sink.isFirstOutput)
 	job.tokenCount.Add(int64(tokenCount))
-	sink.isFirstOutput = false
+	sink.isFirstOutput, sink.hasStarted = false, true
+	sink.reportFirstToken()
 	return true
 }
 
-// pin rules out preemption. It returns false if one has begun, which must not commit half a tool call.
-func (job *job) pin() bool {
-	job.mutex.Lock()
-	canPin := !job.isPreemptRequested
-	job.isPinned.Store(canPin)
-	job.mutex.Unlock()
-	if canPin {
-		job.ticket.Pin()
+func (sink *attemptSink) reportFirstToken() {
+	if !sink.hasReported {
+		sink.hasReported = true
+		sink.job.ticket.ReportProgress()
 	}
-	return canPin
+}
+
+// SetWithheldTokenCount implements engine.Sink. An empty fragment records that the reply has started.
+func (sink *attemptSink) SetWithheldTokenCount(tokenCount int) {
+	sink.job.preemption.withheldTokenCount.Store(int64(tokenCount))
+	if !sink.hasStarted {
+		sink.job.proposeFragment(request.Fragment{Attempt: sink.attempt}, false)
+		sink.hasStarted = true
+	}
+	sink.reportFirstToken()
 }

@@ -164,9 +164,9 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 		return nil, errBacklog
 	case leader.service.options.Descriptors.IsNearlyExhausted():
 		return nil, errFileLimit
-	case !pool.Upstream.WaitForVerdict(ctx, operationTimeout/2):
+	case !pool.Upstream.WaitForProbe(ctx, operationTimeout/2):
 		return nil, errProbing
-	case leader.service.isDraining.Load() && (!accept.Spec.Continuable || !pool.Upstream.CanContinue()):
+	case leader.service.isDraining.Load() && !pool.Upstream.CanRecover(accept.Spec):
 		return nil, errDraining
 	}
 	view := request.NewView(&request.Entry{Clock: leader.proposer.readClock()}, accept, 0)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +38,9 @@ type job struct {
 	acceptance acceptance
 	readers    readership
 	tokenCount atomic.Int64
-	// isPinned reports that the request's parameters or output rule out a continuation.
+	// spec is for the goroutines that cannot use view.
+	spec *request.Spec
+	// isPinned reports that the request's output rules out a continuation.
 	isPinned atomic.Bool
 	// ctx ends with the term, or with an abortError.
 	ctx    context.Context
@@ -51,19 +52,17 @@ type job struct {
 	subscription *store.Subscription
 	// body is the request's body, which the committed state lacks if it is in the body store.
 	body []byte
-	// recoveredFailureCount counts the failures before the last attempt that produced output.
-	recoveredFailureCount int
 	// attemptError explains why the last attempt ended.
-	attemptError    error
-	relocationCount int
-	stallHistory    stall.History
+	attemptError error
+	// misconfiguredCount is engine.Attempt.MisconfiguredCount.
+	misconfiguredCount int
+	// finalFragment is the output that commits with the result, or nil.
+	finalFragment *request.Fragment
+	stallHistory  stall.History
 	// promptTokenCount is the first count that a server reported in this term, or 0.
 	promptTokenCount uint32
 
-	// mutex orders a preemption against the attempt's output.
-	mutex              sync.Mutex
-	isPreemptRequested bool
-	stopAttempt        context.CancelFunc
+	preemption
 }
 
 func (leader *leader) newJob(view request.View, pool *Pool, reader string) *job {
@@ -71,18 +70,16 @@ func (leader *leader) newJob(view request.View, pool *Pool, reader string) *job 
 		leader:       leader,
 		id:           request.ID(view.Id),
 		caller:       view.Spec.Caller,
+		spec:         view.Spec,
 		pool:         pool,
 		reader:       reader,
 		done:         make(chan struct{}),
 		acceptance:   acceptance{done: make(chan struct{})},
 		attemptError: errLeadershipLost,
 	}
-	if view.TokenCount > 0 {
-		created.recoveredFailureCount = int(view.FailureCount)
-	}
 	created.readers.initialize(view.Summary)
 	created.tokenCount.Store(int64(view.TokenCount))
-	created.isPinned.Store(view.Pinned || !view.Spec.Continuable)
+	created.isPinned.Store(view.Pinned)
 	created.ctx, created.cancel = context.WithCancelCause(leader.ctx)
 	return created
 }
@@ -92,7 +89,7 @@ func (job *job) describe(view request.View) cellservice.Job {
 	description := cellservice.Job{
 		ID:                  job.id,
 		Spec:                view.Spec,
-		Continuable:         job.isContinuable(),
+		Continuable:         job.canPreempt(),
 		LowPriority:         view.Spec.LowPriority,
 		TokenCount:          view.TokenCount,
 		Started:             view.FirstTokenTime != 0,
@@ -106,10 +103,6 @@ func (job *job) describe(view request.View) cellservice.Job {
 		description.Waited = job.leader.proposer.measureSince(view.WaitClock)
 	}
 	return description
-}
-
-func (job *job) isContinuable() bool {
-	return !job.isPinned.Load() && job.pool != nil && job.pool.Upstream.CanContinue()
 }
 
 // abort makes failure the request's result, unless it ends otherwise first.
@@ -165,7 +158,7 @@ func (job *job) findFailure() *request.Failure {
 	switch {
 	case job.view.Status == request.Status_RUNNING:
 		return nil
-	case len(job.view.Output) > 0 && !job.isContinuable():
+	case !job.canResume():
 		return newServerLostFailure(job.view.Summary, job.attemptError)
 	case int(job.view.FailureCount) >= job.pool.MaxAttempts:
 		return newAttemptLimitFailure(job.view.Summary, job.attemptError)
@@ -235,7 +228,7 @@ func (job *job) finish(result *request.Result, releaseReason request.StopReason)
 		Result:          result,
 		ResultRetention: options.getResultRetention(job.view.Spec).Microseconds(),
 		KeyRetention:    options.KeyRetention.Microseconds(),
-	}}}, job.selectUrgency(result.Failure == nil))
+	}}}, job.selectUrgency(result.Failure == nil), job.listFinalRecords()...)
 }
 
 // selectUrgency defers a routine record once the delay is a small part of the request's duration.
@@ -247,8 +240,8 @@ func (job *job) selectUrgency(isRoutine bool) urgency {
 }
 
 // commit proposes record and updates view once it is applied. An abort does not interrupt it.
-func (job *job) commit(record *request.Record, urgency urgency) error {
-	if err := job.leader.waitFor(job.leader.ctx, job.leader.proposer.addRecord(record, job.reader, urgency)); err != nil {
+func (job *job) commit(record *request.Record, urgency urgency, preceding ...*request.Record) error {
+	if err := job.leader.waitFor(job.leader.ctx, job.leader.proposer.addRecord(record, job.reader, urgency, preceding...)); err != nil {
 		return err
 	}
 	return job.refreshView()

@@ -76,7 +76,8 @@ type proposal struct {
 // addRecord proposes record as soon as the pacer allows. reader names a replica
 // that waits for it, or is empty. The returned channel is closed once the record
 // is applied locally; if leadership is lost, it may never be.
-func (proposer *proposer) addRecord(record *request.Record, reader string, urgency urgency) <-chan struct{} {
+// The preceding records commit in the same entry.
+func (proposer *proposer) addRecord(record *request.Record, reader string, urgency urgency, preceding ...*request.Record) <-chan struct{} {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
 	batch := &proposer.batch
@@ -84,8 +85,10 @@ func (proposer *proposer) addRecord(record *request.Record, reader string, urgen
 		batch.applied = make(chan struct{})
 	}
 	applied := batch.applied
-	batch.records = append(batch.records, record)
-	batch.byteCount += record.SizeVT()
+	batch.records = append(append(batch.records, preceding...), record)
+	for _, added := range batch.records[len(batch.records)-len(preceding)-1:] {
+		batch.byteCount += added.SizeVT()
+	}
 	// A result that a poll cycle has just read shares that cycle's proposal.
 	proposer.requestFlush(reader, urgency, record.GetFinish() != nil && proposer.pacer.cycleCount.Load() > 0)
 	return applied

@@ -187,7 +187,7 @@ func (service *Service) BeginDrain() { service.isDraining.Store(true) }
 func (service *Service) IsTransferSafe(shard int) bool {
 	isSafe := true
 	if leader := service.getLeader(shard); leader != nil {
-		leader.visitJobs(func(job *job) { isSafe = isSafe && job.isContinuable() })
+		leader.visitJobs(func(job *job) { isSafe = isSafe && job.canRecover() })
 	}
 	return isSafe
 }

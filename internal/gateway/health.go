@@ -44,7 +44,7 @@ func (replica *replica) startMonitors() error {
 	replica.startWorker(replica.monitorHealth)
 	replica.startWorker(replica.logReadinessChanges)
 	replica.startTopologyMonitors()
-	replica.startVerdictExchange()
+	replica.startProbeResultExchange()
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -9,6 +8,7 @@ import (
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/config"
 	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/executor"
 	"lengthwise/internal/scheduling/learner"
 	"lengthwise/internal/scheduling/predictor"
@@ -64,9 +64,23 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		Logger:    replica.options.Logger,
 	})
 	replica.addCleanup(opened.learner.Close)
+	var markers adapter.Markers
+	if configured := poolConfig.ReasoningMarkers; len(configured) > 0 {
+		markers = adapter.Markers{Opening: configured[0], Closing: configured[1]}
+	}
 	opened.upstream = engine.NewPool(engine.Options{
-		Model:             poolConfig.Model,
-		Continuation:      poolConfig.Continuation,
+		Model:                 poolConfig.Model,
+		Continuation:          poolConfig.Continuation,
+		ReasoningContinuation: poolConfig.ReasoningContinuation,
+		ReasoningMarkers:      markers,
+		Adapter:               adapter.Find(poolConfig.Engine),
+		StreamsToolCalls:      poolConfig.StreamToolCalls,
+		StreamInterval:        poolConfig.StreamInterval,
+		UsesNativePriority:    poolConfig.NativePriority,
+		GetClusterVersion:     func() int { return replica.node.GetClusterVersion() },
+		ShareServerProfile: func(server string, profile engine.Profile) {
+			replica.shareServerProfile(poolConfig.Model, server, profile)
+		},
 		DefersProbe:       true,
 		APIKey:            apiKey,
 		TLS:               tlsConfig,
@@ -87,10 +101,6 @@ func (pools *poolSet) getModels() []string { return pools.models }
 
 func (pools *poolSet) predict(model string, input predictor.Input) predictor.Distribution {
 	return pools.byModel[model].predictor.Predict(input)
-}
-
-func (pools *poolSet) checkHealth(ctx context.Context, model, serverURL string) error {
-	return pools.byModel[model].upstream.CheckHealth(ctx, serverURL)
 }
 
 // getExecutorPool returns nil for a model that only another replica or an earlier configuration has.

@@ -40,6 +40,7 @@ type requestBody struct {
 	MaxTokens            int       `json:"max_tokens"`
 	Temperature          int       `json:"temperature"`
 	Stop                 string    `json:"stop,omitempty"`
+	FrequencyPenalty     int       `json:"frequency_penalty,omitempty"`
 	Stream               bool      `json:"stream"`
 	Logprobs             bool      `json:"logprobs,omitempty"`
 	IgnoreEndOfSequence  bool      `json:"ignore_eos"`

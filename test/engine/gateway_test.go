@@ -71,7 +71,7 @@ func (server *llamaServer) isGenerating(t *testing.T) bool {
 	return err == nil && gjson.GetBytes(slots, "0.is_processing").Bool()
 }
 
-func TestGatewayContinuesAfterEngineKills(t *testing.T) {
+func TestSmolLMGatewayContinuesAfterEngineKills(t *testing.T) {
 	t.Parallel()
 	servers := []*llamaServer{startLlamaServer(t), startLlamaServer(t)}
 	client := startGateways(t, servers[0].url, servers[1].url)
@@ -90,7 +90,7 @@ func TestGatewayContinuesAfterEngineKills(t *testing.T) {
 	}
 }
 
-func TestGatewayPreemptsLongReplyForShortOne(t *testing.T) {
+func TestSmolLMGatewayPreemptsLongReplyForShortOne(t *testing.T) {
 	t.Parallel()
 	client := startGateways(t, startLlamaServer(t).url)
 	var shortRequest sync.WaitGroup

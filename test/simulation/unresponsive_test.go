@@ -112,8 +112,8 @@ func TestOneProbeServesAllReplicasAndRestarts(t *testing.T) {
 	runConfiguredScript(t, 2, enableProbe, func(c *cluster) {
 		c.restartReplicas()
 		c.requireNoError(c.attemptLog.GetError())
-		if recordCount := bytes.Count(c.attemptBuffer.Bytes(), []byte("\n")); recordCount != 4 {
-			c.t.Errorf("attempt records: expected the start and end of 2 probe requests, actual %d", recordCount)
+		if recordCount := bytes.Count(c.attemptBuffer.Bytes(), []byte("\n")); recordCount != 10 {
+			c.t.Errorf("attempt records: expected the start and end of 3 probe requests for reasoning and 2 for text, actual %d", recordCount)
 		}
 	})
 }

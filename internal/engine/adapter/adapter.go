@@ -1,0 +1,139 @@
+// Package adapter describes how engines differ, and builds the request body of an attempt for
+// each. It keeps no state, so every replica builds the same body from the same input.
+package adapter
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// ModelsPath is the endpoint whose response Identify reads.
+const ModelsPath = "/v1/models"
+
+// Encoding is a way to send committed reasoning back to a server. The values are part of the peer format.
+type Encoding string
+
+const (
+	// EncodingField uses the reasoning_content field of the final assistant message.
+	EncodingField Encoding = "field"
+	// EncodingMarkers puts the reasoning in the message's content, between the model's markers.
+	EncodingMarkers Encoding = "markers"
+	// EncodingClosingMarker omits the opening marker, for a template whose generation prompt ends in it.
+	EncodingClosingMarker Encoding = "closing_marker"
+)
+
+// Adapter is the description of one engine.
+type Adapter struct {
+	// Name is the value of the pool key engine, and of owned_by in the engine's list of models.
+	Name string
+	// Encodings lists the encodings that may work, in order of preference.
+	Encodings []Encoding
+	// CountsTokens is set if the engine's prompt_tokens is known to be exact.
+	CountsTokens bool
+	// MayTrimPrefix is set if a chat template can remove the continued text's trailing whitespace.
+	MayTrimPrefix bool
+	// CutsTokenAtStop is set if the engine sends the part of a token that precedes a stop string as an ordinary chunk.
+	CutsTokenAtStop bool
+	// ExactTraits are the traits whose state the engine restores from the continued text.
+	ExactTraits openai.Traits
+
+	// defaultCompletionLimit is the token limit of a legacy completion without max_tokens, or 0.
+	defaultCompletionLimit int
+	// keepStopKey is the parameter that makes the engine send whole tokens up to the end of a stop string, or empty.
+	keepStopKey string
+	// alwaysPrefills is set if a final assistant message is continued even without continue_final_message.
+	alwaysPrefills bool
+	// needsTimings is set if only timings_per_token gives a running token count.
+	needsTimings bool
+	// preemptsByPriority is set if a request with a higher priority pauses one with a lower.
+	preemptsByPriority bool
+	// closesReasoning is set if the engine renders EncodingField as a closed block even when the content is empty.
+	closesReasoning bool
+}
+
+// The supported engines.
+var (
+	VLLM = &Adapter{
+		Name: "vllm", Encodings: []Encoding{EncodingField, EncodingMarkers, EncodingClosingMarker},
+		CountsTokens: true, MayTrimPrefix: true, ExactTraits: openai.TraitRepetitionPenalty,
+		defaultCompletionLimit: 16, keepStopKey: "include_stop_str_in_output", closesReasoning: true,
+	}
+	SGLang = &Adapter{
+		Name: "sglang", Encodings: []Encoding{EncodingMarkers, EncodingClosingMarker, EncodingField},
+		CountsTokens:           true,
+		defaultCompletionLimit: 16, keepStopKey: "no_stop_trim", preemptsByPriority: true,
+	}
+	// LlamaCpp feeds the continued text to its grammar and to its penalty sampler.
+	LlamaCpp = &Adapter{
+		Name: "llamacpp", Encodings: []Encoding{EncodingField},
+		CountsTokens: true, ExactTraits: openai.TraitConstrained | openai.TraitOutputPenalty | openai.TraitRepetitionPenalty,
+		CutsTokenAtStop: true, alwaysPrefills: true, needsTimings: true,
+	}
+	// Generic assumes OpenAI's streaming format, and sends vLLM's parameters, since it may be a proxy for vLLM.
+	Generic = &Adapter{
+		Name: "generic", Encodings: []Encoding{EncodingField, EncodingMarkers},
+		MayTrimPrefix: true, keepStopKey: "include_stop_str_in_output",
+	}
+
+	adapters = []*Adapter{VLLM, SGLang, LlamaCpp, Generic}
+)
+
+// contextErrorPattern matches the engines' messages for an input or a token limit that exceeds the context.
+// The last is vLLM's for a prompt that fills the context exactly.
+var contextErrorPattern = regexp.MustCompile(
+	`(?i)context[ _](length|size|window)|max_model_len|maximum (allowed|model) length|too long|max_tokens must be at least 1, got 0`)
+
+// Find returns the adapter with the given name, or nil.
+func Find(name string) *Adapter {
+	if index := slices.IndexFunc(adapters, func(adapter *Adapter) bool { return adapter.Name == name }); index >= 0 {
+		return adapters[index]
+	}
+	return nil
+}
+
+// Identify returns the adapter of the server that answered ModelsPath with body.
+func Identify(body []byte) *Adapter {
+	return cmp.Or(Find(gjson.GetBytes(body, "data.0.owned_by").Str), Generic)
+}
+
+// IsContextError reports whether a server rejected a request for exceeding its context.
+func IsContextError(err *openai.Error) bool {
+	return err.Status/100 == 4 && contextErrorPattern.MatchString(err.Code+" "+err.Type+" "+err.Message)
+}
+
+// GetTokenLimit returns the number of tokens after which the engine ends the reply, or 0 if that is unknown.
+func (adapter *Adapter) GetTokenLimit(spec *request.Spec) int {
+	if adapter.usesDefaultLimit(spec) {
+		return adapter.defaultCompletionLimit
+	}
+	return int(spec.MaxTokenCount)
+}
+
+func (adapter *Adapter) usesDefaultLimit(spec *request.Spec) bool {
+	return spec.MaxTokenCount == 0 && spec.Endpoint == request.Endpoint_COMPLETIONS &&
+		adapter.defaultCompletionLimit > 0 && !gjson.GetBytes(spec.Body, "max_tokens").Exists()
+}
+
+// CanContinueReasoning reports whether the messages of spec allow that. Reasoning
+// cannot be ordered relative to a client's prefill, and media has no fixed token count.
+func (adapter *Adapter) CanContinueReasoning(spec *request.Spec) bool {
+	root := gjson.ParseBytes(spec.Body)
+	var lastRole string
+	for _, message := range root.Get("messages").ForEach {
+		lastRole = message.Get("role").Str
+		if adapter.closesReasoning && message.Get(`content.#(type!="text")`).Exists() {
+			return false
+		}
+	}
+	return lastRole != "assistant" || !adapter.allowsPrefill(root)
+}
+
+func (adapter *Adapter) allowsPrefill(root gjson.Result) bool {
+	return adapter.alwaysPrefills || root.Get("continue_final_message").Bool()
+}

@@ -1,0 +1,159 @@
+package adapter
+
+import (
+	"strconv"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/request"
+)
+
+// addedFieldBytes covers the fields that BuildBody adds to the client's.
+const addedFieldBytes = 384
+
+// Priority is a request's rank within an engine that can pause one request for another.
+type Priority int
+
+// The gap exceeds SGLang's default preemption threshold of 10.
+const (
+	PriorityLow  Priority = 1
+	PriorityHigh Priority = 100
+)
+
+// Request is the input of BuildBody.
+type Request struct {
+	Spec   *request.Spec
+	Prefix Prefix
+	// MayBeCut is set if a later attempt may continue from this one's output.
+	MayBeCut bool
+	// IgnoresTokenLimit lets the reply run to the end of the context, for a limit that does not fit into it.
+	IgnoresTokenLimit bool
+	// StreamInterval and Priority are sent unless they are 0.
+	StreamInterval int
+	Priority       Priority
+}
+
+// Body is the JSON for the server, and the client's parameters that affect how the reply is read.
+type Body struct {
+	Data []byte
+	// Stops are the stop strings that the reader must match and remove.
+	Stops       []string
+	OffersTools bool
+	// HasSeveralChoices is set for n above 1 or several prompts.
+	HasSeveralChoices bool
+	// KeepsTimings is set if the client itself asked for llama.cpp's timings in every chunk.
+	KeepsTimings bool
+	// HidesReasoning is set if the reader must remove the reasoning. A server that did so would be silent meanwhile.
+	HidesReasoning bool
+}
+
+// BuildBody copies the client's fields, turns streaming and usage on and, after an earlier attempt,
+// appends the prefix and reduces the token limits. It calls post only to continue open reasoning on vLLM.
+func (adapter *Adapter) BuildBody(input Request, post PostFunc) (Body, error) {
+	if adapter.closesReasoning && input.Prefix.Encoding == EncodingField && input.Prefix.isReasoningOpen() {
+		return adapter.buildTruncatedBody(input, post)
+	}
+	return adapter.encodeBody(input), nil
+}
+
+func (adapter *Adapter) encodeBody(input Request) (body Body) {
+	root, prefix := gjson.ParseBytes(input.Spec.Body), input.Prefix
+	isChat := input.Spec.Endpoint == request.Endpoint_CHAT
+	continuesChat := !prefix.IsEmpty() && isChat
+	sendsPriority := input.Priority != 0 && adapter.preemptsByPriority
+	var streamOptions gjson.Result
+	data := append(make([]byte, 0, len(root.Raw)+(len(prefix.Text)+2*len(prefix.Reasoning))*9/8+addedFieldBytes), '{')
+	for key, value := range root.ForEach {
+		body.noteParameter(key.Str, value)
+		switch name := key.Str; {
+		case name == "stream", name == "timings_per_token", name == "include_reasoning" && body.HidesReasoning:
+		case name == "stream_options":
+			streamOptions = value
+		case name == "priority" && sendsPriority, name == adapter.keepStopKey && name != "" && input.MayBeCut:
+		case name == "stream_interval":
+			data, input.StreamInterval = jsonwrite.AppendField(data, key.Raw, value.Raw), 0
+		case continuesChat && (name == "continue_final_message" || name == "add_generation_prompt"):
+		case continuesChat && name == "messages":
+			data = prefix.appendMessages(jsonwrite.AppendKey(data, key.Raw), value, adapter.allowsPrefill(root))
+		case !prefix.IsEmpty() && !isChat && name == "prompt":
+			data = prefix.appendPrompt(jsonwrite.AppendKey(data, key.Raw), value)
+		case name == "min_tokens" && value.Int() > 0:
+			data = appendInteger(data, key.Raw, max(0, int(value.Int())-prefix.TokenCount))
+		case (name == "max_tokens" || name == "max_completion_tokens" || name == "n_predict") && value.Int() > 0:
+			data = input.appendTokenLimit(data, key.Raw, int(value.Int()))
+		default:
+			data = jsonwrite.AppendField(data, key.Raw, value.Raw)
+		}
+	}
+	if continuesChat {
+		data = append(data, `,"continue_final_message":true,"add_generation_prompt":false`...)
+	}
+	if !prefix.IsEmpty() && adapter.usesDefaultLimit(input.Spec) {
+		data = input.appendTokenLimit(data, `"max_tokens"`, adapter.defaultCompletionLimit)
+	}
+	if sendsPriority {
+		data = appendInteger(data, `"priority"`, int(input.Priority))
+	}
+	if !input.MayBeCut {
+		body.Stops = nil
+	} else if len(body.Stops) > 0 && adapter.keepStopKey != "" {
+		// Otherwise chunks end inside tokens: on vLLM all of them, since it withholds a fixed number of characters.
+		data = jsonwrite.AppendField(data, jsonwrite.Quote(adapter.keepStopKey), "true")
+	}
+	if body.KeepsTimings || input.MayBeCut && adapter.needsTimings {
+		data = append(data, `,"timings_per_token":true`...)
+	}
+	body.Data = append(input.appendStreamFields(data, streamOptions), '}')
+	return body
+}
+
+func (body *Body) noteParameter(name string, value gjson.Result) {
+	switch name {
+	case "stop":
+		for _, stop := range value.ForEach {
+			if stop.Str != "" {
+				body.Stops = append(body.Stops, stop.Str)
+			}
+		}
+	case "tools", "functions":
+		body.OffersTools = body.OffersTools || value.Get("0").Exists()
+	case "n":
+		body.HasSeveralChoices = body.HasSeveralChoices || value.Int() > 1
+	case "prompt":
+		second := value.Get("1")
+		body.HasSeveralChoices = body.HasSeveralChoices || value.IsArray() && second.Exists() && second.Type != gjson.Number
+	case "timings_per_token":
+		body.KeepsTimings = value.Bool()
+	case "include_reasoning":
+		body.HidesReasoning = value.Type == gjson.False
+	}
+}
+
+func (input *Request) appendTokenLimit(data []byte, rawKey string, limit int) []byte {
+	if input.IgnoresTokenLimit {
+		return jsonwrite.AppendField(data, rawKey, "null")
+	}
+	return appendInteger(data, rawKey, max(1, limit-input.Prefix.TokenCount))
+}
+
+// appendStreamFields asks for a running token count if the reply may be cut, because one chunk can hold several tokens.
+func (input *Request) appendStreamFields(data []byte, clientOptions gjson.Result) []byte {
+	if input.StreamInterval > 1 {
+		data = appendInteger(data, `"stream_interval"`, input.StreamInterval)
+	}
+	data = append(data, `,"stream":true,"stream_options":{"include_usage":true`...)
+	if input.MayBeCut || input.StreamInterval > 1 {
+		data = append(data, `,"continuous_usage_stats":true`...)
+	}
+	for key, value := range clientOptions.ForEach {
+		if key.Str != "" && key.Str != "include_usage" && key.Str != "continuous_usage_stats" {
+			data = jsonwrite.AppendField(data, key.Raw, value.Raw)
+		}
+	}
+	return append(data, '}')
+}
+
+func appendInteger(data []byte, rawKey string, value int) []byte {
+	return strconv.AppendInt(jsonwrite.AppendKey(data, rawKey), int64(value), 10)
+}

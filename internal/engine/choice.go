@@ -1,0 +1,134 @@
+package engine
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// choice is one element of a chunk's choices, without its null and empty fields.
+type choice struct {
+	index        int64
+	role         string
+	text         gjson.Result
+	finishReason string
+	// reasoning is the first of reasoningFields, and reasoningKind its kind of event. It is 0 if there are several.
+	reasoning     gjson.Result
+	reasoningKind request.EventKind
+	toolCalls     gjson.Result
+	// hasFunctionCall is set for the deprecated form of a tool call, and isOpaque for any other field of the delta.
+	hasFunctionCall, isOpaque bool
+	// reasoningFields, deltaFields and extraFields are bare lists of the fields of the delta and of the choice.
+	reasoningFields, deltaFields, extraFields []byte
+}
+
+func readChoice(object gjson.Result) choice {
+	var result choice
+	for key, value := range object.ForEach {
+		switch {
+		case isEmptyValue(value):
+		case key.Str == "index":
+			result.index = value.Int()
+		case key.Str == "finish_reason" && value.Str == "repetition": // vLLM has cut the reply short, and SDKs know only length for that.
+			result.finishReason = "length"
+		case key.Str == "finish_reason":
+			result.finishReason = value.String()
+		case key.Str == "text" && value.Type == gjson.String:
+			result.text = value
+		case key.Str == "delta":
+			result.readDelta(value)
+		default:
+			result.extraFields = jsonwrite.AppendField(result.extraFields, key.Raw, value.Raw)
+		}
+	}
+	return result
+}
+
+func (choice *choice) readDelta(delta gjson.Result) {
+	for key, value := range delta.ForEach {
+		switch {
+		case isEmptyValue(value), key.Type != gjson.String:
+		case key.Str == "role":
+			choice.role = value.Raw
+		case key.Str == "content" && value.Type == gjson.String:
+			choice.text = value
+		case key.Str == "reasoning_content" && value.Type == gjson.String:
+			choice.addReasoning(request.ReasoningContentEvent, key, value)
+		case key.Str == "reasoning" && value.Type == gjson.String:
+			choice.addReasoning(request.ReasoningEvent, key, value)
+		case key.Str == "tool_calls" && value.IsArray():
+			choice.toolCalls = value
+		default:
+			isCall := key.Str == "function_call"
+			choice.hasFunctionCall, choice.isOpaque = choice.hasFunctionCall || isCall, choice.isOpaque || !isCall
+			choice.deltaFields = jsonwrite.AppendField(choice.deltaFields, key.Raw, value.Raw)
+		}
+	}
+}
+
+func (choice *choice) addReasoning(kind request.EventKind, key, value gjson.Result) {
+	if choice.reasoning.Exists() {
+		choice.reasoningKind = 0
+	} else {
+		choice.reasoning, choice.reasoningKind = value, kind
+	}
+	choice.reasoningFields = jsonwrite.AppendField(choice.reasoningFields, key.Raw, value.Raw)
+}
+
+// numberToolCalls moves toolCalls to deltaFields, with the indexes that indexer assigns.
+func (choice *choice) numberToolCalls(indexer *openai.ToolCallIndexer) {
+	data := append(jsonwrite.AppendKey(choice.deltaFields, `"tool_calls"`), '[')
+	for _, call := range choice.toolCalls.ForEach {
+		if !call.IsObject() {
+			data = jsonwrite.AppendItem(data, call.Raw)
+			continue
+		}
+		index, _ := indexer.GetIndex(call)
+		data = strconv.AppendInt(jsonwrite.AppendItem(data, `{"index":`), int64(index), 10)
+		for key, value := range call.ForEach {
+			if key.Str != "index" {
+				data = jsonwrite.AppendField(data, key.Raw, value.Raw)
+			}
+		}
+		data = append(data, '}')
+	}
+	choice.deltaFields = append(data, ']')
+}
+
+func (choice *choice) hasOutput() bool {
+	return choice.text.Exists() || len(choice.reasoningFields) > 0 || len(choice.deltaFields) > 0
+}
+
+func (choice *choice) appendJSON(data []byte, isChat bool) []byte {
+	data = strconv.AppendInt(append(data, `{"index":`...), choice.index, 10)
+	if isChat {
+		data = append(data, `,"delta":{`...)
+		if choice.role != "" {
+			data = jsonwrite.AppendField(data, `"role"`, choice.role)
+		}
+		if choice.text.Exists() {
+			data = jsonwrite.AppendField(data, `"content"`, choice.text.Raw)
+		}
+		data = append(jsonwrite.AppendList(jsonwrite.AppendList(data, choice.reasoningFields), choice.deltaFields), '}')
+	} else {
+		data = gjson.AppendJSONString(jsonwrite.AppendKey(data, `"text"`), choice.text.Str)
+	}
+	data = jsonwrite.AppendKey(jsonwrite.AppendList(data, choice.extraFields), `"finish_reason"`)
+	if choice.finishReason == "" {
+		return append(data, "null}"...)
+	}
+	return append(gjson.AppendJSONString(data, choice.finishReason), '}')
+}
+
+// isEmptyValue reports whether value is absent, null, or an empty string, array or object.
+func isEmptyValue(value gjson.Result) bool {
+	if value.Type == gjson.JSON {
+		return strings.TrimSpace(value.Raw[1:len(value.Raw)-1]) == ""
+	}
+	return value.Type == gjson.Null || value.Raw == `""`
+}

@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// continueReply runs an attempt from committed output, on a server that is first identified and verified.
+func (pool *Pool) continueReply(ctx context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
+	spec := attempt.Spec
+	plan.prefix = adapter.Prefix{TokenCount: attempt.TokenCount, Markers: pool.options.ReasoningMarkers}
+	plan.prefix.Text, plan.prefix.Reasoning = openai.ExtractChannels(attempt.Output)
+	hasReasoning := plan.prefix.Reasoning != ""
+	plan.adapter = pool.identifyServer(ctx, attempt.Server)
+	// Identifying the server can show that the pool mixes engines, which changes the policy.
+	if plan.policy = pool.getCutPolicy(spec, hasReasoning); !plan.policy.allowsPrefix(&plan.prefix) {
+		return newUnsupportedOutcome(attempt.Server)
+	}
+	if limit := plan.adapter.GetTokenLimit(spec); limit > 0 && attempt.TokenCount >= limit {
+		return newLengthOutcome(&attempt)
+	}
+	if spec.Endpoint != request.Endpoint_CHAT { // No template is involved.
+		return pool.runContinuation(ctx, attempt, plan, sink)
+	}
+	profile, failure := pool.prober.verifyServer(ctx, attempt.Server, hasReasoning)
+	switch mode := profile.getMode(hasReasoning); {
+	case failure.Reason != request.StopReason_NOT_STOPPED:
+		return failure
+	case mode == ContinuationNone:
+		return pool.leaveServer(attempt.Server, hasReasoning)
+	case mode == ContinuationAuto:
+		plan.prefix.Encoding = plan.adapter.Encodings[0]
+		if poolProfile := pool.prober.getProfile(); poolProfile.continuesReasoning() {
+			plan.prefix.Encoding = adapter.Encoding(poolProfile.Reasoning)
+		}
+		return pool.runGuardedContinuation(ctx, attempt, plan, sink)
+	default:
+		plan.prefix.Encoding = adapter.Encoding(profile.Reasoning)
+		return pool.runContinuation(ctx, attempt, plan, sink)
+	}
+}
+
+// runContinuation ends a reply that has filled the context as the server would have. A token limit that
+// no longer fits, because the prefix was encoded in more tokens, is first replaced by the end of the context.
+func (pool *Pool) runContinuation(ctx context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
+	outcome := pool.runAttempt(ctx, attempt, plan, sink)
+	switch {
+	case errors.Is(outcome.Err, errContinuationRejected):
+		pool.records.forgetServer(attempt.Server)
+	case !errors.Is(outcome.Err, errContextExceeded):
+	case plan.adapter.GetTokenLimit(attempt.Spec) > 0 && !plan.ignoresTokenLimit:
+		plan.ignoresTokenLimit = true
+		return pool.runContinuation(ctx, attempt, plan, sink)
+	default:
+		return newLengthOutcome(&attempt)
+	}
+	return outcome
+}
+
+// runGuardedContinuation continues a reply on a server that no probe could verify.
+func (pool *Pool) runGuardedContinuation(ctx context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
+	guard := &restartGuard{Sink: sink, committed: attempt.Output}
+	outcome := pool.runContinuation(ctx, attempt, plan, guard)
+	if outcome.Reason == request.StopReason_FINISHED && !guard.releaseHeld() {
+		outcome = Outcome{Reason: request.StopReason_PREEMPTED}
+	}
+	if guard.hasRestarted {
+		hasReasoning := plan.prefix.Reasoning != ""
+		pool.prober.recordRestart(attempt.Server, hasReasoning)
+		outcome = pool.leaveServer(attempt.Server, hasReasoning)
+		outcome.Interrupted = true
+	}
+	return outcome
+}
+
+// leaveServer returns the request to the queue if another server may continue it.
+func (pool *Pool) leaveServer(server string, hasReasoning bool) Outcome {
+	mayContinue := func(profile Profile) bool { return profile.getMode(hasReasoning) != ContinuationNone }
+	if pool.CanContinueOn(server) || !pool.CanContinue() || !pool.records.hasServer(mayContinue) {
+		return newUnsupportedOutcome(server)
+	}
+	return Outcome{Reason: request.StopReason_SERVER_BUSY, CannotContinue: true, Err: fmt.Errorf("server %s cannot continue a reply", server)}
+}
+
+func newUnsupportedOutcome(server string) Outcome {
+	return newGatewayErrorOutcome("continuation_unsupported", "The generation was interrupted, and server %s cannot continue it.", server)
+}
+
+func newLengthOutcome(attempt *Attempt) Outcome {
+	return newFinishedOutcome(&request.Result{FinishReason: "length", Usage: &request.Usage{
+		PromptTokenCount:     cmp.Or(attempt.PromptTokenCount, attempt.Spec.PromptTokenCount),
+		CompletionTokenCount: uint32(attempt.TokenCount),
+	}})
+}

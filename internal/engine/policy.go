@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// reasoningVersion is the cluster version from which every replica can read and continue reasoning events.
+const reasoningVersion = 2
+
+// cutPolicy tells from which output of a request a later attempt can continue. Other
+// output is withheld until the reply ends if the client can wait for it, and otherwise pins the reply.
+type cutPolicy struct {
+	continuesText, continuesReasoning bool
+	// isUnstreamed means that all other output can be withheld.
+	isUnstreamed       bool
+	withholdsToolCalls bool
+	// storesReasoningAsText selects reasoning events instead of chunk events.
+	storesReasoningAsText bool
+}
+
+// getCutPolicy does not start on reasoning that no probe has verified. With committed reasoning, a probe will come first.
+func (pool *Pool) getCutPolicy(spec *request.Spec, hasReasoning bool) cutPolicy {
+	policy := cutPolicy{
+		isUnstreamed:          openai.HasTrait(spec, openai.TraitUnstreamed),
+		withholdsToolCalls:    !pool.options.StreamsToolCalls,
+		storesReasoningAsText: pool.options.GetClusterVersion() >= reasoningVersion,
+	}
+	if (spec.Continuable || openai.HasTrait(spec, openai.TraitConstrained)) && pool.CanContinue() {
+		policy.continuesText = spec.Continuable || pool.records.getCommonAdapter().ExactTraits&openai.TraitConstrained != 0
+		// Engines apply a grammar only after the reasoning.
+		profile := pool.prober.getProfile()
+		policy.continuesReasoning = policy.storesReasoningAsText && spec.Endpoint == request.Endpoint_CHAT &&
+			(profile.continuesReasoning() || hasReasoning && profile.mayContinueAll())
+	}
+	return policy
+}
+
+func (policy cutPolicy) allowsPrefix(prefix *adapter.Prefix) bool {
+	if prefix.Reasoning != "" {
+		return policy.continuesReasoning && (policy.continuesText || !prefix.HasAnswer())
+	}
+	return policy.continuesText
+}
+
+// CanContinue reports whether the pool continues replies at all. It is true while the probe is inconclusive: Generate
+// then probes before it continues a reply, so a replica that has just started does not fail the requests it inherits.
+func (pool *Pool) CanContinue() bool {
+	return pool.prober.getProfile().Continuation != ContinuationNone && pool.records.hasServer(Profile.mayContinueText)
+}
+
+// CanContinueOn reports whether a reply with output may be placed on server. If no
+// server is left for such a reply, it is true for all, so that the reply ends in an error.
+func (pool *Pool) CanContinueOn(server string) bool {
+	isEligible := Profile.mayContinueText
+	if pool.prober.getProfile().continuesReasoning() && pool.records.hasServer(Profile.mayContinueAll) {
+		isEligible = Profile.mayContinueAll
+	}
+	return isEligible(pool.records.getProfile(server)) || !pool.records.hasServer(isEligible)
+}
+
+// CanPreempt reports whether a pause leaves the reply's text and the distribution of its remainder unchanged.
+func (pool *Pool) CanPreempt(spec *request.Spec) bool {
+	inexactTraits := openai.HistoryTraits &^ pool.records.getCommonAdapter().ExactTraits
+	return pool.getCutPolicy(spec, false).continuesText && !openai.HasTrait(spec, inexactTraits)
+}
+
+// CanRecover reports whether the request survives the loss of its attempt at any time, unless its output pins it.
+func (pool *Pool) CanRecover(spec *request.Spec) bool {
+	policy := pool.getCutPolicy(spec, false)
+	return policy.continuesText || policy.isUnstreamed
+}
+
+// CanResume reports whether another attempt can follow output that has not pinned the request.
+func (pool *Pool) CanResume(spec *request.Spec, output request.Output) bool {
+	policy := pool.getCutPolicy(spec, true)
+	if len(output) == 0 || policy.continuesText {
+		return true
+	}
+	var prefix adapter.Prefix
+	prefix.Text, prefix.Reasoning = openai.ExtractChannels(output)
+	return policy.allowsPrefix(&prefix)
+}

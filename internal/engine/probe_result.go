@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"context"
+	"time"
+)
+
+// MaxProbeResultAge is the age at which knowledge of a server expires, and from which
+// a replica does not adopt the pool's result, so that a replaced engine is detected.
+const MaxProbeResultAge = time.Hour
+
+// ProbeResult is the result of the initial probe, which replicas share.
+type ProbeResult struct {
+	// Profile has ContinuationAuto if the engine does not answer the probe.
+	Profile
+	Age time.Duration `json:"age"`
+	// Prefill is the time to the first token of a small prompt, or 0. It replaces the sample that a probe would give.
+	Prefill time.Duration `json:"prefill"`
+}
+
+// IsProbing reports whether the pool has no probe result yet. It should then get no new requests: the
+// initial probe uses a slot that no scheduler has granted, and a preempted request might not be continued.
+func (pool *Pool) IsProbing() bool { return pool.prober.pending.Err() == nil }
+
+// WaitForProbe returns false if the pool has no probe result after timeout or when ctx ends.
+func (pool *Pool) WaitForProbe(ctx context.Context, timeout time.Duration) bool {
+	if pool.IsProbing() {
+		select {
+		case <-pool.prober.pending.Done():
+		case <-ctx.Done():
+		case <-time.After(timeout):
+		}
+	}
+	return !pool.IsProbing()
+}
+
+// StartProbe starts the initial probe of a pool with Options.DefersProbe, unless it has a result.
+func (pool *Pool) StartProbe() { pool.prober.start() }
+
+// GetProbeResult returns false while IsProbing is true. What is configured says nothing
+// about the engine, so such a result has MaxProbeResultAge or no Reasoning.
+func (pool *Pool) GetProbeResult() (ProbeResult, bool) {
+	hasResult, prober := !pool.IsProbing(), pool.prober
+	result := ProbeResult{Profile: prober.getProfile(), Age: MaxProbeResultAge, Prefill: pool.stalls.EstimatePrefill(smallPromptTokenCount)}
+	if prober.configured.Reasoning != ContinuationAuto {
+		result.Reasoning = ""
+	}
+	if resultTime := prober.resultTime.Load(); resultTime != nil {
+		result.Age = time.Since(*resultTime)
+	}
+	return result, hasResult
+}
+
+// SetProbeResult takes another replica's result, or starts the probe if that is too old or lacks a value.
+func (pool *Pool) SetProbeResult(result ProbeResult, replica string) {
+	prober := pool.prober
+	switch profile := prober.configured.complete(result.Profile); {
+	case !pool.IsProbing():
+	case result.Age >= MaxProbeResultAge, profile.getMode(false) == "", profile.getMode(true) == "":
+		prober.start()
+	default:
+		prober.stop()
+		pool.stalls.AddPrefillSample(smallPromptTokenCount, result.Prefill)
+		prober.resultTime.CompareAndSwap(nil, new(time.Now().Add(-result.Age)))
+		prober.setPoolProfile(profile, "replica "+replica)
+	}
+}
+
+// SetServerProfile takes what another replica has passed to Options.ShareServerProfile.
+func (pool *Pool) SetServerProfile(server string, profile Profile) {
+	pool.records.addProfile(server, profile)
+}

@@ -1,0 +1,218 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lengthwise/internal/engine/stall"
+	"lengthwise/internal/request"
+)
+
+const (
+	minProbeRetryDelay = 250 * time.Millisecond
+	maxProbeRetryDelay = 30 * time.Second
+	// initialProbeWait is the first token timeout of the first probe, so that one hung server of several delays readiness little.
+	initialProbeWait = 2 * time.Second
+	// maxProbeWait is that timeout for the following requests, during which the pool still takes none from clients.
+	maxProbeWait = 10 * time.Second
+	// After maxProbeFailureCount failures, the engine counts as not answering the probe until reprobeInterval has passed.
+	maxProbeFailureCount = 2
+	reprobeInterval      = 5 * time.Minute
+	// maxBusyProbeCount is the number of probes that full servers refuse before the pool takes requests anyway.
+	maxBusyProbeCount = 5
+	// maxNegativeProbeCount is the number of servers that the initial probe tries before it turns continuation off.
+	maxNegativeProbeCount = 3
+)
+
+// prober decides when to probe. One initial probe gives the pool's profile, which tells whether replies may be
+// preempted. Each server is then verified in the slot of its first continuation, so a mixed pool is safe.
+type prober struct {
+	pool *Pool
+	// configured has ContinuationAuto where a probe decides.
+	configured Profile
+	// profile is the pool's: configured, completed by the first conclusion.
+	profile        atomic.Pointer[Profile]
+	serversChanged chan struct{}
+
+	// pending ends with the initial probe, at resultTime.
+	pending       context.Context
+	cancelPending context.CancelFunc
+	resultTime    atomic.Pointer[time.Time]
+	// start closes started, and stop ends the initial probe.
+	started     chan struct{}
+	start, stop func()
+
+	failureCount, busyCount atomic.Int64
+	// retryTime is the time before which the engine counts as not answering the probe.
+	retryTime atomic.Pointer[time.Time]
+}
+
+func newProber(pool *Pool, stop func()) *prober {
+	configured := Profile{Continuation: pool.options.Continuation, Reasoning: pool.options.ReasoningContinuation}
+	prober := &prober{pool: pool, configured: configured, serversChanged: make(chan struct{}, 1), started: make(chan struct{}), stop: stop}
+	prober.profile.Store(&configured)
+	prober.retryTime.Store(new(time.Time))
+	prober.start = sync.OnceFunc(func() { close(prober.started) })
+	prober.pending, prober.cancelPending = context.WithCancel(context.Background())
+	if configured.isVerified() {
+		prober.cancelPending()
+	} else if !pool.options.DefersProbe {
+		prober.start()
+	}
+	return prober
+}
+
+func (prober *prober) getProfile() Profile { return *prober.profile.Load() }
+
+func (prober *prober) shouldProbePool() bool {
+	return !prober.getProfile().isVerified() && time.Now().After(*prober.retryTime.Load())
+}
+
+func (prober *prober) endPending() {
+	prober.resultTime.CompareAndSwap(nil, new(time.Now()))
+	prober.cancelPending()
+}
+
+// runInitialProbe tries one server after another, with exponential backoff, until there is a result.
+func (prober *prober) runInitialProbe(ctx context.Context) {
+	select {
+	case <-prober.started:
+	case <-ctx.Done():
+	}
+	retryDelay, remainingWait := minProbeRetryDelay, initialProbeWait
+	for serverIndex := 0; ctx.Err() == nil && prober.pool.IsProbing(); {
+		if servers := *prober.pool.servers.Load(); len(servers) > 0 {
+			if len(servers) == 1 {
+				remainingWait = maxProbeWait
+			}
+			candidates := make([]string, min(len(servers), maxNegativeProbeCount))
+			for index := range candidates {
+				candidates[index] = servers[(serverIndex+index*len(servers)/len(candidates))%len(servers)]
+			}
+			if outcome := prober.probePool(ctx, candidates, remainingWait); !outcome.Unreached { // A refused connection costs nothing.
+				retryDelay, remainingWait = min(2*retryDelay, maxProbeRetryDelay), maxProbeWait
+			}
+			serverIndex += 1 + rand.N(max(1, len(servers)-1)) // Adjacent servers often fail together.
+		}
+		select {
+		case <-ctx.Done():
+		case <-prober.serversChanged:
+		case <-time.After(retryDelay/2 + rand.N(retryDelay)):
+		}
+	}
+}
+
+// probePool sets the pool's profile from the first of servers, or from another if the first cannot continue.
+// If the first gives no conclusion, it records and returns the reason.
+func (prober *prober) probePool(ctx context.Context, servers []string, remainingWait time.Duration) Outcome {
+	result, failure := prober.probeServer(ctx, servers[0], prober.getProfile(), remainingWait)
+	if failure.Reason != request.StopReason_NOT_STOPPED {
+		if failure.Err != nil && !failure.Unreached && (remainingWait != initialProbeWait || !errors.Is(failure.Err, stall.ErrStalled)) {
+			prober.recordFailure(failure)
+		}
+		return failure
+	}
+	for _, server := range servers[1:] {
+		if !result.mayContinueText() {
+			if other, failure := prober.probeServer(ctx, server, prober.getProfile(), initialProbeWait); failure.Reason == request.StopReason_NOT_STOPPED {
+				result = other
+			}
+		}
+	}
+	if ctx.Err() == nil {
+		prober.setPoolProfile(result, "probe")
+	}
+	return Outcome{}
+}
+
+func (prober *prober) recordFailure(failure Outcome) {
+	options := &prober.pool.options
+	options.Logger.Warn("continuation probe is inconclusive", "model", options.Model, "error", redactKey(failure.Err.Error(), options.APIKey))
+	isBusy := failure.Reason == request.StopReason_SERVER_BUSY
+	if !isBusy && prober.failureCount.Add(1) >= maxProbeFailureCount {
+		prober.retryTime.Store(new(time.Now().Add(reprobeInterval)))
+	}
+	if !prober.shouldProbePool() || errors.Is(failure.Err, stall.ErrStalled) || isBusy && prober.busyCount.Add(1) >= maxBusyProbeCount {
+		prober.endPending()
+	}
+}
+
+// redactKey removes apiKey from a server's message, which may quote it.
+func redactKey(message, apiKey string) string {
+	if apiKey == "" {
+		return message
+	}
+	return strings.ReplaceAll(message, apiKey, "[redacted]")
+}
+
+// setPoolProfile keeps the first conclusion.
+func (prober *prober) setPoolProfile(result Profile, source string) {
+	previous := prober.profile.Load()
+	if profile := previous.complete(result); profile != *previous && prober.profile.CompareAndSwap(previous, &profile) {
+		prober.pool.options.Logger.Info("continuation probe concluded", "model", prober.pool.options.Model,
+			"continuation", profile.Continuation, "reasoning_continuation", profile.getMode(true), "source", source)
+	}
+	prober.endPending()
+}
+
+// probeServer verifies the values of known that are unverified, and shares the result.
+func (prober *prober) probeServer(ctx context.Context, server string, known Profile, remainingWait time.Duration) (Profile, Outcome) {
+	probe := probe{pool: prober.pool, server: server, adapter: prober.pool.identifyServer(ctx, server), remainingWait: remainingWait}
+	result := probe.run(ctx, known)
+	if probe.failure.Reason == request.StopReason_NOT_STOPPED {
+		prober.shareProfile(server, result)
+	}
+	return result, probe.failure
+}
+
+func (prober *prober) shareProfile(server string, profile Profile) {
+	prober.pool.records.addProfile(server, profile)
+	prober.pool.options.ShareServerProfile(server, profile)
+}
+
+// verifyServer returns the profile of the server that is about to continue a reply, and probes
+// in that reply's slot if needed. An Outcome with a Reason replaces the attempt.
+func (prober *prober) verifyServer(ctx context.Context, server string, hasReasoning bool) (Profile, Outcome) {
+	getServerProfile := func() Profile { return prober.configured.complete(prober.pool.records.getProfile(server)) }
+	var failure Outcome
+	switch profile := getServerProfile(); {
+	case profile.getMode(hasReasoning) == ContinuationNone: // The cell's replica may have missed the result.
+		prober.pool.options.ShareServerProfile(server, profile)
+	case profile.getMode(hasReasoning) != ContinuationAuto:
+	case prober.getProfile().isVerified():
+		// The engine answers the probe, so only a rejection of its prompt is not a failure of this server.
+		if _, failure = prober.probeServer(ctx, server, selectChannel(hasReasoning), 0); errors.Is(failure.Err, errProbeRejected) {
+			failure = Outcome{}
+		}
+	case prober.shouldProbePool():
+		if failure = prober.probePool(ctx, []string{server}, 0); failure.Reason == request.StopReason_SERVER_FAILED && !failure.Unreached {
+			failure = Outcome{}
+		}
+	}
+	return getServerProfile(), failure
+}
+
+// selectChannel returns the profile with which a probe verifies only one channel.
+func selectChannel(isReasoning bool) Profile {
+	if isReasoning {
+		return Profile{Continuation: ContinuationPrefill, Reasoning: ContinuationAuto}
+	}
+	return Profile{Continuation: ContinuationAuto, Reasoning: ContinuationNone}
+}
+
+// recordRestart follows a continuation in which server started the reply again.
+func (prober *prober) recordRestart(server string, hasReasoning bool) {
+	profile := Profile{Continuation: ContinuationNone, Reasoning: ContinuationNone}
+	if hasReasoning {
+		profile.Continuation = ContinuationAuto
+	}
+	prober.shareProfile(server, profile)
+	if !prober.pool.records.hasServer(Profile.mayContinueText) || len(*prober.pool.servers.Load()) == 0 {
+		prober.setPoolProfile(profile, "a restarted reply")
+	}
+}

@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/engine"
+)
+
+const (
+	probeResultInterval = 50 * time.Millisecond
+	// probingShard's leader runs the initial continuation probes for the whole cluster.
+	probingShard = 0
+	// serverProfileVersion is the cluster version from which replicas tell a server's profile from the pool's.
+	serverProfileVersion = 2
+)
+
+// probeResultMessage has the result of a pool's initial probe or, with Server, the profile of one server.
+type probeResultMessage struct {
+	Model  string `json:"model"`
+	Server string `json:"server,omitempty"`
+	engine.ProbeResult
+}
+
+// startProbeResultExchange makes one probe serve all replicas, so that a restart sends none to full servers.
+func (replica *replica) startProbeResultExchange() {
+	replica.transport.HandleMessage(kindVerdictRequest, replica.sendProbeResult)
+	replica.transport.HandleMessage(kindVerdict, replica.receiveProbeResult)
+	replica.startWorker(func(ctx context.Context) {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		timing.RunNowAndPeriodically(ctx, probeResultInterval, func() {
+			if replica.requestProbeResults(); !replica.pools.isProbing() {
+				stop()
+			}
+		})
+	})
+}
+
+func (replica *replica) requestProbeResults() {
+	leaderName, _ := replica.node.GetLeader(probingShard)
+	for model, pool := range replica.pools.byModel {
+		if !pool.upstream.IsProbing() {
+			continue
+		}
+		if leaderName == replica.addresses.Name {
+			pool.upstream.StartProbe()
+		}
+		for _, member := range replica.node.GetMembers() {
+			replica.transport.Send(member.Name, kindVerdictRequest, []byte(model))
+		}
+	}
+}
+
+func (replica *replica) sendProbeResult(peer string, model []byte) {
+	// For an unknown model the answer makes the peer probe.
+	message, hasResult := probeResultMessage{Model: string(model), ProbeResult: engine.ProbeResult{Age: engine.MaxProbeResultAge}}, true
+	if pool := replica.pools.byModel[message.Model]; pool != nil {
+		message.ProbeResult, hasResult = pool.upstream.GetProbeResult()
+	}
+	if payload, err := json.Marshal(message); err == nil && hasResult {
+		replica.transport.Send(peer, kindVerdict, payload)
+	}
+}
+
+// shareServerProfile may lose messages: a replica without the profile probes the server itself.
+func (replica *replica) shareServerProfile(model, server string, profile engine.Profile) {
+	payload, err := json.Marshal(probeResultMessage{Model: model, Server: server, ProbeResult: engine.ProbeResult{Profile: profile}})
+	if err != nil || replica.node.GetClusterVersion() < serverProfileVersion {
+		return
+	}
+	for _, member := range replica.node.GetMembers() {
+		if member.Name != replica.addresses.Name {
+			replica.transport.Send(member.Name, kindVerdict, payload)
+		}
+	}
+}
+
+func (replica *replica) receiveProbeResult(peer string, payload []byte) {
+	var message probeResultMessage
+	err := json.Unmarshal(payload, &message)
+	switch pool := replica.pools.byModel[message.Model]; {
+	case err != nil:
+		replica.options.Logger.Warn("invalid continuation probe result", "peer", peer, "error", err)
+	case pool == nil:
+	case message.Server != "":
+		pool.upstream.SetServerProfile(message.Server, message.Profile)
+	default:
+		pool.upstream.SetProbeResult(message.ProbeResult, peer)
+	}
+}
