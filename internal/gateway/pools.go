@@ -60,6 +60,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 	opened.learner = learner.Start(learner.Options{
 		Predictor: opened.predictor,
 		FS:        replica.directory.fs,
+		LoadBody:  replica.loadBody,
 		StatePath: replica.directory.getPredictorPath(poolConfig.Model),
 		Logger:    replica.options.Logger,
 	})
