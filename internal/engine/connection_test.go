@@ -54,13 +54,13 @@ func TestRefusedDialIsUnreached(t *testing.T) {
 	outcome := newChatRequest(t, "").runAttempt(t, pool, "http://server:1")
 	requireReason(t, request.StopReason_SERVER_FAILED, outcome)
 	testutil.ExpectEqual(t, "unreached", true, outcome.Unreached)
-	testutil.ExpectEqual(t, "health error is ECONNREFUSED", true, errors.Is(pool.CheckHealth(t.Context(), "http://server:1"), syscall.ECONNREFUSED))
+	testutil.ExpectEqual(t, "health error is ECONNREFUSED", true, errors.Is(pool.GetChecker().CheckHealth(t.Context(), "http://server:1", ""), syscall.ECONNREFUSED))
 }
 
 func TestCheckHealthRequiresStatus200(t *testing.T) {
 	server, pool := startScriptedServer(t, respondWith(http.StatusOK, "ok"), respondWith(http.StatusServiceUnavailable, "")), newTestPool(t, Options{})
-	testutil.ExpectEqual(t, "error with status 200", nil, pool.CheckHealth(t.Context(), server.URL))
-	testutil.ExpectEqual(t, "fails with status 503", true, pool.CheckHealth(t.Context(), server.URL) != nil)
+	testutil.ExpectEqual(t, "error with status 200", nil, pool.GetChecker().CheckHealth(t.Context(), server.URL, ""))
+	testutil.ExpectEqual(t, "fails with status 503", true, pool.GetChecker().CheckHealth(t.Context(), server.URL, "") != nil)
 }
 
 // startTLSServer returns a server's URL and a client configuration that trusts it.

@@ -160,7 +160,7 @@ func TestPreemptionClosesConnection(t *testing.T) {
 func TestDescriptorExhaustionIsNoServerFailure(t *testing.T) {
 	pool := newTestPool(t, Options{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EMFILE }})
 	requireReason(t, request.StopReason_PREEMPTED, newChatRequest(t, "").runAttempt(t, pool, virtualServer))
-	testutil.ExpectEqual(t, "health check error", nil, pool.CheckHealth(t.Context(), virtualServer))
+	testutil.ExpectEqual(t, "health check error", nil, pool.GetChecker().CheckHealth(t.Context(), virtualServer, ""))
 }
 
 func TestLocalLengthFinishReportsServerPromptCount(t *testing.T) {

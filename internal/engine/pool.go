@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -146,7 +147,7 @@ func NewPool(options Options) *Pool {
 	probeContext, stopProbe := context.WithCancel(ctx)
 	pool.prober = newProber(pool, stopProbe)
 	pool.stalls = stall.NewDetector(stall.Options{
-		FirstTokenTimeout: options.FirstTokenTimeout, StallTimeout: options.StallTimeout, CheckHealth: pool.CheckHealth,
+		FirstTokenTimeout: options.FirstTokenTimeout, StallTimeout: options.StallTimeout, CheckHealth: pool.checkReachable,
 	})
 	pool.goroutines.Go(func() { pool.stalls.Run(ctx) })
 	pool.goroutines.Go(func() { timing.RunPeriodically(ctx, maintenanceInterval, pool.client.CloseExpired) })
@@ -155,7 +156,7 @@ func NewPool(options Options) *Pool {
 	return pool
 }
 
-// SetServers sets the base URLs of the pool's servers. Generate and CheckHealth accept other URLs too.
+// SetServers sets the base URLs of the pool's servers. Generate accepts other URLs too.
 func (pool *Pool) SetServers(urls []string) {
 	if previous := pool.servers.Swap(new(slices.Clone(urls))); !slices.Equal(*previous, urls) {
 		pool.records.removeUnlisted()
@@ -176,9 +177,12 @@ func (pool *Pool) WarmConnection(server string) {
 // GetChecker returns the client for health checks and load reports.
 func (pool *Pool) GetChecker() *health.Checker { return pool.checker }
 
-// CheckHealth returns nil if GET /health on server answers with status 200 before ctx ends.
-func (pool *Pool) CheckHealth(ctx context.Context, server string) error {
-	return pool.checker.CheckHealth(ctx, server, "")
+// checkReachable avoids /health, which SGLang does not answer during a prefill.
+func (pool *Pool) checkReachable(ctx context.Context, server string) error {
+	if !pool.checker.IsReachable(ctx, server) {
+		return fmt.Errorf("server %s does not answer", server)
+	}
+	return nil
 }
 
 // GetStatus returns a snapshot of the pool's state.
