@@ -122,7 +122,7 @@ func TestKeylessRequestIsAbandonedAfterGracePeriod(t *testing.T) {
 	runConfiguredScript(t, 2, enableProbe, func(c *cluster) {
 		polledID, abandonedID := c.submitAndDisconnect("a", 2000, ""), c.submitAndDisconnect("b", 2000, "")
 		time.Sleep(c.config.Streams.AbandonAfter - time.Second)
-		c.expectState(polledID, `["running",1]`)
+		c.expectState(polledID, `["paused",1]`)
 		time.Sleep(4 * time.Second)
 		c.expectState(abandonedID, `["failed",1,"cancelled"]`)
 	})
