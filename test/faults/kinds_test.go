@@ -47,6 +47,7 @@ func listFaultKinds() []faultKind {
 		{"terminate-cell", targetGateways(h.selectCellHost, h.terminateGateways), crashStallTarget},
 		{"pause-leader", targetGateways(h.selectLeader, h.pauseGateways), silentStallTarget},
 		{"pause-cell", targetGateways(h.selectCellHost, h.pauseGateways), silentStallTarget},
+		{"pause-intermittent", targetGateways(h.selectLeader, h.pauseIntermittently), silentStallTarget},
 		{"pause-all", targetGateways(h.selectAll, h.pauseGateways), 0},
 
 		{"partition-minority", targetGateways(h.selectMinority, h.isolateGateways), silentStallTarget},
