@@ -2,6 +2,7 @@ package api
 
 import (
 	"sync/atomic"
+	"time"
 
 	"lengthwise/internal/request"
 )
@@ -12,6 +13,7 @@ const maxInlineBytes = 1024
 // newInlineReader returns the function that writes an update, at once or through the server's writeQueue.
 func (stream *stream) newInlineReader(subscription request.Subscription) func() bool {
 	var isQueued atomic.Bool
+	var lastUpdateTime time.Time // stream.mutex guards it.
 	writeQueued := func() {
 		isQueued.Store(false)
 		if !stream.tryWriteUpdate(subscription, func() bool { return true }) {
@@ -19,6 +21,10 @@ func (stream *stream) newInlineReader(subscription request.Subscription) func() 
 		}
 	}
 	mayWriteNow := func() bool {
+		previousTime := lastUpdateTime
+		if lastUpdateTime = time.Now(); lastUpdateTime.Sub(previousTime) >= maxWriteDelay {
+			return true
+		}
 		if isQueued.Swap(true) || !stream.server.writeQueue.admitOrEnqueue(writeQueued) {
 			return false
 		}

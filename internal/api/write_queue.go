@@ -8,9 +8,9 @@ import (
 
 const (
 	// writeQueueInterval is the time between two passes over a queue that is not empty.
-	writeQueueInterval = 5 * time.Millisecond
-	// maxWriteDelay bounds the wait in the queue, whatever the rate.
-	maxWriteDelay = 150 * time.Millisecond
+	writeQueueInterval = 10 * time.Millisecond
+	// maxWriteDelay bounds the wait in the queue, whatever the rate. A stream whose updates are further apart bypasses it.
+	maxWriteDelay = 120 * time.Millisecond
 	// writeBurstDuration is the time for which an unused rate accumulates.
 	writeBurstDuration = 50 * time.Millisecond
 )

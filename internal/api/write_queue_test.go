@@ -43,7 +43,7 @@ func TestWriteQueueBoundsRateAndDelay(t *testing.T) {
 	}{
 		{"below the rate nothing waits", 25, 2500, 2500, 0},
 		{"above the rate tokens are joined", 100, 3000, 3200, 100 * time.Millisecond},
-		{"the delay bound overrides the rate", 600, 9000, 12000, maxWriteDelay + writeQueueInterval},
+		{"the delay bound overrides the rate", 600, 11000, 15000, maxWriteDelay + writeQueueInterval},
 	}
 	for _, testCase := range testCases {
 		synctest.Test(t, func(t *testing.T) {

@@ -14,7 +14,7 @@ const (
 	minCoalescingInterval = 40 * time.Millisecond
 	maxCoalescingInterval = 200 * time.Millisecond
 	// clientWriteRate is the number of writes per second past which a replica joins the tokens of its streams.
-	clientWriteRate = 4000
+	clientWriteRate = 1000
 )
 
 // updateCoalescing trades the smoothness of streams for packets and CPU, in proportion to this replica's load.
@@ -35,5 +35,3 @@ func (replica *replica) updateCoalescing() {
 		pool.upstream.SetCoalescing(interval)
 	}
 }
-
-type coalescingState struct{}
