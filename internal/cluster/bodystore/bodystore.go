@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,6 +89,8 @@ type Store struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
+	// preparations limits chunking and compression to a quarter of the processors, so that they do not delay other work.
+	preparations chan struct{}
 	// senders maps a replica's name to the *batcher of its kindPut calls.
 	senders sync.Map
 	// isRepaired is set once the replica has had every body that it needed.
@@ -98,7 +101,7 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.Default())
 	options.MaxInlineBytes, options.Retention = cmp.Or(options.MaxInlineBytes, defaultMaxInlineBytes), cmp.Or(options.Retention, defaultRetention)
-	store := &Store{options: options}
+	store := &Store{options: options, preparations: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))}
 	store.ctx, store.cancel = context.WithCancelCause(context.Background())
 	var err error
 	if store.chunks, err = openChunkStore(store.ctx, packfile.Directory{FS: options.FS, Path: options.Directory}, options.Logger); err != nil {

@@ -17,7 +17,8 @@ const (
 	// stragglerTimeout bounds the memory held for replicas that are slower than the majority. Their repair fetches the rest.
 	stragglerTimeout = time.Second
 	// maxConcurrentPuts is the number of calls in flight to one peer.
-	maxConcurrentPuts = 3
+	maxConcurrentPuts    = 3
+	preparationTurnBytes = 512 << 10
 )
 
 // ErrNotStored reports that no majority stored a body, so its request was not proposed.
@@ -57,7 +58,15 @@ func (store *Store) Commit(ctx context.Context, spec *request.Spec, propose func
 
 func (store *Store) prepareUpload(caller string, body []byte) *upload {
 	prepared, isAdded := &upload{references: map[digest]func() record{}}, map[digest]bool{}
+	store.preparations <- struct{}{}
+	defer func() { <-store.preparations }()
+	turnByteCount := 0
 	for chunk := range splitBody(body) {
+		if turnByteCount += len(chunk); turnByteCount > preparationTurnBytes { // An image takes turns with smaller bodies.
+			<-store.preparations
+			store.preparations <- struct{}{}
+			turnByteCount = 0
+		}
 		name := computeDigest(caller, chunk)
 		if prepared.digests = append(prepared.digests, name[:]...); isAdded[name] {
 			continue
