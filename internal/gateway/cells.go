@@ -13,14 +13,15 @@ import (
 
 func (replica *replica) newCellService() *cellservice.Service {
 	return cellservice.New(cellservice.Options{
-		Name:          replica.addresses.Name,
-		Transport:     replica.transport,
-		ShardCount:    replica.config.ShardCount,
-		GetLeader:     replica.node.GetLeader,
-		CheckServer:   replica.checkServer,
-		IsReachable:   replica.isServerReachable,
-		LoadViewDelay: replica.config.Scheduler.LoadViewDelay,
-		Logger:        replica.options.Logger,
+		Name:           replica.addresses.Name,
+		Transport:      replica.transport,
+		ShardCount:     replica.config.ShardCount,
+		GetLeader:      replica.node.GetLeader,
+		CheckServer:    replica.checkServer,
+		IsReachable:    replica.isServerReachable,
+		WarmConnection: func(model, serverURL string) { replica.pools.getExecutorPool(model).Upstream.WarmConnection(serverURL) },
+		LoadViewDelay:  replica.config.Scheduler.LoadViewDelay,
+		Logger:         replica.options.Logger,
 	})
 }
 

@@ -35,6 +35,11 @@ type Cell struct {
 	servers      []*server
 	serversByURL map[string]*server
 	holds        []*hold
+	leases       []*lease
+	// leaseRequests holds the IDs of the RequestLease inputs of the current step.
+	leaseRequests []scheduler.JobID
+	// refusalTime is the last time at which an arrival failed the admission test.
+	refusalTime time.Time
 	// usableSlotCount is the sum of the servers' limits.
 	usableSlotCount, configuredSlotCount int
 	// hasContinuingServer tells that a server with usable slots continues replies.
@@ -69,6 +74,8 @@ func (cell *Cell) Step(now time.Time, inputs ...Input) *Output {
 	cell.output.WakeTime = cell.tickTime
 	if cell.isStarted {
 		cell.decideAdmissions()
+		cell.decideLeases()
+		cell.revokeLeases()
 		cell.runScheduler()
 	}
 	return &cell.output

@@ -5,7 +5,7 @@ import (
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-// Input is one of the types of this file.
+// Input is one of the types of this file or of lease.go.
 type Input interface{ applyTo(cell *Cell) }
 
 // Configure replaces the cell's servers and the scheduler's options.

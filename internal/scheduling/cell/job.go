@@ -126,6 +126,9 @@ func (cell *Cell) admitJob(job *job) {
 	if refusal := cell.scheduler.Admit(job.Job, cell.now); refusal != nil {
 		cell.addDecision(Decision{Job: job.ID, Action: ActionRefuse, Refusal: refusal})
 		delete(cell.jobs, job.ID)
+		if job.Continuable && !job.LowPriority { // Others use no leases, and have admission tests of their own.
+			cell.refusalTime = cell.now
+		}
 		return
 	}
 	job.acceptTime = cell.now

@@ -22,7 +22,7 @@ type Action uint8
 const (
 	// ActionAdmit accepts a submitted job.
 	ActionAdmit Action = iota
-	// ActionRefuse removes a submitted job.
+	// ActionRefuse removes a submitted job or a requested lease.
 	ActionRefuse
 	// ActionGrant gives the job a slot until EndAttempt or RemoveJob.
 	ActionGrant
@@ -30,19 +30,25 @@ const (
 	ActionPreempt
 	// ActionDefer tells that the admission decision awaits more evidence.
 	ActionDefer
+	// ActionLease withholds a slot until UseLease or ReturnLease.
+	ActionLease
+	// ActionRevoke asks for ReturnLease, unless the lease has been used.
+	ActionRevoke
 	// ActionServerProgresses tells a job without recent tokens that other jobs on its server get some.
 	ActionServerProgresses
 	// ActionServerSuspected tells such a job that no other does, and that the server is out of service.
 	ActionServerSuspected
 )
 
-// Decision concerns one job.
+// Decision concerns one job or lease.
 type Decision struct {
 	Job    scheduler.JobID
 	Action Action
-	// Server is set for ActionGrant, and Refusal for ActionRefuse.
+	// Server is set for ActionGrant and ActionLease, and Refusal for ActionRefuse.
 	Server  string
 	Refusal *scheduler.Refusal
+	// MaxPromptTokenCount limits the requests that may use a lease, unless it is 0.
+	MaxPromptTokenCount int
 }
 
 // Check asks for a health check of Server.

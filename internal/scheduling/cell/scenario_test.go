@@ -24,7 +24,7 @@ var (
 		"failed": capacity.CheckFailed, "unreachable": capacity.CheckUnreachable, "unanswered": capacity.CheckUnanswered,
 	}
 	actionNames = map[Action]string{
-		ActionRefuse: "refuse", ActionGrant: "grant", ActionPreempt: "preempt",
+		ActionRefuse: "refuse", ActionGrant: "grant", ActionPreempt: "preempt", ActionLease: "lease", ActionRevoke: "revoke",
 		ActionServerProgresses: "server-progresses", ActionServerSuspected: "server-suspected",
 	}
 )
@@ -104,6 +104,20 @@ func (run *scenario) applyJobCommand(command string, id scheduler.JobID, argumen
 		run.step(Submit{job})
 	case "adopt": // adopt JOBS SERVER
 		run.step(Adopt{job, scheduler.History{RunningOn: arguments[0]}})
+	case "lease": // lease LEASES
+		run.step(RequestLease{id})
+	case "return": // return LEASES
+		run.step(ReturnLease{id})
+	case "use": // use JOBS LEASE
+		run.step(UseLease{scheduler.JobID(run.parseInteger(arguments[0])), job})
+	case "fill": // fill FIRST_JOB COUNT SERVER, with jobs that have no token
+		for ; job.ID < id+scheduler.JobID(run.parseInteger(arguments[0])); job.ID++ {
+			run.step(Adopt{job, scheduler.History{RunningOn: arguments[1]}})
+		}
+	case "pin": // pin JOBS
+		run.step(Pin{id})
+	case "queue": // queue JOBS, which another cell has admitted
+		run.step(Adopt{Job: job})
 	case "low-priority": // low-priority JOBS
 		run.step(SetLowPriority{id, true})
 	case "tokens": // tokens JOBS ADDED_COUNT

@@ -15,6 +15,7 @@ type server struct {
 	isOwned, isDraining bool
 	capacity            capacity.Server
 	jobs                []*job
+	leasedCount         int
 
 	checkTime, lastCheckTime time.Time
 	// isVerified is set once the server has passed a health check in this epoch.
@@ -68,7 +69,7 @@ func (input Configure) applyTo(cell *Cell) {
 
 func (cell *Cell) removeUnusedServers() {
 	cell.servers = slices.DeleteFunc(cell.servers, func(server *server) bool {
-		isUnused := !server.isOwned && len(server.jobs) == 0 && !server.capacity.HasHeldSlots()
+		isUnused := !server.isOwned && len(server.jobs)+server.leasedCount == 0 && !server.capacity.HasHeldSlots()
 		if isUnused {
 			delete(cell.serversByURL, server.url)
 		}
@@ -102,7 +103,7 @@ func (cell *Cell) publishServer(server *server) {
 	}
 	limit := 0
 	if server.isActive() {
-		limit = server.capacity.GetLimit()
+		limit = max(0, server.capacity.GetLimit()-server.leasedCount)
 	}
 	cell.usableSlotCount += limit - server.limit
 	wasListed, previousLimit := server.isListed, server.limit

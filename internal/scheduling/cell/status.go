@@ -38,7 +38,9 @@ type Status struct {
 	RefusalCount  uint64 `json:"refusal_count"`
 	MoveCount     uint64 `json:"move_count"`
 	SnapshotCount uint64 `json:"snapshot_count"`
-	IsIsolated    bool   `json:"is_isolated"`
+	// LeasedStartCount counts the requests that started in a leased slot, without a round trip to a cell.
+	LeasedStartCount uint64 `json:"leased_start_count"`
+	IsIsolated       bool   `json:"is_isolated"`
 }
 
 // CellStatus is a snapshot of one cell. Its counters start at zero in each epoch.
@@ -108,6 +110,7 @@ func (cell *Cell) GetStatus() CellStatus {
 			Short: usage.ShortCount, Long: usage.LongCount, Free: usage.FreeCount, Blocked: usage.BlockedCount,
 		}}
 		if server := cell.serversByURL[usage.Name]; server != nil && server.isOwned {
+			entry.Free += server.leasedCount
 			withheldCount := max(0, server.capacity.SlotCount-entry.Short-entry.Long-entry.Free-entry.Blocked)
 			if server.isActive() {
 				entry.State = serverStates[server.state]

@@ -30,6 +30,7 @@ type cellLink struct {
 	health        *HealthReport
 	load          cell.Load
 	hasSpareSlots bool
+	leases        []heldLease
 }
 
 func (link *cellLink) hasReservations() bool { return len(link.reservations) > 0 }
@@ -63,7 +64,7 @@ func (link *cellLink) sendSnapshot() {
 	session.lastGeneration++
 	session.service.snapshotCount.Add(1)
 	link.host, link.generation = session.service.getCellLeader(link.key), session.lastGeneration
-	link.nextOutboundSequence, link.nextInboundSequence, link.isResponsive = 0, 0, false
+	link.nextOutboundSequence, link.nextInboundSequence, link.isResponsive, link.leases = 0, 0, false, nil
 	message := &SessionMessage{Snapshot: &Snapshot{
 		CellCount: uint32(len(pool.links)), PredecessorReplica: session.predecessor.replica, PredecessorTerm: session.predecessor.term,
 		Health: link.health,
@@ -90,6 +91,7 @@ func (link *cellLink) runTick() {
 			link.lateTime = now
 		}
 	}
+	link.returnLeases(func(lease heldLease) bool { return now.After(lease.expireTime) }, deferred)
 	link.rebalanceReservations()
 	if link.hasReservations() || !link.isResponsive || link.isSlow(now) || link.pool.session.tickCount%2 == 0 {
 		link.isAnswerDue = true
@@ -143,6 +145,7 @@ func (link *cellLink) applyMessage(message *CellMessage) {
 			reservation.applyDecision(decision, message.UsableSlotCount > 0)
 		}
 	}
+	link.applyLeases(message)
 	link.recordServerEvidence(message.ProgressingSerials, true)
 	link.recordServerEvidence(message.SuspectedSerials, false)
 	if cellCount := max(1, int(message.CellCount)); link.key.index == 0 && cellCount != len(link.pool.links) {

@@ -81,6 +81,7 @@ func (cluster *testCluster) downgradeMessage(kind transport.Kind, payload []byte
 		if update := fromSession.Update; update != nil {
 			update.AttemptEnd, update.LowPriority = 0, false
 		}
+		fromSession.RequestsLease = false
 		return transport.MustMarshal(&fromSession)
 	case cluster.isVersion1 && kind == kindCellMessage && fromCell.UnmarshalVT(payload) == nil:
 		fromCell.HasSpareSlots, fromCell.ProgressingSerials, fromCell.SuspectedSerials = false, nil, nil
@@ -160,6 +161,7 @@ func (cluster *testCluster) startReplica(index int) {
 		CheckServer: func(ctx context.Context, _ string, check cell.Check) cell.CheckResult {
 			return cell.CheckResult{Server: check.Server, Status: cluster.checkHealth(ctx, name, check.Server)}
 		},
+		WarmConnection: func(string, string) {},
 		IsReachable: func(ctx context.Context, _, url string) bool {
 			return cluster.checkHealth(ctx, name, url) == capacity.CheckPassed
 		},

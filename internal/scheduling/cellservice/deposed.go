@@ -14,7 +14,7 @@ func (host *host) deposeSession(link *sessionLink, successor *Snapshot) {
 }
 
 func (host *host) holdSlotsOfLink(link *sessionLink) {
-	var serverURLs []string
+	serverURLs := host.voidLeases(link)
 	for _, job := range link.jobs {
 		if job.server != "" {
 			serverURLs = append(serverURLs, job.server)

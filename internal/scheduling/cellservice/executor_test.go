@@ -83,9 +83,9 @@ func (cluster *testCluster) checkHealth(ctx context.Context, replica, url string
 
 // testRequest implements Runner.
 type testRequest struct {
-	length                int64
-	affinityKey           uint64
-	isPinned, isPoisonous bool
+	length                             int64
+	affinityKey                        uint64
+	isPinned, isPoisonous, isFirstTurn bool
 
 	tokenCount         atomic.Int64
 	isPreemptRequested atomic.Bool
@@ -108,7 +108,7 @@ func (live *testRequest) isRejected() bool   { return live.err != nil }
 
 func (live *testRequest) buildJob() Job {
 	return Job{
-		Spec:        &request.Spec{Model: testModel, MaxTokenCount: uint32(live.length), AffinityKey: live.affinityKey},
+		Spec:        &request.Spec{Model: testModel, MaxTokenCount: uint32(live.length), AffinityKey: live.affinityKey, StartsConversation: live.isFirstTurn},
 		Continuable: !live.isPinned, TokenCount: live.GetTokenCount(), Started: live.isStarted, Age: time.Since(live.submitTime),
 		PreviousServer: live.lastServer, PreviousAttemptOpen: live.openServer != "",
 	}

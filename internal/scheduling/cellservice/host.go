@@ -42,6 +42,7 @@ type host struct {
 	// deposedReplicas holds the replica of each session that has a successor or is unreachable, and may still hold slots.
 	deposedReplicas map[sessionKey]string
 	jobs            map[scheduler.JobID]*hostedJob
+	leases          map[scheduler.JobID]*hostedLease
 	lastJobID       scheduler.JobID
 	// health is immutable, and replaced when it changes.
 	health *HealthReport
@@ -64,6 +65,7 @@ func newHost(ctx context.Context, service *Service, instance cellInstance, layou
 		recoveryDeadline: now.Add(recoveryTimeout),
 		deposedReplicas:  map[sessionKey]string{},
 		jobs:             map[scheduler.JobID]*hostedJob{},
+		leases:           map[scheduler.JobID]*hostedLease{},
 		layout:           layout,
 		seed:             rand.Uint64(),
 	}

@@ -28,6 +28,7 @@ func (host *host) applyChanges(link *sessionLink, message *SessionMessage) {
 	for _, state := range message.Reservations {
 		host.applyReservationState(link, state)
 	}
+	host.applyLeaseChanges(link, message)
 	host.applyProgress(link, message)
 	if message.Update == nil {
 		link.markUnflushed(deferred)
@@ -54,6 +55,10 @@ func (host *host) applyReservationState(link *sessionLink, state *ReservationSta
 	copy(job.Distribution[:], state.Survival)
 	if state.NeedsAdmission {
 		host.addInput(cell.Submit{Job: job})
+		return
+	}
+	if lease := scheduler.JobID(state.LeaseId); host.takeLease(link, lease) {
+		host.addInput(cell.UseLease{Lease: lease, Job: job})
 		return
 	}
 	host.addInput(cell.Adopt{Job: job, History: scheduler.History{
@@ -109,6 +114,10 @@ func (host *host) forgetJob(job *hostedJob) {
 
 // addDecision adds decision to the next message of its job's link.
 func (host *host) addDecision(decision cell.Decision) {
+	if lease := host.leases[decision.Job]; lease != nil {
+		host.addLeaseDecision(lease, decision)
+		return
+	}
 	job := host.jobs[decision.Job]
 	if job == nil { // A later input of the same step removed it.
 		return

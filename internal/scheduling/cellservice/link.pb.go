@@ -130,7 +130,7 @@ func (x Decision_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decision_Action.Descriptor instead.
 func (Decision_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Header names a link and a message's position in it.
@@ -245,8 +245,12 @@ type SessionMessage struct {
 	Closed bool `protobuf:"varint,7,opt,name=closed,proto3" json:"closed,omitempty"`
 	// v2. Parallel to progress_serials, or empty if all are 0.
 	ProgressWithheldCounts []uint32 `protobuf:"varint,8,rep,packed,name=progress_withheld_counts,json=progressWithheldCounts,proto3" json:"progress_withheld_counts,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// v2. The session asks for one more lease. With has_no_lease, the next request waits for it.
+	RequestsLease    bool     `protobuf:"varint,9,opt,name=requests_lease,json=requestsLease,proto3" json:"requests_lease,omitempty"`
+	HasNoLease       bool     `protobuf:"varint,10,opt,name=has_no_lease,json=hasNoLease,proto3" json:"has_no_lease,omitempty"`
+	ReturnedLeaseIds []uint64 `protobuf:"varint,11,rep,packed,name=returned_lease_ids,json=returnedLeaseIds,proto3" json:"returned_lease_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SessionMessage) Reset() {
@@ -331,6 +335,27 @@ func (x *SessionMessage) GetClosed() bool {
 func (x *SessionMessage) GetProgressWithheldCounts() []uint32 {
 	if x != nil {
 		return x.ProgressWithheldCounts
+	}
+	return nil
+}
+
+func (x *SessionMessage) GetRequestsLease() bool {
+	if x != nil {
+		return x.RequestsLease
+	}
+	return false
+}
+
+func (x *SessionMessage) GetHasNoLease() bool {
+	if x != nil {
+		return x.HasNoLease
+	}
+	return false
+}
+
+func (x *SessionMessage) GetReturnedLeaseIds() []uint64 {
+	if x != nil {
+		return x.ReturnedLeaseIds
 	}
 	return nil
 }
@@ -436,7 +461,9 @@ type ReservationState struct {
 	PreviousServer string `protobuf:"bytes,14,opt,name=previous_server,json=previousServer,proto3" json:"previous_server,omitempty"`
 	OffersTools    bool   `protobuf:"varint,20,opt,name=offers_tools,json=offersTools,proto3" json:"offers_tools,omitempty"`
 	// v2.
-	LowPriority   bool `protobuf:"varint,21,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
+	LowPriority bool `protobuf:"varint,21,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
+	// v2. The lease in whose slot the request has just started, or 0.
+	LeaseId       uint64 `protobuf:"varint,22,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +610,13 @@ func (x *ReservationState) GetLowPriority() bool {
 	return false
 }
 
+func (x *ReservationState) GetLeaseId() uint64 {
+	if x != nil {
+		return x.LeaseId
+	}
+	return 0
+}
+
 // ReservationUpdate reports a call of a SlotReservation method.
 type ReservationUpdate struct {
 	state     protoimpl.MessageState      `protogen:"open.v1"`
@@ -694,8 +728,11 @@ type CellMessage struct {
 	// v2. Reservations without recent tokens whose server produces others' tokens, or is out of service.
 	ProgressingSerials []uint64 `protobuf:"varint,11,rep,packed,name=progressing_serials,json=progressingSerials,proto3" json:"progressing_serials,omitempty"`
 	SuspectedSerials   []uint64 `protobuf:"varint,12,rep,packed,name=suspected_serials,json=suspectedSerials,proto3" json:"suspected_serials,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// v2. The session returns each revoked lease that it has not used.
+	Leases          []*Lease `protobuf:"bytes,13,rep,name=leases,proto3" json:"leases,omitempty"`
+	RevokedLeaseIds []uint64 `protobuf:"varint,14,rep,packed,name=revoked_lease_ids,json=revokedLeaseIds,proto3" json:"revoked_lease_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellMessage) Reset() {
@@ -812,6 +849,82 @@ func (x *CellMessage) GetSuspectedSerials() []uint64 {
 	return nil
 }
 
+func (x *CellMessage) GetLeases() []*Lease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *CellMessage) GetRevokedLeaseIds() []uint64 {
+	if x != nil {
+		return x.RevokedLeaseIds
+	}
+	return nil
+}
+
+// Lease is a slot, with its admission, for one future request.
+type Lease struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Server string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	// The longest prompt that fits the server's KV cache, or 0 for any.
+	MaxPromptTokenCount uint32 `protobuf:"varint,3,opt,name=max_prompt_token_count,json=maxPromptTokenCount,proto3" json:"max_prompt_token_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Lease) Reset() {
+	*x = Lease{}
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lease) ProtoMessage() {}
+
+func (x *Lease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lease.ProtoReflect.Descriptor instead.
+func (*Lease) Descriptor() ([]byte, []int) {
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Lease) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Lease) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *Lease) GetMaxPromptTokenCount() uint32 {
+	if x != nil {
+		return x.MaxPromptTokenCount
+	}
+	return 0
+}
+
 // HealthReport passes a cell's knowledge of its servers to its successor.
 type HealthReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -822,7 +935,7 @@ type HealthReport struct {
 
 func (x *HealthReport) Reset() {
 	*x = HealthReport{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +947,7 @@ func (x *HealthReport) String() string {
 func (*HealthReport) ProtoMessage() {}
 
 func (x *HealthReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +960,7 @@ func (x *HealthReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
 func (*HealthReport) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{6}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HealthReport) GetDownServers() []string {
@@ -871,7 +984,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +996,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1009,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{7}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Decision) GetSerial() uint64 {
@@ -945,7 +1058,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1070,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1083,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{8}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Announcement) GetShard() uint32 {
@@ -997,7 +1110,7 @@ type ServerSample struct {
 
 func (x *ServerSample) Reset() {
 	*x = ServerSample{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1122,7 @@ func (x *ServerSample) String() string {
 func (*ServerSample) ProtoMessage() {}
 
 func (x *ServerSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1135,7 @@ func (x *ServerSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerSample.ProtoReflect.Descriptor instead.
 func (*ServerSample) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{9}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServerSample) GetTargets() []*ServerSample_Target {
@@ -1042,7 +1155,7 @@ type ReadinessQuery struct {
 
 func (x *ReadinessQuery) Reset() {
 	*x = ReadinessQuery{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1167,7 @@ func (x *ReadinessQuery) String() string {
 func (*ReadinessQuery) ProtoMessage() {}
 
 func (x *ReadinessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1180,7 @@ func (x *ReadinessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadinessQuery.ProtoReflect.Descriptor instead.
 func (*ReadinessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{10}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadinessQuery) GetIsAnswer() bool {
@@ -1087,7 +1200,7 @@ type ServerSample_Target struct {
 
 func (x *ServerSample_Target) Reset() {
 	*x = ServerSample_Target{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1212,7 @@ func (x *ServerSample_Target) String() string {
 func (*ServerSample_Target) ProtoMessage() {}
 
 func (x *ServerSample_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1225,7 @@ func (x *ServerSample_Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerSample_Target.ProtoReflect.Descriptor instead.
 func (*ServerSample_Target) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *ServerSample_Target) GetModel() string {
@@ -1144,7 +1257,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\"\xac\x03\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\"\xa3\x04\n" +
 	"\x0eSessionMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x125\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x19.lengthwise.cell.SnapshotR\bsnapshot\x12E\n" +
@@ -1153,14 +1266,19 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x10progress_serials\x18\x05 \x03(\x04R\x0fprogressSerials\x122\n" +
 	"\x15progress_token_counts\x18\x06 \x03(\rR\x13progressTokenCounts\x12\x16\n" +
 	"\x06closed\x18\a \x01(\bR\x06closed\x128\n" +
-	"\x18progress_withheld_counts\x18\b \x03(\rR\x16progressWithheldCounts\"\xed\x01\n" +
+	"\x18progress_withheld_counts\x18\b \x03(\rR\x16progressWithheldCounts\x12%\n" +
+	"\x0erequests_lease\x18\t \x01(\bR\rrequestsLease\x12 \n" +
+	"\fhas_no_lease\x18\n" +
+	" \x01(\bR\n" +
+	"hasNoLease\x12,\n" +
+	"\x12returned_lease_ids\x18\v \x03(\x04R\x10returnedLeaseIds\"\xed\x01\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\rR\tcellCount\x12/\n" +
 	"\x13predecessor_replica\x18\x02 \x01(\tR\x12predecessorReplica\x12)\n" +
 	"\x10predecessor_term\x18\x03 \x01(\x04R\x0fpredecessorTerm\x12/\n" +
 	"\x13predecessor_servers\x18\x04 \x03(\tR\x12predecessorServers\x125\n" +
-	"\x06health\x18\x05 \x01(\v2\x1d.lengthwise.cell.HealthReportR\x06health\"\xcc\x04\n" +
+	"\x06health\x18\x05 \x01(\v2\x1d.lengthwise.cell.HealthReportR\x06health\"\xe7\x04\n" +
 	"\x10ReservationState\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12'\n" +
 	"\x0fneeds_admission\x18\x02 \x01(\bR\x0eneedsAdmission\x12\x1a\n" +
@@ -1179,7 +1297,8 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x06server\x18\r \x01(\tR\x06server\x12'\n" +
 	"\x0fprevious_server\x18\x0e \x01(\tR\x0epreviousServer\x12!\n" +
 	"\foffers_tools\x18\x14 \x01(\bR\voffersTools\x12!\n" +
-	"\flow_priority\x18\x15 \x01(\bR\vlowPriorityJ\x04\b\x0f\x10\x10\"\xb9\x02\n" +
+	"\flow_priority\x18\x15 \x01(\bR\vlowPriority\x12\x19\n" +
+	"\blease_id\x18\x16 \x01(\x04R\aleaseIdJ\x04\b\x0f\x10\x10\"\xb9\x02\n" +
 	"\x11ReservationUpdate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12J\n" +
 	"\toperation\x18\x02 \x01(\x0e2,.lengthwise.cell.ReservationUpdate.OperationR\toperation\x12\x1f\n" +
@@ -1195,7 +1314,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\aREQUEUE\x10\x01\x12\a\n" +
 	"\x03PIN\x10\x02\x12\n" +
 	"\n" +
-	"\x06REPORT\x10\x03\"\xf6\x03\n" +
+	"\x06REPORT\x10\x03\"\xd2\x04\n" +
 	"\vCellMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x127\n" +
@@ -1212,7 +1331,13 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x0fhas_spare_slots\x18\n" +
 	" \x01(\bR\rhasSpareSlots\x12/\n" +
 	"\x13progressing_serials\x18\v \x03(\x04R\x12progressingSerials\x12+\n" +
-	"\x11suspected_serials\x18\f \x03(\x04R\x10suspectedSerials\"1\n" +
+	"\x11suspected_serials\x18\f \x03(\x04R\x10suspectedSerials\x12.\n" +
+	"\x06leases\x18\r \x03(\v2\x16.lengthwise.cell.LeaseR\x06leases\x12*\n" +
+	"\x11revoked_lease_ids\x18\x0e \x03(\x04R\x0frevokedLeaseIds\"d\n" +
+	"\x05Lease\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\x123\n" +
+	"\x16max_prompt_token_count\x18\x03 \x01(\rR\x13maxPromptTokenCount\"1\n" +
 	"\fHealthReport\x12!\n" +
 	"\fdown_servers\x18\x01 \x03(\tR\vdownServers\"\x97\x02\n" +
 	"\bDecision\x12\x16\n" +
@@ -1252,7 +1377,7 @@ func file_internal_scheduling_cellservice_link_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_scheduling_cellservice_link_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_scheduling_cellservice_link_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_scheduling_cellservice_link_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_scheduling_cellservice_link_proto_goTypes = []any{
 	(ReservationUpdate_Operation)(0), // 0: lengthwise.cell.ReservationUpdate.Operation
 	(Decision_Action)(0),             // 1: lengthwise.cell.Decision.Action
@@ -1262,30 +1387,32 @@ var file_internal_scheduling_cellservice_link_proto_goTypes = []any{
 	(*ReservationState)(nil),         // 5: lengthwise.cell.ReservationState
 	(*ReservationUpdate)(nil),        // 6: lengthwise.cell.ReservationUpdate
 	(*CellMessage)(nil),              // 7: lengthwise.cell.CellMessage
-	(*HealthReport)(nil),             // 8: lengthwise.cell.HealthReport
-	(*Decision)(nil),                 // 9: lengthwise.cell.Decision
-	(*Announcement)(nil),             // 10: lengthwise.cell.Announcement
-	(*ServerSample)(nil),             // 11: lengthwise.cell.ServerSample
-	(*ReadinessQuery)(nil),           // 12: lengthwise.cell.ReadinessQuery
-	(*ServerSample_Target)(nil),      // 13: lengthwise.cell.ServerSample.Target
+	(*Lease)(nil),                    // 8: lengthwise.cell.Lease
+	(*HealthReport)(nil),             // 9: lengthwise.cell.HealthReport
+	(*Decision)(nil),                 // 10: lengthwise.cell.Decision
+	(*Announcement)(nil),             // 11: lengthwise.cell.Announcement
+	(*ServerSample)(nil),             // 12: lengthwise.cell.ServerSample
+	(*ReadinessQuery)(nil),           // 13: lengthwise.cell.ReadinessQuery
+	(*ServerSample_Target)(nil),      // 14: lengthwise.cell.ServerSample.Target
 }
 var file_internal_scheduling_cellservice_link_proto_depIdxs = []int32{
 	2,  // 0: lengthwise.cell.SessionMessage.header:type_name -> lengthwise.cell.Header
 	4,  // 1: lengthwise.cell.SessionMessage.snapshot:type_name -> lengthwise.cell.Snapshot
 	5,  // 2: lengthwise.cell.SessionMessage.reservations:type_name -> lengthwise.cell.ReservationState
 	6,  // 3: lengthwise.cell.SessionMessage.update:type_name -> lengthwise.cell.ReservationUpdate
-	8,  // 4: lengthwise.cell.Snapshot.health:type_name -> lengthwise.cell.HealthReport
+	9,  // 4: lengthwise.cell.Snapshot.health:type_name -> lengthwise.cell.HealthReport
 	0,  // 5: lengthwise.cell.ReservationUpdate.operation:type_name -> lengthwise.cell.ReservationUpdate.Operation
 	2,  // 6: lengthwise.cell.CellMessage.header:type_name -> lengthwise.cell.Header
-	9,  // 7: lengthwise.cell.CellMessage.decisions:type_name -> lengthwise.cell.Decision
-	8,  // 8: lengthwise.cell.CellMessage.health:type_name -> lengthwise.cell.HealthReport
-	1,  // 9: lengthwise.cell.Decision.action:type_name -> lengthwise.cell.Decision.Action
-	13, // 10: lengthwise.cell.ServerSample.targets:type_name -> lengthwise.cell.ServerSample.Target
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 7: lengthwise.cell.CellMessage.decisions:type_name -> lengthwise.cell.Decision
+	9,  // 8: lengthwise.cell.CellMessage.health:type_name -> lengthwise.cell.HealthReport
+	8,  // 9: lengthwise.cell.CellMessage.leases:type_name -> lengthwise.cell.Lease
+	1,  // 10: lengthwise.cell.Decision.action:type_name -> lengthwise.cell.Decision.Action
+	14, // 11: lengthwise.cell.ServerSample.targets:type_name -> lengthwise.cell.ServerSample.Target
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_scheduling_cellservice_link_proto_init() }
@@ -1299,7 +1426,7 @@ func file_internal_scheduling_cellservice_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_scheduling_cellservice_link_proto_rawDesc), len(file_internal_scheduling_cellservice_link_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

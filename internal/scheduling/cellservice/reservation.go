@@ -197,7 +197,7 @@ func (reservation *SlotReservation) moveTo(link *cellLink) {
 	}
 	reservation.withdraw(cell.EndUnused)
 	reservation.attachTo(link)
-	link.send(&SessionMessage{Reservations: []*ReservationState{reservation.encodeState()}}, urgent)
+	link.send(&SessionMessage{Reservations: []*ReservationState{reservation.encodeState()}, RequestsLease: reservation.canUseLease()}, urgent)
 }
 
 func (reservation *SlotReservation) attachTo(link *cellLink) {

@@ -21,11 +21,14 @@ func (session *Session) Reserve(ctx context.Context, job Job, runner Runner) (*S
 	}
 	session.mutex.Lock()
 	reservation := newReservation(session.ensurePool(job.Spec.Model), job, runner, stateReserving)
-	if link := reservation.pool.selectLink(reservation, nil); link != nil {
-		reservation.moveTo(link)
-	} else {
-		reservation.moveTo(reservation.pool.getAffineLink(reservation))
+	link := reservation.pool.selectLink(reservation, nil)
+	if link == nil {
+		link = reservation.pool.getAffineLink(reservation)
+	} else if reservation.startOnLease(link) {
+		session.mutex.Unlock()
+		return reservation, nil
 	}
+	reservation.moveTo(link)
 	session.mutex.Unlock()
 
 	timeout := answerTimeout

@@ -47,7 +47,7 @@ type Transport interface {
 	WatchPeers(watcher func(peer string, state transport.PeerState))
 }
 
-// Options configures a Service. The fields up to IsReachable are required.
+// Options configures a Service. The fields up to WarmConnection are required.
 type Options struct {
 	Name       string
 	Transport  Transport
@@ -58,7 +58,9 @@ type Options struct {
 	CheckServer func(ctx context.Context, model string, check cell.Check) cell.CheckResult
 	// IsReachable reports whether the server gives any answer before ctx ends.
 	IsReachable func(ctx context.Context, model, serverURL string) bool
-	Logger      *slog.Logger
+	// WarmConnection announces a request to the server. It must not block.
+	WarmConnection func(model, serverURL string)
+	Logger         *slog.Logger
 	// ServersPerCell is the target size of a cell. The default is cell.DefaultServersPerCell.
 	ServersPerCell int
 	// LoadViewDelay delays the cells' load reports. It gains nothing in production, so it is off. Turn it on
@@ -85,7 +87,7 @@ type Service struct {
 	isolation  isolationState
 	readiness  readinessState
 
-	refusalCount, moveCount, snapshotCount atomic.Uint64
+	refusalCount, moveCount, snapshotCount, leasedStartCount atomic.Uint64
 
 	// mutex may be acquired under the mutex of a session, never the reverse.
 	mutex    sync.RWMutex
@@ -176,7 +178,7 @@ func (service *Service) Close() {
 func (service *Service) GetStatus() cell.Status {
 	status := cell.Status{
 		RefusalCount: service.refusalCount.Load(), MoveCount: service.moveCount.Load(),
-		SnapshotCount: service.snapshotCount.Load(), IsIsolated: service.IsIsolated(),
+		SnapshotCount: service.snapshotCount.Load(), LeasedStartCount: service.leasedStartCount.Load(), IsIsolated: service.IsIsolated(),
 	}
 	for _, hosted := range service.listHosts() {
 		if hostedStatus, isRunning := hosted.fetchStatus(); isRunning {

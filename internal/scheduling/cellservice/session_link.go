@@ -21,7 +21,8 @@ type sessionLink struct {
 	// health is the report that the session has.
 	health *HealthReport
 	// jobs is keyed by reservation serial.
-	jobs map[uint64]*hostedJob
+	jobs       map[uint64]*hostedJob
+	leaseCount int
 
 	generation                                uint64
 	nextOutboundSequence, nextInboundSequence uint64
@@ -86,6 +87,7 @@ func (host *host) applySnapshot(from string, message *SessionMessage) {
 			host.removeJob(job, cell.EndDisconnected, 0)
 		}
 	}
+	host.voidLeases(link)
 	host.releaseDeposedSlots(key, true)
 	host.applyChanges(link, message)
 	link.markUnflushed(urgent)
@@ -109,6 +111,7 @@ func (host *host) suspendLink(link *sessionLink) {
 func (host *host) closeSession(key sessionKey) {
 	if link := host.links[key.shard]; link.key == key {
 		link.state = linkClosed
+		host.voidLeases(link)
 		for _, job := range link.jobs {
 			host.removeJob(job, cell.EndDisconnected, 0)
 		}

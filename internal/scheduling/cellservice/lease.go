@@ -1,0 +1,133 @@
+package cellservice
+
+import (
+	"slices"
+	"time"
+
+	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/scheduler"
+)
+
+// Each first turn of a conversation asks its cell for one lease: to replace the one that it uses, or to have one more next
+// time. A lease that stays unused for failoverTimeout is returned. A link thus holds as many as its arrivals need.
+
+// heldLease is the session's record of a lease. It is void from the link's next snapshot on.
+type heldLease struct {
+	*Lease
+	expireTime time.Time
+}
+
+// startOnLease admits a new reservation and grants it a leased slot of link. It returns false if no lease applies.
+func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
+	now := time.Now()
+	if !reservation.canUseLease() || link.isSlow(now) {
+		return false
+	}
+	// The newest lease is used first, so that surplus ones expire.
+	for index, lease := range slices.Backward(link.leases) {
+		if limit := lease.MaxPromptTokenCount; limit > 0 && reservation.spec.PromptTokenCount > limit || now.After(lease.expireTime) {
+			continue
+		}
+		link.leases = slices.Delete(link.leases, index, index+1)
+		reservation.attachTo(link)
+		reservation.state, reservation.server = stateRunning, lease.Server
+		reservation.grants <- Grant{Server: lease.Server}
+		state := reservation.encodeState()
+		state.LeaseId = lease.Id
+		link.pool.session.service.leasedStartCount.Add(1)
+		message := &SessionMessage{Reservations: []*ReservationState{state}, RequestsLease: true, HasNoLease: len(link.leases) == 0}
+		link.send(message, urgency(message.HasNoLease))
+		return true
+	}
+	return false
+}
+
+// canUseLease excludes later turns, which gain more from the server that has cached their prefix,
+// and the requests to which stricter admission tests apply.
+func (reservation *SlotReservation) canUseLease() bool {
+	return reservation.state == stateReserving && reservation.spec.StartsConversation && reservation.isContinuable &&
+		!reservation.isLowPriority
+}
+
+func (link *cellLink) applyLeases(message *CellMessage) {
+	for _, lease := range message.Leases {
+		link.leases = append(link.leases, heldLease{lease, time.Now().Add(failoverTimeout)})
+		link.pool.session.service.options.WarmConnection(link.key.model, lease.Server)
+	}
+	if len(message.RevokedLeaseIds) > 0 {
+		link.returnLeases(func(lease heldLease) bool { return slices.Contains(message.RevokedLeaseIds, lease.Id) }, urgent)
+	}
+}
+
+func (link *cellLink) returnLeases(matches func(heldLease) bool, urgency urgency) {
+	var ids []uint64
+	link.leases = slices.DeleteFunc(link.leases, func(lease heldLease) bool {
+		isReturned := matches(lease)
+		if isReturned {
+			ids = append(ids, lease.Id)
+		}
+		return isReturned
+	})
+	if len(ids) > 0 {
+		link.send(&SessionMessage{ReturnedLeaseIds: ids}, urgency)
+	}
+}
+
+// hostedLease is the host's record of a lease. server is empty until the cell has granted it.
+type hostedLease struct {
+	link    *sessionLink
+	server  string
+	urgency urgency
+}
+
+// applyLeaseChanges gives each session an equal share of the cell's leases at most.
+func (host *host) applyLeaseChanges(link *sessionLink, message *SessionMessage) {
+	for _, id := range message.ReturnedLeaseIds {
+		if host.takeLease(link, scheduler.JobID(id)) {
+			host.addInput(cell.ReturnLease{Lease: scheduler.JobID(id)})
+		}
+	}
+	if message.RequestsLease && link.leaseCount < host.cell.GetLeaseLimit()/len(host.links) {
+		host.lastJobID++
+		link.leaseCount++
+		host.leases[host.lastJobID] = &hostedLease{link: link, urgency: urgency(message.HasNoLease)}
+		host.addInput(cell.RequestLease{Lease: host.lastJobID})
+	}
+}
+
+// takeLease forgets a lease, and returns false if link does not have it.
+func (host *host) takeLease(link *sessionLink, id scheduler.JobID) bool {
+	if lease := host.leases[id]; lease == nil || lease.link != link {
+		return false
+	}
+	delete(host.leases, id)
+	link.leaseCount--
+	return true
+}
+
+// voidLeases ends the leases of link and returns their servers, on which the session may have started requests.
+func (host *host) voidLeases(link *sessionLink) (serverURLs []string) {
+	for id, lease := range host.leases {
+		if host.takeLease(link, id) {
+			host.addInput(cell.ReturnLease{Lease: id})
+			if lease.server != "" {
+				serverURLs = append(serverURLs, lease.server)
+			}
+		}
+	}
+	return serverURLs
+}
+
+func (host *host) addLeaseDecision(lease *hostedLease, decision cell.Decision) {
+	switch id := uint64(decision.Job); decision.Action {
+	case cell.ActionLease:
+		lease.server = decision.Server
+		message := lease.link.markUnflushed(lease.urgency)
+		message.Leases = append(message.Leases, &Lease{Id: id, Server: lease.server, MaxPromptTokenCount: uint32(decision.MaxPromptTokenCount)})
+	case cell.ActionRevoke:
+		message := lease.link.markUnflushed(urgent)
+		message.RevokedLeaseIds = append(message.RevokedLeaseIds, id)
+	default:
+		host.takeLease(lease.link, decision.Job)
+	}
+}

@@ -1,0 +1,160 @@
+package cellservice
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+var leaseCellCount = flag.Int("lease-cells", 0, "measure leases in this many cells of 200 servers")
+
+// leaseOptions permits two leases for each session.
+var leaseOptions = clusterOptions{serverCount: 25, slotCount: 16}
+
+func (cluster *testCluster) countLeasedStarts() (count int) {
+	for _, replica := range cluster.replicas {
+		count += int(replica.service.GetStatus().LeasedStartCount)
+	}
+	return count
+}
+
+func TestFirstTurnStartsWithoutRoundTripAndKeepsAffinity(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 100, slotCount: 16, serversPerCell: 50}, func(t *testing.T, cluster *testCluster) {
+		const conversationCount = 100
+		for _, isFirstTurn := range []bool{true, false} {
+			for key := range uint64(conversationCount) {
+				cluster.submitRequest(cluster.getCellShard(2), &testRequest{length: 4, affinityKey: key + 1, isFirstTurn: isFirstTurn})
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		cluster.expectQuiescence()
+		expectEqual(t, "leased starts", conversationCount-2, cluster.countLeasedStarts())
+		expectEqual(t, "starts without delay", conversationCount-2, cluster.countRequests(func(live *testRequest) bool { return live.startDelay == 0 }))
+		expectEqual(t, "turns on the first turn's server", 2*conversationCount, cluster.countRequests(func(live *testRequest) bool {
+			return live.lastServer == cluster.requests[live.affinityKey-1].lastServer
+		}))
+	})
+}
+
+func TestUnusedLeasesAreReturned(t *testing.T) {
+	runCluster(t, leaseOptions, func(t *testing.T, cluster *testCluster) {
+		cluster.submitRequest(0, &testRequest{length: 4, isFirstTurn: true})
+		time.Sleep(failoverTimeout + time.Second)
+		cluster.submitRequest(0, &testRequest{length: 4, isFirstTurn: true})
+		time.Sleep(time.Second)
+		expectEqual(t, "leased starts", 0, cluster.countLeasedStarts())
+		cluster.submitRequest(0, &testRequest{length: 4, isFirstTurn: true})
+		time.Sleep(time.Second)
+		expectEqual(t, "leased starts", 1, cluster.countLeasedStarts())
+	})
+}
+
+// The status shows a leased slot as free, so the test also counts the leases.
+func TestLeasesNeitherLeakNorDuplicateSlotsUnderRandomFaults(t *testing.T) {
+	for seed := range *seedCount / 2 {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			options := clusterOptions{seed: seed, serverCount: 14 * int(1+seed%2), slotCount: 16, serversPerCell: 14}
+			runCluster(t, options, func(t *testing.T, cluster *testCluster) {
+				slotCount, isDone := options.serverCount*options.slotCount, make(chan struct{})
+				go func() {
+					defer close(isDone)
+					for index := range 5 * slotCount {
+						cluster.submitRequest(index, &testRequest{length: 100, isFirstTurn: true})
+						time.Sleep(3 * time.Second / time.Duration(slotCount))
+					}
+				}()
+				time.Sleep(time.Second)
+				expectRange(t, "leased starts before the faults", 10, slotCount, cluster.countLeasedStarts())
+				random := rand.New(rand.NewPCG(seed, 1))
+				for range 8 {
+					cluster.injectRandomFault(random)
+				}
+				<-isDone
+				cluster.configureAll(buildTopology(options.serverCount, options.slotCount))
+				time.Sleep(failoverTimeout)
+				cluster.expectQuiescence()
+				cluster.expectNoOverflow()
+				for _, replica := range cluster.replicas {
+					for _, hosted := range replica.service.listHosts() {
+						leaseCount := make(chan int)
+						hosted.post(func() { leaseCount <- len(hosted.leases) })
+						expectEqual(t, "leases left in a cell", 0, <-leaseCount)
+					}
+				}
+			})
+		})
+	}
+}
+
+// TestMeasureLeases compares runs with and without leases in a pool whose long replies exceed its slots.
+// A third of the short requests are second turns.
+func TestMeasureLeases(t *testing.T) {
+	if *leaseCellCount == 0 {
+		t.Skip("a measurement; pass -lease-cells")
+	}
+	for _, latency := range []time.Duration{700 * time.Microsecond, 1700 * time.Microsecond} {
+		for _, usesLeases := range []bool{false, true} {
+			options := clusterOptions{serverCount: 200 * *leaseCellCount, slotCount: 16, replicaCount: 20, shardCount: 20, latency: latency}
+			runCluster(t, options, func(t *testing.T, cluster *testCluster) {
+				t.Logf("round_trip=%s leases=%t: %s", 3*latency, usesLeases, cluster.measureLeases(usesLeases))
+			})
+		}
+	}
+}
+
+func (cluster *testCluster) measureLeases(usesLeases bool) string {
+	const warmUpDuration, duration = 15 * time.Second, 25 * time.Second
+	slotCount, random := cluster.serverCount*cluster.slotCount, rand.New(rand.NewPCG(1, 3))
+	cluster.submitRequests(slotCount, 5*time.Second/time.Duration(slotCount), 2*longLength)
+	time.Sleep(8 * time.Second)
+	var (
+		submitted              []*testRequest
+		firstTurns             = map[*testRequest]*testRequest{}
+		busyCount, sampleCount int
+		initialUrgentCount     int64
+	)
+	for start := time.Now(); time.Since(start) < warmUpDuration+duration; {
+		live := &testRequest{length: shortLength, affinityKey: random.Uint64(), isFirstTurn: usesLeases}
+		if index := len(submitted) - slotCount/5; index >= 0 && index%3 == 0 {
+			firstTurns[live], live.affinityKey, live.isFirstTurn = submitted[index], submitted[index].affinityKey, false
+		}
+		submitted = append(submitted, cluster.submitRequest(random.IntN(cluster.shardCount), live))
+		time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Second) * 12800 / 833 / float64(slotCount)))
+		if time.Since(start) < warmUpDuration {
+			initialUrgentCount = cluster.urgentMessageCount.Load()
+			continue
+		}
+		cluster.runLocked(func() {
+			for _, engine := range cluster.engines {
+				busyCount += engine.activeCount
+			}
+		})
+		sampleCount++
+	}
+	urgentCount := cluster.urgentMessageCount.Load() - initialUrgentCount
+	time.Sleep(time.Second)
+	cluster.expectNoOverflow()
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	var delays []time.Duration
+	var totalDelay time.Duration
+	var laterTurnCount, hitCount, instantCount float64
+	for _, live := range submitted[len(submitted)-sampleCount:] {
+		if first := firstTurns[live]; first != nil {
+			if laterTurnCount++; first.lastServer == live.lastServer {
+				hitCount++
+			}
+			continue
+		}
+		if delays, totalDelay = append(delays, live.startDelay), totalDelay+live.startDelay; live.isStarted && live.startDelay == 0 {
+			instantCount++
+		}
+	}
+	slices.Sort(delays)
+	return fmt.Sprintf("first turns: without wait %.1f%%, mean %s, p99 %s; affinity %.1f%%; busy slots %.2f%%; urgent messages per request %.2f",
+		100*instantCount/float64(len(delays)), totalDelay/time.Duration(len(delays)), delays[len(delays)*99/100], 100*hitCount/laterTurnCount,
+		100*float64(busyCount)/float64(sampleCount*slotCount), float64(urgentCount)/float64(sampleCount))
+}

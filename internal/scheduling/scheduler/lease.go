@@ -1,0 +1,28 @@
+package scheduler
+
+import "time"
+
+// FindSpareServer returns the least-loaded server with a slot that no queued job needs, or "". maxTokenCount is the longest
+// prompt that fits its share of the KV cache, or 0 for any. The caller withholds the slot with SetServer.
+func (scheduler *Scheduler) FindSpareServer() (name string, maxTokenCount int) {
+	server := scheduler.availableServers.getFirst()
+	if server == nil || scheduler.freeCount <= scheduler.starts.Len()+scheduler.continuations.Len() {
+		return "", 0
+	}
+	if server.TokenBudget > 0 {
+		maxTokenCount = max(1, (server.TokenBudget-server.tokenCount)/server.freeCount-scheduler.options.QuantumTokenCount)
+	}
+	return server.name, maxTokenCount
+}
+
+// AdmitOn adds an arrival that has just started in a withheld slot of a server. It reports whether Admit would have accepted it.
+func (scheduler *Scheduler) AdmitOn(job Job, serverName string, now time.Time) bool {
+	scheduler.advanceClock(now)
+	record := scheduler.newJobRecord(&job)
+	isAdmissible := scheduler.findRefusalReason(record) == ""
+	scheduler.recordArrival(record)
+	scheduler.admissionCount++
+	scheduler.jobs[job.ID] = record
+	scheduler.occupySlot(record, scheduler.ensureServer(serverName), stateRunning)
+	return isAdmissible
+}
