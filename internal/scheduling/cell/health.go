@@ -214,6 +214,13 @@ func (cell *Cell) endBackoffsWithoutCapacity() {
 	}
 }
 
+// mayBeBlockedBy reports whether the server's other streams stopped when job's prefill began.
+// Some engines suspend decoding during a prefill, so those stalls are no evidence against it.
+func (server *server) mayBeBlockedBy(job *job) bool {
+	return server.state != capacity.StateDown && !job.attempt.HasProgressed() &&
+		job.attempt.GrantTime.Sub(server.capacity.GetProgressTime()) < 2*TickInterval
+}
+
 // checkSilentAttempts tells the attempts without recent tokens what the cell knows of their server.
 func (cell *Cell) checkSilentAttempts(server *server) {
 	for _, job := range server.jobs {
@@ -228,7 +235,8 @@ func (cell *Cell) checkSilentAttempts(server *server) {
 		switch progressTime := server.capacity.GetProgressTime(); {
 		case progressTime.After(job.noticeTime) && progressTime.Sub(job.attempt.ProgressTime) > TickInterval:
 			cell.addDecision(Decision{Job: job.ID, Action: ActionServerProgresses})
-		case server.state != capacity.StateClosed && !server.capacity.IsGenerating(cell.now) && !job.attempt.IsProbe():
+		case server.state != capacity.StateClosed && !server.capacity.IsGenerating(cell.now) && !job.attempt.IsProbe() &&
+			!server.mayBeBlockedBy(job):
 			cell.addDecision(Decision{Job: job.ID, Action: ActionServerSuspected})
 		}
 		job.noticeTime = cell.now
