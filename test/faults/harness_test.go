@@ -14,6 +14,8 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 const (
@@ -55,10 +57,15 @@ func startHarness(t *testing.T, gatewayBinary string) *harness {
 		Directory: directory, GatewayCount: *replicaCount, ServerCount: *serverCount, ServerHost: serverHost, TimeScale: *timeScale,
 		GatewayBinary: gatewayBinary,
 		ClusterSecret: "fault-suite-cluster-secret-0123456789", APIKeys: "faults:" + apiKey,
-		ServerArguments: []string{"--tokens-per-chunk", strconv.Itoa(*tokensPerChunk)},
+		ServerArguments: []string{"--tokens-per-chunk", strconv.Itoa(*tokensPerChunk), "--engine", *engineName},
 		EditConfig: func(generated *config.Config) {
 			generated.Streams.KeepAlive, generated.Limits.MinFreeDisk = keepAliveInterval, minFreeDiskBytes
 			generated.Retention.Results = 3 * retryTimeout
+			if pool := &generated.Pools[0]; *engineName != simserver.EnginePlain {
+				pool.Continuation = "auto"
+			} else if gatewayBinary == "" {
+				pool.ReasoningContinuation = "field"
+			}
 			for index, replica := range generated.Replicas {
 				generated.Replicas[index], err = replica.BindAddresses(formatGatewayHost(index))
 				h.requireNoError(err)
@@ -74,6 +81,9 @@ func startHarness(t *testing.T, gatewayBinary string) *harness {
 	h.requireNoError(err)
 	t.Cleanup(func() { h.requireNoError(h.Close()) })
 	h.load = newLoadGenerator(t, h.Cluster)
+	if gatewayBinary == "" { // An older gateway may continue only plain text.
+		h.load.kinds = workload.GetMixedKindShares()
+	}
 	return h
 }
 

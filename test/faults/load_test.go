@@ -33,6 +33,7 @@ type loadGenerator struct {
 	t             *testing.T
 	cluster       *devcluster.Cluster
 	corpus        *workload.Corpus
+	kinds         workload.KindShares
 	runs          sync.WaitGroup
 	runCount      atomic.Uint64
 	acceptedCount atomic.Int64
@@ -67,7 +68,7 @@ func (generator *loadGenerator) startRun(duration time.Duration, editOptions fun
 	busiestIndex := int(runNumber) % len(urls)
 	options := bench.Options{
 		Workload: workload.Options{
-			Name: workload.Steady, Seed: *seed<<32 | runNumber, Corpus: generator.corpus,
+			Name: workload.Steady, Seed: *seed<<32 | runNumber, Corpus: generator.corpus, Kinds: generator.kinds,
 			Scale: float64(*serverCount) / workload.ReferenceServerCount, LoadFactor: *loadFactor, TimeScale: *timeScale,
 			WarmUp: -1, Peak: time.Duration(float64(duration) * *timeScale), Recovery: -1,
 		},

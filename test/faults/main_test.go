@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 )
 
 const namespaceVariable = "LENGTHWISE_FAULTS_IN_NAMESPACE"
@@ -29,6 +30,7 @@ var (
 	timeScale      = flag.Float64("time-scale", 5, "divide server costs and arrival times by this factor")
 	tokensPerChunk = flag.Int("tokens-per-chunk", 1, "tokens in each chunk of the servers; more save CPU at a high time scale")
 	loadFactor     = flag.Float64("load", 0.8, "arrival rate relative to the reference peak")
+	engineName     = flag.String("engine", simserver.EnginePlain, "engine that the servers imitate; the gateways probe any but plain")
 	faultPattern   = flag.String("faults", "", "inject only the fault kinds that match this regular expression")
 	faultDuration  = flag.Duration("fault-duration", 3500*time.Millisecond, "time from a fault's injection to its repair")
 	minFaultCount  = flag.Int("min-faults", 0, "repeat the fault kinds until this many faults were injected")

@@ -15,6 +15,7 @@ import (
 	"lengthwise/internal/tools/checker"
 	"lengthwise/internal/tools/history"
 	"lengthwise/internal/tools/report"
+	"lengthwise/internal/tools/simserver"
 )
 
 const maxReportedErrorCount = 10
@@ -27,7 +28,7 @@ type kindFigures struct {
 	stall, addedWait, recovery time.Duration
 	stalledRequest             string
 
-	injectionCount, acceptedCount, refusedCount, errorCount int
+	injectionCount, acceptedCount, refusedCount, errorCount, lostSchemaCount int
 }
 
 // verdict is a history.Recorder that checks one run at a time and attributes its requests to faults.
@@ -110,14 +111,17 @@ func (v *verdict) RecordRequest(request *history.Request) error {
 	case client.Ending == history.Ending_REFUSED:
 		v.findFigures(client.EndTime).refusedCount++
 		v.refusalCounts[client.Exchanges[len(client.Exchanges)-1].Error]++
+	case request.IsLostSchemaReply(client) && *engineName != simserver.EngineLlamaCpp && !v.isPlannedStop(client.EndTime):
+		v.findFigures(client.EndTime).lostSchemaCount++
 	case client.Ending != history.Ending_COMPLETED:
 		v.recordError(request)
 	case !client.StoppedReading && report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort:
 		if figures, gap := v.findFigures(client.LongestGapEndTime), time.Duration(client.LongestGapDuration); gap > figures.stall {
 			figures.stall, figures.stalledRequest = gap, acceptance.GetRequestId()
 		}
-		figures := v.findFigures(client.FirstTokenTime)
-		figures.addedWait = max(figures.addedWait, time.Duration(client.FirstTokenTime-request.ScheduledTime-request.IdleFirstTokenDuration))
+		if figures := v.findFigures(client.FirstTokenTime); !request.IsCallOnly() {
+			figures.addedWait = max(figures.addedWait, time.Duration(client.FirstTokenTime-request.ScheduledTime-request.IdleFirstTokenDuration))
+		}
 	}
 	return v.Checker.RecordRequest(request)
 }
@@ -141,6 +145,11 @@ func (v *verdict) recordError(request *history.Request) {
 	}
 }
 
+// isPlannedStop reports whether offset belongs to a SIGTERM, which must end no reply in an error.
+func (v *verdict) isPlannedStop(offset int64) bool {
+	return v.findFigures(offset) == v.figures["terminate-cell"]
+}
+
 func (v *verdict) convertOffset(offset int64) time.Time {
 	return v.runStartTime.Add(time.Duration(offset))
 }
@@ -162,14 +171,14 @@ func (figures *kindFigures) missesTarget() bool {
 func (v *verdict) formatTable() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "fault\tcount\taccepted\trefused\terrors\tadded wait ms\trecovery ms\tstall ms\ttarget ms\t")
+	fmt.Fprintln(table, "fault\tcount\taccepted\trefused\terrors\tlost schema\tadded wait ms\trecovery ms\tstall ms\ttarget ms\t")
 	for _, name := range slices.Sorted(maps.Keys(v.figures)) {
 		figures, remark := v.figures[name], ""
 		if figures.missesTarget() {
 			remark = "missed by " + figures.stalledRequest
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n", name, figures.injectionCount, figures.acceptedCount,
-			figures.refusedCount, figures.errorCount, figures.addedWait.Milliseconds(), figures.recovery.Milliseconds(),
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n", name, figures.injectionCount, figures.acceptedCount,
+			figures.refusedCount, figures.errorCount, figures.lostSchemaCount, figures.addedWait.Milliseconds(), figures.recovery.Milliseconds(),
 			figures.stall.Milliseconds(), figures.stallTarget.Milliseconds(), remark)
 	}
 	v.h.requireNoError(table.Flush())

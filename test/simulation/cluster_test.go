@@ -91,6 +91,11 @@ func formatLogTime(_ []string, attribute slog.Attr) slog.Attr {
 
 func (c *cluster) buildConfig() *config.Config {
 	pool := config.Pool{Model: simserver.DefaultModel, Slots: c.SlotCount, Continuation: "prefill"}
+	if c.Kinds != (workload.KindShares{}) {
+		if pool.ReasoningContinuation = "field"; c.Engine != simserver.EnginePlain {
+			pool.Continuation, pool.ReasoningContinuation = "auto", "auto"
+		}
+	}
 	pool.Scheduler.QuantumTokenCount = c.QuantumTokenCount
 	for _, s := range c.servers {
 		pool.Servers = append(pool.Servers, config.Server{URL: "http://" + s.getAddress()})

@@ -39,8 +39,10 @@ func (c *cluster) startTrace(seed uint64, rows []workload.TraceRow) *history.His
 	recorded := &history.History{}
 	c.histories = append(c.histories, recorded)
 	options := bench.Options{
-		Workload: workload.Options{Name: workload.Replay, Seed: seed, Corpus: c.corpus, Trace: rows, TimeScale: c.TimeScale, UserCount: 10},
-		APIKey:   apiKey, Dial: c.network.NewDialer(clientHost), Recorders: []history.Recorder{recorded},
+		Workload: workload.Options{
+			Name: workload.Replay, Seed: seed, Corpus: c.corpus, Trace: rows, TimeScale: c.TimeScale, UserCount: 10, Kinds: c.Kinds,
+		},
+		APIKey: apiKey, Dial: c.network.NewDialer(clientHost), Recorders: []history.Recorder{recorded},
 		KeylessShare: 0.25, DuplicateShare: 0.2, MaxDuplicateCount: 3, DisconnectShare: 0.2, StopReadingShare: 0.03, StatusReadShare: 0.5,
 		SilenceTimeout: 5 * time.Second, RetryTimeout: recoveryTimeout, DrainTimeout: 5 * time.Minute,
 	}

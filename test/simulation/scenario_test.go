@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"lengthwise/internal/cluster/bodystore"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 const (
@@ -33,6 +35,8 @@ type settings struct {
 	NetworkLatency, SyncLatency                      time.Duration
 	CheckpointInterval, LogRetention                 time.Duration
 	Bodies                                           bodystore.Options
+	// Kinds selects reasoning, tool and schema replies. With any, an engine other than plain is probed.
+	Kinds workload.KindShares
 }
 
 // round is a set of overlapping faults under load. The cluster recovers between rounds.
@@ -92,6 +96,10 @@ func generateScenario(seed uint64) *scenario {
 		next := generated.generateRound(random)
 		next.isPermanent = index == roundCount-1 && !next.isOutage && random.IntN(2) == 0
 		generated.rounds = append(generated.rounds, next)
+	}
+	generated.Kinds = drawElement(random, workload.KindShares{}, workload.GetMixedKindShares(), workload.KindShares{Reasoning: 0.5, ToolCall: 0.5})
+	if generated.Engine == simserver.EnginePlain && random.IntN(3) == 0 {
+		generated.Engine = simserver.EngineLlamaCpp
 	}
 	return generated
 }

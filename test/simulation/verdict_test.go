@@ -94,7 +94,7 @@ func (c *cluster) checkServesAgain() {
 	}
 }
 
-// checkResult requires the same stored result on every replica, and permits an error only during an outage.
+// checkResult requires the same stored result on every replica, and permits an error only during an outage or for a pinned reply.
 func (c *cluster) checkResult(header *history.Header, request *history.Request) error {
 	acceptance, client := request.FindAcceptance(), request.Clients[0]
 	if acceptance == nil {
@@ -107,8 +107,9 @@ func (c *cluster) checkResult(header *history.Header, request *history.Request) 
 	result, err := c.fetchCommonResult(acceptance.RequestId)
 	for _, client := range request.Clients {
 		startTime, endTime := time.Unix(0, header.StartUnixNanos+request.ScheduledTime), time.Unix(0, header.StartUnixNanos+client.EndTime)
+		isExcused := c.overlapsOutage(startTime, endTime) || request.IsLostSchemaReply(client)
 		// No fault schedule destroys the data of a majority, so no outage excuses a lost prompt.
-		if client.Ending == history.Ending_EXPLICIT_ERROR && (client.ErrorCode == "prompt_lost" || !c.overlapsOutage(startTime, endTime)) {
+		if client.Ending == history.Ending_EXPLICIT_ERROR && (client.ErrorCode == "prompt_lost" || !isExcused) {
 			return fmt.Errorf("request failed with code=%s, which no outage explains: %s", client.ErrorCode, result)
 		}
 	}

@@ -107,6 +107,13 @@ func (request *Request) IsCallOnly() bool {
 	return request.CallTokenCount > 0 && request.CallTokenCount == request.OutputTokenCount
 }
 
+// IsLostSchemaReply reports whether client got the one error that a tolerated fault may cause:
+// the loss of a reply under a schema after its first token, which most engines cannot continue.
+func (request *Request) IsLostSchemaReply(client *Client) bool {
+	return workload.Kind(request.Kind) == workload.KindSchema && client.Ending == Ending_EXPLICIT_ERROR &&
+		client.ErrorCode == "server_lost" && client.TokenCount > 0
+}
+
 // IterateExchanges yields the exchanges of every client.
 func (request *Request) IterateExchanges(yield func(*Exchange) bool) {
 	for _, client := range request.Clients {
