@@ -16,7 +16,7 @@ func (pool *Pool) superviseAttempt(attempt *Attempt, mayBuffer bool, abort conte
 		PromptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
 		HasOutput:        len(attempt.Output) > 0,
 		RemainingWait:    attempt.RemainingWait,
-		HasAlternative:   len(*pool.servers.Load()) > 1,
+		AlternativeCount: max(0, len(*pool.servers.Load())-1),
 		IsLast:           attempt.IsLast,
 		MayBuffer:        mayBuffer,
 		History:          attempt.StallHistory,
