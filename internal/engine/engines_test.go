@@ -187,3 +187,30 @@ func TestOptionsMarkLongReplies(t *testing.T) {
 		testutil.ExpectEqual(t, fmt.Sprintf("%+v", testCase), testCase.expected, gjson.Get(server.getBodies()[0], "[stream_interval,priority]").Raw)
 	}
 }
+
+func TestReasoningIsVerifiedAfterResultOfOlderReplica(t *testing.T) {
+	server := serveSimulatedEngine(t, "sglang", nil)
+	peer := startProbedPool(t, Options{DefersProbe: true}, server)
+	pool := startProbedPool(t, Options{DefersProbe: true, ShareServerProfile: peer.SetServerProfile}, server)
+	for _, adopter := range []*Pool{pool, peer} {
+		adopter.SetProbeResult(ProbeResult{Profile: Profile{Continuation: ContinuationPrefill}}, "older")
+		testutil.ExpectEqual(t, "IsProbing", false, adopter.IsProbing())
+	}
+	var pins []bool
+	for _, runner := range []*Pool{pool, pool, peer} {
+		state := newSimulatedRequest(t, simtext.Reply{Nonce: 1, TokenCount: 10, ReasoningTokenCount: 5})
+		requireSuccess(t, state.runAttempt(t, runner, server))
+		pins = append(pins, state.pinned)
+	}
+	testutil.ExpectEqual(t, "pinned: first reply, second reply, reply on the peer", "[true false false]", fmt.Sprint(pins))
+}
+
+func TestConfiguredEncodingStillVerifiesServer(t *testing.T) {
+	capable := serveSimulatedEngine(t, "plain", nil)
+	incapable := serveSimulatedEngine(t, "plain", func(options *simserver.Options) { options.Quirks.Continuation = simserver.ContinuationIgnore })
+	pool := startProbedPool(t, Options{ReasoningContinuation: "field"}, capable, incapable)
+	state := newSimulatedRequest(t, simtext.Reply{Nonce: 1, TokenCount: 3000, ReasoningTokenCount: 2900})
+	state.onAppend = func() bool { return false }
+	requireReason(t, request.StopReason_PREEMPTED, state.runAttempt(t, pool, incapable))
+	testutil.ExpectEqual(t, "CannotContinue", true, state.runAttempt(t, pool, incapable).CannotContinue)
+}

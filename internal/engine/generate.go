@@ -83,6 +83,9 @@ func (pool *Pool) Generate(ctx context.Context, attempt Attempt, sink Sink) (out
 	} else {
 		outcome = pool.continueReply(ctx, attempt, plan, sink)
 	}
+	if outcome.hasReasoning && outcome.Result != nil && !outcome.Interrupted {
+		pool.prober.completePoolProfile(ctx, attempt.Server)
+	}
 	if outcome.Unreached && outcome.Err != nil { // Another engine may start at that address.
 		pool.records.forgetServer(attempt.Server)
 	}

@@ -42,6 +42,8 @@ type Outcome struct {
 	Interrupted bool
 	// PromptTokenCount is the size of the client's prompt by the server's count, or 0 if it reported none.
 	PromptTokenCount uint32
+
+	hasReasoning bool
 }
 
 // classifyError maps a connection error, an error response or an error frame to an outcome.

@@ -88,7 +88,9 @@ func (probe *probe) findTextObstacle(ctx context.Context, original *probeSample)
 		return "the server continues text as reasoning"
 	case repeatsStart(continued.joinText(), original.joinText(), remainder):
 		return "the server starts a new turn"
-	case (probe.adapter.CountsTokens || hasMarker) && max(growth, -growth) >= minTurnMarkerTokenCount:
+	case hasMarker && max(growth, -growth) >= minTurnMarkerTokenCount:
+		return "the chat template rewrites reasoning that is sent as text; enable the engine's reasoning parser"
+	case probe.adapter.CountsTokens && max(growth, -growth) >= minTurnMarkerTokenCount:
 		return fmt.Sprintf("the chat template changes the continued prompt by %d tokens", growth)
 	case growth >= minTurnMarkerTokenCount && !haveCommonStart(continued.joinText(), remainder) &&
 		probe.generateSample(ctx, original.parameters, adapter.Prefix{}).joinText() == original.joinText():

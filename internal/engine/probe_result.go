@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -38,12 +39,12 @@ func (pool *Pool) WaitForProbe(ctx context.Context, timeout time.Duration) bool 
 func (pool *Pool) StartProbe() { pool.prober.start() }
 
 // GetProbeResult returns false while IsProbing is true. What is configured says nothing
-// about the engine, so such a result has MaxProbeResultAge or no Reasoning.
+// about the engine, so such a result has MaxProbeResultAge or unverified Reasoning.
 func (pool *Pool) GetProbeResult() (ProbeResult, bool) {
 	hasResult, prober := !pool.IsProbing(), pool.prober
 	result := ProbeResult{Profile: prober.getProfile(), Age: MaxProbeResultAge, Prefill: pool.stalls.EstimatePrefill(smallPromptTokenCount)}
 	if prober.configured.Reasoning != ContinuationAuto {
-		result.Reasoning = ""
+		result.Reasoning = ContinuationAuto
 	}
 	if resultTime := prober.resultTime.Load(); resultTime != nil {
 		result.Age = time.Since(*resultTime)
@@ -51,22 +52,25 @@ func (pool *Pool) GetProbeResult() (ProbeResult, bool) {
 	return result, hasResult
 }
 
-// SetProbeResult takes another replica's result, or starts the probe if that is too old or lacks a value.
+// SetProbeResult takes another replica's result, or starts the probe if that is too old.
 func (pool *Pool) SetProbeResult(result ProbeResult, replica string) {
-	prober := pool.prober
-	switch profile := prober.configured.complete(result.Profile); {
+	result.Reasoning = cmp.Or(result.Reasoning, ContinuationAuto) // Cluster version 1 has no such value.
+	switch prober := pool.prober; {
 	case !pool.IsProbing():
-	case result.Age >= MaxProbeResultAge, profile.getMode(false) == "", profile.getMode(true) == "":
+	case result.Age >= MaxProbeResultAge:
 		prober.start()
 	default:
 		prober.stop()
 		pool.stalls.AddPrefillSample(smallPromptTokenCount, result.Prefill)
 		prober.resultTime.CompareAndSwap(nil, new(time.Now().Add(-result.Age)))
-		prober.setPoolProfile(profile, "replica "+replica)
+		prober.setPoolProfile(result.Profile, "replica "+replica)
 	}
 }
 
 // SetServerProfile takes what another replica has passed to Options.ShareServerProfile.
+// A server that continues reasoning also completes a pool's result that lacks that value.
 func (pool *Pool) SetServerProfile(server string, profile Profile) {
-	pool.records.addProfile(server, profile)
+	if pool.records.addProfile(server, profile); profile.continuesReasoning() && !pool.IsProbing() {
+		pool.prober.setPoolProfile(profile, "server "+server)
+	}
 }

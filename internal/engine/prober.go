@@ -47,6 +47,7 @@ type prober struct {
 	started     chan struct{}
 	start, stop func()
 
+	completionMutex         sync.Mutex
 	failureCount, busyCount atomic.Int64
 	// retryTime is the time before which the engine counts as not answering the probe.
 	retryTime atomic.Pointer[time.Time]
@@ -179,14 +180,16 @@ func (prober *prober) shareProfile(server string, profile Profile) {
 // in that reply's slot if needed. An Outcome with a Reason replaces the attempt.
 func (prober *prober) verifyServer(ctx context.Context, server string, hasReasoning bool) (Profile, Outcome) {
 	getServerProfile := func() Profile { return prober.configured.complete(prober.pool.records.getProfile(server)) }
+	// A configured encoding says nothing about whether this server continues replies at all.
+	isReasoning := hasReasoning && prober.configured.Reasoning == ContinuationAuto
 	var failure Outcome
 	switch profile := getServerProfile(); {
-	case profile.getMode(hasReasoning) == ContinuationNone: // The cell's replica may have missed the result.
+	case profile.getMode(isReasoning) == ContinuationNone: // The cell's replica may have missed the result.
 		prober.pool.options.ShareServerProfile(server, profile)
-	case profile.getMode(hasReasoning) != ContinuationAuto:
-	case prober.getProfile().isVerified():
+	case profile.getMode(isReasoning) != ContinuationAuto:
+	case prober.getProfile().getMode(isReasoning) != ContinuationAuto:
 		// The engine answers the probe, so only a rejection of its prompt is not a failure of this server.
-		if _, failure = prober.probeServer(ctx, server, selectChannel(hasReasoning), 0); errors.Is(failure.Err, errProbeRejected) {
+		if _, failure = prober.probeServer(ctx, server, selectChannel(isReasoning), 0); errors.Is(failure.Err, errProbeRejected) {
 			failure = Outcome{}
 		}
 	case prober.shouldProbePool():
@@ -195,6 +198,15 @@ func (prober *prober) verifyServer(ctx context.Context, server string, hasReason
 		}
 	}
 	return getServerProfile(), failure
+}
+
+// completePoolProfile probes in the slot of a finished reply that had reasoning. The initial probe may have
+// given no result for that channel, and then no such reply is ever continued, which would cause a probe.
+func (prober *prober) completePoolProfile(ctx context.Context, server string) {
+	if prober.shouldProbePool() && prober.completionMutex.TryLock() {
+		defer prober.completionMutex.Unlock()
+		prober.probePool(ctx, []string{server}, maxProbeWait)
+	}
 }
 
 // selectChannel returns the profile with which a probe verifies only one channel.

@@ -57,7 +57,7 @@ type stream struct {
 	outputBytes int
 
 	continuity continuity
-	// hasReasoning and hasAnswer are set once the reply has continuable output on that channel.
+	// hasReasoning and hasAnswer are set once the reply has output on that channel.
 	hasReasoning, hasAnswer bool
 	// hasSeveralChoices is set if a choice that has not started could be missing from a cut stream.
 	hasSeveralChoices bool
@@ -95,7 +95,7 @@ func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) O
 		defer response.Close()
 	}
 	outcome := stream.buildOutcome(err)
-	outcome.PromptTokenCount = stream.getPromptTokenCount()
+	outcome.PromptTokenCount, outcome.hasReasoning = stream.getPromptTokenCount(), stream.hasReasoning
 	outcome.Interrupted = outcome.Result != nil &&
 		(errors.Is(err, errStopMatched) || errors.Is(err, errOutputTooLarge) || errors.Is(err, sse.ErrEventTooLarge))
 	return outcome
@@ -163,8 +163,9 @@ func (stream *stream) acceptsCutAfter(payload *payload) bool {
 		return false
 	}
 	if len(payload.reasoning) > 0 {
-		stream.hasReasoning = stream.hasReasoning || policy.continuesReasoning && stream.plan.adapter.CanContinueReasoning(stream.attempt.Spec)
-		if !stream.hasReasoning || stream.hasAnswer {
+		isFirst := !stream.hasReasoning
+		stream.hasReasoning = true
+		if !policy.continuesReasoning || stream.hasAnswer || isFirst && !stream.plan.adapter.CanContinueReasoning(stream.attempt.Spec) {
 			return false
 		}
 	}

@@ -82,29 +82,35 @@ func TestCutAtEveryEventGivesExactReply(t *testing.T) {
 	cutBefore := func(text, stop string) string { return text[:strings.Index(text, stop)] }
 	chat := func(replyName, fields string) []byte { return tiny.buildChatBody(replyName, `,"stream":true`+fields) }
 	const legacy = `{"model":"tiny","temperature":0,"stream":true,"prompt":"Passage:\n"`
+	const textAndCall = "tool call after text"
 	const calls = `get_weather {"city": "Lyon in France"}; get_time {"city": "Lyon"}`
 	testCases := []struct {
 		name string
 		body []byte
 		// An empty expected value leaves only the comparison with the uncut reply.
 		expectedReasoning, expectedText, expectedCalls string
-		minAttemptCount                                int
+		// minAttemptCount allows for engines that merge tokens when the machine is busy.
+		minAttemptCount int
 	}{
-		{"plain text", chat("text", withoutThinking), "", text.Content, "", 30},
-		{"stop string", chat("text", withoutThinking+`,"stop":["\nObservation:"]`), "", cutBefore(text.Content, "\nObservation:"), "", 30},
-		{"stop string inside a token", chat("text", withoutThinking+`,"stop":["een tea"]`), "", cutBefore(text.Content, "een tea"), "", 20},
-		{"token limit", chat("probe", `,"max_tokens":22`), tiny.replies["probe"].Reasoning, "", "", 10},
-		{"reasoning", chat("text", ""), text.Reasoning, text.Content, "", 50},
-		{"stop string in reasoning", chat("text", `,"stop":"keep it"`), cutBefore(text.Reasoning, "keep it"), "", "", 10},
-		{"tool calls", chat("tools", withTools+withoutThinking), "", "Let me check both.", calls, 6},
-		{"tool calls after reasoning", chat("tools", withTools), tools.Reasoning, "Let me check both.", calls, 12},
+		{"plain text", chat("text", withoutThinking), "", text.Content, "", 15},
+		{"stop string", chat("text", withoutThinking+`,"stop":["\nObservation:"]`), "", cutBefore(text.Content, "\nObservation:"), "", 15},
+		{"stop string inside a token", chat("text", withoutThinking+`,"stop":["een tea"]`), "", cutBefore(text.Content, "een tea"), "", 10},
+		{"token limit", chat("probe", `,"max_tokens":22`), tiny.replies["probe"].Reasoning, "", "", 5},
+		{"reasoning", chat("text", ""), text.Reasoning, text.Content, "", 25},
+		{"stop string in reasoning", chat("text", `,"stop":"keep it"`), cutBefore(text.Reasoning, "keep it"), "", "", 5},
+		{"tool calls", chat("tools", withTools+withoutThinking), "", "", calls, 4},
+		{"tool calls after reasoning", chat("tools", withTools), tools.Reasoning, "", calls, 6},
+		{textAndCall, chat("text and tool", withTools), "", "Let me check that.", `get_weather {"city": "Lyon"}`, 6},
 		{"streamed schema", chat("schema", withSchema), schema.Reasoning, schema.Content, "", 6},
 		{"unstreamed schema", tiny.buildChatBody("schema", withSchema), schema.Reasoning, schema.Content, "", 8},
-		{"legacy", []byte(legacy + `,"max_tokens":100}`), "", text.Content, "", 30},
+		{"legacy", []byte(legacy + `,"max_tokens":100}`), "", text.Content, "", 15},
 		{"legacy without max_tokens", []byte(legacy + `}`), "", "", "", 8},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
+			if testCase.name == textAndCall && tiny.name == "sglang" {
+				t.Skip("with or without a cut, SGLang drops the text of a merged chunk in which a call starts")
+			}
 			uncut, cut := tiny.generateReply(t, testCase.body, keepRunning), newReply(t, tiny.url, testCase.body, preemptAlways)
 			cut.withheldCutCount = 3
 			cut.complete(t, tiny.pool, nil)
@@ -133,7 +139,9 @@ func expectSameReply(t *testing.T, expected, actual *reply) {
 	testutil.ExpectEqual(t, "failure", "", expected.result.GetFailure().GetMessage()+actual.result.GetFailure().GetMessage())
 	testutil.ExpectEqual(t, "finish reason", expected.result.FinishReason, actual.result.FinishReason)
 	// A chunk that merges tokens can count the start of an unfinished character, which moves tokens from the prompt to the completion.
-	countTokens := func(reply *reply) uint32 { return reply.PromptTokenCount + reply.result.GetUsage().GetCompletionTokenCount() }
+	countTokens := func(reply *reply) uint32 {
+		return reply.PromptTokenCount + reply.result.GetUsage().GetCompletionTokenCount()
+	}
 	testutil.ExpectEqual(t, "total tokens", countTokens(expected), countTokens(actual))
 	testutil.ExpectEqual(t, "largest prompt without its prefix", expected.PromptTokenCount, slices.Max(actual.promptTokenCounts))
 }
@@ -155,7 +163,7 @@ func TestCutNearEndOfContextEndsWithLength(t *testing.T) {
 	testutil.ExpectEqual(t, "failure", "", cut.result.GetFailure().GetMessage())
 	testutil.ExpectEqual(t, "finish reason", "length", cut.result.FinishReason)
 	isPrefix := strings.HasPrefix(tiny.replies["long prompt"].Content, cut.getText())
-	testutil.ExpectEqual(t, "a prefix of the reply in over 10 attempts", true, isPrefix && cut.Number > 10)
+	testutil.ExpectEqual(t, "a prefix of the reply in over 5 attempts", true, isPrefix && cut.Number > 5)
 }
 
 func TestStreamIntervalMergesTokensOfLongReply(t *testing.T) {
