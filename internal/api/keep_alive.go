@@ -10,7 +10,7 @@ import (
 )
 
 // idlePartitionCount divides the streams, so that the keep-alives of paused ones are not sent in one burst.
-const idlePartitionCount = 16
+const idlePartitionCount = 5
 
 // activity tracks whether one stream needs a keep-alive.
 type activity struct {

@@ -22,14 +22,25 @@ func SleepUntil(ctx context.Context, deadline time.Time) bool {
 	return Sleep(ctx, time.Until(deadline))
 }
 
-// RunPeriodically calls step after each interval until ctx ends. Ticks that a slow step misses are dropped.
+// alignment is the grid of periodic calls. Waking an idle process costs more than most steps, so they share the wake-up.
+const alignment = 100 * time.Millisecond
+
+// RunPeriodically calls step once per interval until ctx ends. Calls that a slow step misses are dropped.
+// The first call is early by up to 100 ms, so that the calls of all loops coincide.
 func RunPeriodically(ctx context.Context, interval time.Duration, step func()) {
-	for ticks := time.Tick(interval); ; step() {
+	next := time.Now().Add(interval)
+	next = next.Add(next.Truncate(min(interval, alignment)).Sub(next)) // Add keeps the monotonic reading.
+	timer := time.NewTimer(time.Until(next))
+	defer timer.Stop()
+	for {
 		select {
-		case <-ticks:
+		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
+		step()
+		next = next.Add(time.Since(next).Truncate(interval) + interval)
+		timer.Reset(time.Until(next))
 	}
 }
 

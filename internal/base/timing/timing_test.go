@@ -43,3 +43,21 @@ func TestPeriodicCallsEndWithContext(t *testing.T) {
 		}
 	})
 }
+
+func TestPeriodicLoopsShareWakeups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin := time.Now()
+		time.Sleep(30 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var actual []int64
+		RunPeriodically(ctx, 200*time.Millisecond, func() {
+			if actual = append(actual, time.Since(origin).Milliseconds()); len(actual) == 2 {
+				time.Sleep(250 * time.Millisecond)
+			}
+		})
+		if expected := []int64{200, 400, 800, 1000}; !slices.Equal(actual, expected) {
+			t.Errorf("call times in ms: expected %v, actual %v", expected, actual)
+		}
+	})
+}
