@@ -139,13 +139,13 @@ func (job *job) expediteAcceptance() {
 	job.leader.proposer.expedite(job.reader)
 }
 
-// proposeFragment proposes output, whose Serial it sets. Only a request's first output is urgent.
+// proposeFragment proposes output, whose Serial it sets. Only the first output is urgent, also that after a failure.
 func (job *job) proposeFragment(fragment request.Fragment, isFirstOutput bool) {
 	if job.acceptance.serial.Load() == 0 && job.holdEarlyFragment(fragment) {
 		return
 	}
 	urgency := deferred
-	if isFirstOutput {
+	if isFirstOutput || job.isRecovering.Load() && job.isRecovering.Swap(false) {
 		urgency = urgent
 	}
 	fragment.Serial = job.acceptance.serial.Load()

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
@@ -206,19 +207,12 @@ func (service *Service) CheckReady() error {
 }
 
 func (service *Service) runMonitor(ctx context.Context) {
-	monitorTicker := time.NewTicker(monitorInterval)
-	defer monitorTicker.Stop()
-	for {
-		select {
-		case <-monitorTicker.C:
-			service.abortStaleStreams()
-			service.advanceIdleClocks()
-			service.exchangeDiskReports()
-			service.pacer.updateLoad(min(len(service.options.Node.GetMembers()), len(service.shards)))
-		case <-ctx.Done():
-			return
-		}
-	}
+	timing.RunPeriodically(ctx, monitorInterval, func() {
+		service.abortStaleStreams()
+		service.advanceIdleClocks()
+		service.exchangeDiskReports()
+		service.pacer.updateLoad(min(len(service.options.Node.GetMembers()), len(service.shards)))
+	})
 }
 
 func (service *Service) advanceIdleClocks() {

@@ -81,5 +81,6 @@ var noAdmissionControl = []patch{
 
 // noDeadline accepts every request and lets it wait without bound.
 var noDeadline = slices.Concat(noAdmissionControl, []patch{
-	{"internal/executor/job.go", `if job.view.StartTime == 0 {`, `if false {`},
+	{"internal/executor/start.go", `if job.view.StartTime == 0 {`, `if false {`},
+	{"internal/executor/start.go", `if job.view.FirstTokenTime == 0 {`, `if false {`},
 })
