@@ -76,9 +76,6 @@ func (detector *Detector) AddStream(attempt Attempt) *Stream {
 	if attempt.History == nil {
 		attempt.History = new(History)
 	}
-	if attempt.HasAlternative {
-		attempt.AlternativeCount = max(1, attempt.AlternativeCount)
-	}
 	stream := &Stream{detector: detector, attempt: attempt}
 	if attempt.Evidence != nil { // The count may include an earlier attempt's server.
 		stream.evidenceCount = attempt.Evidence.GetServerProgressCount()

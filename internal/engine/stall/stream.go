@@ -55,8 +55,6 @@ type Attempt struct {
 	// HasOutput is set if an earlier attempt produced output. Otherwise RemainingWait is the time to the start deadline.
 	HasOutput     bool
 	RemainingWait time.Duration
-	// HasAlternative is set if the pool has another server.
-	HasAlternative bool
 	// AlternativeCount is the number of the pool's other servers.
 	AlternativeCount int
 	// IsLast is set if a failure would end the request.
