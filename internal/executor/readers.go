@@ -183,7 +183,7 @@ func (service *Service) checkReaders(graceReportCount int32) {
 				job.ticket.SetLowPriority(isReaderless || readers.isFlex)
 			}
 			// A request without a token keeps its claim, so that it starts within max_wait.
-			if isReaderless && readers.isAbandonable && job.GetTokenCount() > 0 && job.isContinuable() && readers.setSuspended(true) {
+			if isReaderless && readers.isAbandonable && job.GetTokenCount() > 0 && job.canPreempt() && readers.setSuspended(true) {
 				job.Preempt()
 			}
 		})
@@ -220,9 +220,7 @@ func (job *job) waitForReader() {
 			return
 		}
 	}
-	job.mutex.Lock()
-	job.isPreemptRequested = false
-	job.mutex.Unlock()
+	job.preemption.endAttempt()
 	job.replaceTicket(job.leader.session.Enqueue(job.describe(job.view), job))
 }
 
