@@ -115,7 +115,7 @@ func (renderer *Renderer) RenderEvent(encoder *eventstream.Encoder, event reques
 }
 
 // RenderEnd emits one error event, or the finish chunk, the usage chunk if requested, and [DONE].
-func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.View) {
+func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.View) bool {
 	lastData := []byte("[DONE]")
 	if failure := view.Result.Failure; failure != nil {
 		lastData = openai.ConvertFailure(failure).EncodeBody()
@@ -128,6 +128,7 @@ func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.V
 	encoder.BeginEvent("")
 	encoder.AppendBytes(lastData)
 	encoder.EndEvent()
+	return false
 }
 
 func (renderer *Renderer) renderChunk(encoder *eventstream.Encoder, chunk []byte) {

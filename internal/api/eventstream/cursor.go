@@ -17,8 +17,9 @@ type Renderer interface {
 	RenderStart(*Encoder)
 	// RenderEvent emits the events for one output event.
 	RenderEvent(*Encoder, request.Event)
-	// RenderEnd emits the events for the result of a terminal view.
-	RenderEnd(*Encoder, request.View)
+	// RenderEnd emits the events for the result of a terminal view. It is called
+	// again while it returns true, so that large events need not be in memory together.
+	RenderEnd(*Encoder, request.View) (hasMore bool)
 }
 
 // Cursor is one reader's position in a stream. It is not safe for concurrent use.
@@ -58,9 +59,11 @@ func (cursor *Cursor) renderView(view request.View) (hasMore bool) {
 		cursor.outputOffset += size
 		cursor.renderer.RenderEvent(&cursor.encoder, event)
 	}
-	if view.GetResult() != nil {
-		cursor.ended = true
-		cursor.renderer.RenderEnd(&cursor.encoder, view)
+	for view.GetResult() != nil && !cursor.ended {
+		if len(cursor.encoder.buffer) >= MaxBatchBytes {
+			return true
+		}
+		cursor.ended = !cursor.renderer.RenderEnd(&cursor.encoder, view)
 	}
 	return false
 }

@@ -4,6 +4,7 @@
 package eventstream
 
 import (
+	"slices"
 	"strconv"
 	"unicode/utf8"
 )
@@ -33,9 +34,12 @@ func (encoder *Encoder) BeginEvent(name string) int {
 	return encoder.nextNumber
 }
 
+// IsOmitting reports whether the current event will be dropped, so that costly data can be left out.
+func (encoder *Encoder) IsOmitting() bool { return encoder.nextNumber <= encoder.resumeAfter }
+
 // EndEvent completes the current event.
 func (encoder *Encoder) EndEvent() {
-	if encoder.nextNumber <= encoder.resumeAfter {
+	if encoder.IsOmitting() {
 		encoder.buffer = encoder.buffer[:encoder.eventOffset]
 	} else {
 		encoder.AppendString("\n\n")
@@ -48,6 +52,11 @@ func (encoder *Encoder) AppendBytes(data []byte) { encoder.buffer = append(encod
 
 // AppendString appends data, which must not contain a line break.
 func (encoder *Encoder) AppendString(data string) { encoder.buffer = append(encoder.buffer, data...) }
+
+// Reserve makes room for byteCount further bytes.
+func (encoder *Encoder) Reserve(byteCount int) {
+	encoder.buffer = slices.Grow(encoder.buffer, byteCount)
+}
 
 // AppendInt appends value in decimal.
 func (encoder *Encoder) AppendInt(value int) {

@@ -65,12 +65,12 @@ func (renderer *Renderer) RenderEvent(encoder *eventstream.Encoder, event reques
 }
 
 // RenderEnd emits one error event, or the remaining blocks, message_delta and message_stop.
-func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.View) {
+func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.View) bool {
 	if failure := view.Result.Failure; failure != nil { // No block is stopped: a client would run a truncated tool call.
 		encoder.BeginEvent("error")
 		encoder.AppendBytes(EncodeError(openai.ConvertFailure(failure)))
 		encoder.EndEvent()
-		return
+		return false
 	}
 	renderer.reader.Flush(func(delta translation.Delta) { renderer.renderDelta(encoder, delta) })
 	for renderer.startedCount < len(renderer.blocks) {
@@ -79,6 +79,7 @@ func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.V
 	renderer.stopOpenBlock(encoder)
 	renderEvent(encoder, "message_delta", `,"delta":%s,"usage":%s`, jsonwrite.Encode(renderer.buildStop(view.Result)), jsonwrite.Encode(convertUsage(view.Result.Usage)))
 	renderEvent(encoder, "message_stop", "")
+	return false
 }
 
 func (renderer *Renderer) renderDelta(encoder *eventstream.Encoder, delta translation.Delta) {

@@ -1,10 +1,10 @@
 package responses
 
 import (
-	"encoding/json"
+	"bytes"
+	"cmp"
 	"strconv"
-
-	"github.com/tidwall/gjson"
+	"strings"
 
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/base/jsonwrite"
@@ -25,20 +25,44 @@ func endEvent(encoder *eventstream.Encoder) {
 	encoder.EndEvent()
 }
 
-// renderObjectEvent emits an event whose fields end with the name of object.
-func renderObjectEvent(encoder *eventstream.Encoder, eventType, fields string, object []byte) {
-	beginEvent(encoder, eventType, fields)
-	encoder.AppendBytes(object)
+// renderObjectEvent emits an event whose fields end with the name of an object. listFragments returns the object's JSON.
+func renderObjectEvent(encoder *eventstream.Encoder, eventType, fields string, listFragments func() [][]byte) {
+	if beginEvent(encoder, eventType, fields); !encoder.IsOmitting() {
+		fragments, size := listFragments(), len("}\n\n")
+		for _, fragment := range fragments {
+			size += len(fragment)
+		}
+		encoder.Reserve(size)
+		for _, fragment := range fragments {
+			encoder.AppendBytes(fragment)
+		}
+	}
 	endEvent(encoder)
 }
 
+// spliceLogprobs fills the empty logprobs arrays of encoded, one for each text item. It does not copy them: they can take tens of megabytes.
+func spliceLogprobs(encoded []byte, items ...*outputItem) (fragments [][]byte) {
+	const opening = `"logprobs":[` // Inside a string, its quotes would be escaped.
+	for _, item := range items {
+		if index := bytes.Index(encoded, []byte(opening)); item.kind == textKind && index >= 0 {
+			index += len(opening)
+			fragments, encoded = append(fragments, encoded[:index], item.logprobs), encoded[index:]
+		}
+	}
+	return append(fragments, encoded)
+}
+
 func (item *outputItem) renderItemEvent(encoder *eventstream.Encoder, eventType string, object itemObject) {
-	renderObjectEvent(encoder, eventType, `,"output_index":`+strconv.Itoa(item.index)+`,"item":`, jsonwrite.Encode(object))
+	renderObjectEvent(encoder, eventType, `,"output_index":`+strconv.Itoa(item.index)+`,"item":`, func() [][]byte {
+		return spliceLogprobs(jsonwrite.Encode(object), item)
+	})
 }
 
 func (item *outputItem) renderPartEvent(encoder *eventstream.Encoder, eventType string) {
 	if item.kind.partType != "" {
-		renderObjectEvent(encoder, eventType, item.locationFields+`,"part":`, jsonwrite.Encode(item.buildPart()))
+		renderObjectEvent(encoder, eventType, item.locationFields+`,"part":`, func() [][]byte {
+			return spliceLogprobs(jsonwrite.Encode(item.buildPart()), item)
+		})
 	}
 }
 
@@ -49,38 +73,48 @@ func (item *outputItem) renderAdded(encoder *eventstream.Encoder) {
 	item.renderPartEvent(encoder, "response.content_part.added")
 }
 
+// renderDelta takes logprobs as a JSON array, or empty.
 func (item *outputItem) renderDelta(encoder *eventstream.Encoder, text []byte, logprobs string) {
 	item.text = append(item.text, text...)
 	beginEvent(encoder, item.kind.deltaEvent, item.locationFields)
 	encoder.AppendString(`,"delta":`)
 	encoder.AppendQuoted(text)
-	if logprobs != "" {
+	if item.kind == textKind {
+		logprobs = cmp.Or(logprobs, "[]")
 		encoder.AppendString(`,"logprobs":`)
 		encoder.AppendString(logprobs)
-		for _, logprob := range gjson.Parse(logprobs).ForEach {
-			item.logprobs = append(item.logprobs, json.RawMessage(logprob.Raw))
+		if elements := strings.TrimSpace(logprobs[1 : len(logprobs)-1]); elements != "" {
+			item.logprobs = jsonwrite.AppendItem(item.logprobs, elements)
 		}
-	} else if item.kind == textKind {
-		encoder.AppendString(`,"logprobs":[]`)
 	}
 	endEvent(encoder)
 }
 
-func (item *outputItem) renderDone(encoder *eventstream.Encoder) {
+// listDoneEvents returns the steps that close the item.
+func (item *outputItem) listDoneEvents() []func(*eventstream.Encoder) {
+	return []func(*eventstream.Encoder){
+		item.renderTextDone,
+		func(encoder *eventstream.Encoder) { item.renderPartEvent(encoder, "response.content_part.done") },
+		func(encoder *eventstream.Encoder) {
+			item.renderItemEvent(encoder, "response.output_item.done", item.buildObject())
+		},
+	}
+}
+
+func (item *outputItem) renderTextDone(encoder *eventstream.Encoder) {
 	if item.kind == customCallKind {
 		item.renderDelta(encoder, extractCustomInput(item.arguments), "")
 	}
 	beginEvent(encoder, item.kind.doneEvent, item.locationFields+`,"`+item.kind.doneField+`":`)
 	encoder.AppendQuoted(item.text)
-	switch item.kind {
-	case textKind:
-		encoder.AppendString(`,"logprobs":`)
-		encoder.AppendBytes(jsonwrite.Encode(item.logprobs))
-	case functionCallKind:
+	switch {
+	case item.kind == textKind && !encoder.IsOmitting():
+		encoder.AppendString(`,"logprobs":[`)
+		encoder.AppendBytes(item.logprobs)
+		encoder.AppendString("]")
+	case item.kind == functionCallKind:
 		encoder.AppendString(`,"name":`)
 		encoder.AppendQuoted([]byte(item.getToolName()))
 	}
 	endEvent(encoder)
-	item.renderPartEvent(encoder, "response.content_part.done")
-	item.renderItemEvent(encoder, "response.output_item.done", item.buildObject())
 }

@@ -49,7 +49,8 @@ type outputItem struct {
 	// locationFields are the JSON members that name the item in its delta and part events.
 	locationFields string
 	text           []byte
-	logprobs       []json.RawMessage
+	// logprobs is a bare list, which spliceLogprobs inserts.
+	logprobs []byte
 	// call is set for a tool call, and alias if its tool is custom or in a namespace.
 	call  *translation.ToolCall
 	alias toolAlias
@@ -105,7 +106,7 @@ func (item *outputItem) buildPart() partObject {
 	case refusalKind:
 		part.Refusal, part.Text = part.Text, nil
 	case textKind:
-		part.Annotations, part.Logprobs = []json.RawMessage{}, item.logprobs
+		part.Annotations, part.Logprobs = []json.RawMessage{}, []json.RawMessage{}
 	}
 	return part
 }

@@ -1,7 +1,6 @@
 package responses
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"github.com/tidwall/gjson"
@@ -37,6 +36,8 @@ type Renderer struct {
 	openItem    *outputItem
 	callItems   []*outputItem
 	toolAliases map[string]toolAlias
+	// endEvents holds the steps of RenderEnd that remain.
+	endEvents []func(*eventstream.Encoder)
 }
 
 // NewRenderer returns a renderer that does not retain spec.
@@ -81,7 +82,16 @@ func (renderer *Renderer) renderDelta(encoder *eventstream.Encoder, delta transl
 }
 
 // RenderEnd closes the open items and emits response.completed, response.incomplete or response.failed.
-func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.View) {
+func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.View) bool {
+	if renderer.endEvents == nil {
+		renderer.prepareEnd(encoder, view)
+	}
+	renderer.endEvents[0](encoder)
+	renderer.endEvents = renderer.endEvents[1:]
+	return len(renderer.endEvents) > 0
+}
+
+func (renderer *Renderer) prepareEnd(encoder *eventstream.Encoder, view request.View) {
 	renderer.reader.Flush(func(delta translation.Delta) { renderer.renderDelta(encoder, delta) })
 	if len(renderer.items) == 0 && view.Result.Failure == nil {
 		renderer.markStarted(encoder)
@@ -98,10 +108,10 @@ func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.V
 		}
 		// After a failure there are no done events: a client would run a truncated function call.
 		if item.status = itemStatus; view.Result.Failure == nil {
-			item.renderDone(encoder)
+			renderer.endEvents = append(renderer.endEvents, item.listDoneEvents()...)
 		}
 	}
-	renderer.renderResponse(encoder, eventType)
+	renderer.endEvents = append(renderer.endEvents, func(encoder *eventstream.Encoder) { renderer.renderResponse(encoder, eventType) })
 }
 
 func (renderer *Renderer) markStarted(encoder *eventstream.Encoder) {
@@ -112,7 +122,7 @@ func (renderer *Renderer) markStarted(encoder *eventstream.Encoder) {
 }
 
 func (renderer *Renderer) addItem(kind *itemKind) *outputItem {
-	item := &outputItem{kind: kind, index: len(renderer.items), status: statusInProgress, logprobs: []json.RawMessage{}}
+	item := &outputItem{kind: kind, index: len(renderer.items), status: statusInProgress}
 	item.id = formatItemID(kind.idPrefix, renderer.id, item.index)
 	item.locationFields = fmt.Sprintf(`,"item_id":"%s","output_index":%d`, item.id, item.index)
 	if kind.partType != "" {
@@ -134,7 +144,9 @@ func (renderer *Renderer) selectItem(encoder *eventstream.Encoder, kind *itemKin
 func (renderer *Renderer) closeOpenItem(encoder *eventstream.Encoder) {
 	if item := renderer.openItem; item != nil {
 		item.status, renderer.openItem = statusCompleted, nil
-		item.renderDone(encoder)
+		for _, renderEvent := range item.listDoneEvents() {
+			renderEvent(encoder)
+		}
 	}
 }
 
@@ -153,7 +165,7 @@ func (renderer *Renderer) addCallItem(encoder *eventstream.Encoder, call *transl
 	item.renderAdded(encoder)
 }
 
-func (renderer *Renderer) encodeResponse() []byte {
+func (renderer *Renderer) listResponseFragments() [][]byte {
 	response := renderer.response
 	response.Output = make([]itemObject, len(renderer.items))
 	for index, item := range renderer.items {
@@ -161,9 +173,9 @@ func (renderer *Renderer) encodeResponse() []byte {
 	}
 	encoded := jsonwrite.Encode(response)
 	encoded[len(encoded)-1] = ','
-	return append(encoded, renderer.presentation.Settings[1:]...)
+	return append(spliceLogprobs(encoded, renderer.items...), renderer.presentation.Settings[1:])
 }
 
 func (renderer *Renderer) renderResponse(encoder *eventstream.Encoder, eventType string) {
-	renderObjectEvent(encoder, eventType, `,"response":`, renderer.encodeResponse())
+	renderObjectEvent(encoder, eventType, `,"response":`, renderer.listResponseFragments)
 }

@@ -136,3 +136,24 @@ func TestRendererEmitsEventSequence(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeLogprobsAreRenderedOneEventAtATime(t *testing.T) {
+	const tokenCount = 200
+	logprob := `{"token":"` + strings.Repeat("x", 1000) + `"}`
+	view := request.View{Summary: &request.Summary{Result: &request.Result{FinishReason: "stop"}}}
+	view.Output = view.Output.Append(request.TextEvent, []byte(`"logprobs":[`)).Append(request.ReasoningEvent, []byte("r"))
+	for range tokenCount {
+		view.Output = view.Output.Append(request.ChunkEvent, []byte(`{"choices":[{"delta":{"content":"t"},"logprobs":{"content":[`+logprob+`]}}]}`))
+	}
+	cursor := eventstream.NewCursor(NewRenderer(request.ID{}, nil, Presentation{Settings: []byte(`{"tools":[]}`)}), eventstream.FromStart)
+	var batch []byte
+	for !cursor.HasEnded() {
+		if batch, _ = cursor.Advance(nil, view); len(batch) > 2*tokenCount*len(logprob) {
+			t.Errorf("batch size: expected less than two copies of the logprobs, actual %d bytes", len(batch))
+		}
+	}
+	_, data, _ := strings.Cut(string(batch), "data: ")
+	if actual := gjson.Get(data, "response.output.[0.content.0.logprobs.#,2.content.0.logprobs.#]").Raw; actual != "[0,200]" || !gjson.Valid(data) {
+		t.Errorf("logprob counts of the two messages: expected [0,200], actual %s", actual)
+	}
+}

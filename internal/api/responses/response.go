@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
@@ -72,7 +73,7 @@ func BuildResponse(id request.ID, view request.View, presentation Presentation) 
 	} else if view.Result == nil {
 		renderer.response.Status = statusInProgress
 	}
-	return renderer.encodeResponse()
+	return slices.Concat(renderer.listResponseFragments()...)
 }
 
 func (response *responseObject) applyResult(summary *request.Summary) {
