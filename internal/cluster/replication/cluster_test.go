@@ -47,9 +47,11 @@ type testReplica struct {
 	name      string
 	disk      testDisk
 	syncDelay atomic.Int64
-	node      *Node // nil while stopped
-	transport *transport.Transport
-	clients   sync.WaitGroup
+	// isFirstRelease makes the next start support only cluster version 1.
+	isFirstRelease bool
+	node           *Node // nil while stopped
+	transport      *transport.Transport
+	clients        sync.WaitGroup
 }
 
 // testCluster runs replicas in virtual time. Its methods belong to the test goroutine.
@@ -130,6 +132,9 @@ func (r *testReplica) startNode() error {
 		return err
 	}
 	r.node.writer = delayedWriter{r.node.writer, &r.syncDelay}
+	if r.isFirstRelease {
+		r.node.supportedVersion = 1
+	}
 	r.node.Start(r)
 	r.transport.Start()
 	r.clients.Go(r.proposeUntilClosed)
@@ -223,10 +228,15 @@ func (r *testReplica) proposeUntilClosed() {
 	for round := 0; r.sleepUnlessClosed(proposalInterval); round++ {
 		for shard := range r.cluster.histories {
 			if !r.cluster.idle.Load() {
-				r.proposeIfLeader(shard, Delivery{IsUrgent: (round+shard)%3 == 0})
+				r.proposeIfLeader(shard, Delivery{IsUrgent: (round+shard)%3 == 0, Readers: []string{r.selectReader(round)}})
 			}
 		}
 	}
+}
+
+func (r *testReplica) selectReader(round int) string {
+	members := r.node.GetMembers()
+	return members[round/3%len(members)].Name
 }
 
 // readUntilClosed checks that every read barrier is linearizable.

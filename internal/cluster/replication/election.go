@@ -87,6 +87,9 @@ func (s *shard) campaignIfDue() {
 // updateRole follows a change of Raft's term, role or leader.
 func (s *shard) updateRole(termChanged bool) {
 	status := s.raft.BasicStatus()
+	if termChanged {
+		clear(s.acknowledged)
+	}
 	isLeader := status.RaftState == raft.StateLeader
 	if s.leadership != nil && (!isLeader || termChanged) {
 		s.leadership = nil

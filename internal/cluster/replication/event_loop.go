@@ -134,7 +134,7 @@ func (n *Node) requestTick() { n.tickTime = min(n.tickTime, n.now+tickInterval) 
 func (n *Node) handleTick() {
 	isHeartbeatTick := n.now >= n.heartbeatTime
 	if isHeartbeatTick {
-		n.placement.pauses.recordTick(n.now, n.now-n.heartbeatTime)
+		n.recordTickLateness(n.now - n.heartbeatTime)
 		n.updateBusyState()
 		n.heartbeatTime = n.now + heartbeatInterval
 		n.heartbeatCount++

@@ -17,7 +17,10 @@ type leadership struct {
 	announced bool
 	queued    proposalQueue
 	urgent    urgentState
-	followers map[uint64]*follower
+	// readerCommitIndex is the last index that a reader may commit before this replica does.
+	readerCommitIndex uint64
+	heldReads         []heldRead
+	followers         map[uint64]*follower
 	// voters are the followers that vote, fastest first.
 	voters []*follower
 	// heartbeatCommit is the commit index at the previous heartbeat.
@@ -141,9 +144,7 @@ func (s *shard) submitProposals() {
 	}
 	if s.drainReady(); q.isUrgent && s.leadership == l {
 		s.replicateUrgently()
-	}
-	for _, name := range q.readers {
-		l.requestNotice(computeRaftID(name), s.log.getLastIndex())
+		s.requestReaderCommits(q.readers)
 	}
 	clear(q.entries)
 	l.queued = proposalQueue{entries: q.entries[:0], readers: q.readers[:0]}

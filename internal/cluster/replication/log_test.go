@@ -52,10 +52,13 @@ func TestDamagedLogRecoversOrReportsCorruption(t *testing.T) {
 			return content
 		},
 	}
-	for _, pattern := range []string{".log", "segment-spare", "marker"} {
+	firstReleaseByPattern := map[string]bool{"segment-0": false, "marker": false, ".log": true, ".sst": true, "MANIFEST": true, "OPTIONS": true}
+	for pattern, isFirstRelease := range firstReleaseByPattern {
 		for name, damage := range damages {
 			t.Run(pattern+" "+name, func(t *testing.T) {
-				runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 3, retentionBytes: 32 << 10}, func(c *testCluster) {
+				runWithStoppedCluster(t, clusterOptions{replicaCount: 3, shardCount: 3, retentionBytes: 32 << 10}, func(c *testCluster) {
+					c.replicas[1].isFirstRelease = isFirstRelease
+					startReplicas(c.replicas...)
 					r := c.replicas[0]
 					time.Sleep(3 * time.Second)
 					crashReplicas(r)
@@ -80,6 +83,11 @@ func TestOpenRefusesMismatchedDirectory(t *testing.T) {
 		"other replica":     {func(r *testReplica) { r.disk = r.cluster.replicas[1].disk.cloneSynced() }, ErrIncompatible},
 		"lost state":        {func(r *testReplica) { r.disk.stateMachines = r.cluster.createDisk().stateMachines }, ErrCorrupt},
 		"lost log":          {func(r *testReplica) { r.disk.fs = vfs.NewCrashableMem() }, ErrCorrupt},
+		"unknown record type": {func(r *testReplica) {
+			r.disk = r.cluster.createDisk()
+			disk := openTestDiskLog(r.cluster.t, r.disk.fs)
+			testutil.RequireNoError(r.cluster.t, errors.Join(disk.writeRecords([]record{{1, []byte{formatVersion, recordReplica + 1}, nil}}), disk.close()))
+		}, ErrIncompatible},
 		"later format": {func(r *testReplica) {
 			r.disk = r.cluster.createDisk()
 			disk := openTestDiskLog(r.cluster.t, r.disk.fs)
@@ -114,8 +122,9 @@ func TestFailedSyncIsReturnedAsError(t *testing.T) {
 		}
 		return nil
 	})))
+	testutil.RequireNoError(t, disk.writeRecords([]record{{sequence: 1}}))
 	failing.Store(true)
-	if err := disk.writeRecords([]record{{sequence: 1}}); err == nil {
+	if err := disk.writeRecords([]record{{sequence: 2}}); err == nil {
 		t.Error("expected an error, actual nil")
 	}
 	_ = disk.close() // repeats the injected error

@@ -117,6 +117,7 @@ func (n *Node) recordEnvelope(p *peer, header envelope) {
 	if header.incarnation != p.received.incarnation {
 		p.restartTime, p.confirmed, p.report = n.now, false, nil
 		for _, s := range n.shards {
+			delete(s.acknowledged, p.id)
 			if s.leadership != nil {
 				s.resetProgress(p.id)
 			}

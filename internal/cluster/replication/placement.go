@@ -71,10 +71,7 @@ func (n *Node) updateBusyState() {
 }
 
 func (n *Node) computeFlags() (flags uint64) {
-	isPausing := n.placement.pauses.isPausing(n.now)
-	// If most replicas pause, the cluster lacks CPU, and concentrating the leadership would add to that.
-	isImpaired := n.diskMonitor.isSlow(n.now) ||
-		isPausing && 2*(1+n.countPeers(func(p *peer) bool { return p.hasFlags(flagPausing) })) < len(n.members.Load().Members)
+	isImpaired := n.diskMonitor.isSlow(n.now) || n.now < n.placement.pauses.impairedUntil
 	setFlag := func(flag uint64, isSet bool) {
 		if isSet {
 			flags |= flag
@@ -82,7 +79,7 @@ func (n *Node) computeFlags() (flags uint64) {
 	}
 	setFlag(flagEligible, !isImpaired && !n.mustTransferLeadership() && !n.isRecovering())
 	setFlag(flagCurrent, !slices.ContainsFunc(n.shards, func(s *shard) bool { return !s.published.current.Load() }))
-	setFlag(flagPausing, isPausing)
+	setFlag(flagPausing, n.now < n.placement.pauses.recentUntil)
 	setFlag(flagBusy, n.now < n.placement.busyUntil)
 	return flags
 }

@@ -22,6 +22,7 @@ func (c *testCluster) getLeaderChangeCount() uint64 {
 
 func TestIntermittentlyPausedReplicaLosesLeadershipUntilItRecovers(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 20}, func(c *testCluster) {
+		c.pauseClients()
 		paused := c.replicas[0]
 		pauseIntermittently(4*time.Second, paused)
 		if count := paused.countLedShards(); count != 0 {
@@ -33,6 +34,16 @@ func TestIntermittentlyPausedReplicaLosesLeadershipUntilItRecovers(t *testing.T)
 			c.t.Errorf("expected the leader change count to stay %d, actual %d", expected, actual)
 		}
 		c.waitUntilBalanced()
+	})
+}
+
+func TestPausesOfSuccessiveReplicasMoveLeadershipEachTime(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 5}, func(c *testCluster) {
+		for _, paused := range c.replicas[:4] {
+			if pauseIntermittently(4*time.Second, paused); paused.countLedShards() != 0 {
+				c.t.Errorf("%s: expected no leadership, actual %d shards", paused.name, paused.countLedShards())
+			}
+		}
 	})
 }
 
@@ -48,6 +59,7 @@ func TestPausesOfMostReplicasMoveNoLeadership(t *testing.T) {
 
 func TestBusyReplicasHandTheirShardsToTheLeastLoadedOnce(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 10, shardCount: 10}, func(c *testCluster) {
+		c.pauseClients()
 		setLoads := func(highestLoad int) {
 			for index, r := range c.replicas {
 				r.node.SetClientLoad(highestLoad / (index + 1) / (1 + index/2))

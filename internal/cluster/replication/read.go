@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // readRound is one ReadIndex request, shared by the calls that preceded it.
@@ -68,8 +69,12 @@ func (s *shard) requestReadIndex() {
 		return
 	}
 	r.retryTime = s.node.now + readRetryInterval
-	s.raft.ReadIndex(r.requested.context)
-	s.markPending()
+	request := &raftpb.Message{Type: raftpb.MsgReadIndex.Enum(), Entries: []*raftpb.Entry{{Data: r.requested.context}}}
+	if s.leadership != nil {
+		s.receiveReadRequest(request)
+	} else {
+		s.stepMessage(request)
+	}
 }
 
 // confirmReads records the leader's answers and queues the completion of rounds

@@ -54,9 +54,10 @@ type shard struct {
 	dispatchedIndex uint64 // last index passed to the applier
 	appliedIndex    uint64 // last index that the applier has confirmed
 
-	election  electionState
-	reads     readState
-	freshness freshnessState
+	election     electionState
+	reads        readState
+	acknowledged readerState
+	freshness    freshnessState
 
 	snapshotRecipients map[uint64]context.CancelFunc
 	installing         bool
@@ -66,7 +67,7 @@ type shard struct {
 func newShard(n *Node, number int, log *shardLog, stateMachine StateMachine) *shard {
 	s := &shard{
 		node: n, number: number, log: log, logger: n.options.Logger.With("shard", number),
-		snapshotRecipients: make(map[uint64]context.CancelFunc),
+		snapshotRecipients: make(map[uint64]context.CancelFunc), acknowledged: make(readerState),
 	}
 	s.applier = newApplier(s, stateMachine)
 	s.published.leader.Store(&leaderTerm{term: log.term})
@@ -112,7 +113,9 @@ func (s *shard) stepMessage(message *raftpb.Message) {
 
 // stepResponse drops votes that arrive after the candidacy's earlier votes have expired.
 func (s *shard) stepResponse(message *raftpb.Message) {
-	if message.GetType() != raftpb.MsgVoteResp || s.node.now-s.election.termTime <= acknowledgementLifetime {
+	if message.GetType() == messageReaderAcknowledgement {
+		s.receiveReaderAcknowledgement(message)
+	} else if message.GetType() != raftpb.MsgVoteResp || s.node.now-s.election.termTime <= acknowledgementLifetime {
 		s.stepMessage(message)
 	}
 }
@@ -120,7 +123,12 @@ func (s *shard) stepResponse(message *raftpb.Message) {
 func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 	switch message.GetType() {
 	case messageCommitNotice:
-		s.receiveCommitNotice(message)
+		s.drainReady()
+		s.commitAsFollower(message.GetCommit(), message.GetTerm())
+	case messageReaderRequest:
+		s.acknowledgeToReader(message)
+	case messageReaderAcknowledgement:
+		s.receiveReaderAcknowledgement(message)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		// A leader that can send but not receive must not prevent an election.
 		if p.connected {
@@ -143,21 +151,21 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 	case raftpb.MsgReadIndex:
 		if s.canServeReads() {
 			message.Term = nil
-			s.stepMessage(message)
+			s.receiveReadRequest(message)
 		}
 	case raftpb.MsgReadIndexResp:
 		s.stepMessage(message)
 	}
 }
 
-// receiveCommitNotice commits up to an entry of the sender's term: by log
-// matching, the log equals the leader's up to such an entry.
-func (s *shard) receiveCommitNotice(notice *raftpb.Message) {
-	s.drainReady()
-	index := min(notice.GetCommit(), s.log.getLastIndex())
-	if index > s.log.commit && s.log.getTerm(index) == notice.GetTerm() && s.leaderID == notice.GetFrom() {
-		*notice.Type, *notice.Commit, notice.Context = raftpb.MsgHeartbeat, index, noticeContext
-		s.stepMessage(notice)
+// commitAsFollower commits up to index in the log of the leader of term. By log
+// matching, this log equals that one up to any entry of that term.
+func (s *shard) commitAsFollower(index, term uint64) {
+	index = min(index, s.log.getLastIndex())
+	if index > s.log.commit && s.log.getTerm(index) == term && s.log.term == term && s.leaderID != raft.None && s.leadership == nil {
+		s.stepMessage(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(s.leaderID), Term: &term, Commit: &index, Context: noticeContext,
+		})
 	}
 }
 
@@ -188,6 +196,7 @@ func (s *shard) requestTickIfWaiting() {
 func (s *shard) processReady() {
 	s.submitProposals()
 	s.drainReady()
+	s.releaseReadRequests()
 	s.notifyReaders()
 	s.requestTickIfWaiting()
 	s.pending = false

@@ -84,7 +84,7 @@ func (m *testStateMachine) Apply(index, term uint64, data []byte) error {
 	entry := testEntry{Term: term}
 	if data != nil {
 		entry.Counter = binary.BigEndian.Uint64(data)
-		if !bytes.Equal(data, encodeProposal(entry)) {
+		if !bytes.Equal(bytes.TrimRight(data, "\x00"), encodeProposal(entry)) { // Zeros make an entry larger.
 			return fmt.Errorf("data of entry %+v differs from its proposal", entry)
 		}
 	}

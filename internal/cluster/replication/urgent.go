@@ -7,10 +7,10 @@ import (
 )
 
 // An urgent entry goes at once only to the fastest followers that complete a quorum, and a few spares.
-// Its readers get it together with its commit, and the other followers with the next flush.
+// The other followers get it with its commit notice if they are its readers, and otherwise with the next flush.
 const (
 	// quorumPerSpare adds a second spare for this many replicas in a quorum, and so on.
-	quorumPerSpare = 8
+	quorumPerSpare = 4
 	// minFallbackDelay is the least time after which an uncommitted urgent entry goes to all followers.
 	minFallbackDelay = 3 * time.Millisecond
 	// latencyDecayDivisor lowers every latency estimate at each heartbeat, so that a slow peer is tried again.

@@ -21,8 +21,14 @@ const (
 	kindSnapshot         transport.Kind = 5 // stream
 )
 
-// messageCommitNotice carries a leader's commit index and has no response.
-const messageCommitNotice raftpb.MessageType = 100
+// Message types beyond Raft's. The first release ignores those that it does not know.
+const (
+	// messageCommitNotice carries a leader's commit index and has no response.
+	messageCommitNotice raftpb.MessageType = 100
+	// messageReaderRequest asks for a messageReaderAcknowledgement of Index, sent to the replica with the ID in RejectHint.
+	messageReaderRequest         raftpb.MessageType = 101
+	messageReaderAcknowledgement raftpb.MessageType = 102
+)
 
 var errTruncated = errors.New("encoded value is truncated")
 
@@ -31,7 +37,7 @@ const (
 	flagEligible = 1 << iota // the sender accepts leadership
 	flagCurrent              // all of the sender's shards are current
 	flagUrgent               // the sender waits until the recipient has synced its log and acknowledged
-	flagPausing              // the sender's process pauses repeatedly
+	flagPausing              // the sender's process has just paused
 	flagBusy                 // the sender has far more client streams than the mean
 )
 

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"testing"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -30,21 +29,6 @@ func TestMessageEncodingRoundTripsAndDetectsTruncation(t *testing.T) {
 		input = decoder{remaining: encoded[:rapid.IntRange(0, len(encoded)-1).Draw(t, "length")]}
 		if input.readMessage(nil, nil); input.err == nil {
 			t.Fatal("expected an error for a truncated message, actual nil")
-		}
-	})
-}
-
-func TestCommitReachesNotifiedReplicaFirst(t *testing.T) {
-	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 1}, func(c *testCluster) {
-		c.pauseClients()
-		index := c.histories[0].getLength() + 1
-		hasApplied := func(replica int) bool { return c.replicas[replica].disk.stateMachines[0].getLength() == index }
-		c.replicas[0].proposeIfLeader(0, Delivery{IsUrgent: true, Readers: getNames(c.replicas[1])})
-		if time.Sleep(7 * time.Millisecond); !hasApplied(1) || hasApplied(2) {
-			c.t.Errorf("after three network delays: expected applied=true,false, actual %t,%t", hasApplied(1), hasApplied(2))
-		}
-		if time.Sleep(2 * tickInterval); !hasApplied(2) {
-			c.t.Error("expected every replica to apply the entry within two ticks")
 		}
 	})
 }

@@ -20,7 +20,7 @@ func TestTruncationAfterFailedSyncReturnsError(t *testing.T) {
 		}
 		return nil
 	}))
-	disk, err := openDiskLog(Options{Directory: logDirectory, FS: fs, Logger: slog.New(slog.DiscardHandler)})
+	disk, err := openPebbleLog(Options{Directory: logDirectory, FS: fs, Logger: slog.New(slog.DiscardHandler)})
 	testutil.RequireNoError(t, err)
 	defer func() { _ = disk.close() }() // It repeats the sync error.
 	isFailing.Store(true)

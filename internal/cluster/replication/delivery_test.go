@@ -1,0 +1,124 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const networkDelay = time.Millisecond
+
+// runWithIdleCluster calls test when replica 0 leads the only shard and nothing is in flight.
+func runWithIdleCluster(t *testing.T, replicaCount int, test func(c *testCluster, leader *testReplica)) {
+	runWithCluster(t, clusterOptions{replicaCount: replicaCount, shardCount: 1}, func(c *testCluster) {
+		c.network.SetLatency(networkDelay, 0)
+		c.pauseClients()
+		test(c, c.replicas[0])
+	})
+}
+
+func (r *testReplica) getAppliedIndex() int { return r.disk.stateMachines[0].getLength() }
+
+// measureDelivery proposes an entry and returns the time until reader has applied it.
+func (r *testReplica) measureDelivery(reader *testReplica, isUrgent bool) time.Duration {
+	startTime, index := time.Now(), r.cluster.histories[0].getLength()+1
+	r.proposeIfLeader(0, Delivery{IsUrgent: isUrgent, Readers: getNames(reader)})
+	for reader.getAppliedIndex() < index && time.Since(startTime) < time.Second {
+		time.Sleep(networkDelay / 10)
+	}
+	return time.Since(startTime)
+}
+
+func (c *testCluster) countBatches() (count uint64) {
+	for _, r := range c.replicas {
+		count += r.node.GetStatus().SentBatchCount
+	}
+	return count
+}
+
+func TestUrgentEntryReachesItsReaderInTwoNetworkDelays(t *testing.T) {
+	runWithIdleCluster(t, 20, func(c *testCluster, leader *testReplica) {
+		for _, reader := range []*testReplica{leader, c.replicas[1], c.replicas[19]} {
+			c.requireWithin("delivery to "+reader.name, leader.measureDelivery(reader, true), 2*networkDelay+networkDelay/5)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestDeferredEntryReachesEveryReplicaWithinThreeFlushes(t *testing.T) {
+	runWithIdleCluster(t, 5, func(c *testCluster, leader *testReplica) {
+		for index := range 40 {
+			c.requireWithin("delivery", leader.measureDelivery(c.replicas[index%5], false), 3*flushInterval)
+			time.Sleep(time.Duration(index) * time.Millisecond)
+		}
+	})
+}
+
+func TestUrgentEntriesAvoidSlowFollowers(t *testing.T) {
+	runWithIdleCluster(t, 20, func(c *testCluster, leader *testReplica) {
+		for _, slowReplicas := range [][]*testReplica{c.replicas[1:7], c.replicas[14:]} {
+			for _, r := range c.replicas {
+				r.syncDelay.Store(0)
+				if slices.Contains(slowReplicas, r) {
+					r.syncDelay.Store(int64(80 * time.Millisecond))
+				}
+			}
+			c.requireWithin("delivery by fallback", leader.measureDelivery(leader, true), 2*minFallbackDelay+3*networkDelay)
+			for range 20 {
+				time.Sleep(30 * time.Millisecond)
+				c.requireWithin("later delivery", leader.measureDelivery(leader, true), 2*networkDelay+networkDelay/5)
+			}
+			time.Sleep(30 * time.Second) // The estimates decay.
+		}
+	})
+}
+
+func TestDeferredEntriesShareOnePacketPerPeerAndFlush(t *testing.T) {
+	runWithIdleCluster(t, 5, func(c *testCluster, leader *testReplica) {
+		batchCount, syncCount := c.countBatches(), c.replicas[1].node.GetStatus().SyncCount
+		for range 50 {
+			for range 10 {
+				leader.proposeIfLeader(0, Delivery{})
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+		batchCount, syncCount = c.countBatches()-batchCount, c.replicas[1].node.GetStatus().SyncCount-syncCount
+		// The leader and each follower exchange 50 batches, and the followers 10 heartbeats.
+		if expected := uint64(2*4*50 + 4*3*10); batchCount > expected || syncCount > 50 {
+			c.t.Errorf("expected at most %d batches and 50 syncs, actual %d and %d", expected, batchCount, syncCount)
+		}
+	})
+}
+
+// The leader's acknowledgements are late, so the reader has applied an entry that the leader has not committed.
+func TestReadBarrierCoversEntryThatOnlyItsReaderHasCommitted(t *testing.T) {
+	runWithIdleCluster(t, 3, func(c *testCluster, leader *testReplica) {
+		reader := c.replicas[1]
+		leader.syncDelay.Store(int64(300 * time.Millisecond))
+		c.network.PartitionOneWay(getNames(c.replicas[2]), getNames(leader))
+		c.requireWithin("delivery", leader.measureDelivery(reader, true), 3*networkDelay)
+		if leader.getAppliedIndex() == reader.getAppliedIndex() {
+			c.t.Fatal("expected the reader to be ahead of the leader")
+		}
+		if err := leader.node.ReadBarrier(c.createContext(time.Second), 0); err != nil || leader.getAppliedIndex() != reader.getAppliedIndex() {
+			c.t.Errorf("expected applied index %d, actual %d and error %v", reader.getAppliedIndex(), leader.getAppliedIndex(), err)
+		}
+	})
+}
+
+func TestProposalsBeyondTheUncommittedLimitEndTheTerm(t *testing.T) {
+	runWithIdleCluster(t, 2, func(c *testCluster, leader *testReplica) {
+		for _, r := range c.replicas {
+			r.syncDelay.Store(int64(time.Second))
+			defer r.node.cancel() // Nothing needs to be written.
+		}
+		data, proposedBytes := make([]byte, MaxProposalBytes/2), 0
+		for _, term := leader.node.GetLeader(0); term == 1; _, term = leader.node.GetLeader(0) {
+			if proposedBytes += len(data); proposedBytes > 2*maxUncommittedBytes+len(data) {
+				c.t.Fatalf("expected the term to end, actual %d uncommitted bytes", proposedBytes)
+			}
+			leader.node.ProposeEntry(0, 1, data, Delivery{IsUrgent: true})
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
