@@ -14,6 +14,8 @@ type batcher struct {
 	process func(payload []byte) (reply []byte, err error)
 	// permits holds a value for each running call of process.
 	permits chan struct{}
+	// beforeBatch, if set, runs with a permit and can wait for more submissions.
+	beforeBatch func(pendingByteCount int)
 
 	mutex   sync.Mutex
 	pending []*submission
@@ -62,6 +64,11 @@ func (batcher *batcher) withdraw(submitted *submission) {
 
 // processBatch processes the oldest submissions. It returns false, and does nothing, if own is no longer pending.
 func (batcher *batcher) processBatch(own *submission) bool {
+	if batcher.beforeBatch != nil {
+		if byteCount, isPending := batcher.measurePending(own); isPending {
+			batcher.beforeBatch(byteCount)
+		}
+	}
 	batch := batcher.takeBatch(own)
 	if batch == nil {
 		return false
@@ -80,6 +87,15 @@ func (batcher *batcher) processBatch(own *submission) bool {
 		close(submitted.done)
 	}
 	return true
+}
+
+func (batcher *batcher) measurePending(own *submission) (byteCount int, isPending bool) {
+	batcher.mutex.Lock()
+	defer batcher.mutex.Unlock()
+	for _, submitted := range batcher.pending {
+		byteCount, isPending = byteCount+len(submitted.payload), isPending || submitted == own
+	}
+	return byteCount, isPending
 }
 
 func (batcher *batcher) takeBatch(own *submission) []*submission {

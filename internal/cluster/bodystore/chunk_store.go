@@ -14,6 +14,9 @@ import (
 	"lengthwise/internal/cluster/packfile"
 )
 
+// minWriteInterval lets small writes share a sync. Each sync of a growing file is a journal commit, which the log's syncs wait for.
+const minWriteInterval = 5 * time.Millisecond
+
 // chunkStore holds this replica's chunks in pack files, with an index in memory. Damage
 // loses only the chunks that it touches, and the repair fetches those again.
 type chunkStore struct {
@@ -21,9 +24,10 @@ type chunkStore struct {
 	directory packfile.Directory
 	logger    *slog.Logger
 	startTime time.Time
-	// writes is the group commit of payloads. The holder of its one permit owns writer.
-	writes *batcher
-	writer *packfile.Writer
+	// writes is the group commit of payloads. The holder of its one permit owns writer and lastWriteTime.
+	writes        *batcher
+	writer        *packfile.Writer
+	lastWriteTime time.Time
 	// existingFiles were written before this start. isIndexed is set once index covers them.
 	existingFiles []uint32
 	isIndexed     atomic.Bool
@@ -65,6 +69,7 @@ func openChunkStore(ctx context.Context, directory packfile.Directory, logger *s
 		index: map[digest]indexEntry{}, files: map[uint32]*fileState{},
 	}
 	chunks.writes = newBatcher(ctx, 1, chunks.writePayload)
+	chunks.writes.beforeBatch = chunks.paceWrite
 	return chunks, nil
 }
 
@@ -136,6 +141,13 @@ func (chunks *chunkStore) markUsed(digests []byte) (missing []byte) {
 		}
 	}
 	return missing
+}
+
+func (chunks *chunkStore) paceWrite(pendingByteCount int) {
+	if pendingByteCount < maxPayloadBytes/4 {
+		time.Sleep(minWriteInterval - time.Since(chunks.lastWriteTime))
+	}
+	chunks.lastWriteTime = time.Now()
 }
 
 // writePayload stores the new chunks of payload, and returns the digests of its references that are missing.
