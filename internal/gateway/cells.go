@@ -19,7 +19,7 @@ func (replica *replica) newCellService() *cellservice.Service {
 		GetLeader:      replica.node.GetLeader,
 		CheckServer:    replica.checkServer,
 		IsReachable:    replica.isServerReachable,
-		WarmConnection: func(model, serverURL string) { replica.pools.getExecutorPool(model).Upstream.WarmConnection(serverURL) },
+		WarmConnection: func(model, serverURL string) { replica.pools.findPool(model).upstream.WarmConnection(serverURL) },
 		LoadViewDelay:  replica.config.Scheduler.LoadViewDelay,
 		Logger:         replica.options.Logger,
 	})
@@ -27,8 +27,9 @@ func (replica *replica) newCellService() *cellservice.Service {
 
 // checkServer leaves at least half of ctx's time to the health check.
 func (replica *replica) checkServer(ctx context.Context, model string, check cell.Check) cell.CheckResult {
-	checker, source := replica.pools.getExecutorPool(model).Upstream.GetChecker(), health.LoadSource(check.LoadSource)
-	result := cell.CheckResult{Server: check.Server}
+	upstream := replica.pools.findPool(model).upstream
+	checker, source := upstream.GetChecker(), health.LoadSource(check.LoadSource)
+	result := cell.CheckResult{Server: check.Server, CannotContinue: !upstream.CanContinueOn(check.Server)}
 	if deadline, _ := ctx.Deadline(); check.NeedsLoad {
 		loadContext, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
@@ -53,5 +54,5 @@ func (replica *replica) checkServer(ctx context.Context, model string, check cel
 }
 
 func (replica *replica) isServerReachable(ctx context.Context, model, serverURL string) bool {
-	return replica.pools.getExecutorPool(model).Upstream.GetChecker().IsReachable(ctx, serverURL)
+	return replica.pools.findPool(model).upstream.GetChecker().IsReachable(ctx, serverURL)
 }

@@ -24,7 +24,7 @@ func (replica *replica) updateCoalescing() {
 		return
 	}
 	replica.clientAPI.SetWriteRate(clientWriteRate)
-	for _, pool := range replica.pools.byModel {
+	for _, pool := range replica.pools.listPools() {
 		interval := maxCoalescingInterval
 		if mode == config.CoalescingAuto {
 			interval = min(interval, time.Duration(pool.upstream.GetStatus().StreamCount)*time.Second/coalescedReadRate)

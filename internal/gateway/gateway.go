@@ -31,6 +31,8 @@ type Options struct {
 	// BindIP, if set, replaces the host of the addresses that the replica listens on.
 	BindIP string
 	Logger *slog.Logger
+	// Reloads, if set, delivers new versions of Config. The replica adds the pools that it does not have.
+	Reloads <-chan *config.Config
 
 	// Replication, Store and Bodies hold the operator steps and tuning of those packages. The wiring sets their other fields.
 	Replication replication.Options

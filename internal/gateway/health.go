@@ -35,9 +35,7 @@ func (replica *replica) CheckReady() error {
 
 // isEveryPoolProbing ignores single pools, because the probe of a pool without a live server never ends.
 func (replica *replica) isEveryPoolProbing() bool {
-	return !slices.ContainsFunc(replica.pools.getModels(), func(model string) bool {
-		return !replica.pools.getExecutorPool(model).Upstream.IsProbing()
-	})
+	return !slices.ContainsFunc(replica.pools.listPools(), func(pool *pool) bool { return !pool.upstream.IsProbing() })
 }
 
 func (replica *replica) startMonitors() error {

@@ -14,10 +14,10 @@ import (
 	"lengthwise/internal/scheduling/predictor"
 )
 
-// poolSet holds the per-model components. The set of models is fixed for the life of the process.
+// poolSet holds the per-model components. Pools are added while the replica runs, and never removed.
 type poolSet struct {
-	models  []string
-	byModel map[string]*pool
+	// pools is copy-on-write, in the order of addition.
+	pools atomic.Pointer[[]*pool]
 }
 
 type pool struct {
@@ -31,20 +31,40 @@ type pool struct {
 }
 
 func (replica *replica) openPools() error {
-	replica.pools = &poolSet{byModel: map[string]*pool{}}
-	for index := range replica.config.Pools {
-		poolConfig := &replica.config.Pools[index]
-		opened, err := replica.openPool(poolConfig)
+	replica.pools = &poolSet{}
+	replica.pools.pools.Store(new([]*pool))
+	replica.addCleanup(replica.pools.close)
+	for _, poolConfig := range replica.config.Pools {
+		opened, err := replica.openPool(&poolConfig, len(replica.config.Pools))
 		if err != nil {
 			return fmt.Errorf("pool %q: %w", poolConfig.Model, err)
 		}
-		replica.pools.models = append(replica.pools.models, poolConfig.Model)
-		replica.pools.byModel[poolConfig.Model] = opened
+		replica.pools.addPool(opened)
 	}
 	return nil
 }
 
-func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
+// addPools starts the pools of configs whose models the replica lacks. Only the goroutine of runReplica may call it.
+func (replica *replica) addPools(configs []config.Pool) error {
+	for _, poolConfig := range configs {
+		if replica.pools.findPool(poolConfig.Model) != nil {
+			continue
+		}
+		opened, err := replica.openPool(&poolConfig, len(configs))
+		if err != nil {
+			return fmt.Errorf("pool %q: %w", poolConfig.Model, err)
+		}
+		replica.recorder.AddModel(poolConfig.Model)
+		replica.addToTopology(opened)
+		replica.startDiscovery(opened)
+		replica.startProbeResultRequests(opened)
+		replica.options.Logger.Info("pool added", "model", poolConfig.Model)
+	}
+	return nil
+}
+
+// openPool gives the pool one of poolCount shares of the idle connections.
+func (replica *replica) openPool(poolConfig *config.Pool, poolCount int) (*pool, error) {
 	apiKey, err := poolConfig.LoadAPIKey(replica.options.Getenv)
 	if err != nil {
 		return nil, err
@@ -64,7 +84,6 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		StatePath: replica.directory.getPredictorPath(poolConfig.Model),
 		Logger:    replica.options.Logger,
 	})
-	replica.addCleanup(opened.learner.Close)
 	var markers adapter.Markers
 	if configured := poolConfig.ReasoningMarkers; len(configured) > 0 {
 		markers = adapter.Markers{Opening: configured[0], Closing: configured[1]}
@@ -86,7 +105,7 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		APIKey:            apiKey,
 		TLS:               tlsConfig,
 		Dial:              replica.options.Dial,
-		MaxIdleCount:      max(1, replica.options.Descriptors.GetIdleLimit()/len(replica.config.Pools)),
+		MaxIdleCount:      max(1, replica.options.Descriptors.GetIdleLimit()/poolCount),
 		FirstTokenTimeout: poolConfig.FirstTokenTimeout,
 		StallTimeout:      poolConfig.StallTimeout,
 		BuildTraceparent:  replica.recorder.BuildTraceparent,
@@ -94,30 +113,56 @@ func (replica *replica) openPool(poolConfig *config.Pool) (*pool, error) {
 		MaxOutputBytes:    int(replica.config.Limits.MaxOutputBytes),
 		Logger:            replica.options.Logger,
 	})
-	replica.addCleanup(opened.upstream.Close)
 	return opened, nil
 }
 
-func (pools *poolSet) getModels() []string { return pools.models }
+func (pools *poolSet) listPools() []*pool { return *pools.pools.Load() }
+
+func (pools *poolSet) addPool(added *pool) {
+	pools.pools.Store(new(append(slices.Clone(pools.listPools()), added)))
+}
+
+// findPool returns nil for an unknown model.
+func (pools *poolSet) findPool(model string) *pool {
+	for _, candidate := range pools.listPools() {
+		if candidate.config.Model == model {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (pools *poolSet) close() {
+	for _, closed := range pools.listPools() {
+		closed.upstream.Close()
+		closed.learner.Close()
+	}
+}
+
+// getModels omits a pool that is still being added.
+func (pools *poolSet) getModels() (models []string) {
+	for _, listed := range pools.listPools() {
+		if listed.executorPool.Load() != nil {
+			models = append(models, listed.config.Model)
+		}
+	}
+	return models
+}
 
 func (pools *poolSet) predict(model string, input predictor.Input) predictor.Distribution {
-	return pools.byModel[model].predictor.Predict(input)
+	return pools.findPool(model).predictor.Predict(input)
 }
 
 // getExecutorPool returns nil for a model that only another replica or an earlier configuration has.
 func (pools *poolSet) getExecutorPool(model string) *executor.Pool {
-	if found := pools.byModel[model]; found != nil {
+	if found := pools.findPool(model); found != nil {
 		return found.executorPool.Load()
 	}
 	return nil
 }
 
 func (pools *poolSet) recordProgress(progress store.Progress) {
-	if found := pools.byModel[progress.Summary.Spec.Model]; found != nil {
+	if found := pools.findPool(progress.Summary.Spec.Model); found != nil {
 		found.learner.Record(progress)
 	}
-}
-
-func (pools *poolSet) isProbing() bool {
-	return slices.ContainsFunc(pools.models, func(model string) bool { return pools.byModel[model].upstream.IsProbing() })
 }

@@ -28,36 +28,32 @@ type probeResultMessage struct {
 func (replica *replica) startProbeResultExchange() {
 	replica.transport.HandleMessage(kindVerdictRequest, replica.sendProbeResult)
 	replica.transport.HandleMessage(kindVerdict, replica.receiveProbeResult)
-	replica.startWorker(func(ctx context.Context) {
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		timing.RunNowAndPeriodically(ctx, probeResultInterval, func() {
-			if replica.requestProbeResults(); !replica.pools.isProbing() {
-				stop()
-			}
-		})
-	})
+	for _, pool := range replica.pools.listPools() {
+		replica.startProbeResultRequests(pool)
+	}
 }
 
-func (replica *replica) requestProbeResults() {
-	leaderName, _ := replica.node.GetLeader(probingShard)
-	for model, pool := range replica.pools.byModel {
-		if !pool.upstream.IsProbing() {
-			continue
+// startProbeResultRequests asks the peers until the pool has a result, and less often the longer it has no live server.
+func (replica *replica) startProbeResultRequests(pool *pool) {
+	replica.startWorker(func(ctx context.Context) {
+		for start := time.Now(); pool.upstream.IsProbing(); {
+			if leaderName, _ := replica.node.GetLeader(probingShard); leaderName == replica.addresses.Name {
+				pool.upstream.StartProbe()
+			}
+			for _, member := range replica.node.GetMembers() {
+				replica.transport.Send(member.Name, kindVerdictRequest, []byte(pool.config.Model))
+			}
+			if !timing.Sleep(ctx, min(probeResultInterval+time.Since(start)/20, time.Second)) {
+				return
+			}
 		}
-		if leaderName == replica.addresses.Name {
-			pool.upstream.StartProbe()
-		}
-		for _, member := range replica.node.GetMembers() {
-			replica.transport.Send(member.Name, kindVerdictRequest, []byte(model))
-		}
-	}
+	})
 }
 
 func (replica *replica) sendProbeResult(peer string, model []byte) {
 	// For an unknown model the answer makes the peer probe.
 	message, hasResult := probeResultMessage{Model: string(model), ProbeResult: engine.ProbeResult{Age: engine.MaxProbeResultAge}}, true
-	if pool := replica.pools.byModel[message.Model]; pool != nil {
+	if pool := replica.pools.findPool(message.Model); pool != nil {
 		message.ProbeResult, hasResult = pool.upstream.GetProbeResult()
 	}
 	if payload, err := json.Marshal(message); err == nil && hasResult {
@@ -81,7 +77,7 @@ func (replica *replica) shareServerProfile(model, server string, profile engine.
 func (replica *replica) receiveProbeResult(peer string, payload []byte) {
 	var message probeResultMessage
 	err := json.Unmarshal(payload, &message)
-	switch pool := replica.pools.byModel[message.Model]; {
+	switch pool := replica.pools.findPool(message.Model); {
 	case err != nil:
 		replica.options.Logger.Warn("invalid continuation probe result", "peer", peer, "error", err)
 	case pool == nil:

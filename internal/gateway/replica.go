@@ -64,18 +64,24 @@ func runReplica(ctx context.Context, options Options, directory dataDirectory) e
 	}
 	replica.transport.Start()
 	options.Logger.Info("replica started", "listen", replica.addresses.Listen, "peer", replica.addresses.Peer, "admin", replica.addresses.Admin)
-	select {
-	case <-ctx.Done():
-		replica.drain()
-		return nil
-	case err := <-replica.serveErrors:
-		return fmt.Errorf("serve HTTP: %w", err)
-	case err := <-replica.node.Failed():
-		return errors.Join(err, replica.store.Err())
-	case err := <-replica.executor.Failed():
-		return errors.Join(err, replica.store.Err())
-	case <-replica.store.Failed():
-		return replica.store.Err()
+	for {
+		select {
+		case <-ctx.Done():
+			replica.drain()
+			return nil
+		case reloaded := <-options.Reloads:
+			if err := replica.addPools(reloaded.Pools); err != nil {
+				options.Logger.Error("cannot add a pool", "error", err)
+			}
+		case err := <-replica.serveErrors:
+			return fmt.Errorf("serve HTTP: %w", err)
+		case err := <-replica.node.Failed():
+			return errors.Join(err, replica.store.Err())
+		case err := <-replica.executor.Failed():
+			return errors.Join(err, replica.store.Err())
+		case <-replica.store.Failed():
+			return replica.store.Err()
+		}
 	}
 }
 

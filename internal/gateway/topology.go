@@ -27,7 +27,7 @@ const (
 // topologyState combines the configuration file, discovery and the live settings.
 type topologyState struct {
 	mutex sync.Mutex
-	// sources holds each pool's last successful discovery, in the order of the configuration.
+	// sources holds each pool's last successful discovery, in the order of poolSet.
 	sources         []settings.Pool
 	overrides       settings.Overrides
 	settingsVersion uint64
@@ -38,15 +38,28 @@ type topologyState struct {
 
 // configureTopology applies the first topology, before this replica can lead a shard.
 func (replica *replica) configureTopology() {
-	for _, pool := range replica.config.Pools {
-		source := settings.Pool{Model: pool.Model, Slots: pool.Slots, Servers: pool.Servers, Scheduler: pool.Scheduler}
-		if servers, isCurrent := replica.discoverServers(context.Background(), pool.Model); isCurrent {
-			source.Servers = servers
-		}
-		replica.topology.sources = append(replica.topology.sources, source)
+	for _, pool := range replica.pools.listPools() {
+		replica.topology.sources = append(replica.topology.sources, replica.buildSource(pool))
 	}
 	replica.updateTopology(func(state *topologyState) bool {
 		replica.loadSettings(state)
+		return true
+	})
+}
+
+func (replica *replica) buildSource(pool *pool) settings.Pool {
+	source := settings.Pool{Model: pool.config.Model, Slots: pool.config.Slots, Servers: pool.config.Servers, Scheduler: pool.config.Scheduler}
+	if servers, isCurrent := replica.discoverServers(context.Background(), pool); isCurrent {
+		source.Servers = servers
+	}
+	return source
+}
+
+func (replica *replica) addToTopology(added *pool) {
+	source := replica.buildSource(added)
+	replica.updateTopology(func(state *topologyState) bool {
+		replica.pools.addPool(added)
+		state.sources = append(state.sources, source)
 		return true
 	})
 }
@@ -55,19 +68,23 @@ func (replica *replica) startTopologyMonitors() {
 	replica.startWorker(func(ctx context.Context) {
 		timing.RunNowAndPeriodically(ctx, settingsInterval, func() { replica.updateTopology(replica.loadSettings) })
 	})
-	for index, pool := range replica.config.Pools {
-		if pool.HasDiscovery() {
-			replica.startWorker(func(ctx context.Context) {
-				timing.RunNowAndPeriodically(ctx, discoveryInterval, func() { replica.refreshServers(ctx, index) })
-			})
-		}
+	for _, pool := range replica.pools.listPools() {
+		replica.startDiscovery(pool)
 	}
 }
 
-func (replica *replica) refreshServers(ctx context.Context, poolIndex int) {
-	servers, isCurrent := replica.discoverServers(ctx, replica.config.Pools[poolIndex].Model)
+func (replica *replica) startDiscovery(pool *pool) {
+	if pool.config.HasDiscovery() {
+		replica.startWorker(func(ctx context.Context) {
+			timing.RunNowAndPeriodically(ctx, discoveryInterval, func() { replica.refreshServers(ctx, pool) })
+		})
+	}
+}
+
+func (replica *replica) refreshServers(ctx context.Context, pool *pool) {
+	servers, isCurrent := replica.discoverServers(ctx, pool)
 	replica.updateTopology(func(state *topologyState) bool {
-		source := &state.sources[poolIndex]
+		source := &state.sources[slices.Index(replica.pools.listPools(), pool)]
 		if !isCurrent || slices.Equal(servers, source.Servers) {
 			return false
 		}
@@ -78,13 +95,12 @@ func (replica *replica) refreshServers(ctx context.Context, poolIndex int) {
 }
 
 // discoverServers reads servers_file and servers_dns. If it returns false, the pool keeps its servers.
-func (replica *replica) discoverServers(ctx context.Context, model string) ([]config.Server, bool) {
+func (replica *replica) discoverServers(ctx context.Context, pool *pool) ([]config.Server, bool) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	pool := replica.pools.byModel[model]
 	servers, err := pool.config.DiscoverServers(ctx, replica.options.LookupHost)
 	if wasFailing := pool.isDiscoveryFailing.Swap(err != nil); err != nil && !wasFailing {
-		replica.options.Logger.Warn("server discovery failed; keeping the previous servers", "model", model, "error", err)
+		replica.options.Logger.Warn("server discovery failed; keeping the previous servers", "model", pool.config.Model, "error", err)
 	}
 	return servers, err == nil
 }
@@ -131,7 +147,7 @@ func (replica *replica) configurePool(state *topologyState, source settings.Pool
 	if err != nil {
 		replica.options.Logger.Error("ignoring a live setting", "model", source.Model, "error", err)
 	}
-	pool, servers := replica.pools.byModel[source.Model], state.overrides.ResolveServers(source)
+	pool, servers := replica.pools.findPool(source.Model), state.overrides.ResolveServers(source)
 	urls := make([]string, len(servers))
 	for index, server := range servers {
 		urls[index] = server.URL
@@ -153,7 +169,7 @@ func (replica *replica) ListPools() []admin.Pool {
 	defer state.mutex.Unlock()
 	pools := make([]admin.Pool, len(state.sources))
 	for index, source := range state.sources {
-		pool := replica.pools.byModel[source.Model]
+		pool := replica.pools.findPool(source.Model)
 		pools[index] = admin.Pool{
 			Pool: state.applied.Pools[index], Source: source, Upstream: pool.upstream.GetStatus(), IsDiscoveryFailing: pool.isDiscoveryFailing.Load(),
 		}

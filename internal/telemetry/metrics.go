@@ -16,7 +16,7 @@ type requestMetrics struct {
 	calls, abortedCalls, refusals, results, tokens, stops, predictions *prometheus.CounterVec
 }
 
-func newRequestMetrics(registerer prometheus.Registerer, models []string) *requestMetrics {
+func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
 	const operation, requestModel = "gen_ai_operation_name", "gen_ai_request_model"
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string, labels ...string) *prometheus.CounterVec {
@@ -42,14 +42,15 @@ func newRequestMetrics(registerer prometheus.Registerer, models []string) *reque
 		stops:        newCounter("lengthwise_interrupted_attempts_total", "Interrupted attempts of the requests that ended.", "model", "reason"),
 		predictions:  newCounter("lengthwise_predictions_total", "Completed requests by predicted median and actual length class.", "model", "predicted", "actual"),
 	}
-	// A series that first appears with a positive value is invisible to rate and increase.
-	for _, model := range models {
-		metrics.refusals.WithLabelValues(model)
-		for _, outcome := range []string{outcomeCompleted, outcomeClientError, outcomeFailed} {
-			metrics.results.WithLabelValues(model, outcome)
-		}
-	}
 	return metrics
+}
+
+// addModel creates the series of model: one that first appears with a positive value is invisible to rate and increase.
+func (metrics *requestMetrics) addModel(model string) {
+	metrics.refusals.WithLabelValues(model)
+	for _, outcome := range []string{outcomeCompleted, outcomeClientError, outcomeFailed} {
+		metrics.results.WithLabelValues(model, outcome)
+	}
 }
 
 func (metrics *requestMetrics) recordCall(call *api.Observation) {

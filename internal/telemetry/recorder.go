@@ -9,8 +9,10 @@ package telemetry
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,7 +42,8 @@ type Options struct {
 
 // Recorder collects one replica's telemetry. It is safe for concurrent use, and recording never blocks.
 type Recorder struct {
-	ringByModel map[string]*windowRing
+	// ringByModel is copy-on-write.
+	ringByModel atomic.Pointer[map[string]*windowRing]
 	metrics     *requestMetrics
 	log         *eventLog
 	// tracer is nil if tracing is off.
@@ -51,17 +54,25 @@ type Recorder struct {
 func NewRecorder(options Options) *Recorder {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	recorder := &Recorder{
-		ringByModel: map[string]*windowRing{},
-		metrics:     newRequestMetrics(options.Registerer, options.Models),
-		log:         startEventLog(options.Logger),
+		metrics: newRequestMetrics(options.Registerer),
+		log:     startEventLog(options.Logger),
 	}
 	if options.SpanExporter != nil {
 		recorder.tracer = startTracer(options)
 	}
+	recorder.ringByModel.Store(&map[string]*windowRing{})
 	for _, model := range options.Models {
-		recorder.ringByModel[model] = &windowRing{origin: time.Now()}
+		recorder.AddModel(model)
 	}
 	return recorder
+}
+
+// AddModel starts the statistics of a new model. Its calls must not overlap.
+func (recorder *Recorder) AddModel(model string) {
+	rings := maps.Clone(*recorder.ringByModel.Load())
+	rings[model] = &windowRing{origin: time.Now()}
+	recorder.metrics.addModel(model)
+	recorder.ringByModel.Store(&rings)
 }
 
 // Close writes the pending log lines and spans.
@@ -84,7 +95,7 @@ func (recorder *Recorder) BuildTraceparent(id request.ID, attemptNumber int, cli
 // GetActivity returns this replica's recent statistics by model.
 func (recorder *Recorder) GetActivity() map[string]*Activity {
 	activityByModel := map[string]*Activity{}
-	for model, ring := range recorder.ringByModel {
+	for model, ring := range *recorder.ringByModel.Load() {
 		activityByModel[model] = ring.getActivity()
 	}
 	return activityByModel
@@ -94,7 +105,7 @@ func (recorder *Recorder) GetActivity() map[string]*Activity {
 func (recorder *Recorder) RecordCall(call api.Observation) {
 	recorder.metrics.recordCall(&call)
 	recorder.log.recordCall(&call)
-	ring := recorder.ringByModel[call.Model]
+	ring := (*recorder.ringByModel.Load())[call.Model]
 	switch {
 	case ring == nil:
 	case call.Status == http.StatusTooManyRequests:
@@ -141,7 +152,7 @@ func (recorder *Recorder) RecordResult(summary *request.Summary, tokenCount int)
 	if recorder.tracer != nil {
 		recorder.tracer.recordSpans(summary, tokenCount)
 	}
-	ring := recorder.ringByModel[summary.Spec.Model]
+	ring := (*recorder.ringByModel.Load())[summary.Spec.Model]
 	if ring == nil {
 		return
 	}

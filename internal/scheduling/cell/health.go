@@ -85,6 +85,9 @@ func (input CheckResult) applyTo(cell *Cell) {
 			cell.relocateUnstartedJobs(server)
 		}
 	}
+	if input.CannotContinue && input.Status == capacity.CheckPassed {
+		server.continuationTime = cell.now.Add(EvidenceLifetime)
+	}
 	if input.TokenCapacity > 0 {
 		// The difference from the cell's own count is due to shared prefixes, estimated prompt sizes and other clients.
 		server.loadSource, server.tokenBudget = input.LoadSource, max(1, input.TokenCapacity-input.UsedTokenCount+server.countTokens())

@@ -65,6 +65,8 @@ type CheckResult struct {
 	Status capacity.CheckStatus
 	// Cause explains a status other than CheckPassed.
 	Cause string
+	// CannotContinue tells that a probe has found that the server does not continue replies.
+	CannotContinue bool
 	// TokenCapacity is the size of the server's KV cache, or 0 if it reported none. UsedTokenCount is the part in use.
 	TokenCapacity, UsedTokenCount int
 	// LoadSource tells the next Check where the load was found.

@@ -80,6 +80,8 @@ func (run *scenario) applyCommand(command string, arguments []string) {
 		run.advanceClock(run.parseDuration(arguments[0]))
 	case "health": // health SERVER passed|failed|unreachable|unanswered
 		run.results[arguments[0]] = CheckResult{Status: checkStatuses[arguments[1]], Cause: arguments[1]}
+	case "no-continuation": // no-continuation SERVER
+		run.results[arguments[0]] = CheckResult{CannotContinue: true}
 	case "load": // load SERVER USED_TOKENS TOKEN_CAPACITY
 		run.results[arguments[0]] = CheckResult{UsedTokenCount: run.parseInteger(arguments[1]), TokenCapacity: run.parseInteger(arguments[2])}
 	case "hold": // hold SERVER...
