@@ -9,6 +9,8 @@ import (
 const (
 	// checkInterval is the mean time between the health checks of a server in service.
 	checkInterval = 4 * time.Second
+	// CheckTimeout is the time after which the caller ends a Check.
+	CheckTimeout = checkInterval / 2
 	// slowServerFactor is the multiple of the median token interval above which a server is ejected.
 	slowServerFactor = 6
 	// slowReportCount is the number of slow progress reports of one attempt that eject its server.

@@ -9,7 +9,7 @@ const (
 	// loadMargin is the smallest difference of load, or loss of capacity, that is worth the loss of a cached prefix.
 	loadMargin = 0.1
 	// loadScale is the difference in jobs per slot that divides a cell's odds of selection by e.
-	loadScale = 0.05
+	loadScale = loadMargin / 2
 )
 
 // Load is a possibly stale view of one cell.

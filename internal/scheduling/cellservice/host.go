@@ -12,11 +12,8 @@ import (
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-const (
-	// recoveryTimeout bounds a new cell's wait for the snapshots of all shards.
-	recoveryTimeout = 500 * time.Millisecond
-	checkTimeout    = 2 * time.Second
-)
+// recoveryTimeout bounds a new cell's wait for the snapshots of all shards.
+const recoveryTimeout = 500 * time.Millisecond
 
 // host runs one cell during one epoch. It turns the sessions' messages into inputs, and the cell's decisions into messages.
 type host struct {
@@ -196,7 +193,7 @@ func (host *host) refreshHealthReport() {
 
 func (host *host) startCheck(check cell.Check) {
 	host.service.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(host.ctx, checkTimeout)
+		ctx, cancel := context.WithTimeout(host.ctx, cell.CheckTimeout)
 		defer cancel()
 		result := host.service.options.CheckServer(ctx, host.model, check)
 		select {
