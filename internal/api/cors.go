@@ -34,7 +34,8 @@ func (call *call) applyCORS() (isPreflight bool) {
 func answerPreflight(call *call) error {
 	header := call.writer.Header()
 	if header.Get("Access-Control-Allow-Origin") == "" {
-		return newError(http.StatusForbidden, "origin_not_allowed", "The origin %.256q is not in cors.origins.", call.request.Header.Get("Origin"))
+		return newError(http.StatusForbidden, "origin_not_allowed", "The origin %.256q is not in cors.origins.",
+			call.request.Header.Get("Origin"))
 	}
 	header.Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
 	header.Set("Access-Control-Allow-Headers", call.request.Header.Get("Access-Control-Request-Headers"))

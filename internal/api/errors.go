@@ -71,13 +71,15 @@ func (call *call) convertError(err error) *openai.Error {
 	case errors.Is(err, request.ErrExpired):
 		return newError(http.StatusGone, "result_expired", "The request's result has expired or was deleted. It will not run again.")
 	case errors.Is(err, request.ErrKeyConflict):
-		return newError(http.StatusUnprocessableEntity, "idempotency_key_conflict", "The Idempotency-Key was already used with a different request body.")
+		return newError(http.StatusUnprocessableEntity, "idempotency_key_conflict",
+			"The Idempotency-Key was already used with a different request body.")
 	case call.request.Context().Err() != nil:
 		return nil
 	case !errors.Is(err, request.ErrUnavailable):
 		call.server.options.Logger.Warn("backend call failed", "route", call.observation.Route, "error", err)
 	}
-	return newError(http.StatusServiceUnavailable, "unavailable", "No majority of replicas answered. Retry on any replica, with the same Idempotency-Key, or with X-Request-Id as the key if it is present.")
+	return newError(http.StatusServiceUnavailable, "unavailable", "No majority of replicas answered. "+
+		"Retry on any replica, with the same Idempotency-Key, or with X-Request-Id as the key if it is present.")
 }
 
 // newTerminalError reports a failed request to a non-streaming call. An SDK retry

@@ -56,7 +56,10 @@ func requireID(next handler) handler {
 }
 
 func getRequest(call *call) error {
-	return call.writeView(call.getView, func(id request.ID, view request.View) []byte { return jsonwrite.Encode(buildRequestStatus(id, view)) })
+	return call.writeView(call.getView, func(id request.ID,
+		view request.View) []byte {
+		return jsonwrite.Encode(buildRequestStatus(id, view))
+	})
 }
 
 func streamRequest(call *call) error {

@@ -129,7 +129,8 @@ func (call *call) parseRetrieveParameters() (stream bool, resumeAfter int, err e
 	getParameter := func(name string) string { return cmp.Or(query.Get(name), gjson.GetBytes(body, name).String()) }
 	streamText := cmp.Or(getParameter("stream"), "false")
 	if stream, err = strconv.ParseBool(streamText); err != nil {
-		return false, 0, openai.NewInvalidRequestError("stream", "invalid_value", "Invalid value for 'stream': expected true or false, got %.64q.", streamText)
+		return false, 0, openai.NewInvalidRequestError("stream", "invalid_value",
+			"Invalid value for 'stream': expected true or false, got %.64q.", streamText)
 	}
 	startingAfter, err := parseEventNumber("starting_after", getParameter("starting_after"))
 	if err != nil {

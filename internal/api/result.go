@@ -72,7 +72,10 @@ func (call *call) writeView(readView func() (request.View, error), encode func(r
 	}
 }
 
-func (call *call) writeLargeView(view request.View, readView func() (request.View, error), encode func(request.ID, request.View) []byte) (bool, error) {
+// writeLargeView returns false if the call that was to render the result has failed.
+func (call *call) writeLargeView(
+	view request.View, readView func() (request.View, error), encode func(request.ID, request.View) []byte,
+) (isWritten bool, err error) {
 	ctx, renderer := call.request.Context(), call.server.results
 	key := resultKey{call.observation.Route, call.observation.ID, len(view.Output), view.Status, view.AttemptCount}
 	result, isFirst := renderer.join(key)

@@ -46,7 +46,8 @@ func (server *Server) buildMux() *http.ServeMux {
 		methodsByPath[routePath], protocolsByPath[routePath] = append(methodsByPath[routePath], method), route.protocol
 	}
 	for routePath, methods := range methodsByPath {
-		mux.Handle(routePath, server.adaptHandler(unmatchedRoute, protocolsByPath[routePath], newMethodRejection(strings.Join(methods, ", "))))
+		mux.Handle(routePath, server.adaptHandler(unmatchedRoute, protocolsByPath[routePath],
+			newMethodRejection(strings.Join(methods, ", "))))
 	}
 	mux.Handle("/v1/messages/{operation...}", server.adaptHandler(unmatchedRoute, messagesProtocol{}, rejectPath))
 	for _, pattern := range []string{"/", "POST /v1/responses/compact", "POST /v1/responses/input_tokens"} {
@@ -74,8 +75,9 @@ func rejectPath(call *call) error {
 	method, urlPath := call.request.Method, call.request.URL.Path
 	endpoint, hasVersion := strings.CutPrefix(urlPath, "/v1/")
 	if hasVersion && !strings.HasPrefix(endpoint, "v1/") && endpoint == strings.ToLower(endpoint) {
-		return newError(http.StatusNotFound, "unsupported_endpoint", "The gateway does not support %.16s %.128s. It serves text generation: "+
-			"/v1/chat/completions, /v1/completions, /v1/responses, /v1/messages, /v1/requests and /v1/models.", method, urlPath)
+		return newError(http.StatusNotFound, "unsupported_endpoint",
+			"The gateway does not support %.16s %.128s. It serves text generation: "+
+				"/v1/chat/completions, /v1/completions, /v1/responses, /v1/messages, /v1/requests and /v1/models.", method, urlPath)
 	}
 	return newError(http.StatusNotFound, "unknown_url", "Unknown URL: %.16s %.128s. Paths are in lower case and start with one /v1: "+
 		"the base URL ends in /v1 for OpenAI's SDKs, and has no path for Anthropic's.", method, urlPath)

@@ -220,7 +220,7 @@ func (job *job) waitForReader() {
 			return
 		}
 	}
-	job.preemption.endAttempt()
+	job.endAttempt()
 	job.replaceTicket(job.leader.session.Enqueue(job.describe(job.view), job))
 }
 

@@ -70,7 +70,8 @@ func buildEnvelope(id request.ID, object, model string) []byte {
 // EncodeUsage returns the OpenAI usage object.
 func EncodeUsage(usage *request.Usage) []byte {
 	promptCount, completionCount := int64(usage.GetPromptTokenCount()), int64(usage.GetCompletionTokenCount())
-	encoded := fmt.Appendf(nil, `{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d`, promptCount, completionCount, promptCount+completionCount)
+	encoded := fmt.Appendf(nil, `{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d`, promptCount, completionCount,
+		promptCount+completionCount)
 	if details := usage.GetDetails(); len(details) > len("{}") {
 		return append(append(encoded, ','), details[1:]...)
 	}

@@ -28,7 +28,8 @@ func (translator *translator) translateMessages(messages openai.Field) {
 		members := translator.ReadObject(message)
 		switch role, content := members.GetMember("role"), members.GetMember("content"); role.Str {
 		case "user":
-			translator.VisitContent(content, userContent.AddText, func(block openai.Field) { translator.translateUserBlock(&userContent, block) })
+			translator.VisitContent(content, userContent.AddText,
+				func(block openai.Field) { translator.translateUserBlock(&userContent, block) })
 		case "assistant":
 			flushUserContent()
 			translator.VisitContent(content, translator.GetTurnContent().AddText, translator.translateAssistantBlock)
@@ -67,7 +68,8 @@ func (translator *translator) translateUserBlock(content *translation.Content, b
 	case "text":
 		content.AddText(translator.RequireRawString(block.GetMember("text")))
 	case "image":
-		content.AddPart(append(append([]string{`{"type":"image_url","image_url":{"url":`}, translator.buildURL(block.GetMember("source"))...), "}}")...)
+		content.AddPart(append(append([]string{`{"type":"image_url","image_url":{"url":`},
+			translator.buildURL(block.GetMember("source"))...), "}}")...)
 	case "document":
 		translator.translateDocument(content, block.GetMember("source"))
 	case "tool_result":

@@ -114,7 +114,8 @@ func (renderer *Renderer) buildStop(result *request.Result) stopObject {
 func convertUsage(stored *request.Usage) usageObject {
 	promptCount := int64(stored.GetPromptTokenCount())
 	cachedCount := min(gjson.GetBytes(stored.GetDetails(), "prompt_tokens_details.cached_tokens").Int(), promptCount)
-	return usageObject{InputTokens: promptCount - cachedCount, CacheReadInputTokens: cachedCount, OutputTokens: int64(stored.GetCompletionTokenCount())}
+	return usageObject{InputTokens: promptCount - cachedCount, CacheReadInputTokens: cachedCount,
+		OutputTokens: int64(stored.GetCompletionTokenCount())}
 }
 
 func (block *block) buildObject(text []byte) blockObject {

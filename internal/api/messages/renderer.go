@@ -77,7 +77,8 @@ func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.V
 		renderer.startNextBlock(encoder)
 	}
 	renderer.stopOpenBlock(encoder)
-	renderEvent(encoder, "message_delta", `,"delta":%s,"usage":%s`, jsonwrite.Encode(renderer.buildStop(view.Result)), jsonwrite.Encode(convertUsage(view.Result.Usage)))
+	renderEvent(encoder, "message_delta", `,"delta":%s,"usage":%s`, jsonwrite.Encode(renderer.buildStop(view.Result)),
+		jsonwrite.Encode(convertUsage(view.Result.Usage)))
 	renderEvent(encoder, "message_stop", "")
 	return false
 }
@@ -126,7 +127,8 @@ func (renderer *Renderer) canStopOpenBlock() bool {
 func (renderer *Renderer) startNextBlock(encoder *eventstream.Encoder) {
 	renderer.stopOpenBlock(encoder)
 	next := renderer.blocks[renderer.startedCount]
-	renderEvent(encoder, "content_block_start", `,"index":%d,"content_block":%s`, renderer.startedCount, jsonwrite.Encode(next.buildObject(nil)))
+	renderEvent(encoder, "content_block_start", `,"index":%d,"content_block":%s`, renderer.startedCount,
+		jsonwrite.Encode(next.buildObject(nil)))
 	renderer.startedCount++
 	renderer.renderText(encoder, next.text)
 }

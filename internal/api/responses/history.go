@@ -108,7 +108,8 @@ func (translator *translator) findHistory(value openai.Field, reference Referenc
 		translator.missing = map[Reference]struct{}{}
 	}
 	translator.missing[reference] = struct{}{}
-	translator.Check(value, len(translator.missing) <= MaxReferenceCount, fmt.Sprintf("references to at most %d responses", MaxReferenceCount))
+	translator.Check(value, len(translator.missing) <= MaxReferenceCount,
+		fmt.Sprintf("references to at most %d responses", MaxReferenceCount))
 	return History{}, false
 }
 
@@ -117,7 +118,8 @@ func (translator *translator) rejectReference(value openai.Field, code string, h
 	if obstacle == "" {
 		obstacle = "does not exist for this caller, has expired or was not stored"
 	}
-	translator.Reject(value, code, "Cannot use '%s' %.80q: the response %s. Send the conversation in 'input'.", value.BuildPath(), value.Str, obstacle)
+	translator.Reject(value, code, "Cannot use '%s' %.80q: the response %s. Send the conversation in 'input'.",
+		value.BuildPath(), value.Str, obstacle)
 }
 
 func (translator *translator) checkExpandedSize(value openai.Field) {

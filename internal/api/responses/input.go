@@ -56,7 +56,8 @@ func (translator *translator) translateItem(item openai.Field) {
 		translator.AddToolCall(translator.RequireRawString(item.GetMember("call_id")), translator.readFunctionName(item),
 			jsonwrite.Quote(`{"`+customInputField+`":`+translator.RequireRawString(item.GetMember("input"))+"}"))
 	case "function_call_output", "custom_tool_call_output":
-		translator.AddToolResult(translator.RequireRawString(item.GetMember("call_id")), translator.translateContent(item.GetMember("output")))
+		translator.AddToolResult(translator.RequireRawString(item.GetMember("call_id")),
+			translator.translateContent(item.GetMember("output")))
 	case "item_reference":
 		translator.addReferencedItem(item.GetMember("id"))
 	default:

@@ -42,11 +42,13 @@ type Renderer struct {
 
 // NewRenderer returns a renderer that does not retain spec.
 func NewRenderer(id request.ID, spec *request.Spec, presentation Presentation) *Renderer {
-	response := responseObject{ID: id.String(), Object: "response", CreatedAt: id.Time().Unix(), Model: spec.GetModel(), Status: statusInProgress}
+	response := responseObject{ID: id.String(), Object: "response", CreatedAt: id.Time().Unix(), Model: spec.GetModel(),
+		Status: statusInProgress}
 	if spec.GetBackground() {
 		response.Status = statusQueued
 	}
-	return &Renderer{id: id, response: response, presentation: presentation, reader: translation.DeltaReader{WithholdsNothing: presentation.IsLegacy}}
+	return &Renderer{id: id, response: response, presentation: presentation,
+		reader: translation.DeltaReader{WithholdsNothing: presentation.IsLegacy}}
 }
 
 // GetFirstNumber returns 0.

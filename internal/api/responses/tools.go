@@ -117,7 +117,8 @@ func formatToolParameters(tool openai.Field) string {
 	if tool.Get("type").Str == "custom" {
 		return customParameters
 	}
-	return translation.FormatMember("parameters", tool.GetMember("parameters")) + translation.FormatMember("strict", tool.GetMember("strict"))
+	return translation.FormatMember("parameters", tool.GetMember("parameters")) + translation.FormatMember("strict",
+		tool.GetMember("strict"))
 }
 
 func (translator *translator) translateToolChoice(choice openai.Field) {

@@ -150,7 +150,8 @@ func (builder *Builder) EndTurn() {
 	if len(turn.toolCalls) > 0 {
 		data = jsonwrite.AppendItem(data, `"tool_calls":[`, string(turn.toolCalls), "]")
 	}
-	builder.messages = append(data, '}')
+	data = append(data, '}')
+	builder.messages = data
 }
 
 // GetMessageSize returns the size of all messages so far, in bytes.

@@ -49,7 +49,8 @@ type Tracker struct {
 
 // NewTracker registers the tracker's handlers. The caller must call Run.
 func NewTracker(peers *transport.Transport) *Tracker {
-	tracker := &Tracker{transport: peers, index: newIndex(), startTime: time.Now().Truncate(time.Millisecond), noticeSignals: make(chan struct{}, 1)}
+	tracker := &Tracker{transport: peers, index: newIndex(), startTime: time.Now().Truncate(time.Millisecond),
+		noticeSignals: make(chan struct{}, 1)}
 	peers.HandleMessage(kindNotice, func(_ string, payload []byte) { tracker.index.markDelivered(decodeIDs(payload)...) })
 	peers.HandleCall(kindQuery, func(_ context.Context, _ string, payload []byte) (states []byte, _ error) {
 		for _, id := range decodeIDs(payload) {
