@@ -10,6 +10,12 @@ import (
 
 const drainPollInterval = 10 * time.Millisecond
 
+const (
+	// maxListenerDelay bounds listenerDeadline, because idle connections keep the listener open.
+	maxListenerDelay = 5 * time.Second
+	maxTransferDelay = 5 * time.Second
+)
+
 // The deadlines of a shutdown, as fractions of shutdown_grace.
 const (
 	// listenerDeadline gives a load balancer time to notice the failed readiness check,
@@ -21,7 +27,7 @@ const (
 	transferDeadline   = 0.95
 )
 
-// drain fails readiness, then hands over leadership and clients within shutdown_grace.
+// drain fails readiness, then hands over leadership and clients within shutdown_grace. It returns as soon as that ends no reply.
 func (replica *replica) drain() {
 	start, grace := time.Now(), replica.config.ShutdownGrace
 	computeDeadline := func(fraction float64) time.Time { return start.Add(time.Duration(fraction * float64(grace))) }
@@ -31,18 +37,22 @@ func (replica *replica) drain() {
 	steps.Go(func() {
 		replica.transferLeadership(computeDeadline(generationDeadline), computeDeadline(transferDeadline))
 	})
-	steps.Go(func() { replica.drainClients(computeDeadline(listenerDeadline), computeDeadline(replyDeadline)) })
+	listenerTime := start.Add(min(computeDeadline(listenerDeadline).Sub(start), maxListenerDelay))
+	steps.Go(func() { replica.drainClients(listenerTime, computeDeadline(replyDeadline)) })
 	steps.Wait()
 	replica.options.Logger.Info("replica drained", "aborted_stream_count", replica.clientAPI.GetStatus().StreamCount)
 }
 
 func (replica *replica) transferLeadership(generationDeadline, transferDeadline time.Time) {
+	replica.node.BeginDrain()
 	replica.executor.BeginDrain()
 	waitUntil(generationDeadline, func() bool { return replica.holdsForAllShards(replica.executor.IsTransferSafe) })
-	waitUntil(transferDeadline, func() bool {
-		replica.node.SetLeadershipEligible(false) // Repeated, because the health monitor may have raced with isDraining.
-		return !replica.hasSuccessor() || replica.holdsForAllShards(replica.hasRemoteLeader)
-	})
+	replica.node.SetLeadershipEligible(false)
+	// A transfer takes a round trip. One that fails for longer is left to an election.
+	if limit := time.Now().Add(maxTransferDelay); limit.Before(transferDeadline) {
+		transferDeadline = limit
+	}
+	waitUntil(transferDeadline, func() bool { return !replica.hasSuccessor() || replica.holdsForAllShards(replica.hasRemoteLeader) })
 }
 
 // hasRemoteLeader is false during an election, which may need this replica's vote.

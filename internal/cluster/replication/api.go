@@ -107,7 +107,7 @@ type Options struct {
 	// StateMachines has one element per shard.
 	StateMachines []StateMachine
 	Logger        *slog.Logger
-	// IsTransferSafe, if set, can postpone a transfer made only for balance. It
+	// IsTransferSafe, if set, can postpone a transfer for balance, a drain or a removal. It
 	// runs on the event loop and must not block.
 	IsTransferSafe func(shard int) bool
 

@@ -136,7 +136,7 @@ func (n *Node) handleTick() {
 	if isHeartbeatTick {
 		n.recordTickLateness(n.now - n.heartbeatTime)
 		n.updateBusyState()
-		n.heartbeatTime = n.now + heartbeatInterval
+		n.heartbeatTime = n.computeHeartbeatTime()
 		n.heartbeatCount++
 	}
 	n.tickTime = n.heartbeatTime
@@ -157,6 +157,12 @@ func (n *Node) handleTick() {
 	if isHeartbeatTick {
 		n.handleHeartbeatTick()
 	}
+}
+
+// computeHeartbeatTime selects the grid of timing.RunPeriodically, so that an idle process wakes once for all its timers.
+func (n *Node) computeHeartbeatTime() time.Duration {
+	offset := n.openTime.Sub(n.openTime.Truncate(heartbeatInterval))
+	return (n.now + offset).Truncate(heartbeatInterval) + heartbeatInterval - offset
 }
 
 func (n *Node) handleHeartbeatTick() {

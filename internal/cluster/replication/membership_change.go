@@ -187,7 +187,7 @@ func (s *shard) reconcileMembership() {
 		}
 	}
 	for _, member := range s.membership.Members {
-		if findMember(target, member.Name) != nil {
+		if findMember(target, member.Name) != nil || s.node.delaysRemoval(member.Name) {
 			continue
 		}
 		isDue := s.number != 0 || haveCompletedChange(s.node.shards[1:], &schema.MembershipChange{Member: member, Remove: true})

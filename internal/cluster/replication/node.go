@@ -45,13 +45,13 @@ type Node struct {
 	deletions     *queue[uint64]
 	snapshotSlots *semaphore.Weighted
 
-	ineligible     atomic.Bool
-	clientLoad     atomic.Uint64
-	clusterID      atomic.Uint64
-	clusterVersion atomic.Uint64
-	members        atomic.Pointer[schema.Membership]
-	diskMonitor    diskMonitor
-	counters       counters
+	ineligible, isDraining atomic.Bool
+	clientLoad             atomic.Uint64
+	clusterID              atomic.Uint64
+	clusterVersion         atomic.Uint64
+	members                atomic.Pointer[schema.Membership]
+	diskMonitor            diskMonitor
+	counters               counters
 
 	// The remaining fields belong to the event loop.
 	loopMutex      sync.Mutex

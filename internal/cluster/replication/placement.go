@@ -23,7 +23,9 @@ type placementState struct {
 	// The client load was last below the threshold at normalLoadTime.
 	normalLoadTime, busyUntil time.Duration
 	// eligibleTime is when the replica was last eligible, if it is not now.
-	eligibleTime  time.Duration
+	eligibleTime time.Duration
+	// memberTime is when the replica was last a member whose removal had not been requested.
+	memberTime    time.Duration
 	rebalanceTime time.Duration
 }
 
@@ -71,13 +73,18 @@ func (n *Node) updateBusyState() {
 }
 
 func (n *Node) computeFlags() (flags uint64) {
+	member := findMember(n.members.Load(), n.options.Name)
+	if member != nil && !member.Leaving {
+		n.placement.memberTime = n.now
+	}
 	isImpaired := n.diskMonitor.isSlow(n.now) || n.now < n.placement.pauses.impairedUntil
 	setFlag := func(flag uint64, isSet bool) {
 		if isSet {
 			flags |= flag
 		}
 	}
-	setFlag(flagEligible, !isImpaired && !n.mustTransferLeadership() && !n.isRecovering())
+	setFlag(flagEligible, !isImpaired && !n.ineligible.Load() && member != nil && !n.IsLeaving() && !n.isRecovering())
+	setFlag(flagReadyForRemoval, n.isReadyForRemoval())
 	setFlag(flagCurrent, !slices.ContainsFunc(n.shards, func(s *shard) bool { return !s.published.current.Load() }))
 	setFlag(flagPausing, n.now < n.placement.pauses.recentUntil)
 	setFlag(flagBusy, n.now < n.placement.busyUntil)
@@ -95,9 +102,17 @@ func computeFitness(flags uint64) int {
 	return 2
 }
 
-func (n *Node) mustTransferLeadership() bool {
-	member := findMember(n.members.Load(), n.options.Name)
-	return n.ineligible.Load() || member == nil || member.Leaving
+// isTransferDue runs on an ineligible leader.
+func (s *shard) isTransferDue() bool {
+	switch n := s.node; {
+	case n.ineligible.Load() || n.isRemovalOverdue():
+		return true
+	case n.IsLeaving():
+		return s.isTransferSafe()
+	default:
+		// The delay for a slow disk or pauses lets peers with the same cause report it too.
+		return n.now-n.placement.eligibleTime >= electionTimeout
+	}
 }
 
 // findSuccessor returns the first of the fittest candidates that could lead at once, or raft.None.
@@ -116,8 +131,7 @@ func (s *shard) balanceLeadership() {
 	n := s.node
 	switch {
 	case n.flags&flagEligible == 0:
-		// The delay for a slow disk or pauses lets peers with the same cause report it too.
-		if n.mustTransferLeadership() || n.now-n.placement.eligibleTime >= electionTimeout {
+		if s.isTransferDue() {
 			s.transferLeadership(s.findSuccessor(s.voters, computeFitness(flagEligible|flagBusy)))
 		}
 	case n.flags&flagBusy != 0:
@@ -154,7 +168,7 @@ func (s *shard) rebalanceLeadership(candidates []uint64, delay time.Duration) {
 		l.successorTime = n.now
 	}
 	if l.successorID = id; id != raft.None && n.now-l.successorTime >= delay && n.now-n.placement.rebalanceTime >= rebalanceInterval &&
-		(n.options.IsTransferSafe == nil || n.options.IsTransferSafe(s.number)) {
+		s.isTransferSafe() {
 		n.placement.rebalanceTime = n.now
 		s.transferLeadership(id)
 	}

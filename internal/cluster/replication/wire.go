@@ -34,11 +34,12 @@ var errTruncated = errors.New("encoded value is truncated")
 
 // Bits of envelope.flags.
 const (
-	flagEligible = 1 << iota // the sender accepts leadership
-	flagCurrent              // all of the sender's shards are current
-	flagUrgent               // the sender waits until the recipient has synced its log and acknowledged
-	flagPausing              // the sender's process has just paused
-	flagBusy                 // the sender has far more client streams than the mean
+	flagEligible        = 1 << iota // the sender accepts leadership
+	flagCurrent                     // all of the sender's shards are current
+	flagUrgent                      // the sender waits until the recipient has synced its log and acknowledged
+	flagPausing                     // the sender's process has just paused
+	flagBusy                        // the sender has far more client streams than the mean
+	flagReadyForRemoval             // the sender's removal would end no reply
 )
 
 // The higher bits of envelope.flags hold numbers, which are 0 from the first release.

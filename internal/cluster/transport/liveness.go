@@ -88,12 +88,11 @@ type liveness struct {
 func (l liveness) getSilentTickCount() int { return max(l.inboundTickCount, l.outboundTickCount) }
 
 func (t *Transport) monitorPeers() {
-	for t.ctx.Err() == nil {
+	timing.RunPeriodically(t.ctx, tickInterval, func() {
 		for _, p := range *t.peers.Load() {
 			p.checkLiveness()
 		}
-		timing.Sleep(t.ctx, tickInterval)
-	}
+	})
 }
 
 func (p *peer) checkLiveness() {

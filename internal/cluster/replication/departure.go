@@ -1,0 +1,48 @@
+package replication
+
+import (
+	"slices"
+	"time"
+)
+
+// A replica that stops or is removed keeps each shard until a transfer would fail none of its generations.
+// Its removal also waits until its client streams have ended.
+const (
+	// minRemovalDelay lets the client load reflect the last accepted calls.
+	minRemovalDelay = 500 * time.Millisecond
+	maxRemovalDelay = 10 * time.Minute
+)
+
+// BeginDrain transfers each shard as soon as Options.IsTransferSafe allows, and takes no other.
+func (n *Node) BeginDrain() {
+	n.isDraining.Store(true)
+	n.postFunction(n.requestTick)
+}
+
+// IsLeaving reports whether the replica is draining or being removed. It should then start nothing that a transfer would fail.
+func (n *Node) IsLeaving() bool { return n.isDraining.Load() || n.IsBeingRemoved() }
+
+// IsBeingRemoved reports whether the replica should take no further clients, because its removal waits for them.
+func (n *Node) IsBeingRemoved() bool {
+	return findMember(n.members.Load(), n.options.Name).GetLeaving()
+}
+
+func (n *Node) isRemovalOverdue() bool { return n.now-n.placement.memberTime >= maxRemovalDelay }
+
+func (n *Node) isReadyForRemoval() bool {
+	return n.isRemovalOverdue() || n.now-n.placement.memberTime >= minRemovalDelay && n.clientLoad.Load() == 0 &&
+		!slices.ContainsFunc(n.shards, func(s *shard) bool { return s.leadership != nil && !s.isTransferSafe() })
+}
+
+// delaysRemoval reports whether a member that is to be removed still serves clients or runs generations.
+func (n *Node) delaysRemoval(name string) bool {
+	if name == n.options.Name {
+		return n.flags&flagReadyForRemoval == 0
+	}
+	p := n.getPeer(name)
+	return p.hasFlags(flagCurrent) && p.received.getSupportedVersion() > 1 && !p.hasFlags(flagReadyForRemoval)
+}
+
+func (s *shard) isTransferSafe() bool {
+	return s.node.options.IsTransferSafe == nil || s.node.options.IsTransferSafe(s.number)
+}
