@@ -21,7 +21,7 @@ continuation drops the repeated whitespace and matches stop strings across the c
 
 ## Measured
 
-`.ci/steps/60-engine -v`: llama.cpp b9222, SmolLM2-135M-Instruct, preempted after every event. The text equalled the uncut
+`.ci/steps/60-llamacpp`: llama.cpp b9222, SmolLM2-135M-Instruct, preempted after every event. The text equalled the uncut
 reply in every case.
 
 | Request | Attempts | Completion tokens, cut / uncut |
@@ -38,3 +38,13 @@ the likely cause is that it includes tokens that the server withholds. The error
 
 A reply that finishes locally has only an estimated prompt size: 135 against about 233 for this token-dense passage.
 An exact figure would need the first attempt's count in the log, and the case is rare outside this test.
+
+## Three faults in that choice
+
+| Fault | Options | Choice |
+| --- | --- | --- |
+| With `stop`, vLLM withholds a fixed number of characters, so every chunk ends inside a token. A cut turned `brûlée` into `béchamel`. | Drop `stop` and match in the gateway: every stop costs a connection, and stops that span a reasoning marker are lost. Or ask for the stop string in the output. | `include_stop_str_in_output`, and `no_stop_trim` on SGLang. The gateway removes the string and reports `stop_reason`. |
+| llama.cpp has no such parameter, and sends the part of a token before the stop string as an ordinary chunk. Cut there, ` Gr` + `een tea` ran on for 190 tokens. | The same, or release each chunk only when the next arrives. | The delay of one token, on llama.cpp with `stop` only. |
+| Text without spaces committed `。\n`, and a following `\n` was then deleted as a repetition. | Probe whether the template trims, or avoid the ambiguity. | Chat commits only a single trailing space, and holds a run of whitespace without limit. Nothing is removed for legacy requests, SGLang or llama.cpp, which do not trim. |
+
+The wrong guess above was itself wrong: the count of 40 against 38 came from the cut-short token, and is exact since the second change.

@@ -43,3 +43,24 @@ conclusive probe would turn the scheduler off behind any guardrail.
 
 The first version subtracted the prefix from the prompt size twice, so the growth rule missed a 5-token turn marker. The test engine
 that answers a new turn differently found it.
+
+## Each server, and each channel
+
+One result for the pool let a server that starts a new turn repeat the reply, as a success. The probe also passed reasoning
+models without checking the channel, and the engine was learned from a replica's own replies, so replicas built different bodies.
+
+| Option for a mixed pool | Assessment |
+| --- | --- |
+| Probe every server at the start | 1,600 requests or more for 800 servers, outside the scheduler's slots. |
+| Compare each continuation's `prompt_tokens` with the first attempt's | Free, but merged chunks shift the count by as much as a new turn does, and some servers report none. |
+| Probe a server in the slot of its first continuation, and share the result | No extra load. One continuation per server and hour waits for two or three short requests. **Chosen.** |
+
+The engine now comes from `owned_by` in `/v1/models`, which needs no slot and gives every replica the same answer. For the three known
+engines `prompt_tokens` is exact, so a template that changes the prompt fails the probe. Other servers' counts may be estimates, so
+for text they still need further evidence. For reasoning, doubt gives `none`, which only pins.
+
+The rule that recognized numbered tokens is gone. A server that is not quite deterministic is now caught if its continuation
+differs from the reply's start at most half as much as from the remainder. That rule is not applied to clients' replies.
+
+A replica that adopts an older replica's result, or whose probe found only full servers, has no value for reasoning. Probing
+at once would load full servers and delay readiness during an upgrade. It probes in the slot of the next reply with reasoning, after that reply ends.

@@ -97,7 +97,7 @@ func (choice *choice) numberToolCalls(indexer *openai.ToolCallIndexer) {
 		}
 		data = append(data, '}')
 	}
-	choice.deltaFields = append(data, ']')
+	choice.deltaFields = jsonwrite.AppendRaw(data, "]")
 }
 
 func (choice *choice) hasOutput() bool {

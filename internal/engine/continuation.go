@@ -85,7 +85,8 @@ func (pool *Pool) leaveServer(server string, hasReasoning bool) Outcome {
 	if pool.CanContinueOn(server) || !pool.CanContinue() || !pool.records.hasServer(mayContinue) {
 		return newUnsupportedOutcome(server)
 	}
-	return Outcome{Reason: request.StopReason_SERVER_BUSY, CannotContinue: true, Err: fmt.Errorf("server %s cannot continue a reply", server)}
+	err := fmt.Errorf("server %s cannot continue a reply", server)
+	return Outcome{Reason: request.StopReason_SERVER_BUSY, CannotContinue: true, Err: err}
 }
 
 func newUnsupportedOutcome(server string) Outcome {

@@ -214,7 +214,8 @@ func (buffer *outputBuffer) encodeRemainder(kind request.EventKind, text []byte)
 	case buffer.channel == channelText:
 		return request.Event{Kind: request.TextEvent, Data: text}
 	default:
-		return request.Event{Kind: kind, Data: openai.AppendReasoningChunk(nil, request.Event{Kind: request.ReasoningContentEvent, Data: text})}
+		reasoning := request.Event{Kind: request.ReasoningContentEvent, Data: text}
+		return request.Event{Kind: kind, Data: openai.AppendReasoningChunk(nil, reasoning)}
 	}
 }
 

@@ -42,7 +42,8 @@ func (pool *Pool) StartProbe() { pool.prober.start() }
 // about the engine, so such a result has MaxProbeResultAge or unverified Reasoning.
 func (pool *Pool) GetProbeResult() (ProbeResult, bool) {
 	hasResult, prober := !pool.IsProbing(), pool.prober
-	result := ProbeResult{Profile: prober.getProfile(), Age: MaxProbeResultAge, Prefill: pool.stalls.EstimatePrefill(smallPromptTokenCount)}
+	result := ProbeResult{Profile: prober.getProfile(), Age: MaxProbeResultAge}
+	result.Prefill = pool.stalls.EstimatePrefill(smallPromptTokenCount)
 	if prober.configured.Reasoning != ContinuationAuto {
 		result.Reasoning = ContinuationAuto
 	}

@@ -55,7 +55,9 @@ type prober struct {
 
 func newProber(pool *Pool, stop func()) *prober {
 	configured := Profile{Continuation: pool.options.Continuation, Reasoning: pool.options.ReasoningContinuation}
-	prober := &prober{pool: pool, configured: configured, serversChanged: make(chan struct{}, 1), started: make(chan struct{}), stop: stop}
+	prober := &prober{
+		pool: pool, configured: configured, serversChanged: make(chan struct{}, 1), started: make(chan struct{}), stop: stop,
+	}
 	prober.profile.Store(&configured)
 	prober.retryTime.Store(new(time.Time))
 	prober.start = sync.OnceFunc(func() { close(prober.started) })
@@ -119,10 +121,12 @@ func (prober *prober) probePool(ctx context.Context, servers []string, remaining
 		return failure
 	}
 	for _, server := range servers[1:] {
-		if !result.mayContinueText() {
-			if other, failure := prober.probeServer(ctx, server, prober.getProfile(), initialProbeWait); failure.Reason == request.StopReason_NOT_STOPPED {
-				result = other
-			}
+		if result.mayContinueText() {
+			break
+		}
+		other, failure := prober.probeServer(ctx, server, prober.getProfile(), initialProbeWait)
+		if failure.Reason == request.StopReason_NOT_STOPPED {
+			result = other
 		}
 	}
 	if ctx.Err() == nil {
@@ -133,7 +137,8 @@ func (prober *prober) probePool(ctx context.Context, servers []string, remaining
 
 func (prober *prober) recordFailure(failure Outcome) {
 	options := &prober.pool.options
-	options.Logger.Warn("continuation probe is inconclusive", "model", options.Model, "error", redactKey(failure.Err.Error(), options.APIKey))
+	message := redactKey(failure.Err.Error(), options.APIKey)
+	options.Logger.Warn("continuation probe is inconclusive", "model", options.Model, "error", message)
 	isBusy := failure.Reason == request.StopReason_SERVER_BUSY
 	if !isBusy && prober.failureCount.Add(1) >= maxProbeFailureCount {
 		prober.retryTime.Store(new(time.Now().Add(reprobeInterval)))

@@ -176,7 +176,8 @@ func (pool *Pool) identifyServers(ctx context.Context) {
 func (pool *Pool) identifyServer(ctx context.Context, server string) *adapter.Adapter {
 	if pool.records.needsIdentification(server) {
 		body, err := pool.fetchBody(ctx, server, httpstream.Request{Method: http.MethodGet, Path: adapter.ModelsPath}, identifyTimeout)
-		if refusal, isRefused := errors.AsType[*openai.Error](err); err == nil || isRefused && refusal.Status != http.StatusServiceUnavailable {
+		refusal, isRefused := errors.AsType[*openai.Error](err)
+		if err == nil || isRefused && refusal.Status != http.StatusServiceUnavailable {
 			pool.records.setAdapter(server, adapter.Identify(body))
 		}
 	}

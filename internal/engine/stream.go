@@ -23,16 +23,16 @@ var (
 	errStopMatched = errors.New("stop string matched")
 )
 
-// continuity tells what becomes of a stream's next output. A stream leaves isContinuable at most once.
+// continuity tells what becomes of a stream's next output. A stream leaves outputContinuable at most once.
 type continuity uint8
 
 const (
-	// isContinuable output is committed, and a later attempt can continue from it.
-	isContinuable continuity = iota
-	// isWithheld output is committed with the result, and generated again after a cut.
-	isWithheld
-	// isPinned output is committed, and a cut ends the request in an error.
-	isPinned
+	// outputContinuable is committed, and a later attempt can continue from it.
+	outputContinuable continuity = iota
+	// outputWithheld is committed with the result, and generated again after a cut.
+	outputWithheld
+	// outputPinned is committed, and a cut ends the request in an error.
+	outputPinned
 )
 
 // stream relays one attempt's response to its sink.
@@ -146,7 +146,7 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 		return nil
 	}
 	stream.hiddenTokenCount = 0
-	if stream.continuity == isContinuable && !stream.acceptsCutAfter(&payload) {
+	if stream.continuity == outputContinuable && !stream.acceptsCutAfter(&payload) {
 		stream.endContinuity(&payload)
 	}
 	if stream.addPayload(&payload, tokenCount); stream.buffer.matchedStop != nil {
@@ -178,16 +178,17 @@ func (stream *stream) acceptsCutAfter(payload *payload) bool {
 func (stream *stream) endContinuity(payload *payload) {
 	policy := &stream.plan.policy
 	if policy.isUnstreamed || payload.hasToolCalls && policy.withholdsToolCalls && !stream.hasSeveralChoices {
-		stream.continuity, stream.buffer.holdsAll = isWithheld, true
+		stream.continuity, stream.buffer.holdsAll = outputWithheld, true
 		return
 	}
-	stream.continuity, stream.buffer.holdsWhitespace = isPinned, false
+	stream.continuity, stream.buffer.holdsWhitespace = outputPinned, false
 	stream.progress.Pin()
 }
 
 func (stream *stream) addPayload(payload *payload, tokenCount int) {
 	event := outputEvent{Event: request.Event{Kind: request.TextEvent, Data: payload.text}, text: payload.text, tokenCount: tokenCount}
-	reasoning := outputEvent{Event: request.Event{Kind: payload.reasoningKind, Data: payload.reasoning}, channel: channelReasoning, text: payload.reasoning}
+	reasoning := outputEvent{channel: channelReasoning, text: payload.reasoning}
+	reasoning.Kind, reasoning.Data = payload.reasoningKind, payload.reasoning
 	switch {
 	case len(payload.text) == 0 && len(payload.reasoning) > 0:
 		event, event.tokenCount = reasoning, tokenCount
@@ -210,7 +211,7 @@ func (stream *stream) Flush() error {
 		return errOutputTooLarge
 	}
 	withheldTokenCount := stream.hiddenTokenCount
-	if stream.continuity == isWithheld || stream.buffer.heldTokenCount > maxHeldEventCount {
+	if stream.continuity == outputWithheld || stream.buffer.heldTokenCount > maxHeldEventCount {
 		withheldTokenCount += stream.buffer.heldTokenCount
 	}
 	if withheldTokenCount != stream.withheldTokenCount {
@@ -221,7 +222,7 @@ func (stream *stream) Flush() error {
 	if len(events) == 0 {
 		return nil
 	}
-	if stream.outputBytes += len(events); !stream.sink.Append(events, tokenCount, stream.continuity == isPinned) {
+	if stream.outputBytes += len(events); !stream.sink.Append(events, tokenCount, stream.continuity == outputPinned) {
 		return errSinkClosed
 	}
 	stream.buffer.discardReleased()
@@ -258,7 +259,7 @@ func (stream *stream) finishReply() Outcome {
 	outcome := newFinishedOutcome(&request.Result{
 		FinishReason: stream.parser.finishReason, Usage: stream.buildUsage(), FinalChunk: stream.parser.buildFinalChunk(),
 	})
-	// A reply that ends in whitespace, or after a stop string, is no prefix to continue from either.
+	// Whatever is still held is no position to continue from, so it commits with the result.
 	if stream.buffer.releaseAll(); stream.attempt.isProbe() {
 		_ = stream.Flush() // The sample tells whether it has had too much.
 	} else {

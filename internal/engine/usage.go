@@ -40,7 +40,7 @@ func (stream *stream) buildUsage() *request.Usage {
 		}
 	}
 	if len(details) > 1 {
-		usage.Details = append(details, '}')
+		usage.Details = jsonwrite.AppendRaw(details, "}")
 	}
 	return usage
 }

@@ -17,7 +17,7 @@ var errPreempted = errors.New("preempted")
 // runAttempt runs the committed open attempt, and commits the result or the attempt's end.
 func (job *job) runAttempt() error {
 	outcome := job.generate()
-	job.preemption.endAttempt()
+	job.endAttempt()
 	job.promptTokenCount = cmp.Or(job.promptTokenCount, outcome.PromptTokenCount)
 	switch {
 	case outcome.Reason == request.StopReason_FINISHED:
@@ -35,12 +35,15 @@ func (job *job) runAttempt() error {
 	if errors.Is(outcome.Err, stall.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
 		return job.commitStop(request.StopReason_SERVER_BUSY, false)
 	}
-	return job.commitStop(outcome.Reason, outcome.Unreached || outcome.IsMisconfigured || outcome.Reason == request.StopReason_SERVER_BUSY)
+	isUnserved := outcome.Unreached || outcome.IsMisconfigured || outcome.Reason == request.StopReason_SERVER_BUSY
+	return job.commitStop(outcome.Reason, isUnserved)
 }
 
 func (job *job) finishAttempt(outcome engine.Outcome) error {
 	if len(outcome.FinalOutput) > 0 {
-		job.finalFragment = &request.Fragment{Attempt: job.view.AttemptCount, TokenCount: outcome.FinalTokenCount, Events: outcome.FinalOutput}
+		job.finalFragment = &request.Fragment{
+			Attempt: job.view.AttemptCount, TokenCount: outcome.FinalTokenCount, Events: outcome.FinalOutput,
+		}
 		job.tokenCount.Add(int64(outcome.FinalTokenCount))
 	}
 	if outcome.Interrupted { // The server frees the slot as late as after a preemption.
@@ -144,7 +147,7 @@ func (sink *attemptSink) reportFirstToken() {
 
 // SetWithheldTokenCount implements engine.Sink. An empty fragment records that the reply has started.
 func (sink *attemptSink) SetWithheldTokenCount(tokenCount int) {
-	sink.job.preemption.withheldTokenCount.Store(int64(tokenCount))
+	sink.job.withheldTokenCount.Store(int64(tokenCount))
 	if !sink.hasStarted {
 		sink.job.proposeFragment(request.Fragment{Attempt: sink.attempt}, false)
 		sink.hasStarted = true

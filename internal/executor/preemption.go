@@ -24,7 +24,7 @@ type preemption struct {
 }
 
 func (job *job) canPreempt() bool {
-	return job.pool != nil && !job.isPinned.Load() && !job.preemption.isRefused.Load() && job.pool.Upstream.CanPreempt(job.spec)
+	return job.pool != nil && !job.isPinned.Load() && !job.isRefused.Load() && job.pool.Upstream.CanPreempt(job.spec)
 }
 
 // Preempt implements cellservice.Runner.
@@ -69,10 +69,10 @@ func (state *preemption) endAttempt() {
 
 // pin rules out preemption. It returns false if one has begun, which must not commit output that cannot be continued.
 func (job *job) pin() bool {
-	job.preemption.mutex.Lock()
-	canPin := !job.preemption.isPreemptRequested
+	job.mutex.Lock()
+	canPin := !job.isPreemptRequested
 	job.isPinned.Store(canPin)
-	job.preemption.mutex.Unlock()
+	job.mutex.Unlock()
 	if canPin {
 		job.ticket.Pin()
 	}
@@ -83,6 +83,4 @@ func (job *job) pin() bool {
 func (job *job) GetTokenCount() int { return int(job.tokenCount.Load()) + job.GetWithheldTokenCount() }
 
 // GetWithheldTokenCount returns the number of tokens that a preemption would discard.
-func (job *job) GetWithheldTokenCount() int { return int(job.preemption.withheldTokenCount.Load()) }
-
-func (job *job) isContinuable() bool { return job.canPreempt() }
+func (job *job) GetWithheldTokenCount() int { return int(job.withheldTokenCount.Load()) }

@@ -79,7 +79,7 @@ func TestProbeIdentifiesEngineAndEncoding(t *testing.T) {
 func TestCutAtEveryEventGivesExactReply(t *testing.T) {
 	tiny := connectTinyEngine(t, engine.Options{})
 	text, tools, schema := tiny.replies["text"], tiny.replies["tools"], tiny.replies["schema"]
-	cutBefore := func(text, stop string) string { return text[:strings.Index(text, stop)] }
+	cutBefore := func(text, stop string) string { return strings.Split(text, stop)[0] }
 	chat := func(replyName, fields string) []byte { return tiny.buildChatBody(replyName, `,"stream":true`+fields) }
 	const legacy = `{"model":"tiny","temperature":0,"stream":true,"prompt":"Passage:\n"`
 	const textAndCall = "tool call after text"

@@ -47,9 +47,8 @@ func TestSmolLMPreemptionAfterEveryEventPreservesReply(t *testing.T) {
 			if actual.Number < 5 || actual.getText() != expected.getText() {
 				t.Errorf("expected %q in at least 5 attempts", expected.getText())
 			}
-			// The engine's running count includes tokens that it withholds as a possible stop string, and those are generated twice.
 			hasExactCount := actual.result.GetUsage().GetCompletionTokenCount() == expected.result.GetUsage().GetCompletionTokenCount()
-			if actual.result.FinishReason != expected.result.FinishReason || !hasExactCount && body.Stop == "" {
+			if actual.result.FinishReason != expected.result.FinishReason || !hasExactCount {
 				t.Errorf("result: expected %v, actual %v", expected.result, actual.result)
 			}
 		})
