@@ -21,7 +21,9 @@ const (
 	hugeBodyBytes = 1 << 20
 )
 
-var errUploadBacklog = &request.RefusedError{Reason: "large request bodies arrive faster than the cluster can store them", RetryAfter: time.Second}
+var errUploadBacklog = &request.RefusedError{
+	Reason: "large request bodies arrive faster than the cluster can store them", RetryAfter: time.Second,
+}
 
 // uploadGate refuses large bodies while earlier ones queue. It measures their whole path, so it
 // needs no configured rate and follows whichever is slowest: parsing, the network or a majority's

@@ -31,7 +31,9 @@ func startClusterWithServer(t *testing.T, writeChunks func(writer io.Writer, bod
 
 func completeChat(t *testing.T, gateway *devcluster.Gateway, body, key string) gjson.Result {
 	headers := map[string]string{"Idempotency-Key": key}
-	response := retryUnavailable(t, func() httpResponse { return sendRequest(t, http.MethodPost, gateway.URL+"/v1/chat/completions", body, headers) })
+	response := retryUnavailable(t, func() httpResponse {
+		return sendRequest(t, http.MethodPost, gateway.URL+"/v1/chat/completions", body, headers)
+	})
 	result := response.readJSON()
 	if response.status != http.StatusOK {
 		t.Fatalf("expected status 200, actual %d: %s", response.status, result.Raw)

@@ -100,11 +100,13 @@ type Store struct {
 // Open registers handlers on options.Transport, and indexes the existing files in the background.
 func Open(options Options) (*Store, error) {
 	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.Default())
-	options.MaxInlineBytes, options.Retention = cmp.Or(options.MaxInlineBytes, defaultMaxInlineBytes), cmp.Or(options.Retention, defaultRetention)
+	options.MaxInlineBytes = cmp.Or(options.MaxInlineBytes, defaultMaxInlineBytes)
+	options.Retention = cmp.Or(options.Retention, defaultRetention)
 	store := &Store{options: options, preparations: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))}
 	store.ctx, store.cancel = context.WithCancelCause(context.Background())
 	var err error
-	if store.chunks, err = openChunkStore(store.ctx, packfile.Directory{FS: options.FS, Path: options.Directory}, options.Logger); err != nil {
+	directory := packfile.Directory{FS: options.FS, Path: options.Directory}
+	if store.chunks, err = openChunkStore(store.ctx, directory, options.Logger); err != nil {
 		return nil, err
 	}
 	options.Transport.HandleCall(kindPut, func(ctx context.Context, _ string, records []byte) ([]byte, error) {

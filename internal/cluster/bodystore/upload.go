@@ -92,7 +92,9 @@ func appendToPayloads(payloads [][]byte, added record) [][]byte {
 }
 
 func (store *Store) replicate(ctx context.Context, prepared *upload) error {
-	err := store.runOnMajority(ctx, uploadTimeout, func(ctx context.Context, voter string) error { return store.sendUpload(ctx, voter, prepared) })
+	err := store.runOnMajority(ctx, uploadTimeout, func(ctx context.Context, voter string) error {
+		return store.sendUpload(ctx, voter, prepared)
+	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotStored, err)
 	}

@@ -3,6 +3,7 @@ package packfile
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -72,7 +73,7 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 			_, err = directory.ReadRecords(locations...)
 			texts, isClean := scanTexts(t, directory, 1)
 			endsAtRecord := len(content) == 0 || len(content) == int(locations[1].Offset)
-			if !errors.Is(err, database.ErrCorrupt) || isClean != endsAtRecord || !strings.Contains(",one,two,", texts+",") {
+			if !errors.Is(err, database.ErrCorrupt) || isClean != endsAtRecord || !slices.Contains([]string{"", "one", "two"}, texts) {
 				t.Errorf("content %q: expected corruption, actual error %v, isClean=%t, records %q", content, err, isClean, texts)
 			}
 		}

@@ -191,7 +191,8 @@ func (shard *Shard) applyFinish(entry *request.Entry, record *request.Finish, st
 			Id: view.Id, Fingerprint: view.Spec.Fingerprint, ExpiryClock: shard.computeExpiry(record.KeyRetention),
 		}
 	}
-	shard.store.options.OnProgress(Progress{Summary: view.Summary, FromTokenCount: roundToProgressStep(view.TokenCount), TokenCount: view.TokenCount})
+	from := roundToProgressStep(view.TokenCount)
+	shard.store.options.OnProgress(Progress{Summary: view.Summary, FromTokenCount: from, TokenCount: view.TokenCount})
 	return true
 }
 

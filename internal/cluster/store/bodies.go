@@ -41,7 +41,8 @@ func (shard *Shard) ReadKeptBody(caller string, id request.ID) (*request.Spec, e
 	return spec.WithBody(body), err
 }
 
-// ListRecentBodies returns Spec.BodyChunks of the live requests, and of those with Spec.KeepsBody that finished since the last checkpoint.
+// ListRecentBodies returns Spec.BodyChunks of the live requests, and of those with
+// Spec.KeepsBody that finished since the last checkpoint.
 func (shard *Shard) ListRecentBodies() [][]byte {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

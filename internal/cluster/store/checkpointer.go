@@ -9,31 +9,44 @@ import (
 // urgentCheckpointDelay separates two shards' checkpoints while the backlog is large.
 const urgentCheckpointDelay = time.Millisecond
 
-// runCheckpoints spreads the shards' checkpoints over the interval, which avoids a burst of CPU, allocation and disk writes.
+// runCheckpoints spreads the shards' checkpoints over the interval, which avoids a burst of CPU, allocation
+// and disk writes. Only a shard with changes waits for its turn, so an idle store wakes once per interval.
 func (store *Store) runCheckpoints() {
 	interval := cmp.Or(store.options.CheckpointInterval, defaultCheckpointInterval)
-	ticker := time.NewTicker(interval / time.Duration(len(store.shards)))
-	defer ticker.Stop()
-	waitForTurn := func() {
-		if store.backlog.isLarge() {
-			time.Sleep(urgentCheckpointDelay)
-			return
-		}
-		select {
-		case <-ticker.C:
-		case <-store.backlog.becameLarge:
-		case <-store.Failed():
-		}
-	}
-	for store.Err() == nil {
-		if err := store.checkpointShards(waitForTurn); err != nil {
+	for startTime := time.Now(); store.waitForTurn(startTime.Add(interval)); {
+		startTime = time.Now()
+		err := store.checkpointShards(func(shard *Shard) {
+			if shard.hasChanges() {
+				store.waitForTurn(startTime.Add(interval * time.Duration(shard.index) / time.Duration(len(store.shards))))
+			}
+		})
+		if err != nil {
 			store.fail(err)
 		}
 	}
 }
 
+// waitForTurn returns at turnTime, or early while the backlog is large. It returns false once the store has failed.
+func (store *Store) waitForTurn(turnTime time.Time) bool {
+	if store.backlog.isLarge() {
+		turnTime = time.Now().Add(urgentCheckpointDelay)
+	}
+	select {
+	case <-time.After(time.Until(turnTime)):
+	case <-store.backlog.becameLarge:
+	case <-store.Failed():
+	}
+	return store.Err() == nil
+}
+
+func (shard *Shard) hasChanges() bool {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	return shard.appliedIndex > shard.writtenIndex
+}
+
 // checkpointShards writes and flushes a checkpoint of every shard, and then frees pack files. It calls wait before each shard.
-func (store *Store) checkpointShards(wait func()) error {
+func (store *Store) checkpointShards(wait func(*Shard)) error {
 	// A stalled write cannot be interrupted, so a timer stops the replica.
 	watchdog := time.AfterFunc(time.Hour, func() {
 		store.fail(fmt.Errorf("write state in %s: not complete after %s", store.options.Directory, flushTimeout))
@@ -43,7 +56,7 @@ func (store *Store) checkpointShards(wait func()) error {
 	writer, hasChanges := newWriteBatch(store.database), false
 	for index, shard := range store.shards {
 		watchdog.Stop()
-		wait()
+		wait(shard)
 		watchdog.Reset(flushTimeout)
 		err := shard.runUnlessBusy(func() (err error) {
 			writtenIndexes[index], err = shard.writeCheckpoint(writer)

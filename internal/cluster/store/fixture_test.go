@@ -123,7 +123,7 @@ func (replica *testReplica) catchUp(log *testLog) {
 }
 
 func (replica *testReplica) writeDurableCheckpoint() {
-	testutil.RequireNoError(replica.t, replica.store.checkpointShards(func() {}))
+	testutil.RequireNoError(replica.t, replica.store.checkpointShards(func(*Shard) {}))
 }
 
 func (replica *testReplica) readView(id request.ID) (request.View, error) {

@@ -148,7 +148,7 @@ func BenchmarkFollower(b *testing.B) {
 		generateTime += applyStart - generateStart
 		applyTime += readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - applyStart
 		if (step+1)%int(defaultCheckpointInterval/benchmarkTokenTime) == 0 {
-			testutil.RequireNoError(b, opened.checkpointShards(func() {}))
+			testutil.RequireNoError(b, opened.checkpointShards(func(*Shard) {}))
 		}
 	}
 	reportPerToken := func(value float64, unit string) { b.ReportMetric(value/float64(tokenCount), unit+"/token") }

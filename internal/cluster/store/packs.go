@@ -9,7 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 
 	"lengthwise/internal/cluster/database"
 	"lengthwise/internal/cluster/packfile"
@@ -17,7 +17,7 @@ import (
 
 const (
 	packDirectoryName = "packs"
-	// minCompressedBytes is above the plain text of one checkpoint, which S2 hardly shrinks, and below that of JSON chunks.
+	// minCompressedBytes is above the plain text of one checkpoint, which shrinks little, and below that of JSON chunks.
 	minCompressedBytes = 4 << 10
 	// rotationCheckpointCount is the number of checkpoints after which a file takes no more data, so that it can be removed.
 	rotationCheckpointCount = 12
@@ -28,10 +28,24 @@ const (
 // atomic ones, belong to the holder of the shard's writePermit.
 type packSet struct {
 	results, prompts packSeries
+	codec            outputCodec
 	// snapshotCount is the number of open snapshots, which postpone cleanUp.
 	snapshotCount atomic.Int32
 	byteCount     atomic.Int64
 	buffer        []byte
+}
+
+// outputCodec is safe for concurrent use.
+type outputCodec struct {
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+}
+
+func newOutputCodec() outputCodec {
+	// Both constructors fail only for invalid options.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(64<<10))
+	decoder, _ := zstd.NewReader(nil)
+	return outputCodec{encoder, decoder}
 }
 
 // packSeries is a series of files of which a prefix is removed.
@@ -63,7 +77,9 @@ func (store *Store) openPacks(space keyspace, state *PackState) *packSet {
 		directory := packfile.Directory{FS: store.options.FS, Path: path}
 		return packSeries{Directory: directory, writer: packfile.NewWriter(directory, state.EndFile), state: state, firstFile: 1}
 	}
-	return &packSet{results: openSeries("results", state.GetResults()), prompts: openSeries("prompts", state.GetPrompts())}
+	return &packSet{
+		codec: store.codec, results: openSeries("results", state.GetResults()), prompts: openSeries("prompts", state.GetPrompts()),
+	}
 }
 
 // recoverPacks removes what a crash left behind. The log is applied again, and a deletion would not find the first copy.
@@ -73,8 +89,8 @@ func (store *Store) recoverPacks(space keyspace) (*packSet, error) {
 		return nil, err
 	}
 	packs := store.openPacks(space, &state)
-	err := errors.Join(store.removeOtherPacks(space), packs.results.recoverFiles(&packs.byteCount), packs.prompts.recoverFiles(&packs.byteCount))
-	return packs, err
+	err := errors.Join(packs.results.recoverFiles(&packs.byteCount), packs.prompts.recoverFiles(&packs.byteCount))
+	return packs, errors.Join(err, store.removeOtherPacks(space))
 }
 
 // removeOtherPacks removes the files of the shard's other generations.
@@ -133,7 +149,7 @@ func (packs *packSet) moveContent(segment *Segment) error {
 	_, err := summary.MarshalToSizedBufferVT(packs.buffer)
 	segment.SummaryLocation = addRecord(&packs.results, packs.buffer)
 	if segment.OutputCompressed = len(segment.Output) >= minCompressedBytes; segment.OutputCompressed {
-		packs.buffer = s2.Encode(packs.buffer[:cap(packs.buffer)], segment.Output)
+		packs.buffer = packs.codec.encoder.EncodeAll(segment.Output, packs.buffer[:0])
 		segment.Output = packs.buffer
 	}
 	segment.OutputLocation = addRecord(&packs.results, segment.Output)

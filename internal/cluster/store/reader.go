@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/klauspost/compress/s2"
 
 	"lengthwise/internal/cluster/packfile"
 	"lengthwise/internal/request"
@@ -125,7 +124,7 @@ func (reader requestReader) readOutput(segments ...*Segment) (request.Output, er
 			parts[index], records = records[0], records[1:]
 		}
 		if segment.OutputCompressed {
-			if parts[index], err = s2.Decode(nil, parts[index]); err != nil {
+			if parts[index], err = reader.packs.codec.decoder.DecodeAll(parts[index], nil); err != nil {
 				return nil, err
 			}
 		}

@@ -65,7 +65,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// CheckpointInterval bounds the log that a restart replays and the output held in memory.
 	CheckpointInterval time.Duration
-	// MemoryBytes is the size of the block cache, and of the backlog that starts a checkpoint early. A memtable is at most a quarter of it.
+	// MemoryBytes is the size of the block cache, and of the backlog that starts a checkpoint early.
+	// A memtable is at most a quarter of it.
 	MemoryBytes int64
 	// GetClusterVersion selects the format. It is not called before the first Apply or Restore. The default returns 1.
 	GetClusterVersion func() int
@@ -81,6 +82,7 @@ type Store struct {
 	database *pebble.DB
 	shards   []*Shard
 	backlog  backlog
+	codec    outputCodec
 	loader   loader
 	// isPackFormat never becomes false again.
 	isPackFormat atomic.Bool
@@ -109,6 +111,7 @@ func Open(options Options) (*Store, error) {
 	store := &Store{options: options}
 	store.backlog.initialize(options.MemoryBytes)
 	store.loader.initialize()
+	store.codec = newOutputCodec()
 	store.failure, store.fail = context.WithCancelCause(context.Background())
 	var err error
 	if store.database, err = database.Open(options.Directory, buildDatabaseOptions(options), options.Logger, store.fail); err != nil {
@@ -138,6 +141,8 @@ func buildDatabaseOptions(options Options) *pebble.Options {
 	// Values are rarely read again, so cheaper flushes and compactions matter most (journal/state-store.md).
 	databaseOptions.Levels[0].BlockSize = 32 << 10
 	databaseOptions.L0CompactionThreshold = 24
+	// The default scheduler differs only by polling ten times a second. Each flush and each finished compaction starts the next one.
+	databaseOptions.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	return databaseOptions
 }
 

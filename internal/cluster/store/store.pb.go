@@ -129,7 +129,7 @@ type Segment struct {
 	PromptLocation []byte `protobuf:"bytes,8,opt,name=prompt_location,json=promptLocation,proto3" json:"prompt_location,omitempty"`
 	// Instead, a body that is kept as long as the result, in the result files.
 	KeptBodyLocation []byte `protobuf:"bytes,9,opt,name=kept_body_location,json=keptBodyLocation,proto3" json:"kept_body_location,omitempty"`
-	// The record at output_location is an S2 block.
+	// The record at output_location is a Zstandard frame.
 	OutputCompressed bool `protobuf:"varint,10,opt,name=output_compressed,json=outputCompressed,proto3" json:"output_compressed,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
