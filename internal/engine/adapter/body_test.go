@@ -110,7 +110,7 @@ func TestBuildBodyEncodesReasoning(t *testing.T) {
 func TestVLLMTruncatesPromptAfterOpenReasoning(t *testing.T) {
 	// One token is one byte of the reasoning, and the template adds 10 tokens before it and 3 after it.
 	tokenize := func(_ string, body []byte) ([]byte, error) {
-		tokens := fmt.Sprintf("%d", []byte("0123456789" + gjson.GetBytes(body, "messages.1.reasoning").Str + "end"))
+		tokens := fmt.Sprintf("%d", []byte("0123456789"+gjson.GetBytes(body, "messages.1.reasoning").Str+"end"))
 		return fmt.Appendf(nil, `{"count":%d,"tokens":%s}`, len(strings.Fields(tokens)), strings.ReplaceAll(tokens, " ", ",")), nil
 	}
 	input := Request{Spec: buildSpec(t, request.Endpoint_CHAT, userMessage), Prefix: Prefix{Reasoning: "think", Encoding: EncodingField}}

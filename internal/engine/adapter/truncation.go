@@ -42,7 +42,7 @@ func (adapter *Adapter) buildTruncatedBody(input Request, post PostFunc) (Body, 
 		return Body{}, fmt.Errorf("%s returned no count above %d", tokenizePath, closingCount)
 	}
 	data := appendInteger(body.Data[:len(body.Data)-1], `"truncate_prompt_tokens"`, keptCount)
-	body.Data = append(data, `,"truncation_side":"right"}`...)
+	body.Data = jsonwrite.AppendRaw(data, `,"truncation_side":"right"}`)
 	return body, nil
 }
 
