@@ -53,7 +53,7 @@ func (server *Server) isOvercommitted() bool {
 // recordConcurrency applies the proof that every attempt with a token has a slot.
 func (server *Server) recordConcurrency(now time.Time) {
 	limit, unprovenCount := &server.limit, max(0, server.SlotCount-server.producingCount)
-	isProbePassed := unprovenCount < limit.heldCount || limit.step > 0 && unprovenCount <= limit.blockedCount
+	isProbePassed := unprovenCount < limit.heldCount
 	limit.heldCount, limit.blockedCount = min(limit.heldCount, unprovenCount), min(limit.blockedCount, unprovenCount)
 	if isProbePassed {
 		limit.backoff.delay = 0

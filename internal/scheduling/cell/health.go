@@ -53,7 +53,7 @@ func (cell *Cell) requestDueCheck(server *server) {
 	}
 	isFirst := !server.isVerified || server.state == capacity.StateDown
 	needsLoad := isFirst || server.tokenBudget > 0 && 2*server.countTokens() > server.tokenBudget
-	if needsLoad || server.capacity.IsSuspect() || !server.capacity.IsGenerating(cell.now) {
+	if needsLoad || !server.capacity.IsGenerating(cell.now) {
 		cell.requestCheck(server, needsLoad)
 	}
 }

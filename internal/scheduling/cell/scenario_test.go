@@ -88,6 +88,8 @@ func (run *scenario) applyCommand(command string, arguments []string) {
 		run.step(HoldSlots{Servers: arguments})
 	case "release": // release closed|adopted
 		run.step(ReleaseSlots{IsAdopted: arguments[0] == "adopted"})
+	case "release-delay":
+		run.printLine("release delay over 200 ms:", run.cell.GetStatus().ReleaseDelay > 200*time.Millisecond)
 	case "limits":
 		run.printLimits()
 	default:

@@ -1,0 +1,38 @@
+package cell
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestSelectCell(t *testing.T) {
+	const affinityKey, drawCount = 7, 10000
+	testCases := []struct {
+		name                string
+		affine, other       Load
+		expectedAffineShare float64
+	}{
+		{"spare slots keep a conversation in its cell", Load{JobsPerSlot: 0.85, SlotCount: 100}, Load{JobsPerSlot: 0.8, SlotCount: 100}, 1},
+		{"a much lower load draws it away", Load{JobsPerSlot: 0.85, SlotCount: 100}, Load{JobsPerSlot: 0.5, SlotCount: 100}, 0},
+		{"full cells share by size", Load{JobsPerSlot: 1, SlotCount: 300}, Load{JobsPerSlot: 1, SlotCount: 100}, 0.75},
+		{"a slightly lower load does not draw every job", Load{JobsPerSlot: 1.05, SlotCount: 100}, Load{JobsPerSlot: 1, SlotCount: 100}, 0.27},
+		{"a cell without slots gets none", Load{}, Load{JobsPerSlot: 2, SlotCount: 100}, 0},
+	}
+	for _, testCase := range testCases {
+		random := rand.New(rand.NewPCG(1, 1))
+		affineIndex, loads, share := FindAffineCell(affinityKey, 2, random), []Load{testCase.other, testCase.other}, 0.0
+		loads[affineIndex] = testCase.affine
+		for range drawCount {
+			if SelectCell(loads, affinityKey, random) == affineIndex {
+				share += 1.0 / drawCount
+			}
+		}
+		if math.Abs(share-testCase.expectedAffineShare) > 0.02 {
+			t.Errorf("%s: expected a share of %.2f in the affine cell, actual %.2f", testCase.name, testCase.expectedAffineShare, share)
+		}
+	}
+	if index := SelectCell(make([]Load, 3), affinityKey, rand.New(rand.NewPCG(1, 1))); index != -1 {
+		t.Errorf("SelectCell without any slot: expected -1, actual %d", index)
+	}
+}
