@@ -22,7 +22,7 @@ var updateFormatFixture = flag.Bool("update-format-fixture", false, "rewrite "+c
 
 const (
 	// currentFormatFixture is never rewritten once its format is released. A new format gets a new file.
-	currentFormatFixture = "testdata/format-1.tar.zst"
+	currentFormatFixture = "testdata/format-2.tar.zst"
 	maxFixtureBytes      = 200_000
 	manifestName         = "requests.json"
 	storedMaxWait        = "47s"
@@ -176,6 +176,8 @@ func (f fixture) waitForCheckpoints() {
 func (f fixture) storeRequests(keyPrefix string) []storedRequest {
 	// The log entry of this 12 KiB prompt is compressed.
 	largePrompt := strings.Repeat("Hello ", 2048)
+	// This one is in the body store, and a new leader needs it to continue.
+	chunkedPrompt := strings.Repeat(keyPrefix, 12_000)
 	return []storedRequest{
 		f.storeRequest(storedCompleted, chatRequest{tokenCount: 10}),
 		f.storeRequest(storedCompleted, chatRequest{tokenCount: 20, idempotencyKey: keyPrefix + "completed"}),
@@ -183,6 +185,7 @@ func (f fixture) storeRequests(keyPrefix string) []storedRequest {
 		f.storeRequest(storedDeleted, chatRequest{tokenCount: 5, idempotencyKey: keyPrefix + "deleted"}),
 		f.storeRequest(storedCancelled, chatRequest{tokenCount: longTokenCount, idempotencyKey: keyPrefix + "cancelled"}),
 		f.storeRequest(storedLive, chatRequest{tokenCount: 2 * longTokenCount, idempotencyKey: keyPrefix + "live"}),
+		f.storeRequest(storedLive, chatRequest{tokenCount: 2 * longTokenCount, prompt: chunkedPrompt, idempotencyKey: keyPrefix + "chunked"}),
 	}
 }
 
