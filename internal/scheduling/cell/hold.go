@@ -34,7 +34,7 @@ func (input ReleaseSlots) applyTo(cell *Cell) {
 			continue
 		}
 		expireTime := cell.now
-		if !input.IsAdopted {
+		if !input.IsImmediate {
 			expireTime = cell.now.Add(cell.scheduler.GetStatus().ReleaseDelay)
 		}
 		if expireTime.Before(hold.expireTime) {

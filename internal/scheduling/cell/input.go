@@ -79,7 +79,7 @@ type Holder struct {
 	Term  uint64
 }
 
-// HoldSlots reports that a deposed leader may still run one attempt on each of Servers, which may repeat.
+// HoldSlots withholds one slot on each of Servers, which may repeat, for an attempt that a deposed leader may still run.
 type HoldSlots struct {
 	Holder  Holder
 	Servers []string
@@ -88,6 +88,6 @@ type HoldSlots struct {
 // ReleaseSlots ends the HoldSlots of Holder.
 type ReleaseSlots struct {
 	Holder Holder
-	// IsAdopted tells that the attempts are jobs of the cell again. Otherwise their connections were closed.
-	IsAdopted bool
+	// IsImmediate omits the time that a server needs to notice a closed connection.
+	IsImmediate bool
 }

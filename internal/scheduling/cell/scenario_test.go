@@ -87,7 +87,7 @@ func (run *scenario) applyCommand(command string, arguments []string) {
 	case "hold": // hold SERVER...
 		run.step(HoldSlots{Servers: arguments})
 	case "release": // release closed|adopted
-		run.step(ReleaseSlots{IsAdopted: arguments[0] == "adopted"})
+		run.step(ReleaseSlots{IsImmediate: arguments[0] == "adopted"})
 	case "release-delay":
 		run.printLine("release delay over 200 ms:", run.cell.GetStatus().ReleaseDelay > 200*time.Millisecond)
 	case "limits":

@@ -4,6 +4,9 @@ import "lengthwise/internal/scheduling/cell"
 
 func (key sessionKey) getHolder() cell.Holder { return cell.Holder{Shard: key.shard, Term: key.term} }
 
+// getSuccessorHolder names the slots that are kept for the shard's next leader. No session has term 0.
+func (key sessionKey) getSuccessorHolder() cell.Holder { return cell.Holder{Shard: key.shard} }
+
 // deposeSession withholds the slots of a shard's earlier leaders: those that link
 // holds, and those that successor found in the log if the cell never heard from their holder.
 func (host *host) deposeSession(link *sessionLink, successor *Snapshot) {
@@ -14,6 +17,11 @@ func (host *host) deposeSession(link *sessionLink, successor *Snapshot) {
 }
 
 func (host *host) holdSlotsOfLink(link *sessionLink) {
+	host.holdSlots(link.key, link.replica, host.vacateLink(link))
+}
+
+// vacateLink removes the jobs and leases of link, and returns the server of each slot that they held.
+func (host *host) vacateLink(link *sessionLink) []string {
 	serverURLs := host.voidLeases(link)
 	for _, job := range link.jobs {
 		if job.server != "" {
@@ -21,7 +29,7 @@ func (host *host) holdSlotsOfLink(link *sessionLink) {
 		}
 		host.removeJob(job, cell.EndDisconnected, 0)
 	}
-	host.holdSlots(link.key, link.replica, serverURLs)
+	return serverURLs
 }
 
 func (host *host) holdSlots(key sessionKey, replica string, serverURLs []string) {
@@ -36,7 +44,7 @@ func (host *host) holdSlots(key sessionKey, replica string, serverURLs []string)
 func (host *host) releaseDeposedSlots(key sessionKey, isAdopted bool) {
 	if _, isDeposed := host.deposedReplicas[key]; isDeposed {
 		delete(host.deposedReplicas, key)
-		host.addInput(cell.ReleaseSlots{Holder: key.getHolder(), IsAdopted: isAdopted})
+		host.addInput(cell.ReleaseSlots{Holder: key.getHolder(), IsImmediate: isAdopted})
 	}
 }
 

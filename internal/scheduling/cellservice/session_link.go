@@ -23,6 +23,8 @@ type sessionLink struct {
 	// jobs is keyed by reservation serial.
 	jobs       map[uint64]*hostedJob
 	leaseCount int
+	// awaitsSuccessor is set while the slots of the closed session are kept.
+	awaitsSuccessor bool
 
 	generation                                uint64
 	nextOutboundSequence, nextInboundSequence uint64
@@ -71,6 +73,7 @@ func (host *host) handleMessage(from string, message *SessionMessage) {
 func (host *host) applySnapshot(from string, message *SessionMessage) {
 	key := message.Header.getSessionKey()
 	link := host.links[key.shard]
+	host.endHandover(link)
 	if key != link.key {
 		host.deposeSession(link, message.Snapshot)
 		link = &sessionLink{key: key, replica: from, jobs: map[uint64]*hostedJob{}}
@@ -107,16 +110,25 @@ func (host *host) suspendLink(link *sessionLink) {
 	}
 }
 
-// closeSession frees the slots of a session that is known to hold no connection.
+// closeSession frees the slots of a session that is known to hold no connection. They are kept for its successor,
+// unless they are most of the cell: paused jobs would take them, and the inherited requests would have to preempt those.
 func (host *host) closeSession(key sessionKey) {
-	if link := host.links[key.shard]; link.key == key {
-		link.state = linkClosed
-		host.voidLeases(link)
-		for _, job := range link.jobs {
-			host.removeJob(job, cell.EndDisconnected, 0)
+	if link := host.links[key.shard]; link.key == key && link.state != linkClosed {
+		link.state, link.silentTickCount = linkClosed, 0
+		if serverURLs := host.vacateLink(link); 2*len(serverURLs) < host.cell.GetLoad().SlotCount {
+			link.awaitsSuccessor = true
+			host.addInput(cell.HoldSlots{Holder: key.getSuccessorHolder(), Servers: serverURLs})
 		}
 	}
 	host.releaseDeposedSlots(key, false)
+}
+
+// endHandover frees the slots that closeSession has kept.
+func (host *host) endHandover(link *sessionLink) {
+	if link.awaitsSuccessor {
+		link.awaitsSuccessor = false
+		host.addInput(cell.ReleaseSlots{Holder: link.key.getSuccessorHolder(), IsImmediate: true})
+	}
 }
 
 func (host *host) closeCrashedSessions() {
@@ -136,6 +148,9 @@ func (host *host) checkSilence(link *sessionLink) {
 	link.silentTickCount++
 	switch {
 	case link.state == linkClosed:
+		if link.silentTickCount >= silentTickCount {
+			host.endHandover(link)
+		}
 	case link.silentTickCount == failoverTickCount:
 		host.holdSlotsOfLink(link)
 	case link.silentTickCount%silentTickCount == 0:
