@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/request"
 )
+
+var errBeingRemoved = fmt.Errorf("this replica is being removed from the cluster: %w", request.ErrUnavailable)
 
 // Submit admits a request and returns its ID once a majority has stored it.
 // For a known idempotency key it returns the existing ID. A key in ID form is only looked up.
@@ -19,6 +22,9 @@ func (service *Service) Submit(ctx context.Context, spec *request.Spec, idempote
 			err = request.ErrKeyConflict
 		}
 		return id, err
+	}
+	if service.options.Node.IsBeingRemoved() {
+		return request.ID{}, errBeingRemoved
 	}
 	accept := &request.Accept{Spec: spec}
 	var shard int

@@ -62,6 +62,16 @@ type readerSet struct {
 	polled map[request.ID]struct{}
 }
 
+// GetReaderCount returns the number of this replica's calls, streamed or not, that follow a live request.
+func (service *Service) GetReaderCount() (total int) {
+	service.readers.mutex.Lock()
+	defer service.readers.mutex.Unlock()
+	for _, count := range service.readers.counts {
+		total += count
+	}
+	return total
+}
+
 func (readers *readerSet) adjustCount(id request.ID, delta int) {
 	readers.mutex.Lock()
 	defer readers.mutex.Unlock()
