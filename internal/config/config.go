@@ -49,7 +49,7 @@ func newDefaultConfig() *Config {
 		Retention:     newDefaultRetention(),
 		Streams:       newDefaultStreams(),
 		Limits:        newDefaultLimits(),
-		ShutdownGrace: 5 * time.Second,
+		ShutdownGrace: 10 * time.Minute,
 	}
 }
 

@@ -99,7 +99,7 @@ func TestEquivalentSpellingsParseIdentically(t *testing.T) {
 		"quoted number":            editMinimalFile("slots: 16", `slots: "16"`),
 		"leading zero":             editMinimalFile("slots: 16", "slots: 016"),
 		"merge key":                editMinimalFile("slots: 16", "<<: [{slots: 16}, {slots: 2, model: other}]"),
-		"units":                    minimalFile + "limits: {max_body_bytes: 32 mib}\nshutdown_grace: 5 S\n",
+		"units":                    minimalFile + "limits: {max_body_bytes: 32 mib}\nshutdown_grace: 10 M\n",
 	} {
 		checkEqual(t, name, expected, parseValidText(t, text))
 	}

@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"testing"
+	"time"
 
+	"lengthwise/internal/config"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
 	"lengthwise/internal/tools/simserver"
@@ -36,7 +38,7 @@ func TestStreamResumesAfterKilledClientReplica(t *testing.T) {
 }
 
 func TestStreamResumesAfterTerminatedLeader(t *testing.T) {
-	f := startFixture(t, devcluster.Options{})
+	f := startFixture(t, devcluster.Options{EditConfig: func(c *config.Config) { c.ShutdownGrace = 2 * time.Second }})
 	s, leader, follower := f.startLongStream("")
 	s.resumeByID(leader)
 	testutil.RequireNoError(t, leader.Terminate(testTimeout))

@@ -74,7 +74,7 @@ func TestShutdownCompletesCallsThatCannotMove(t *testing.T) {
 	f := startFixture(t, devcluster.Options{GatewayCount: 1, ServerCount: 1, EditConfig: func(generated *config.Config) { generated.ShutdownGrace = 2 * testTimeout }})
 	gateway, server := f.Gateways[0], f.Servers[0]
 	testutil.RequireNoError(t, server.SetFaults(t.Context(), throttled))
-	const severalChoices = `"n":2,`
+	const severalChoices = `"n":2,"stream":true,` // A reply that is not streamed can be restarted.
 	plain, pinned := f.startCall(gateway, clientCall{tokenCount: 2000}), f.startCall(gateway, clientCall{tokenCount: 1000, fields: severalChoices})
 	testutil.WaitUntil(t, "both requests run", func() bool { return f.getServerStatus(server).RunningCount >= 2 })
 
