@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/base/asynclog"
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/database"
@@ -68,6 +69,9 @@ func (options *Options) applyDefaults() {
 // the data aside and starts again, empty, to catch up from its peers.
 func Run(ctx context.Context, options Options) error {
 	options.applyDefaults()
+	var stopLogger func()
+	options.Logger, stopLogger = asynclog.Start(options.Logger)
+	defer stopLogger()
 	directory := dataDirectory{fs: options.FS, path: options.DataDirectory}
 	options.Replication.HasDiscardedData = directory.hasQuarantinedData()
 	err := runReplica(ctx, options, directory)
