@@ -3,7 +3,7 @@
 ## Problem
 
 The official SDKs retry a timeout, a 503 and a broken connection twice, with no `Idempotency-Key`. Each retry was a second generation.
-A reply that took longer than the client's timeout was generated three times and never delivered. The SDKs do number their tries in
+A reply that took longer than the client's timeout would be generated three times and never delivered. The SDKs do number their tries in
 `X-Stainless-Retry-Count`, but nothing links a retry to its first try. The body is not enough: a sampler sends identical bodies on
 purpose, and the most common retry follows a 429, which stored nothing.
 
@@ -25,7 +25,7 @@ Every replica already applies every acceptance, so the index costs no message. A
 sends none either. With a candidate it asks all connected peers twice: once to filter, and once after holding its pick, so that two
 replicas cannot both take it.
 
-Three cases changed the first design:
+Three cases, found by reasoning, changed the first design:
 
 - A periodic broadcast of deliveries was not enough. A client that loops over one prompt gets reply X, the replica crashes before the
   broadcast, the next call is refused by the dead port, and its retry gets X again. Two peers are now told at once, from another goroutine.
