@@ -166,7 +166,7 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 		return nil, errFileLimit
 	case !pool.Upstream.WaitForProbe(ctx, operationTimeout/2):
 		return nil, errProbing
-	case leader.service.isDraining.Load() && !pool.Upstream.CanRecover(accept.Spec):
+	case leader.service.options.Node.IsLeaving() && !pool.Upstream.CanRecover(accept.Spec):
 		return nil, errDraining
 	}
 	view := request.NewView(&request.Entry{Clock: leader.proposer.readClock()}, accept, 0)

@@ -92,8 +92,7 @@ type Service struct {
 	stop        context.CancelFunc
 	workers     sync.WaitGroup
 
-	isDraining atomic.Bool
-	failures   chan error
+	failures chan error
 }
 
 // New registers the service's handlers on options.Transport and starts its monitor.
@@ -181,9 +180,6 @@ func (service *Service) listLeaders(yield func(*leader) bool) {
 	}
 }
 
-// BeginDrain makes the shards led here refuse requests that the coming leader change would fail.
-func (service *Service) BeginDrain() { service.isDraining.Store(true) }
-
 // IsTransferSafe reports whether every generation that this replica runs for shard would survive a leader change.
 func (service *Service) IsTransferSafe(shard int) bool {
 	isSafe := true
@@ -197,6 +193,9 @@ func (service *Service) IsTransferSafe(shard int) bool {
 func (service *Service) CheckReady() error {
 	if service.disks.isLocalFull.Load() || service.disks.isMajorityFull.Load() {
 		return errDiskFull
+	}
+	if service.options.Node.IsBeingRemoved() {
+		return errBeingRemoved
 	}
 	for shard := range service.shards {
 		if !service.isShardAvailable(shard) {

@@ -45,7 +45,6 @@ func (replica *replica) drain() {
 
 func (replica *replica) transferLeadership(generationDeadline, transferDeadline time.Time) {
 	replica.node.BeginDrain()
-	replica.executor.BeginDrain()
 	waitUntil(generationDeadline, func() bool { return replica.holdsForAllShards(replica.executor.IsTransferSafe) })
 	replica.node.SetLeadershipEligible(false)
 	// A transfer takes a round trip. One that fails for longer is left to an election.
