@@ -60,8 +60,11 @@ func (job *job) commitAndRun(submitted *request.Accept, onAccepted func(error)) 
 		<-job.acceptance.done
 		job.unsubscribe()
 	}()
-	if accept.Server != "" && job.leader.mayDispatchEarly() {
-		go func() { onAccepted(job.commitAcceptance(accept, deferred)) }()
+	if accept.Server != "" && job.leader.beginEarlyDispatch() {
+		go func() {
+			defer job.leader.endEarlyDispatch()
+			onAccepted(job.commitAcceptance(accept, deferred))
+		}()
 		return job.run()
 	}
 	if accept.Server != "" {

@@ -26,6 +26,7 @@ type leader struct {
 	state        *store.Shard
 	proposer     *proposer
 	session      *cellservice.Session
+	early        earlyDispatches
 	// ctx ends with the term.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/base/timing"
@@ -22,9 +23,37 @@ func (proposer *proposer) holdsLease() bool {
 	return proposer.readClock() < proposer.leaseEndClock.Load()
 }
 
-// mayDispatchEarly reports whether a request may reach its server while its acceptance commits.
-func (leader *leader) mayDispatchEarly() bool {
-	return leader.proposer.holdsLease() && leader.service.options.Node.GetClusterVersion() >= leaseClusterVersion
+// earlyDispatches tracks a leader's requests that reach their server while their acceptance commits.
+type earlyDispatches struct {
+	pendingCount atomic.Int64
+	// resumeClock is the shard clock before which there are none, because leadership is about to move.
+	resumeClock atomic.Int64
+}
+
+// beginEarlyDispatch reports whether a request may be dispatched before its acceptance has committed.
+// If so, endEarlyDispatch must follow that commit.
+func (leader *leader) beginEarlyDispatch() bool {
+	// Counting first makes a concurrent PrepareTransfer see either the count or no dispatch.
+	leader.early.pendingCount.Add(1)
+	if leader.proposer.holdsLease() && leader.proposer.readClock() >= leader.early.resumeClock.Load() &&
+		leader.service.options.Node.GetClusterVersion() >= leaseClusterVersion {
+		return true
+	}
+	leader.endEarlyDispatch()
+	return false
+}
+
+func (leader *leader) endEarlyDispatch() { leader.early.pendingCount.Add(-1) }
+
+// PrepareTransfer suspends the shard's early dispatches. It returns true once a transfer of its leadership would
+// abandon none, or waiting is pointless because the leader commits nothing. It does not block.
+func (service *Service) PrepareTransfer(shard int) bool {
+	leader := service.getLeader(shard)
+	if leader == nil {
+		return true
+	}
+	leader.early.resumeClock.Store(leader.proposer.readClock() + operationTimeout.Microseconds())
+	return leader.early.pendingCount.Load() == 0 || !leader.proposer.holdsLease()
 }
 
 // waitForEarlierLeases blocks until no earlier leader of the shard can hold a lease.

@@ -8,25 +8,26 @@ func insertBefore(path, anchor, code string) patch { return patch{path, anchor, 
 
 // idBeforeCommit makes a shard leader apply and confirm an acceptance when it proposes it.
 var idBeforeCommit = []patch{
-	{"internal/executor/acceptance.go", `job.leader.waitFor(job.leader.ctx, job.leader.proposer.addRecord(record, job.reader, urgency))`,
-		`job.leader.state.ApplyUncommitted(record, func() { job.leader.proposer.addRecord(record, job.reader, urgency) })`},
+	{"internal/executor/acceptance.go", `applied := leader.proposer.addRecord(&request.Record{Operation: &request.Record_Accept{Accept: accept}}, job.reader, urgency)`, `
+		record, applied := &request.Record{Operation: &request.Record_Accept{Accept: accept}}, make(chan struct{})
+		leader.state.ApplyUncommitted(record, func() { leader.proposer.addRecord(record, job.reader, urgency) })
+		close(applied)`},
 	{path: "internal/cluster/store/mutant.go", replacement: `package store
 		import ("sync"; "time"; "lengthwise/internal/request")
 		var proposalOrder sync.Mutex
-		func (shard *Shard) ApplyUncommitted(record *request.Record, propose func()) error {
+		func (shard *Shard) ApplyUncommitted(record *request.Record, propose func()) {
 			proposalOrder.Lock()
 			defer proposalOrder.Unlock()
 			shard.mutex.Lock()
 			shard.applyRecord(&request.Entry{WallTime: time.Now().UnixMicro(), Clock: shard.clock}, record)
 			shard.mutex.Unlock()
 			propose()
-			return nil
 		}`},
 }
 
 // tokenBeforeCommit makes a shard leader show its own clients each token when it proposes it.
 var tokenBeforeCommit = []patch{
-	insertBefore("internal/executor/attempt.go", `job.proposeFragment(`, `sink.publishUncommitted(events)`),
+	insertBefore("internal/executor/attempt.go", `job.proposeFragment(fragment, sink.isFirstOutput)`, `sink.publishUncommitted(events)`),
 	{"internal/executor/readers.go", `*clientSubscription) Read(`, `*clientSubscription) readCommitted(`},
 	{path: "internal/executor/mutant.go", replacement: `package executor
 		import ("slices"; "sync"; "lengthwise/internal/request")
