@@ -214,3 +214,12 @@ func TestConfiguredEncodingStillVerifiesServer(t *testing.T) {
 	requireReason(t, request.StopReason_PREEMPTED, state.runAttempt(t, pool, incapable))
 	testutil.ExpectEqual(t, "CannotContinue", true, state.runAttempt(t, pool, incapable).CannotContinue)
 }
+
+func TestServerThatWasDownIsVerifiedAgainOnEveryReplica(t *testing.T) {
+	server := serveSimulatedEngine(t, "plain", nil)
+	peer := startProbedPool(t, Options{DefersProbe: true}, server)
+	pool := startProbedPool(t, Options{ShareServerProfile: peer.SetServerProfile}, server)
+	testutil.ExpectEqual(t, "the peer's profile after the probe", Profile{ContinuationPrefill, "field"}, peer.records.getProfile(server))
+	pool.ReportServerDown(server)
+	testutil.ExpectEqual(t, "the peer's profile after the outage", unverifiedProfile, peer.records.getProfile(server))
+}

@@ -62,8 +62,11 @@ func (pool *Pool) CanContinueOn(server string) bool {
 
 // CanPreempt reports whether a pause leaves the reply's text and the distribution of its remainder unchanged.
 func (pool *Pool) CanPreempt(spec *request.Spec) bool {
-	inexactTraits := openai.HistoryTraits &^ pool.records.getCommonAdapter().ExactTraits
-	return pool.getCutPolicy(spec, false).continuesText && !openai.HasTrait(spec, inexactTraits)
+	return pool.getCutPolicy(spec, false).continuesText && !pool.losesSamplerState(spec)
+}
+
+func (pool *Pool) losesSamplerState(spec *request.Spec) bool {
+	return openai.HasTrait(spec, openai.HistoryTraits&^pool.records.getCommonAdapter().ExactTraits)
 }
 
 // CanRecover reports whether the request survives the loss of its attempt at any time, unless its output pins it.

@@ -71,7 +71,16 @@ func (pool *Pool) SetProbeResult(result ProbeResult, replica string) {
 // SetServerProfile takes what another replica has passed to Options.ShareServerProfile.
 // A server that continues reasoning also completes a pool's result that lacks that value.
 func (pool *Pool) SetServerProfile(server string, profile Profile) {
-	if pool.records.addProfile(server, profile); profile.continuesReasoning() && !pool.IsProbing() {
+	if profile == unverifiedProfile {
+		pool.records.forgetServer(server)
+	} else if pool.records.addProfile(server, profile); profile.continuesReasoning() && !pool.IsProbing() {
 		pool.prober.setPoolProfile(profile, "server "+server)
+	}
+}
+
+// ReportServerDown makes every replica identify and verify server again, since another engine may start at its address.
+func (pool *Pool) ReportServerDown(server string) {
+	if pool.records.forgetServer(server) {
+		pool.options.ShareServerProfile(server, unverifiedProfile)
 	}
 }

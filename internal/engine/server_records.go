@@ -123,15 +123,17 @@ func (records *serverRecords) hasServer(isEligible func(Profile) bool) bool {
 	return len(servers) == 0 || slices.ContainsFunc(servers, func(server string) bool { return isEligible(records.getProfile(server)) })
 }
 
-// forgetServer makes the next continuation identify and verify server again.
-func (records *serverRecords) forgetServer(server string) {
+// forgetServer makes the next continuation identify and verify server again. It reports whether anything was known.
+func (records *serverRecords) forgetServer(server string) bool {
 	records.mutex.Lock()
 	defer records.mutex.Unlock()
+	wasKnown := records.adapters[server].isCurrent() || records.profiles[server].isCurrent()
 	if entry, exists := records.adapters[server]; exists {
 		records.adapters[server] = expiring[*adapter.Adapter]{value: entry.value}
 	}
 	delete(records.profiles, server)
 	notify(records.changed)
+	return wasKnown
 }
 
 // removeUnlisted follows a change of the server list.
