@@ -62,9 +62,7 @@ func startHarness(t *testing.T, gatewayBinary string) *harness {
 			generated.Streams.KeepAlive, generated.Limits.MinFreeDisk = keepAliveInterval, minFreeDiskBytes
 			generated.Retention.Results = 3 * retryTimeout
 			if pool := &generated.Pools[0]; *engineName != simserver.EnginePlain {
-				pool.Continuation = "auto"
-			} else if gatewayBinary == "" {
-				pool.ReasoningContinuation = "field"
+				pool.Continuation, pool.ReasoningContinuation = "auto", "auto"
 			}
 			for index, replica := range generated.Replicas {
 				generated.Replicas[index], err = replica.BindAddresses(formatGatewayHost(index))

@@ -152,6 +152,9 @@ func startAndWait[Service interface {
 
 func (c *Cluster) generateConfig() error {
 	pool := config.Pool{Model: c.options.Model, Slots: c.options.SlotCount, Continuation: "prefill"}
+	if c.options.GatewayBinary == "" { // An older build may refuse the key.
+		pool.ReasoningContinuation = "field"
+	}
 	for index := range c.options.ServerCount {
 		port, err := c.reservePort(defaultServerPort + index)
 		if err != nil {
