@@ -69,7 +69,7 @@ func (h *harness) checkHistories() {
 		retryCount += result.RetryCount + result.DuplicateCount
 		violationCount += result.CountViolations()
 	}
-	h.t.Logf("%d faults, %d accepted requests, %d continuations, %d retries, %d broken promises, %d errors outside an outage\n%s",
+	h.t.Logf("%d faults, %d accepted requests, %d continuations, %d retries, %d broken promises, %d unexplained errors\n%s",
 		len(h.injections), acceptedCount, continuationCount, retryCount, violationCount, v.unexpectedErrorCount, v.formatTable())
 	h.t.Logf("longest gap in any reply, pauses included: %s", longestGap)
 	for message, count := range v.refusalCounts {
@@ -126,7 +126,8 @@ func (v *verdict) RecordRequest(request *history.Request) error {
 	return v.Checker.RecordRequest(request)
 }
 
-// recordError permits an accepted request to fail only if it was open during an outage.
+// recordError permits an accepted request to fail only if it was open during an outage. The outages
+// here leave the servers running, so they do not excuse the loss of a reply that can be continued.
 func (v *verdict) recordError(request *history.Request) {
 	client, acceptance := request.Clients[0], request.FindAcceptance()
 	if acceptance == nil && !request.Keyed {
@@ -134,13 +135,13 @@ func (v *verdict) recordError(request *history.Request) {
 	}
 	v.findFigures(client.EndTime).errorCount++
 	startTime, endTime := v.convertOffset(request.ScheduledTime), v.convertOffset(client.EndTime)
-	if client.IsTerminal() && slices.ContainsFunc(v.outages, func(outage checker.Interval) bool {
+	if client.IsTerminal() && client.ErrorCode != "server_lost" && slices.ContainsFunc(v.outages, func(outage checker.Interval) bool {
 		return startTime.Before(outage.End) && endTime.After(outage.Start)
 	}) {
 		return
 	}
 	if v.unexpectedErrorCount++; v.unexpectedErrorCount <= maxReportedErrorCount {
-		v.h.t.Errorf("request %q (nonce %d) ended at %s outside an outage: %s",
+		v.h.t.Errorf("request %q (nonce %d) ended at %s in an error that no outage explains: %s",
 			acceptance.GetRequestId(), request.Nonce, endTime.Format(time.StampMilli), client.DescribeEnding())
 	}
 }
