@@ -156,12 +156,12 @@ func (scheduler *Scheduler) canMeetMaxPause(job *jobRecord) bool {
 	return canServeTurns(jobCount-1, float64(slotCount), max(turn, safetyFactor*minTurn), horizon)
 }
 
-// computeReserve returns the number of slots that short jobs with the given mean demand need. spread is the part of their
-// variation that must be covered too, because the other slots cannot be preempted.
-func (scheduler *Scheduler) computeReserve(meanCount, spread float64) float64 {
+// computeReserve returns the number of slots that short jobs with the given mean demand need. It covers one standard
+// deviation, and up to deviationCount as pinnedFraction, the part of the other slots that cannot be preempted, rises to 1.
+func (scheduler *Scheduler) computeReserve(meanCount, pinnedFraction float64) float64 {
 	capacity := float64(scheduler.capacity)
 	meanCount = min(meanCount, (1-minLongShare)*capacity)
-	return meanCount + spread*min(deviationCount*math.Sqrt(meanCount), (capacity-meanCount)/2)
+	return meanCount + min((1+pinnedFraction*(deviationCount-1))*math.Sqrt(meanCount), (capacity-meanCount)/2)
 }
 
 // canPinSlot reports whether one more pinned job, of any predicted length, leaves the continuable short jobs their slots.
@@ -174,7 +174,8 @@ func (scheduler *Scheduler) canPinSlot() bool {
 // long ones share the other slots. Above that bound the admitted work falls continuously, so the longest predictions go first.
 func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
 	waitingCount := len(scheduler.jobs) - scheduler.runningCount - scheduler.yieldedJobs.Len()
-	if !job.wasPolicyPreemptive || job.isPreemptible() && scheduler.freeCount > waitingCount {
+	canYield := job.isPreemptible() && scheduler.pinProbability < 0.5
+	if !job.wasPolicyPreemptive || canYield && scheduler.freeCount > waitingCount {
 		return true
 	}
 	neededCount := scheduler.computeLongDemand()
@@ -195,12 +196,15 @@ func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
 }
 
 // computeLongDemand returns the number of slots that the jobs past their first quantum need. A pinned one needs a slot, and
-// any other 1/max_slowdown of one, less the slack that it has earned. The arrivals of the near future count too.
+// any other 1/max_slowdown of one, less the slack that it has earned. The arrivals of the
+// near future count too, at the recent rate less one standard deviation, because the short-looking ones will not be refused.
 func (scheduler *Scheduler) computeLongDemand() float64 {
 	demand, slowdown := &scheduler.demand, scheduler.options.MaxSlowdown
 	ageTokenCount := (demand.longCount*scheduler.now.Seconds() - demand.longAcceptTime) / scheduler.computeDecodingTime(1).Seconds()
 	slackCount := max(0, demand.longOutputCount-ageTokenCount/slowdown) / scheduler.computeMeanLongTokenCount()
-	return demand.pinnedLongCount + (demand.longCount+safetyFactor*scheduler.load.longCount-slackCount)/slowdown
+	recentCount := max(0, scheduler.load.longCount-math.Sqrt(scheduler.load.longCount))
+	futureCount := recentCount * min(safetyFactor, scheduler.computeMeanLongTokenCount()/float64(scheduler.getLoadWindowTokenCount()))
+	return demand.pinnedLongCount + (demand.longCount+futureCount-slackCount)/slowdown
 }
 
 // computeMeanLongTokenCount returns the expected remainder of a job that outlasts its first quantum.

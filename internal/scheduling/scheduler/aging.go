@@ -9,24 +9,18 @@ import (
 const (
 	// pauseTargetFraction is the part of max_pause after which a paused job is due.
 	pauseTargetFraction = 0.65
-	// slowdownTargetFraction is the part of the wait under max_slowdown that is planned for. Repeated prefill takes the rest.
-	slowdownTargetFraction = 0.9
-	// A job that has used the fraction u of that wait has its rank divided by e^(agingCredit * u^agingExponent).
-	agingCredit, agingExponent = 20, 4
+	// A job that has used the fraction u of the wait that max_slowdown allows has its rank divided by e^(agingCredit * u^agingExponent).
+	agingCredit, agingExponent = 30, 4
 )
-
-func (scheduler *Scheduler) computeTargetSlowdown() float64 {
-	return 1 + slowdownTargetFraction*(scheduler.options.MaxSlowdown-1)
-}
 
 // computeWaitedTime returns the part of a job's age in which it did not decode.
 func (scheduler *Scheduler) computeWaitedTime(job *jobRecord) time.Duration {
 	return max(0, scheduler.now-job.acceptTime-scheduler.computeDecodingTime(float64(job.tokenCount)))
 }
 
-// computeAllowedWait returns the total wait that keeps a job of tokenCount tokens within the target slowdown.
+// computeAllowedWait returns the total wait that keeps a job of tokenCount tokens within max_slowdown.
 func (scheduler *Scheduler) computeAllowedWait(tokenCount float64) time.Duration {
-	return scheduler.computeDecodingTime((scheduler.computeTargetSlowdown() - 1) * tokenCount)
+	return scheduler.computeDecodingTime((scheduler.options.MaxSlowdown - 1) * tokenCount)
 }
 
 // computeDueTime returns the end of a paused job's slack. The total wait is proportional to the length that the
@@ -34,6 +28,7 @@ func (scheduler *Scheduler) computeAllowedWait(tokenCount float64) time.Duration
 func (scheduler *Scheduler) computeDueTime(job *jobRecord) time.Duration {
 	tokenCount := min(job.forecast.earlyTokenCount, scheduler.options.MaxSlowdown*float64(job.tokenCount))
 	slack := scheduler.computeAllowedWait(tokenCount) - scheduler.computeWaitedTime(job)
+	slack -= scheduler.computeDecodingTime(float64(scheduler.options.QuantumTokenCount)) // A due job may wait for a quantum to end.
 	maxPause := scheduler.options.MaxPause
 	return min(scheduler.now+slack, job.waitStartTime+scaleDuration(maxPause-scheduler.computeMargin(maxPause), pauseTargetFraction))
 }
@@ -43,4 +38,9 @@ func (scheduler *Scheduler) computeDueTime(job *jobRecord) time.Duration {
 func (scheduler *Scheduler) computeRank(job *jobRecord) float64 {
 	usedFraction := float64(scheduler.computeWaitedTime(job)) / float64(max(1, scheduler.computeAllowedWait(job.forecast.earlyTokenCount)))
 	return math.Log(job.forecast.rank) - agingCredit*math.Pow(usedFraction, agingExponent)
+}
+
+// computePreemptionCost returns the logarithm of the prefill time that a preemption repeats, divided by the job's aged rank.
+func (scheduler *Scheduler) computePreemptionCost(job *jobRecord) float64 {
+	return math.Log(float64(scheduler.latency.EstimatePrefill(job.getInputTokenCount()).Mean)) - scheduler.computeRank(job)
 }

@@ -120,8 +120,12 @@ func (load *offeredLoad) decay(elapsed, window time.Duration) {
 	load.continuableSlotCount *= factor
 }
 
+func (scheduler *Scheduler) getLoadWindowTokenCount() int {
+	return loadWindowQuantumCount * scheduler.options.QuantumTokenCount
+}
+
 func (scheduler *Scheduler) computeLoadWindow() time.Duration {
-	return max(reportLatency, scheduler.computeDecodingTime(float64(loadWindowQuantumCount*scheduler.options.QuantumTokenCount)))
+	return max(reportLatency, scheduler.computeDecodingTime(float64(scheduler.getLoadWindowTokenCount())))
 }
 
 func (scheduler *Scheduler) recordArrival(job *jobRecord) {

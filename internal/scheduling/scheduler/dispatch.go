@@ -116,7 +116,7 @@ func (scheduler *Scheduler) computeHeadroom() (headroom, hysteresis int) {
 	if fraction := scheduler.options.HeadroomFraction; fraction > 0 {
 		count = min(fraction, 1-minLongShare) * capacity
 	}
-	return int(count), int(max(0, min(count, maxCount-count)))
+	return int(count), int(max(0, min(count/2, maxCount-count)))
 }
 
 // computeLongShare returns the number of slots in which due jobs complete their quanta whatever arrives.

@@ -214,7 +214,7 @@ func (scheduler *Scheduler) classifyRunningJob(job *jobRecord) (tier, float64) {
 	case job.tokenCount < attempt.quantumEnd:
 		return tierResumed, float64(attempt.quantumEnd) - tokenCount
 	default:
-		return tierRanked, -scheduler.computeRank(job)
+		return tierRanked, scheduler.computePreemptionCost(job)
 	}
 }
 

@@ -60,7 +60,7 @@ type Scheduler struct {
 	lifeTables       map[predictionClass]*lifeTable
 	load             offeredLoad
 	evidence         queueEvidence
-	// pinProbability is 1 after a job without Job.MayPin was pinned, and decays with each job that was not.
+	// pinProbability is 1 after a job without Job.MayPin was pinned in its turn, and decays with each job that was not.
 	pinProbability float64
 	// typicalFootprint is the recent mean of the arrivals' KV cache tokens.
 	typicalFootprint float64
@@ -161,7 +161,7 @@ func (scheduler *Scheduler) Pin(id JobID, now time.Time) {
 	if job == nil || !job.Continuable {
 		return
 	}
-	if !job.MayPin {
+	if !job.MayPin && job.isProtected() {
 		scheduler.pinProbability = 1
 	}
 	job.Continuable = false
