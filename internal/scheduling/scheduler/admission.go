@@ -65,10 +65,12 @@ func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) boo
 		return false
 	case scheduler.now-startTime >= min(maxDeferral, scheduler.options.MaxWait/safetyFactor):
 		return false
+	case scheduler.evidence.isFirstTokenPending && scheduler.demand.unprovenCount > 0:
+		return true
 	case scheduler.countRotatingSlots() <= 0:
 		return !scheduler.latency.HasTokenSample() // Token limits do not bound a duration yet.
 	default:
-		return scheduler.evidence.isFirstTokenPending && scheduler.demand.unprovenCount > 0 || !scheduler.canMeetMaxWait()
+		return !scheduler.canMeetMaxWait()
 	}
 }
 
@@ -137,7 +139,10 @@ func (scheduler *Scheduler) canMeetMaxWait() bool {
 	turn := minTurn + scheduler.computeDecodingTime(float64(demand.turnTokenCount)/float64(turnCount))
 	turn = max(min(turn, safetyFactor*scheduler.evidence.estimateTurn()), safetyFactor*minTurn)
 	// The slowest prefill can delay a job once.
-	horizon := scheduler.options.MaxWait - scheduler.computeMargin(scheduler.options.MaxWait) - (prefill.Upper - prefill.Mean)
+	maxWait := scheduler.options.MaxWait - (prefill.Upper - prefill.Mean)
+	horizon := maxWait - scheduler.computeMargin(scheduler.options.MaxWait)
+	// Only a single turn may end after the time at which a queued job has no slack.
+	horizon = max(maxWait-scheduler.computeStartMargin(), min(turn, horizon))
 	return horizon > prefill.Mean && canServeTurns(demand.turnCount, scheduler.countRotatingSlots(), turn, horizon)
 }
 
@@ -197,13 +202,14 @@ func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
 
 // computeLongDemand returns the number of slots that the jobs past their first quantum need. A pinned one needs a slot, and
 // any other 1/max_slowdown of one, less the slack that it has earned. The arrivals of the
-// near future count too, at the recent rate less one standard deviation, because the short-looking ones will not be refused.
+// near future count too, at the recent rate less one standard deviation. A sudden overload would otherwise spend the slack.
 func (scheduler *Scheduler) computeLongDemand() float64 {
 	demand, slowdown := &scheduler.demand, scheduler.options.MaxSlowdown
 	ageTokenCount := (demand.longCount*scheduler.now.Seconds() - demand.longAcceptTime) / scheduler.computeDecodingTime(1).Seconds()
 	slackCount := max(0, demand.longOutputCount-ageTokenCount/slowdown) / scheduler.computeMeanLongTokenCount()
 	recentCount := max(0, scheduler.load.longCount-math.Sqrt(scheduler.load.longCount))
 	futureCount := recentCount * min(safetyFactor, scheduler.computeMeanLongTokenCount()/float64(scheduler.getLoadWindowTokenCount()))
+	futureCount = min(futureCount, float64(scheduler.capacity)/slowdown) // A single batch is no trend.
 	return demand.pinnedLongCount + (demand.longCount+futureCount-slackCount)/slowdown
 }
 
