@@ -8,9 +8,9 @@ import (
 // journal/scheduling-policy.md has the measurements of these constants.
 const (
 	// pauseTargetFraction is the part of max_pause after which a paused job is due.
-	pauseTargetFraction = 0.65
+	pauseTargetFraction = 0.7
 	// A job that has used the fraction u of the wait that max_slowdown allows has its rank divided by e^(agingCredit * u^agingExponent).
-	agingCredit, agingExponent = 30, 4
+	agingCredit, agingExponent = 36, 4
 )
 
 // computeWaitedTime returns the part of a job's age in which it did not decode.

@@ -180,7 +180,7 @@ func (scheduler *Scheduler) preemptVictims(critical urgency, headroom, hysteresi
 			default:
 				claimCount = critical.startCount
 			}
-			if scheduler.freeCount+scheduler.preemptionTimers.Len()+scheduler.releases.Len() >= claimCount {
+			if scheduler.vacantCount+scheduler.preemptionTimers.Len() >= claimCount {
 				break
 			}
 		}

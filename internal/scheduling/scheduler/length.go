@@ -8,18 +8,14 @@ import (
 )
 
 const (
-	// classTokenCount is the length whose predicted probability selects a predictionClass.
-	classTokenCount = 1024
 	// earlySurvival selects the quantile of length at which a job's slowdown is evaluated.
 	earlySurvival = 0.95
 	// maxHazard keeps a tail beyond every bucket, so that a job that outlives its prediction still has a rank.
-	maxHazard = 0.999
+	maxHazard = 1 - 1.0/sampleWindow
 	// unknownHazard applies to buckets that the prediction considers unreachable.
 	unknownHazard = 0.25
 	// priorWeight is the number of observations that weigh as much as a job's own prediction.
 	priorWeight = 8
-	// calibrationWindow is the approximate number of recent observations kept per class and bucket.
-	calibrationWindow = 1000
 )
 
 // hazards holds, for each bucket of predictor.Thresholds, the probability that a reply that reaches it ends in it.
@@ -88,15 +84,10 @@ func (hazards *hazards) computeForecast(tokenCount, quantumTokenCount, tokenLimi
 func computeWeight(tokenCount float64) float64 { return 1 / (tokenCount * tokenCount) }
 
 // predictionClass groups similar predictions.
-type predictionClass struct{ medianOctave, longLevel int }
+type predictionClass struct{ medianOctave, meanBucket int }
 
 func classifyPrediction(distribution *predictor.Distribution) predictionClass {
-	medianIndex := 0
-	for medianIndex < len(distribution) && distribution[medianIndex] > 0.5 {
-		medianIndex++
-	}
-	longLevel, _ := slices.BinarySearch([]float32{0.01, 0.04, 0.15, 0.4, 0.7}, distribution[findBucket(classTokenCount)])
-	return predictionClass{medianOctave: medianIndex / 2, longLevel: longLevel}
+	return predictionClass{findBucket(int(distribution.ComputeMedian())) / 2, findBucket(int(distribution.ComputeMean()))}
 }
 
 // lifeTable records the observed lengths of one predictionClass. Running jobs contribute
@@ -133,7 +124,7 @@ func (table *lifeTable) recordEnd(tokenCount int) {
 }
 
 func (table *lifeTable) recordBucket(index int, endedCount float32) {
-	const retention = 1 - 1.0/calibrationWindow
+	const retention = 1 - 1.0/sampleWindow
 	table.reachedCounts[index] = table.reachedCounts[index]*retention + 1
 	table.endedCounts[index] = table.endedCounts[index]*retention + endedCount
 }

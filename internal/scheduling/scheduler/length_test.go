@@ -35,8 +35,8 @@ func TestCalibrationOverridesWrongPredictionBeforeAnyReplyEnds(t *testing.T) {
 	for range 200 {
 		table.recordProgress(0, 2000)
 	}
-	job := buildJob(1, 100)
-	calibrated := table.calibratePrediction(&job.Distribution)
+	distribution := buildDistribution(100, 0)
+	calibrated := table.calibratePrediction(&distribution)
 	if actual := calibrated.computeForecast(0, DefaultQuantumTokenCount, testTokenLimit).longProbability; actual < 0.85 {
 		t.Errorf("expected a long probability of at least 0.85, actual %g", actual)
 	}

@@ -59,7 +59,7 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 	isRisky := hasFailed && server.Preference != PreferenceNormal || !job.Continuable && server.Preference == PreferenceProbe
 	isDistrusted := server.name == job.failedServer || hasFailed && server.Preference == PreferenceProbe
 	switch {
-	case server.usableCount == 0, server.CannotContinue && job.tokenCount > 0:
+	case server.excludesJob(job):
 		return fitnessExcluded
 	case hasRoom && isDistrusted:
 		return fitnessDistrusted
@@ -76,6 +76,10 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 	default:
 		return fitnessBlocked
 	}
+}
+
+func (server *serverRecord) excludesJob(job *jobRecord) bool {
+	return server.slotCount == 0 || server.CannotContinue && job.tokenCount > 0
 }
 
 // canHoldBeside reports whether the server has a slot and footprint tokens beside its jobs of minTier and above.

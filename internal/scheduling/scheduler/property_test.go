@@ -9,81 +9,100 @@ import (
 	"lengthwise/internal/request"
 )
 
-func (f *fixture) applyRandomOperation(random *rand.Rand) {
+func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand, now time.Time) {
 	id, server := JobID(random.IntN(40)), fmt.Sprint("s", random.IntN(4))
-	job := buildJob(id, 1<<random.IntN(14))
-	job.Continuable, job.AffinityKey = random.IntN(4) > 0, random.Uint64N(3)
-	reason := request.StopReason(1 + random.IntN(5))
-	switch random.IntN(16) {
+	job := Job{
+		ID: id, Distribution: buildDistribution(1<<random.IntN(14), 0), PromptTokenCount: random.IntN(3) * random.IntN(3000),
+		MaxTokenCount: random.IntN(2) * random.IntN(3000), AffinityKey: random.Uint64N(3),
+		Continuable: random.IntN(4) > 0, MayPin: random.IntN(8) == 0, LowPriority: random.IntN(8) == 0,
+	}
+	reason := request.StopReason(random.IntN(6))
+	switch random.IntN(20) {
 	case 0:
-		f.SetServer(server, random.IntN(8))
+		scheduler.SetServer(server, random.IntN(8))
 	case 1:
-		f.SetPlacement(server, Placement{Preference(random.IntN(3)), 4000 * random.IntN(3), random.IntN(4) == 0})
+		scheduler.SetPlacement(server, Placement{Preference(random.IntN(3)), 4000 * random.IntN(3), random.IntN(4) == 0})
 	case 2:
-		f.RemoveServer(fmt.Sprint("s", random.IntN(16)))
+		scheduler.RemoveServer(fmt.Sprint("s", random.IntN(16)))
 	case 3:
-		f.SetOptions(Options{Policy: ListPolicies()[random.IntN(len(ListPolicies()))], HeadroomFraction: 0.2 * random.Float64()}, f.now)
+		maxWait := time.Duration(random.IntN(3)) * time.Second
+		scheduler.SetOptions(Options{Policy: ListPolicies()[random.IntN(2)], MaxWait: maxWait, HeadroomFraction: 0.2 * random.Float64()}, now)
 	case 4:
 		waited := time.Duration(random.IntN(70)) * time.Second
-		f.Adopt(job, History{Age: waited, Waited: waited, TokenCount: 200 * random.IntN(4), RunningOn: []string{"", server}[random.IntN(2)]}, f.now)
+		scheduler.Adopt(job, History{Age: waited, Waited: waited, TokenCount: 200 * random.IntN(4), RunningOn: []string{"", server}[random.IntN(2)]}, now)
 	case 5:
-		f.Pin(id, f.now)
+		scheduler.Pin(id, now)
 	case 6, 7:
-		f.Requeue(id, reason, f.now)
+		scheduler.Requeue(id, reason, now)
 	case 8, 9, 10:
-		f.Finish(id, reason, f.now)
+		scheduler.Finish(id, reason, now)
 	case 11, 12:
-		f.ReportProgress(id, random.IntN(3000), f.now)
+		scheduler.ReportProgress(id, random.IntN(3000), now)
+	case 13:
+		scheduler.SetLowPriority(id, random.IntN(2) == 0, now)
+	case 14:
+		scheduler.SetWithheldTokens(id, random.IntN(2)*random.IntN(300), now)
+	case 15:
+		scheduler.PreemptOn(server, now)
 	default:
-		if refusal := f.Admit(job, f.now); refusal != nil && (refusal.RetryAfter < time.Second || refusal.RetryAfter > time.Minute) {
-			f.t.Fatalf("expected a RetryAfter from 1s to 1m, actual %+v", refusal)
+		scheduler.ShouldDefer(job, now, now)
+		if refusal := scheduler.Admit(job, now); refusal != nil && (refusal.RetryAfter < time.Second || refusal.RetryAfter > time.Minute) {
+			t.Fatalf("expected a RetryAfter from 1s to 1m, actual %+v", refusal)
 		}
 	}
 }
 
-func (f *fixture) checkStepInvariants() {
-	decisions := f.Schedule(f.now)
-	if !decisions.WakeTime.IsZero() && !decisions.WakeTime.After(f.now) {
-		f.t.Fatalf("expected a wake time after %s, actual %s", f.now, decisions.WakeTime)
+func checkStepInvariants(t *testing.T, scheduler *Scheduler, now time.Time) {
+	decisions := scheduler.Schedule(now)
+	if !decisions.WakeTime.IsZero() && !decisions.WakeTime.After(now) {
+		t.Fatalf("expected a wake time after %s, actual %s", now, decisions.WakeTime)
 	}
 	runningCounts := make(map[string]int)
-	for _, job := range f.jobs {
-		if job.state == stateReserved {
-			continue
-		}
-		if job.attempt.server != nil {
+	for _, job := range scheduler.jobs {
+		switch {
+		case job.state == stateReserved:
+			if job.attempt.server.overcommitNode.queue == nil {
+				t.Fatalf("the server of reserved job %d is in no queue", job.ID)
+			}
+		case job.attempt.server != nil:
 			runningCounts[job.attempt.server.name]++
-		} else if job.rankNode.queue == nil && job.deadlineQueue == nil {
-			f.t.Fatalf("waiting job %d in state %d is in no queue", job.ID, job.state)
+		case job.rankNode.queue == nil && job.deadlineQueue == nil:
+			t.Fatalf("waiting job %d in state %d is in no queue", job.ID, job.state)
 		}
 	}
 	for _, grant := range decisions.Grants {
-		if server := f.servers[grant.Server]; runningCounts[server.name]+server.releasingCount > server.slotCount {
-			f.t.Fatalf("grant %+v exceeds the slots of %+v", grant, server)
+		server, job := scheduler.servers[grant.Server], scheduler.jobs[grant.Job]
+		if runningCounts[server.name]+server.releasingCount > server.slotCount || server.CannotContinue && job.tokenCount > 0 {
+			t.Fatalf("grant %+v with %d tokens violates the limits of %+v", grant, job.tokenCount, server)
 		}
 	}
 	for _, id := range decisions.Preemptions {
-		if job := f.jobs[id]; !job.Continuable || job.attempt.server == nil {
-			f.t.Fatalf("preempted job %d is not continuable or not running", id)
+		if job := scheduler.jobs[id]; !job.Continuable || job.state != statePreempting || !job.hasStarted {
+			t.Fatalf("preempted job %d is not continuable, not running or has no token", id)
 		}
 	}
 }
 
 func TestRandomOperationsNeverOvercommitOrLeakSlots(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			f, random := newFixture(t, Options{}, 4, 4, 4), rand.New(rand.NewPCG(seed, 0))
+			now, random := testEpoch, rand.New(rand.NewPCG(seed, 0))
+			scheduler := New(Options{}, now)
 			for range 2000 {
-				f.now = f.now.Add(time.Duration(random.IntN(3)*random.IntN(100)) * time.Millisecond)
-				f.applyRandomOperation(random)
-				f.checkStepInvariants()
+				now = now.Add(time.Duration(random.IntN(3)*random.IntN(100)) * time.Millisecond)
+				applyRandomOperation(t, scheduler, random, now)
+				checkStepInvariants(t, scheduler, now)
 			}
-			for id := range f.jobs {
-				f.Finish(id, request.StopReason_PREEMPTED, f.now)
+			for id := range scheduler.jobs {
+				scheduler.Finish(id, request.StopReason_PREEMPTED, now)
 			}
-			f.now = f.now.Add(time.Hour)
-			if wakeTime := f.checkDecisions(""); !wakeTime.IsZero() || f.freeCount != f.capacity || f.runningCount != 0 {
-				t.Errorf("expected an idle cell, actual %+v with wake time %s", f.GetStatus(), wakeTime)
+			if wakeTime := scheduler.Schedule(now.Add(time.Hour)).WakeTime; !wakeTime.IsZero() || scheduler.freeCount != scheduler.capacity {
+				t.Errorf("expected an idle cell, actual %+v with wake time %s", scheduler.GetStatus(), wakeTime)
+			}
+			for _, server := range scheduler.serverList {
+				if server.tokenCount != 0 || server.reservedCount != 0 || server.tierOccupancies != [tierCount]occupancy{} {
+					t.Errorf("expected an empty server, actual %+v", server)
+				}
 			}
 		})
 	}

@@ -39,6 +39,9 @@ func (scheduler *Scheduler) relieveServers() time.Duration {
 // the reservation. At the deadline a lack of tokens is left to the engine. The result is the time of the next step, or never.
 func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 	server := job.attempt.server
+	if server.excludesJob(job) {
+		return scheduler.cancelReservation(job)
+	}
 	maxTier, wakeTime := tierWithholding, job.deadline-scheduler.computeMargin(scheduler.options.MaxWait)
 	if wakeTime <= scheduler.now {
 		maxTier, wakeTime = tierRefilling, job.deadline-safetyFactor*reportLatency
@@ -55,16 +58,21 @@ func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 		return never
 	case server.canHold(final):
 		return never // A confirmation or a release causes the next step.
-	case isLate || server.slotCount == 0 || scheduler.hasRoomFor(job):
-		if isLate {
-			job.failedServer = ""
-		}
-		scheduler.vacateSlot(job, request.StopReason_NOT_STOPPED)
-		scheduler.setState(job, scheduler.selectWaitingState(job, true))
-		return scheduler.now + reportLatency
+	case isLate:
+		job.failedServer = "" // Any free slot will do.
+		return scheduler.cancelReservation(job)
+	case scheduler.hasRoomFor(job):
+		return scheduler.cancelReservation(job)
 	default:
 		return wakeTime
 	}
+}
+
+// cancelReservation makes a reserved job wait again, and returns the time of the next step.
+func (scheduler *Scheduler) cancelReservation(job *jobRecord) time.Duration {
+	scheduler.vacateSlot(job, request.StopReason_NOT_STOPPED)
+	scheduler.setState(job, scheduler.selectWaitingState(job, true))
+	return scheduler.now + reportLatency
 }
 
 func (scheduler *Scheduler) hasRoomFor(job *jobRecord) bool {
@@ -78,9 +86,6 @@ func (scheduler *Scheduler) hasRoomFor(job *jobRecord) bool {
 // makeRoom preempts jobs up to maxTier until the server can hold its other jobs and reserved. If that is nil, only tokens
 // count. It returns their occupancy now, and after the outstanding preemptions and releases.
 func (scheduler *Scheduler) makeRoom(server *serverRecord, reserved *jobRecord, maxTier tier) (current, final occupancy) {
-	if server.slotCount == 0 {
-		return occupancy{slotCount: 1}, occupancy{slotCount: 1}
-	}
 	current = occupancy{slotCount: server.getUsedCount(), tokenCount: server.tokenCount}
 	for _, job := range server.jobs {
 		switch {

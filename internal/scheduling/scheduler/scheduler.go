@@ -47,6 +47,8 @@ type Scheduler struct {
 	// overcommittedServers holds the servers that need preemptions of their own jobs.
 	overcommittedServers priorityQueue[serverRecord]
 	releases             priorityQueue[slotRelease]
+	// vacantCount counts the usable slots that are free or under release. A release on a failed server yields no slot.
+	vacantCount int
 	// affinity maps an affinity key to the server of its last attempt.
 	affinity recentTable[string]
 	// capacity counts the usable slots, freeCount the grantable ones, and runningCount the jobs that hold one.

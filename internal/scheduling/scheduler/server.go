@@ -16,6 +16,7 @@ type serverRecord struct {
 	slotCount int
 	// usableCount is the part of slotCount that the token budget allows for typical jobs.
 	usableCount, releasingCount, freeCount int
+	vacantCount                            int
 	isListed                               bool
 	// jobs holds the jobs that occupy a slot, in grant order. reservedCount counts those of stateReserved.
 	jobs          []*jobRecord
@@ -88,6 +89,9 @@ func (scheduler *Scheduler) indexServer(server *serverRecord) {
 	freeCount := max(0, usableCount-usedCount)
 	scheduler.capacity += usableCount - server.usableCount
 	scheduler.freeCount += freeCount - server.freeCount
+	vacantCount := max(0, usableCount-len(server.jobs))
+	scheduler.vacantCount += vacantCount - server.vacantCount
+	server.vacantCount = vacantCount
 	server.usableCount, server.freeCount = usableCount, freeCount
 	scheduler.availableServers.setMembership(&server.loadNode, freeCount > 0, server.computeLoad())
 	scheduler.probeServers.setMembership(&server.probeNode, freeCount > 0 && server.Preference == PreferenceProbe, 0)
