@@ -58,10 +58,7 @@ func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 		return never
 	case server.canHold(final):
 		return never // A confirmation or a release causes the next step.
-	case isLate:
-		job.failedServer = "" // Any free slot will do.
-		return scheduler.cancelReservation(job)
-	case scheduler.hasRoomFor(job):
+	case isLate, scheduler.hasRoomFor(job):
 		return scheduler.cancelReservation(job)
 	default:
 		return wakeTime
