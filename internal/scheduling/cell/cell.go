@@ -15,6 +15,11 @@ import (
 // TickInterval is the period of progress reports, and the resolution of the timers of server health.
 const TickInterval = 200 * time.Millisecond
 
+// ComputeTickTime returns the first multiple of TickInterval after now, so that the ticks of a process share one wake-up.
+func ComputeTickTime(now time.Time) time.Time {
+	return now.Add(now.Truncate(TickInterval).Sub(now) + TickInterval) // Add keeps the monotonic reading.
+}
+
 // Cell grants the slots of its servers. It is not safe for concurrent use.
 type Cell struct {
 	scheduler *scheduler.Scheduler
@@ -54,7 +59,7 @@ func New(options scheduler.Options, now time.Time) *Cell {
 	return &Cell{
 		scheduler:    scheduler.New(options, now),
 		random:       rand.New(rand.NewPCG(options.Seed, 1)),
-		tickTime:     now.Add(TickInterval),
+		tickTime:     ComputeTickTime(now),
 		jobs:         map[scheduler.JobID]*job{},
 		serversByURL: map[string]*server{},
 	}
@@ -96,7 +101,7 @@ func (cell *Cell) runScheduler() {
 }
 
 func (cell *Cell) runTick() {
-	cell.tickTime = cell.now.Add(TickInterval)
+	cell.tickTime = ComputeTickTime(cell.now)
 	cell.expireHolds()
 	cell.removeUnusedServers()
 	cell.refreshPoolSummary()

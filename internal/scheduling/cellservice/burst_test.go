@@ -2,7 +2,6 @@ package cellservice
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -33,22 +32,19 @@ func (cluster *testCluster) runBurst(injectFault func()) {
 	time.Sleep(time.Second)
 }
 
-// measureBurst returns the p99 start delay of the short replies and the longest stall of an interrupted reply.
-func (cluster *testCluster) measureBurst() (p99Delay, maxStall time.Duration) {
-	var delays []time.Duration
+// measureBurst returns the number of short replies that waited over 100 ms, and the longest stall of an interrupted reply.
+func (cluster *testCluster) measureBurst() (delayedCount int, maxStall time.Duration) {
 	cluster.runLocked(func() {
 		for _, live := range cluster.requests {
-			if live.length == shortLength && live.isStarted {
-				delays = append(delays, live.startDelay)
+			if live.length == shortLength && (!live.isStarted || live.startDelay > 100*time.Millisecond) {
+				delayedCount++
 			}
 			if maxStall = max(maxStall, live.maxStall); !live.interruptTime.IsZero() && !live.isFinished {
 				maxStall = max(maxStall, time.Since(live.interruptTime))
 			}
 		}
 	})
-	expectRange(cluster.t, "started short replies", 800, 830, len(delays))
-	slices.Sort(delays)
-	return delays[len(delays)*99/100], maxStall
+	return delayedCount, maxStall
 }
 
 func TestBurstSurvivesCrashes(t *testing.T) {
@@ -69,8 +65,9 @@ func TestBurstSurvivesCrashes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, burstOptions, func(t *testing.T, cluster *testCluster) {
 				cluster.runBurst(func() { injectFault(cluster) })
-				p99Delay, maxStall := cluster.measureBurst()
-				expectRange(t, "p99 start delay", 0, 100*time.Millisecond, p99Delay)
+				delayedCount, maxStall := cluster.measureBurst()
+				// A p99 of 100 ms over the minute of the fault permits 50.
+				expectRange(t, "delayed or refused short replies", 0, 20, delayedCount)
 				expectRange(t, "longest stall", 1, 500*time.Millisecond, maxStall)
 				cluster.expectNoOverflow()
 			})

@@ -58,7 +58,7 @@ func newHost(ctx context.Context, service *Service, instance cellInstance, layou
 		service:          service,
 		inbox:            make(chan func(), queueSize),
 		statusRequests:   make(chan chan cell.CellStatus),
-		tickTime:         now.Add(cell.TickInterval),
+		tickTime:         cell.ComputeTickTime(now),
 		recoveryDeadline: now.Add(recoveryTimeout),
 		deposedReplicas:  map[sessionKey]string{},
 		jobs:             map[scheduler.JobID]*hostedJob{},
@@ -118,7 +118,7 @@ func (host *host) run() {
 func (host *host) runStep(now time.Time) time.Time {
 	isTickDue := !now.Before(host.tickTime)
 	if isTickDue {
-		host.tickTime = now.Add(cell.TickInterval)
+		host.tickTime = cell.ComputeTickTime(now)
 		host.runTick()
 	}
 	if host.isRecovering() {
