@@ -28,6 +28,7 @@ The first runs found three faults: the token that a stop string cuts short (cont
 
 The first test required equal completion counts. Under load SGLang merges tokens and its running count can be one ahead of
 the text, so the test compares the total with the prompt, which is exact. It also expected text before a tool call on SGLang, which
-drops that text whenever it shares a chunk with the call's start, with or without a cut. That case now runs on the other two engines.
+drops that text whenever it shares a chunk with the call's start, with or without a cut. That case now runs on the other two engines,
+and on SGLang the line feeds around calls are ignored for the same reason.
 
 The test reads one byte at a time from the server. With ordinary reads, a fast engine's events arrive together and are never cut apart.

@@ -133,6 +133,10 @@ func expectSameReply(t *testing.T, expected, actual *reply) {
 	t.Helper()
 	expectedText, expectedReasoning := openai.ExtractChannels(expected.Output)
 	actualText, actualReasoning := openai.ExtractChannels(actual.Output)
+	if expected.formatToolCalls() != "" && os.Getenv("ENGINE_NAME") == "sglang" {
+		// With or without a cut, SGLang streams the line feeds around calls as text only if they are not merged with a marker.
+		expectedText, actualText = strings.Trim(expectedText, "\n"), strings.Trim(actualText, "\n")
+	}
 	testutil.ExpectEqual(t, "reasoning", expectedReasoning, actualReasoning)
 	testutil.ExpectEqual(t, "text", expectedText, actualText)
 	testutil.ExpectEqual(t, "tool calls", expected.formatToolCalls(), actual.formatToolCalls())
