@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,7 +42,14 @@ func addOperatorAction(command *cobra.Command, timeout time.Duration, action fun
 		if err != nil {
 			return err
 		}
-		if console.Client, err = admin.NewClient(address, strings.TrimSpace(os.Getenv(config.ClusterSecretVariable)), tlsConfig); err != nil {
+		secret, err := config.ReadSecret(os.Getenv, config.ClusterSecretVariable)
+		if err == nil && secret == "" {
+			secret, err = config.ReadSecret(os.Getenv, config.ReadTokenVariable)
+		}
+		if err != nil {
+			return err
+		}
+		if console.Client, err = admin.NewClient(address, secret, tlsConfig); err != nil {
 			return err
 		}
 		console.Output = command.OutOrStdout()

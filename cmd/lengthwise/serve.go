@@ -2,6 +2,9 @@ package main
 
 import (
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -21,10 +24,14 @@ func newServeCommand() *cobra.Command {
 		Use:   "serve --config FILE --node NAME --data-dir DIR",
 		Short: "Run one gateway replica",
 		Long: "Run one gateway replica. Starting every replica on an empty data directory forms the cluster.\n" +
-			"The same command line restarts a replica, also after its directory was lost or restored from an old copy.",
+			"The same command line restarts a replica, also after its directory was lost or restored from an old copy.\n" +
+			"SIGHUP reloads the configuration file, the files with secrets and the certificate.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Config, err = config.Load(configPath); err != nil {
+			reloadSignals := make(chan os.Signal, 1)
+			signal.Notify(reloadSignals, syscall.SIGHUP)
+			options.ReloadSignals, options.ReloadConfig = reloadSignals, func() (*config.Config, error) { return config.Load(configPath) }
+			if options.Config, err = options.ReloadConfig(); err != nil {
 				return err
 			}
 			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})

@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"lengthwise/internal/config"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 // cookies, so with a secret a foreign web page has none to borrow. Without a
 // secret the listener is on loopback, and the only remote client is a web page.
 type accessControl struct {
-	secret            string
+	getSecrets        func() config.Secrets
 	protected, public http.Handler
 }
 
@@ -51,11 +53,16 @@ func (control *accessControl) ServeHTTP(writer http.ResponseWriter, call *http.R
 }
 
 func (control *accessControl) authorizeCall(call *http.Request) error {
-	switch {
-	case control.secret != "":
-		if !hasBearerToken(call, control.secret) {
-			return newError(http.StatusUnauthorized, "expected the cluster secret (LENGTHWISE_CLUSTER_SECRET) as a bearer token")
+	switch secrets := control.getSecrets(); {
+	case hasBearerToken(call, secrets.ClusterSecret), hasBearerToken(call, secrets.SecondarySecret):
+	case hasBearerToken(call, secrets.ReadToken):
+		// A profile costs CPU time and shows the process's internals.
+		if call.Method != http.MethodGet && call.Method != http.MethodHead || strings.HasPrefix(call.URL.Path, "/debug") {
+			return newError(http.StatusForbidden, "%s is read-only; this call needs the cluster secret", config.ReadTokenVariable)
 		}
+	case secrets.ClusterSecret != "":
+		return newError(http.StatusUnauthorized, "expected the cluster secret (%s) or %s as a bearer token",
+			config.ClusterSecretVariable, config.ReadTokenVariable)
 	case !isLoopbackHost(call.Host): // DNS rebinding gives a foreign page this listener as its own origin.
 		return newError(http.StatusForbidden, "without a cluster secret the Host header must be localhost or a loopback address, found %.80q", call.Host)
 	case isCrossOrigin(call):
@@ -67,7 +74,7 @@ func (control *accessControl) authorizeCall(call *http.Request) error {
 func hasBearerToken(call *http.Request, secret string) bool {
 	scheme, token, _ := strings.Cut(call.Header.Get("Authorization"), " ")
 	expected, actual := sha256.Sum256([]byte(secret)), sha256.Sum256([]byte(strings.TrimSpace(token)))
-	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(expected[:], actual[:]) == 1
+	return secret != "" && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(expected[:], actual[:]) == 1
 }
 
 func isLoopbackHost(host string) bool {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"lengthwise/internal/config"
 	"lengthwise/internal/config/settings"
 )
 
@@ -15,7 +16,13 @@ func serveTestCall(secret string, call *http.Request) *httptest.ResponseRecorder
 	protected.HandleFunc("GET /", func(http.ResponseWriter, *http.Request) {})
 	public := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })
 	recorder := httptest.NewRecorder()
-	(&accessControl{secret: secret, protected: protected, public: public}).ServeHTTP(recorder, call)
+	getSecrets := func() config.Secrets {
+		if secret == "" {
+			return config.Secrets{}
+		}
+		return config.Secrets{ClusterSecret: secret, SecondarySecret: "secondary", ReadToken: "reader"}
+	}
+	(&accessControl{getSecrets: getSecrets, protected: protected, public: public}).ServeHTTP(recorder, call)
 	return recorder
 }
 
@@ -37,6 +44,10 @@ func TestAccessControl(t *testing.T) {
 		"sandboxed page":             {"", status, "Origin: null", http.StatusForbidden},
 		"DNS rebinding":              {"", "http://localhost.example:9081/admin/v1/status", "Sec-Fetch-Site: same-origin", http.StatusForbidden},
 		"secret on any host":         {"s3cret", "http://gw1.example/metrics", "Authorization: bearer s3cret", http.StatusOK},
+		"secondary secret":           {"s3cret", status, "Authorization: Bearer secondary", http.StatusOK},
+		"read token":                 {"s3cret", "http://gw1.example/metrics", "Authorization: Bearer reader", http.StatusOK},
+		"read token for a profile":   {"s3cret", "http://gw1.example/debug/pprof/", "Authorization: Bearer reader", http.StatusForbidden},
+		"empty token":                {"", "http://gw1.example/metrics", "Authorization: Bearer ", http.StatusForbidden},
 		"missing secret":             {"s3cret", status, "", http.StatusUnauthorized},
 		"prefix of the secret":       {"s3cret", status, "Authorization: Bearer s3cre", http.StatusUnauthorized},
 		"static file":                {"s3cret", "http://gw1.example/index.html", "", http.StatusNoContent},

@@ -75,6 +75,11 @@ func (client *Client) ChangeSettings(ctx context.Context, change settings.Change
 	return sendCall[Settings](ctx, client, http.MethodPost, "settings", body)
 }
 
+// Reload makes every replica reload, and returns their results.
+func (client *Client) Reload(ctx context.Context) (*ClusterReload, error) {
+	return sendCall[ClusterReload](ctx, client, http.MethodPost, "reload", nil)
+}
+
 // AddReplica returns once member votes in every shard.
 func (client *Client) AddReplica(ctx context.Context, member Member) error {
 	body, err := json.Marshal(member)

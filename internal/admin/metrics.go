@@ -76,6 +76,10 @@ func (writer metricWriter) writeReplica(status ReplicaStatus) {
 	writer.writeGauge("disk_size_bytes", "Size of the data directory's file system.", float64(status.DiskTotalBytes))
 	writer.writeGauge("disk_full", "1 if free space is below limits.min_free_disk.", convertToNumber(status.IsDiskFull))
 	writer.writeGauge("disk_slow", "1 if slow syncs keep leadership off this replica.", convertToNumber(status.IsDiskSlow))
+	writer.writeGauge("reload_failed", "1 if the last reload kept the previous configuration.", convertToNumber(status.LastReload.Error != ""))
+	writer.writeGauge("restart_required", "1 if the last reload left out keys that need a restart.",
+		convertToNumber(len(status.LastReload.RestartKeys) > 0))
+	writer.writeCounter("leased_starts_total", "Requests that started in a leased slot, without a round trip to a cell.", float64(status.LeasedStartCount))
 }
 
 func (server *Server) collectReplication(writer metricWriter) {
@@ -125,7 +129,7 @@ func (writer metricWriter) writeCells(model string, cells []cell.CellStatus) {
 	var slots cell.SlotCounts
 	requestCounts := map[string]int{"running": 0, "queued": 0, "paused": 0}
 	serverCounts := map[cell.ServerState]int{
-		cell.ServerHealthy: 0, cell.ServerWarming: 0, cell.ServerDown: 0, cell.ServerEjected: 0, cell.ServerOnTrial: 0, cell.ServerDraining: 0,
+		cell.ServerHealthy: 0, cell.ServerDown: 0, cell.ServerEjected: 0, cell.ServerOnTrial: 0, cell.ServerDraining: 0,
 	}
 	for _, hosted := range cells {
 		if hosted.Model != model {

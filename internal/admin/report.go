@@ -43,6 +43,7 @@ func (server *Server) getReplicaStatus() ReplicaStatus {
 		DataBytes:     uint64(node.LogBytes) + options.Store.GetDiskBytes(),
 		DiskFreeBytes: disk.FreeBytes, DiskTotalBytes: disk.TotalBytes, IsDiskFull: disk.IsFull, IsDiskSlow: node.DiskSlow,
 	}}
+	status.LastReload = options.Replica.GetReloadResult()
 	if err := options.Replica.CheckReady(); err != nil {
 		status.NotReadyReason = err.Error()
 	}

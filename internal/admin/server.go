@@ -5,6 +5,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/config"
 	"lengthwise/internal/config/settings"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/executor"
@@ -35,12 +37,10 @@ const (
 	idleTimeout  = 2 * time.Minute
 )
 
-// Options configures a Server. Only Secret, TLS, Dashboard and Logger may be zero.
+// Options configures a Server. Only TLS, Dashboard and Logger may be zero.
 type Options struct {
 	Version string
-	// Secret, unless empty, must be sent as a bearer token.
-	Secret string
-	TLS    *tls.Config
+	TLS     *tls.Config
 	// Dashboard serves the static files of the web page, which need no authentication.
 	Dashboard http.Handler
 	Logger    *slog.Logger
@@ -63,6 +63,11 @@ type Replica interface {
 	GetDiskStatus() DiskStatus
 	// ListPools returns the pools as they are in effect. The caller must not modify them.
 	ListPools() []Pool
+	GetSecrets() config.Secrets
+	// Reload reads the configuration file, the secrets and the certificate again.
+	Reload(ctx context.Context) (ReloadResult, error)
+	// GetReloadResult returns the result of the last reload, which is zero if there was none.
+	GetReloadResult() ReloadResult
 }
 
 // DiskStatus describes the file system of the data directory.
@@ -95,6 +100,7 @@ func NewServer(options Options) *Server {
 	server := &Server{options: options, name: options.Transport.GetName(), startTime: time.Now()}
 	server.statusCache.permit = make(chan struct{}, 1)
 	options.Transport.HandleCall(kindReport, server.handleReportCall)
+	options.Transport.HandleCall(kindReload, server.handleReloadCall)
 	server.registerCollectors()
 	server.http = &http.Server{
 		Handler: server.buildHandler(), MaxHeaderBytes: maxHeaderBytes,
@@ -111,13 +117,15 @@ func (server *Server) buildHandler() http.Handler {
 	protected.Handle("GET /admin/v1/requests/{id}", serveJSON(server.getTimeline))
 	protected.Handle("GET /admin/v1/settings", serveJSON(func(*http.Request) (*Settings, error) { return server.getSettings() }))
 	protected.Handle("POST /admin/v1/settings", serveJSON(server.changeSettings))
+	protected.Handle("POST /admin/v1/reload", serveJSON(server.reloadCluster))
 	protected.Handle("POST /admin/v1/replicas", serveJSON(server.addReplica))
 	protected.Handle("DELETE /admin/v1/replicas/{name}", serveJSON(server.removeReplica))
 	protected.Handle("GET /metrics", promhttp.HandlerFor(server.options.Registry, promhttp.HandlerOpts{}))
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
 	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	protected.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	return &accessControl{secret: server.options.Secret, protected: protected, public: cmp.Or(server.options.Dashboard, http.NotFoundHandler())}
+	public := cmp.Or(server.options.Dashboard, http.NotFoundHandler())
+	return &accessControl{getSecrets: server.options.Replica.GetSecrets, protected: protected, public: public}
 }
 
 // Serve accepts connections until Close.

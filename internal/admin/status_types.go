@@ -57,11 +57,12 @@ type ProcessStatus struct {
 	ConnectionCount int64  `json:"connection_count"`
 	StreamCount     int64  `json:"stream_count"`
 	// DataBytes is the size of the log and the stored results. DiskTotalBytes is 0 if the file system does not report it.
-	DataBytes      uint64 `json:"data_bytes"`
-	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
-	DiskTotalBytes uint64 `json:"disk_total_bytes"`
-	IsDiskFull     bool   `json:"is_disk_full"`
-	IsDiskSlow     bool   `json:"is_disk_slow"`
+	DataBytes      uint64       `json:"data_bytes"`
+	DiskFreeBytes  uint64       `json:"disk_free_bytes"`
+	DiskTotalBytes uint64       `json:"disk_total_bytes"`
+	IsDiskFull     bool         `json:"is_disk_full"`
+	IsDiskSlow     bool         `json:"is_disk_slow"`
+	LastReload     ReloadResult `json:"last_reload"`
 }
 
 // PoolStatus is one model's state, summed over its cells and all replicas.
@@ -69,11 +70,15 @@ type PoolStatus struct {
 	Model  string `json:"model"`
 	Policy string `json:"policy"`
 	// Continuation is prefill or none, or auto until the probe concludes.
-	Continuation string  `json:"continuation"`
-	MaxWait      float64 `json:"max_wait_ms"`
-	MaxPause     float64 `json:"max_pause_ms"`
-	MaxSlowdown  float64 `json:"max_slowdown"`
-	CellCount    int     `json:"cell_count"`
+	Continuation string `json:"continuation"`
+	// ReasoningContinuation is field, markers or none, or auto likewise.
+	ReasoningContinuation string `json:"reasoning_continuation"`
+	// Engine is the engine that all identified servers run, or generic.
+	Engine      string  `json:"engine"`
+	MaxWait     float64 `json:"max_wait_ms"`
+	MaxPause    float64 `json:"max_pause_ms"`
+	MaxSlowdown float64 `json:"max_slowdown"`
+	CellCount   int     `json:"cell_count"`
 	// IsIncomplete reports that a cell did not answer or is still recovering, so the counts may be too low.
 	IsIncomplete bool            `json:"is_incomplete"`
 	Slots        cell.SlotCounts `json:"slots"`

@@ -15,7 +15,7 @@ import (
 const timelineBarrierTimeout = time.Second
 
 // Timeline is the body of GET /admin/v1/requests/{id}. It holds no prompt, reply or error message.
-// Offsets are milliseconds since AcceptTime.
+// Offsets are milliseconds since ReceiveTime.
 type Timeline struct {
 	ID     string `json:"id"`
 	Model  string `json:"model"`
@@ -26,8 +26,9 @@ type Timeline struct {
 	FinishReason string `json:"finish_reason,omitempty"`
 	ErrorCode    string `json:"error_code,omitempty"`
 	Traceparent  string `json:"traceparent,omitempty"`
-	// AcceptTime is in Unix milliseconds.
-	AcceptTime int64 `json:"accept_time_ms"`
+	// ReceiveTime and AcceptTime are in Unix milliseconds.
+	ReceiveTime int64 `json:"receive_time_ms"`
+	AcceptTime  int64 `json:"accept_time_ms"`
 	// FirstToken is null before the first token. Duration runs to the result or to the present.
 	FirstToken       *float64        `json:"first_token_ms"`
 	Duration         float64         `json:"duration_ms"`
@@ -98,14 +99,15 @@ func (server *Server) waitForMajority(ctx context.Context, shard int, timeout ti
 }
 
 func buildTimeline(id request.ID, view request.View, now time.Time) *Timeline {
-	spec, acceptTime := view.Spec, time.UnixMicro(view.AcceptTime)
+	spec, receiveTime := view.Spec, telemetry.GetReceiveTime(view.Summary)
 	computeOffset := func(instant time.Time) float64 {
-		return telemetry.ConvertToMilliseconds(max(0, instant.Sub(acceptTime)))
+		return telemetry.ConvertToMilliseconds(max(0, instant.Sub(receiveTime)))
 	}
 	timeline := &Timeline{
 		ID: id.String(), Model: spec.Model, Caller: spec.Caller, Shard: id.Shard(), Status: strings.ToLower(view.Status.String()),
 		FinishReason: view.Result.GetFinishReason(), ErrorCode: view.Result.GetFailure().GetCode(), Traceparent: spec.Traceparent,
-		AcceptTime: acceptTime.UnixMilli(), PromptTokenCount: spec.PromptTokenCount, TokenCount: view.TokenCount,
+		ReceiveTime: receiveTime.UnixMilli(), AcceptTime: time.UnixMicro(view.AcceptTime).UnixMilli(),
+		PromptTokenCount: spec.PromptTokenCount, TokenCount: view.TokenCount,
 		Prediction: PredictedLength{
 			P10: telemetry.ComputePredictedLength(spec, 0.1),
 			P50: telemetry.ComputePredictedLength(spec, 0.5),

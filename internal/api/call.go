@@ -9,6 +9,7 @@ import (
 
 	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/request"
+	"lengthwise/internal/telemetry"
 )
 
 // errAborted makes a call close its connection without completing the response.
@@ -23,7 +24,7 @@ type call struct {
 	request    *http.Request
 	connection clientConnection
 	// observation also holds the call's caller and request ID.
-	observation   Observation
+	observation   telemetry.Observation
 	hasUnreadBody bool
 	reservedBytes int64
 	// isDelivering reports that the call owes the backend an EndDelivery.
@@ -35,7 +36,7 @@ func (server *Server) adaptHandler(route string, protocol Protocol, handle handl
 		call := &call{
 			server: server, backend: server.options.Backend, protocol: protocol, writer: writer, request: httpRequest,
 			connection:    httpRequest.Context().Value(connectionKey{}).(clientConnection),
-			observation:   Observation{Route: route, StartTime: time.Now(), Traceparent: parseTraceparent(httpRequest.Header)},
+			observation:   telemetry.Observation{Route: route, StartTime: time.Now(), Traceparent: parseTraceparent(httpRequest.Header)},
 			hasUnreadBody: httpRequest.ContentLength != 0,
 		}
 		if call.isMultiplexed() {

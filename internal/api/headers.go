@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/openai"
 )
@@ -13,6 +15,9 @@ import (
 const (
 	// MaxIdempotencyKeyBytes bounds an Idempotency-Key, without its quotes.
 	MaxIdempotencyKeyBytes = 256
+
+	// maxTracestateBytes is the length that W3C Trace Context asks to propagate.
+	maxTracestateBytes = 512
 
 	idempotencyKeyHeader = "Idempotency-Key"
 	lastEventIDHeader    = "Last-Event-ID"
@@ -101,4 +106,14 @@ func parseTraceparent(header http.Header) string {
 		return ""
 	}
 	return traceparent
+}
+
+// parseTracestate joins the Tracestate headers and drops whole entries from the end to fit. It returns "" for an invalid list.
+func parseTracestate(header http.Header) string {
+	state, _ := trace.ParseTraceState(strings.Join(header.Values("Tracestate"), ","))
+	text := state.String()
+	if len(text) > maxTracestateBytes {
+		text = text[:max(0, strings.LastIndexByte(text[:maxTracestateBytes+1], ','))]
+	}
+	return text
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lengthwise/internal/request"
+	"lengthwise/internal/telemetry"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -136,8 +137,8 @@ func TestAPIKeysSelectCaller(t *testing.T) {
 
 func TestObserverReceivesCallMetrics(t *testing.T) {
 	const traceparent = "00-0123456789abcdef0123456789abcdef-0123456789abcdef-01"
-	var actual Observation
-	runWithFixture(t, Options{Observer: func(observation Observation) { actual = observation }}, func(f *fixture) {
+	var actual telemetry.Observation
+	runWithFixture(t, Options{Observer: func(observation telemetry.Observation) { actual = observation }}, func(f *fixture) {
 		startTime := time.Now()
 		f.sendPost(chatPath, streamingChatBody, "Traceparent: "+traceparent)
 		stored := f.backend.getLatest()
@@ -147,7 +148,7 @@ func TestObserverReceivesCallMetrics(t *testing.T) {
 		}
 		stored.setSuccess()
 		synctest.Wait()
-		testutil.ExpectEqual(f, "observation", Observation{
+		testutil.ExpectEqual(f, "observation", telemetry.Observation{
 			Route: "POST " + chatPath, Status: 200, Stream: true, Caller: AnonymousCaller, Model: "sim", ID: stored.id, Traceparent: traceparent,
 			StartTime: startTime, TimeToFirstToken: 100 * time.Millisecond, Duration: 200 * time.Millisecond, TokenCount: 2, Summary: stored.committed.Summary,
 		}, actual)

@@ -113,7 +113,10 @@ func (call *call) buildSpec(submitted Submission) *request.Spec {
 	spec.Fingerprint = submitted.Fingerprint
 	spec.Presentation = submitted.Presentation
 	spec.Survival = survival[:]
-	spec.Traceparent = call.observation.Traceparent
+	spec.ReceiveTime = call.observation.StartTime.UnixMicro()
+	if spec.Traceparent = call.observation.Traceparent; spec.Traceparent != "" {
+		spec.Tracestate = parseTracestate(call.request.Header)
+	}
 	if spec.Background = submitted.Background; spec.Background { // A client can follow it at any time.
 		spec.Traits &^= uint32(openai.TraitUnstreamed)
 	}

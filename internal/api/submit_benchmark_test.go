@@ -1,6 +1,7 @@
 package api
 
 import (
+	"lengthwise/internal/telemetry"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ func BenchmarkTimeToSubmit(b *testing.B) {
 				submitTimes <- time.Now()
 				completeImmediately(stored)
 			}
-			startServer(b, listener, backend, Options{Observer: func(observation Observation) { delays <- (<-submitTimes).Sub(observation.StartTime) }})
+			startServer(b, listener, backend, Options{Observer: func(observation telemetry.Observation) { delays <- (<-submitTimes).Sub(observation.StartTime) }})
 			var samples []time.Duration
 			for b.Loop() {
 				postBody(b, "http://"+listener.Addr().String()+"/v1/"+name, `{"model":"sim",`+fields+`}`)

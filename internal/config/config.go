@@ -1,5 +1,5 @@
-// Package config reads and validates the cluster's YAML file and the two environment
-// variables that hold its secrets. Every error about the file names the file, the line and the key.
+// Package config reads and validates the cluster's YAML file and the environment
+// variables and files that hold its secrets. Every error about the file names the file, the line and the key.
 //
 // A parsed Config has normalized addresses and URLs. A field that is still zero after parsing
 // selects the default of the package that consumes it. Marshal omits zero fields, so a program

@@ -85,9 +85,9 @@ func TestRequestOverTLSCarriesKeyAndIdentity(t *testing.T) {
 		testutil.ExpectEqual(t, "X-Lengthwise-Attempt", "1", httpRequest.Header.Get("X-Lengthwise-Attempt"))
 		sendWholeStream(writer, httpRequest)
 	})
-	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{APIKey: "secret\r\n", TLS: config}), url+"/base/v1/"))
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{GetAPIKey: func() string { return "secret\r\n" }, TLS: config}), url+"/base/v1/"))
 
-	untrusted := state.runAttempt(t, newTestPool(t, Options{APIKey: "secret"}), url)
+	untrusted := state.runAttempt(t, newTestPool(t, Options{GetAPIKey: func() string { return "secret" }}), url)
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](untrusted.Err)
 	testutil.ExpectEqual(t, "untrusted certificate is refused", true, isCertificateError && untrusted.Unreached)
 }

@@ -155,6 +155,9 @@ func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Requ
 	}
 	if traceparent != "" && httpguts.ValidHeaderFieldValue(traceparent) {
 		headers += "Traceparent: " + traceparent + "\r\n"
+		if tracestate := attempt.Spec.Tracestate; tracestate != "" && httpguts.ValidHeaderFieldValue(tracestate) {
+			headers += "Tracestate: " + tracestate + "\r\n"
+		}
 	}
 	return httpstream.Request{Method: http.MethodPost, Path: path, Headers: headers, Body: body}
 }

@@ -60,8 +60,8 @@ type Options struct {
 	DefersProbe bool
 	// ShareServerProfile receives each result for the other replicas' SetServerProfile. It must not block.
 	ShareServerProfile func(server string, profile Profile)
-	// APIKey is sent to the servers as a bearer token.
-	APIKey string
+	// GetAPIKey returns the bearer token of each request to a server, or "".
+	GetAPIKey func() string
 	// TLS configures connections to https servers.
 	TLS  *tls.Config
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -91,6 +91,9 @@ func (options *Options) setDefaults() {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.GetClusterVersion == nil {
 		options.GetClusterVersion = func() int { return reasoningVersion }
+	}
+	if options.GetAPIKey == nil {
+		options.GetAPIKey = func() string { return "" }
 	}
 	if options.ShareServerProfile == nil {
 		options.ShareServerProfile = func(string, Profile) {}
@@ -137,10 +140,10 @@ func NewPool(options Options) *Pool {
 	ctx, stop := context.WithCancel(context.Background())
 	pool := &Pool{options: options, startTime: time.Now(), ctx: ctx, stop: stop}
 	pool.client = httpstream.NewClient(httpstream.Options{
-		Dial: options.Dial, TLS: options.TLS, APIKey: options.APIKey, MaxIdleCount: options.MaxIdleCount, RunPollCycle: options.RunPollCycle,
+		Dial: options.Dial, TLS: options.TLS, GetAPIKey: options.GetAPIKey, MaxIdleCount: options.MaxIdleCount, RunPollCycle: options.RunPollCycle,
 	})
 	pool.checker = health.NewChecker(health.Options{
-		Dial: options.Dial, TLS: options.TLS, GetAPIKey: func() string { return options.APIKey }, MaxIdleCount: options.MaxIdleCount,
+		Dial: options.Dial, TLS: options.TLS, GetAPIKey: options.GetAPIKey, MaxIdleCount: options.MaxIdleCount,
 	})
 	pool.servers.Store(new([]string))
 	pool.records = newServerRecords(options.Adapter, &pool.servers)

@@ -137,7 +137,7 @@ func (prober *prober) probePool(ctx context.Context, servers []string, remaining
 
 func (prober *prober) recordFailure(failure Outcome) {
 	options := &prober.pool.options
-	message := redactKey(failure.Err.Error(), options.APIKey)
+	message := redactKey(failure.Err.Error(), options.GetAPIKey())
 	options.Logger.Warn("continuation probe is inconclusive", "model", options.Model, "error", message)
 	isBusy := failure.Reason == request.StopReason_SERVER_BUSY
 	if !isBusy && prober.failureCount.Add(1) >= maxProbeFailureCount {

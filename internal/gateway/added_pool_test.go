@@ -4,7 +4,9 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,7 +37,7 @@ pools:
 		requireNoError(err)
 		reloaded, err := config.Parse("lengthwise.yaml", []byte(initialFile+addedPool))
 		requireNoError(err)
-		network, result, reloads := memnet.New(memnet.Options{}), make(chan error), make(chan *config.Config)
+		network, result, reloads := memnet.New(memnet.Options{}), make(chan error), make(chan os.Signal)
 		server, err := simserver.New(simserver.Options{SlotCount: 4})
 		requireNoError(err)
 		listener, err := network.Listen("engine:8000")
@@ -43,7 +45,8 @@ pools:
 		go func() { _ = server.Serve(listener) }()
 		go func() {
 			result <- Run(t.Context(), Options{
-				Config: initial, Reloads: reloads, Name: "gw1", DataDirectory: "data", Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(),
+				Config: initial, ReloadSignals: reloads, ReloadConfig: func() (*config.Config, error) { return reloaded, nil },
+				Name: "gw1", DataDirectory: "data", Logger: slog.New(slog.DiscardHandler), FS: vfs.NewMem(),
 				Listen: network.Listen, Dial: network.NewDialer("localhost"), Getenv: func(string) string { return "" },
 			})
 		}()
@@ -65,7 +68,7 @@ pools:
 			chat := strings.NewReader(`{"model":"sim","max_tokens":4,"messages":[{"role":"user","content":"a"}]}`)
 			status, _ := readResponse(client.Post("http://localhost:1/v1/chat/completions", "application/json", chat))
 			testutil.ExpectEqual(t, "status", expectedStatus, status)
-			reloads <- reloaded
+			reloads <- syscall.SIGHUP
 		}
 		_, metrics := readResponse(client.Get("http://localhost:3/metrics"))
 		const series = `lengthwise_requests_total{model="sim",outcome="completed"} 2`

@@ -18,11 +18,9 @@ func (replica *replica) startTelemetry() error {
 		return err
 	}
 	replica.registry = prometheus.NewRegistry()
-	options := telemetry.Options{ReplicaName: replica.addresses.Name, Registerer: replica.registry, SpanExporter: exporter, Logger: replica.options.Logger}
-	for _, pool := range replica.config.Pools {
-		options.Models = append(options.Models, pool.Model)
-	}
-	replica.recorder = telemetry.NewRecorder(options)
+	replica.recorder = telemetry.NewRecorder(telemetry.Options{
+		ReplicaName: replica.addresses.Name, Registerer: replica.registry, SpanExporter: exporter, Logger: replica.options.Logger,
+	})
 	replica.addCloser("telemetry", replica.recorder.Close)
 	return nil
 }
@@ -41,10 +39,6 @@ func (replica *replica) isLeader(shard int) bool {
 }
 
 func (replica *replica) startAdminAPI() error {
-	tlsConfig, err := replica.config.TLS.LoadConfig()
-	if err != nil {
-		return err
-	}
 	listener, err := replica.listen("admin", replica.addresses.Admin)
 	if err != nil {
 		return err
@@ -52,8 +46,7 @@ func (replica *replica) startAdminAPI() error {
 	listener = netutil.LimitListener(listener, replica.options.Descriptors.GetAdminLimit())
 	server := admin.NewServer(admin.Options{
 		Version:   version.GetVersion(),
-		Secret:    replica.secrets.ClusterSecret,
-		TLS:       tlsConfig,
+		TLS:       replica.buildListenerTLS(),
 		Dashboard: dashboard.NewHandler(),
 		Logger:    replica.options.Logger,
 		Replica:   replica,

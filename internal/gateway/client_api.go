@@ -14,10 +14,6 @@ type clientBackend struct {
 func (backend clientBackend) CheckReady() error { return backend.replica.CheckReady() }
 
 func (replica *replica) startClientAPI() error {
-	tlsConfig, err := replica.config.TLS.LoadConfig()
-	if err != nil {
-		return err
-	}
 	listener, err := replica.listen("listen", replica.addresses.Listen)
 	if err != nil {
 		return err
@@ -27,9 +23,9 @@ func (replica *replica) startClientAPI() error {
 		Backend:           clientBackend{Service: replica.executor, replica: replica},
 		Predict:           replica.pools.predict,
 		GetModels:         replica.pools.getModels,
-		APIKeys:           replica.secrets.APIKeys,
+		APIKeys:           replica.GetSecrets().APIKeys,
 		AllowedOrigins:    replica.config.CORS.Origins,
-		TLS:               tlsConfig,
+		TLS:               replica.buildListenerTLS(),
 		KeepAliveInterval: replica.config.Streams.KeepAlive,
 		Descriptors:       replica.options.Descriptors,
 		Limits: api.Limits{

@@ -32,8 +32,10 @@ type Options struct {
 	// BindIP, if set, replaces the host of the addresses that the replica listens on.
 	BindIP string
 	Logger *slog.Logger
-	// Reloads, if set, delivers new versions of Config. The replica adds the pools that it does not have.
-	Reloads <-chan *config.Config
+	// ReloadConfig reads the configuration again, after a value from ReloadSignals or a call of the admin API.
+	// The default returns Config, so that only the secrets and certificates change.
+	ReloadConfig  func() (*config.Config, error)
+	ReloadSignals <-chan os.Signal
 
 	// Replication, Store and Bodies hold the operator steps and tuning of those packages. The wiring sets their other fields.
 	Replication replication.Options
@@ -59,6 +61,9 @@ func (options *Options) applyDefaults() {
 	if options.LookupHost == nil {
 		options.LookupHost = net.DefaultResolver.LookupHost
 	}
+	if initial := options.Config; options.ReloadConfig == nil {
+		options.ReloadConfig = func() (*config.Config, error) { return initial, nil }
+	}
 	if options.Getenv == nil {
 		options.Getenv = os.Getenv
 	}
@@ -74,7 +79,7 @@ func Run(ctx context.Context, options Options) error {
 	defer stopLogger()
 	directory := dataDirectory{fs: options.FS, path: options.DataDirectory}
 	options.Replication.HasDiscardedData = directory.hasQuarantinedData()
-	err := runReplica(ctx, options, directory)
+	err := runReplica(ctx, &options, directory)
 	if !errors.Is(err, database.ErrCorrupt) {
 		return err
 	}
@@ -83,5 +88,5 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	options.Replication.HasDiscardedData = true
-	return runReplica(ctx, options, directory)
+	return runReplica(ctx, &options, directory)
 }

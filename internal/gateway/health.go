@@ -35,7 +35,7 @@ func (replica *replica) CheckReady() error {
 
 // isEveryPoolProbing ignores single pools, because the probe of a pool without a live server never ends.
 func (replica *replica) isEveryPoolProbing() bool {
-	return !slices.ContainsFunc(replica.pools.listPools(), func(pool *pool) bool { return !pool.upstream.IsProbing() })
+	return !slices.ContainsFunc(replica.pools.listPools(), func(pool *pool) bool { return pool.isServing.Load() && !pool.upstream.IsProbing() })
 }
 
 func (replica *replica) startMonitors() error {
@@ -84,6 +84,6 @@ func (replica *replica) GetDiskStatus() admin.DiskStatus {
 	if err != nil {
 		return admin.DiskStatus{} // The file system does not report its usage.
 	}
-	minFreeBytes := cmp.Or(uint64(replica.config.Limits.MinFreeDisk), min(defaultMinFreeDisk, usage.TotalBytes/4))
+	minFreeBytes := cmp.Or(uint64(replica.getConfig().Limits.MinFreeDisk), min(defaultMinFreeDisk, usage.TotalBytes/4))
 	return admin.DiskStatus{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, IsFull: usage.AvailBytes < minFreeBytes}
 }

@@ -14,66 +14,61 @@ import (
 	"lengthwise/internal/scheduling/predictor"
 )
 
-// poolSet holds the per-model components. Pools are added while the replica runs, and never removed.
+// poolSet holds the per-model components. A pool that leaves the configuration stays in it, for its accepted requests.
 type poolSet struct {
 	// pools is copy-on-write, in the order of addition.
 	pools atomic.Pointer[[]*pool]
 }
 
 type pool struct {
-	config    *config.Pool
+	model     string
+	config    atomic.Pointer[config.Pool]
 	upstream  *engine.Pool
 	predictor *predictor.Predictor
 	learner   *learner.Learner
 
+	// isServing is set while the pool is in the topology and accepts requests.
+	isServing          atomic.Bool
 	isDiscoveryFailing atomic.Bool
 	executorPool       atomic.Pointer[executor.Pool]
+	// hasDiscoveryWorker belongs to the goroutine of runReplica.
+	hasDiscoveryWorker bool
 }
 
 func (replica *replica) openPools() error {
 	replica.pools = &poolSet{}
 	replica.pools.pools.Store(new([]*pool))
 	replica.addCleanup(replica.pools.close)
-	for _, poolConfig := range replica.config.Pools {
-		opened, err := replica.openPool(&poolConfig, len(replica.config.Pools))
-		if err != nil {
-			return fmt.Errorf("pool %q: %w", poolConfig.Model, err)
-		}
-		replica.pools.addPool(opened)
-	}
-	return nil
+	_, err := replica.addPools(replica.config.Pools)
+	return err
 }
 
-// addPools starts the pools of configs whose models the replica lacks. Only the goroutine of runReplica may call it.
-func (replica *replica) addPools(configs []config.Pool) error {
+// addPools opens the pools of configs whose models the replica lacks, and returns them even with an error.
+// They serve nothing until they enter the topology. Only the goroutine of runReplica may call it.
+func (replica *replica) addPools(configs []config.Pool) (added []*pool, err error) {
 	for _, poolConfig := range configs {
 		if replica.pools.findPool(poolConfig.Model) != nil {
 			continue
 		}
 		opened, err := replica.openPool(&poolConfig, len(configs))
 		if err != nil {
-			return fmt.Errorf("pool %q: %w", poolConfig.Model, err)
+			return added, fmt.Errorf("pool %q: %w", poolConfig.Model, err)
 		}
 		replica.recorder.AddModel(poolConfig.Model)
-		replica.addToTopology(opened)
-		replica.startDiscovery(opened)
-		replica.startProbeResultRequests(opened)
-		replica.options.Logger.Info("pool added", "model", poolConfig.Model)
+		replica.pools.addPool(opened)
+		added = append(added, opened)
 	}
-	return nil
+	return added, nil
 }
 
 // openPool gives the pool one of poolCount shares of the idle connections.
 func (replica *replica) openPool(poolConfig *config.Pool, poolCount int) (*pool, error) {
-	apiKey, err := poolConfig.LoadAPIKey(replica.options.Getenv)
-	if err != nil {
-		return nil, err
-	}
 	tlsConfig, err := poolConfig.TLS.LoadConfig()
 	if err != nil {
 		return nil, err
 	}
-	opened := &pool{config: poolConfig}
+	opened := &pool{model: poolConfig.Model}
+	opened.config.Store(poolConfig)
 	if opened.predictor, err = poolConfig.Scheduler.LoadPredictor(); err != nil {
 		return nil, err
 	}
@@ -102,7 +97,7 @@ func (replica *replica) openPool(poolConfig *config.Pool, poolCount int) (*pool,
 			replica.shareServerProfile(poolConfig.Model, server, profile)
 		},
 		DefersProbe:       true,
-		APIKey:            apiKey,
+		GetAPIKey:         func() string { return replica.reloads.credentials.Load().poolKeys[poolConfig.Model] },
 		TLS:               tlsConfig,
 		Dial:              replica.options.Dial,
 		MaxIdleCount:      max(1, replica.options.Descriptors.GetIdleLimit()/poolCount),
@@ -125,7 +120,7 @@ func (pools *poolSet) addPool(added *pool) {
 // findPool returns nil for an unknown model.
 func (pools *poolSet) findPool(model string) *pool {
 	for _, candidate := range pools.listPools() {
-		if candidate.config.Model == model {
+		if candidate.model == model {
 			return candidate
 		}
 	}
@@ -139,11 +134,10 @@ func (pools *poolSet) close() {
 	}
 }
 
-// getModels omits a pool that is still being added.
 func (pools *poolSet) getModels() (models []string) {
 	for _, listed := range pools.listPools() {
-		if listed.executorPool.Load() != nil {
-			models = append(models, listed.config.Model)
+		if listed.isServing.Load() {
+			models = append(models, listed.model)
 		}
 	}
 	return models

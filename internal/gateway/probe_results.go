@@ -41,7 +41,7 @@ func (replica *replica) startProbeResultRequests(pool *pool) {
 				pool.upstream.StartProbe()
 			}
 			for _, member := range replica.node.GetMembers() {
-				replica.transport.Send(member.Name, kindVerdictRequest, []byte(pool.config.Model))
+				replica.transport.Send(member.Name, kindVerdictRequest, []byte(pool.model))
 			}
 			if !timing.Sleep(ctx, min(probeResultInterval+time.Since(start)/20, time.Second)) {
 				return

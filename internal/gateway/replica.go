@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lengthwise/internal/admin"
 	"lengthwise/internal/api"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/replication"
@@ -24,12 +25,13 @@ import (
 
 // replica holds the components of a running replica.
 type replica struct {
-	options   Options
+	options Options
+	// config is the configuration at the start. getConfig returns it with the reloaded keys.
 	config    *config.Config
 	directory dataDirectory
 	// addresses holds the replica's name and the addresses that it listens on.
 	addresses config.Replica
-	secrets   config.Secrets
+	reloads   reloadState
 
 	pools     *poolSet
 	registry  *prometheus.Registry
@@ -50,8 +52,12 @@ type replica struct {
 	cleanups []func()
 }
 
-func runReplica(ctx context.Context, options Options, directory dataDirectory) error {
-	replica := &replica{options: options, config: options.Config, directory: directory, serveErrors: make(chan error, 2)}
+// runReplica leaves the last reloaded configuration in options.
+func runReplica(ctx context.Context, options *Options, directory dataDirectory) error {
+	replica := &replica{options: *options, config: options.Config, directory: directory, serveErrors: make(chan error, 2)}
+	replica.reloads.config.Store(options.Config)
+	replica.reloads.requests = make(chan chan admin.ReloadResult)
+	defer func() { options.Config = replica.getConfig() }()
 	defer replica.close()
 	steps := []func() error{
 		replica.loadIdentity, replica.openStore, replica.startTelemetry, replica.openPools, replica.openTransport,
@@ -69,10 +75,10 @@ func runReplica(ctx context.Context, options Options, directory dataDirectory) e
 		case <-ctx.Done():
 			replica.drain()
 			return nil
-		case reloaded := <-options.Reloads:
-			if err := replica.addPools(reloaded.Pools); err != nil {
-				options.Logger.Error("cannot add a pool", "error", err)
-			}
+		case <-options.ReloadSignals:
+			replica.reload(ctx)
+		case result := <-replica.reloads.requests:
+			result <- replica.reload(ctx)
 		case err := <-replica.serveErrors:
 			return fmt.Errorf("serve HTTP: %w", err)
 		case err := <-replica.node.Failed():
@@ -131,10 +137,9 @@ func (replica *replica) loadIdentity() error {
 	if replica.addresses, err = configured.BindAddresses(replica.options.BindIP); err != nil {
 		return err
 	}
-	if replica.secrets, err = config.LoadSecrets(replica.options.Getenv); err != nil {
-		return err
-	}
-	return replica.secrets.CheckListeners(replica.addresses)
+	loaded, err := replica.loadCredentials(replica.config)
+	replica.reloads.credentials.Store(loaded)
+	return err
 }
 
 func (replica *replica) openStore() (err error) {
@@ -158,12 +163,14 @@ func (replica *replica) openTransport() error {
 	if err != nil {
 		return err
 	}
+	secrets := replica.GetSecrets()
 	replica.transport, err = transport.New(transport.Options{
-		Name:     replica.addresses.Name,
-		Secret:   replica.secrets.ClusterSecret,
-		Listener: listener,
-		Dial:     replica.options.Dial,
-		Logger:   replica.options.Logger,
+		Name:            replica.addresses.Name,
+		Secret:          secrets.ClusterSecret,
+		SecondarySecret: secrets.SecondarySecret,
+		Listener:        listener,
+		Dial:            replica.options.Dial,
+		Logger:          replica.options.Logger,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -211,7 +218,7 @@ func (replica *replica) startReplication() (err error) {
 		Logger:          replica.options.Logger,
 	})
 	replica.addCleanup(replica.executor.Close)
-	replica.configureTopology()
+	replica.configureTopology(context.Background(), replica.config.Pools)
 	replica.node.Start(replica.executor)
 	replica.addCloser("replication", replica.node.Close)
 	return nil

@@ -27,7 +27,7 @@ const (
 // topologyState combines the configuration file, discovery and the live settings.
 type topologyState struct {
 	mutex sync.Mutex
-	// sources holds each pool's last successful discovery, in the order of poolSet.
+	// sources holds each pool's last successful discovery, in the order of the configuration.
 	sources         []settings.Pool
 	overrides       settings.Overrides
 	settingsVersion uint64
@@ -36,71 +36,85 @@ type topologyState struct {
 	applied            cell.Topology
 }
 
-// configureTopology applies the first topology, before this replica can lead a shard.
-func (replica *replica) configureTopology() {
-	for _, pool := range replica.pools.listPools() {
-		replica.topology.sources = append(replica.topology.sources, replica.buildSource(pool))
+// configureTopology makes configs the pools of the topology. Its first call precedes this replica's leadership of any shard.
+// Only the goroutine of runReplica may call it.
+func (replica *replica) configureTopology(ctx context.Context, configs []config.Pool) {
+	sources, isDiscovered := make([]settings.Pool, len(configs)), make([]bool, len(configs))
+	for index, poolConfig := range configs {
+		sources[index] = settings.Pool{Model: poolConfig.Model, Slots: poolConfig.Slots, Scheduler: poolConfig.Scheduler}
+		sources[index].Servers, isDiscovered[index] = replica.discoverServers(ctx, &poolConfig)
 	}
 	replica.updateTopology(func(state *topologyState) bool {
-		replica.loadSettings(state)
+		for index, poolConfig := range configs {
+			replica.pools.findPool(poolConfig.Model).config.Store(&poolConfig)
+			switch previous := state.findSource(poolConfig.Model); {
+			case isDiscovered[index]:
+			case previous != nil:
+				sources[index].Servers = previous.Servers
+			default:
+				sources[index].Servers = poolConfig.Servers
+			}
+		}
+		if replica.loadSettings(state); state.sources != nil {
+			state.propagationEndTime = time.Now().Add(propagationTimeout)
+		}
+		state.sources = sources
 		return true
 	})
 }
 
-func (replica *replica) buildSource(pool *pool) settings.Pool {
-	source := settings.Pool{Model: pool.config.Model, Slots: pool.config.Slots, Servers: pool.config.Servers, Scheduler: pool.config.Scheduler}
-	if servers, isCurrent := replica.discoverServers(context.Background(), pool); isCurrent {
-		source.Servers = servers
+// findSource returns nil for a model that is not in the topology.
+func (state *topologyState) findSource(model string) *settings.Pool {
+	if index := slices.IndexFunc(state.sources, func(source settings.Pool) bool { return source.Model == model }); index >= 0 {
+		return &state.sources[index]
 	}
-	return source
-}
-
-func (replica *replica) addToTopology(added *pool) {
-	source := replica.buildSource(added)
-	replica.updateTopology(func(state *topologyState) bool {
-		replica.pools.addPool(added)
-		state.sources = append(state.sources, source)
-		return true
-	})
+	return nil
 }
 
 func (replica *replica) startTopologyMonitors() {
 	replica.startWorker(func(ctx context.Context) {
 		timing.RunNowAndPeriodically(ctx, settingsInterval, func() { replica.updateTopology(replica.loadSettings) })
 	})
-	for _, pool := range replica.pools.listPools() {
-		replica.startDiscovery(pool)
-	}
+	replica.startDiscovery()
 }
 
-func (replica *replica) startDiscovery(pool *pool) {
-	if pool.config.HasDiscovery() {
-		replica.startWorker(func(ctx context.Context) {
-			timing.RunNowAndPeriodically(ctx, discoveryInterval, func() { replica.refreshServers(ctx, pool) })
-		})
+// startDiscovery starts a worker for each pool that needs one and has none.
+func (replica *replica) startDiscovery() {
+	for _, pool := range replica.pools.listPools() {
+		if pool.config.Load().HasDiscovery() && !pool.hasDiscoveryWorker {
+			pool.hasDiscoveryWorker = true
+			replica.startWorker(func(ctx context.Context) {
+				timing.RunNowAndPeriodically(ctx, discoveryInterval, func() { replica.refreshServers(ctx, pool) })
+			})
+		}
 	}
 }
 
 func (replica *replica) refreshServers(ctx context.Context, pool *pool) {
-	servers, isCurrent := replica.discoverServers(ctx, pool)
+	if !pool.isServing.Load() {
+		return
+	}
+	poolConfig := pool.config.Load()
+	servers, isCurrent := replica.discoverServers(ctx, poolConfig)
 	replica.updateTopology(func(state *topologyState) bool {
-		source := &state.sources[slices.Index(replica.pools.listPools(), pool)]
-		if !isCurrent || slices.Equal(servers, source.Servers) {
+		source := state.findSource(pool.model)
+		if !isCurrent || source == nil || poolConfig != pool.config.Load() || slices.Equal(servers, source.Servers) {
 			return false
 		}
-		replica.options.Logger.Info("discovered servers changed", "model", source.Model, "previous_count", len(source.Servers), "count", len(servers))
+		replica.options.Logger.Info("discovered servers changed",
+			"model", source.Model, "previous_count", len(source.Servers), "count", len(servers))
 		source.Servers = servers
 		return true
 	})
 }
 
 // discoverServers reads servers_file and servers_dns. If it returns false, the pool keeps its servers.
-func (replica *replica) discoverServers(ctx context.Context, pool *pool) ([]config.Server, bool) {
+func (replica *replica) discoverServers(ctx context.Context, poolConfig *config.Pool) ([]config.Server, bool) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	servers, err := pool.config.DiscoverServers(ctx, replica.options.LookupHost)
-	if wasFailing := pool.isDiscoveryFailing.Swap(err != nil); err != nil && !wasFailing {
-		replica.options.Logger.Warn("server discovery failed; keeping the previous servers", "model", pool.config.Model, "error", err)
+	servers, err := poolConfig.DiscoverServers(ctx, replica.options.LookupHost)
+	if wasFailing := replica.pools.findPool(poolConfig.Model).isDiscoveryFailing.Swap(err != nil); err != nil && !wasFailing {
+		replica.options.Logger.Warn("server discovery failed; keeping the previous servers", "model", poolConfig.Model, "error", err)
 	}
 	return servers, err == nil
 }
@@ -139,6 +153,9 @@ func (replica *replica) updateTopology(update func(*topologyState) bool) {
 		state.applied.Pools = append(state.applied.Pools, replica.configurePool(state, source))
 	}
 	replica.cells.Configure(state.applied)
+	for _, pool := range replica.pools.listPools() {
+		pool.isServing.Store(state.findSource(pool.model) != nil)
+	}
 }
 
 // configurePool passes a pool's servers and bounds to its upstream client and the executor, and returns them for the cells.
@@ -148,17 +165,18 @@ func (replica *replica) configurePool(state *topologyState, source settings.Pool
 		replica.options.Logger.Error("ignoring a live setting", "model", source.Model, "error", err)
 	}
 	pool, servers := replica.pools.findPool(source.Model), state.overrides.ResolveServers(source)
-	urls := make([]string, len(servers))
+	urls, cellServers := make([]string, len(servers)), make([]cell.Server, len(servers))
 	for index, server := range servers {
-		urls[index] = server.URL
+		urls[index], cellServers[index] = server.URL, cell.Server(server)
 	}
 	pool.upstream.SetServers(urls)
 	maxWait := scheduler.MaxWait
 	if previous := pool.executorPool.Load(); previous != nil && !state.propagationEndTime.IsZero() {
 		maxWait = max(maxWait, previous.MaxWait) // A cell on another replica may still admit by the previous bound.
 	}
-	pool.executorPool.Store(&executor.Pool{Upstream: pool.upstream, MaxWait: maxWait, MaxAttempts: cmp.Or(pool.config.MaxAttempts, defaultMaxAttempts)})
-	return cell.Pool{Model: source.Model, Servers: servers, Scheduler: scheduler.BuildOptions()}
+	maxAttempts := cmp.Or(pool.config.Load().MaxAttempts, defaultMaxAttempts)
+	pool.executorPool.Store(&executor.Pool{Upstream: pool.upstream, MaxWait: maxWait, MaxAttempts: maxAttempts})
+	return cell.Pool{Model: source.Model, Servers: cellServers, Scheduler: scheduler.BuildOptions()}
 }
 
 // ListPools implements admin.Replica.

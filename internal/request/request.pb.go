@@ -231,8 +231,12 @@ type Spec struct {
 	BodyChunks []byte `protobuf:"bytes,31,opt,name=body_chunks,json=bodyChunks,proto3" json:"body_chunks,omitempty"`
 	// The request is the first turn of a conversation, so no server has cached its prefix.
 	StartsConversation bool `protobuf:"varint,32,opt,name=starts_conversation,json=startsConversation,proto3" json:"starts_conversation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Vendor entries of the client's W3C trace context, if any.
+	Tracestate string `protobuf:"bytes,33,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
+	// Unix microseconds at which a replica began to read the call, by that replica's clock.
+	ReceiveTime   int64 `protobuf:"varint,34,opt,name=receive_time,json=receiveTime,proto3" json:"receive_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -417,6 +421,20 @@ func (x *Spec) GetStartsConversation() bool {
 		return x.StartsConversation
 	}
 	return false
+}
+
+func (x *Spec) GetTracestate() string {
+	if x != nil {
+		return x.Tracestate
+	}
+	return ""
+}
+
+func (x *Spec) GetReceiveTime() int64 {
+	if x != nil {
+		return x.ReceiveTime
+	}
+	return 0
 }
 
 // Usage counts a request's tokens across all attempts.
@@ -893,7 +911,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xe7\x05\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xaa\x06\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -921,7 +939,11 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\ttransient\x18\x1e \x01(\bR\ttransient\x12\x1f\n" +
 	"\vbody_chunks\x18\x1f \x01(\fR\n" +
 	"bodyChunks\x12/\n" +
-	"\x13starts_conversation\x18  \x01(\bR\x12startsConversation\"\x85\x01\n" +
+	"\x13starts_conversation\x18  \x01(\bR\x12startsConversation\x12\x1e\n" +
+	"\n" +
+	"tracestate\x18! \x01(\tR\n" +
+	"tracestate\x12!\n" +
+	"\freceive_time\x18\" \x01(\x03R\vreceiveTime\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +

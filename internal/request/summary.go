@@ -67,6 +67,8 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		Transient:          spec.Transient,
 		BodyChunks:         spec.BodyChunks,
 		StartsConversation: spec.StartsConversation,
+		Tracestate:         spec.Tracestate,
+		ReceiveTime:        spec.ReceiveTime,
 		unknownFields:      spec.unknownFields,
 	}
 }

@@ -5,12 +5,10 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
-	"lengthwise/internal/api"
 	"lengthwise/internal/request"
 )
 
@@ -20,13 +18,11 @@ const (
 	lineBurst      = 10
 )
 
-// eventLog writes rate-limited lines from its own goroutine, so that a blocked log never delays a request.
+// eventLog writes rate-limited lines.
 // It omits error messages, in which a server may quote the prompt.
 type eventLog struct {
 	failures, refusals, callErrors *eventKind
-	lines                          chan logLine
-	stop                           context.CancelFunc
-	writer                         sync.WaitGroup
+	logger                         *slog.Logger
 }
 
 type eventKind struct {
@@ -35,50 +31,23 @@ type eventKind struct {
 	suppressedCount atomic.Uint64
 }
 
-type logLine struct {
-	kind       *eventKind
-	attributes []slog.Attr
-}
-
-func startEventLog(logger *slog.Logger) *eventLog {
+func newEventLog(logger *slog.Logger) *eventLog {
 	newKind := func(message string) *eventKind {
 		return &eventKind{message: message, limiter: rate.NewLimiter(linesPerSecond, lineBurst)}
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	log := &eventLog{
-		failures: newKind("request failed"), refusals: newKind("request refused"), callErrors: newKind("call failed"),
-		lines: make(chan logLine, 4*lineBurst), stop: stop,
+	return &eventLog{failures: newKind("request failed"), refusals: newKind("request refused"), callErrors: newKind("call failed"), logger: logger}
+}
+
+func (log *eventLog) writeLine(kind *eventKind, attributes ...slog.Attr) {
+	if !kind.limiter.Allow() {
+		kind.suppressedCount.Add(1)
+		return
 	}
-	log.writer.Go(func() {
-		for ctx.Err() == nil || len(log.lines) > 0 {
-			select {
-			case line := <-log.lines:
-				suppressed := slog.Uint64("suppressed_count", line.kind.suppressedCount.Swap(0))
-				logger.LogAttrs(ctx, slog.LevelWarn, line.kind.message, append(line.attributes, suppressed)...)
-			case <-ctx.Done():
-			}
-		}
-	})
-	return log
+	attributes = append(attributes, slog.Uint64("suppressed_count", kind.suppressedCount.Swap(0)))
+	log.logger.LogAttrs(context.Background(), slog.LevelWarn, kind.message, attributes...)
 }
 
-func (log *eventLog) close() {
-	log.stop()
-	log.writer.Wait()
-}
-
-func (log *eventLog) enqueueLine(kind *eventKind, attributes ...slog.Attr) {
-	if kind.limiter.Allow() {
-		select {
-		case log.lines <- logLine{kind, attributes}:
-			return
-		default:
-		}
-	}
-	kind.suppressedCount.Add(1)
-}
-
-func (log *eventLog) recordCall(call *api.Observation) {
+func (log *eventLog) recordCall(call *Observation) {
 	var kind *eventKind
 	switch {
 	case call.Status == http.StatusTooManyRequests:
@@ -88,12 +57,12 @@ func (log *eventLog) recordCall(call *api.Observation) {
 	default:
 		return
 	}
-	log.enqueueLine(kind, slog.String("route", call.Route), slog.Int("status", call.Status), slog.String("code", call.ErrorCode),
+	log.writeLine(kind, slog.String("route", call.Route), slog.Int("status", call.Status), slog.String("code", call.ErrorCode),
 		slog.String("model", call.Model), slog.String("caller", call.Caller), describeTrace(call.Traceparent))
 }
 
 func (log *eventLog) recordFailure(summary *request.Summary, tokenCount int) {
-	log.enqueueLine(log.failures, slog.String("request_id", request.ID(summary.Id).String()), slog.String("code", summary.Result.Failure.Code),
+	log.writeLine(log.failures, slog.String("request_id", request.ID(summary.Id).String()), slog.String("code", summary.Result.Failure.Code),
 		slog.String("model", summary.Spec.Model), slog.String("caller", summary.Spec.Caller),
 		slog.String("server", summary.GetLastAttempt().GetServer()), slog.Int("attempt_count", int(summary.AttemptCount)),
 		slog.Int("token_count", tokenCount), describeTrace(summary.Spec.Traceparent))

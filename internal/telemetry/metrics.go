@@ -2,11 +2,11 @@ package telemetry
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"lengthwise/internal/api"
 	"lengthwise/internal/request"
 )
 
@@ -23,7 +23,11 @@ func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
 	}
 	newHistogram := func(name, help string, buckets []float64, labels ...string) *prometheus.HistogramVec {
-		return factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets}, labels)
+		options := prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets}
+		if strings.HasPrefix(name, "gen_ai_") {
+			options.ConstLabels = prometheus.Labels{"gen_ai_provider_name": providerName}
+		}
+		return factory.NewHistogramVec(options, labels)
 	}
 	latencyBuckets := []float64{0.001, 0.005, 0.01, 0.02, 0.04, 0.06, 0.08, 0.1, 0.125, 0.15, 0.2, 0.25, 0.35, 0.5, 0.75, 1, 2.5, 5, 7.5, 10, 30, 60, 300}
 	metrics := &requestMetrics{
@@ -53,14 +57,14 @@ func (metrics *requestMetrics) addModel(model string) {
 	}
 }
 
-func (metrics *requestMetrics) recordCall(call *api.Observation) {
+func (metrics *requestMetrics) recordCall(call *Observation) {
 	metrics.calls.WithLabelValues(call.Route, strconv.Itoa(call.Status)).Inc()
 	if call.Aborted {
 		metrics.abortedCalls.WithLabelValues(call.Route).Inc()
 	}
 }
 
-func (metrics *requestMetrics) recordFirstToken(call *api.Observation, lengthClass string) {
+func (metrics *requestMetrics) recordFirstToken(call *Observation, lengthClass string) {
 	metrics.firstToken.WithLabelValues(getOperationName(call.Summary.Spec), call.Model, lengthClass).Observe(call.TimeToFirstToken.Seconds())
 }
 

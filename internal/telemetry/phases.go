@@ -10,6 +10,8 @@ import (
 
 // Values of Phase.Kind.
 const (
+	// PhaseAccepting covers the upload, the search for a leader and the admission, including any failover.
+	PhaseAccepting = "accepting"
 	// PhaseQueued is a wait for the first slot, and PhasePaused for a later one.
 	PhaseQueued  = "queued"
 	PhasePaused  = "paused"
@@ -32,11 +34,17 @@ type Phase struct {
 	PrefixTokenCount int    `json:"prefix_token_count,omitempty"`
 }
 
-// ListPhases divides the time from a request's acceptance to its result, or to now, into contiguous phases.
+// GetReceiveTime returns when a replica received the request, at the latest its acceptance.
+// For a request that a replica of cluster version 1 received, that is the creation of its ID.
+func GetReceiveTime(summary *request.Summary) time.Time {
+	return time.UnixMicro(min(cmp.Or(summary.Spec.GetReceiveTime(), request.ID(summary.Id).Time().UnixMicro()), summary.AcceptTime))
+}
+
+// ListPhases divides the time from a request's receipt to its result, or to now, into contiguous phases.
 // A time that precedes its predecessor, because two leaders' clocks differ, is moved up to it.
 func ListPhases(summary *request.Summary, now time.Time) []Phase {
 	var phases []Phase
-	position, endTime := summary.AcceptTime, cmp.Or(summary.FinishTime, now.UnixMicro())
+	position, endTime := GetReceiveTime(summary).UnixMicro(), cmp.Or(summary.FinishTime, now.UnixMicro())
 	appendPhase := func(phase Phase, end int64) {
 		if end = max(end, position); end > position || phase.Kind == PhaseAttempt {
 			phase.Start, phase.End = time.UnixMicro(position), time.UnixMicro(end)
@@ -50,6 +58,7 @@ func ListPhases(summary *request.Summary, now time.Time) []Phase {
 		}
 		appendPhase(Phase{Kind: kind}, end)
 	}
+	appendPhase(Phase{Kind: PhaseAccepting}, summary.AcceptTime)
 	omittedCount := int(summary.AttemptCount) - len(summary.Attempts)
 	for index, attempt := range summary.Attempts {
 		if index == 0 && omittedCount > 0 {

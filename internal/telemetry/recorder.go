@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 
-	"lengthwise/internal/api"
 	"lengthwise/internal/request"
 )
 
@@ -30,14 +29,17 @@ const (
 	outcomeFailed      = "failed"
 )
 
-// Options configures a Recorder. Models and Registerer are required.
+// providerName is the value of OpenTelemetry's gen_ai.provider.name: the service that the client called.
+const providerName = "lengthwise"
+
+// Options configures a Recorder. Registerer is required.
 type Options struct {
 	ReplicaName string
-	Models      []string
 	Registerer  prometheus.Registerer
 	// SpanExporter turns tracing on. Close shuts it down.
 	SpanExporter sdktrace.SpanExporter
-	Logger       *slog.Logger
+	// Logger must not block.
+	Logger *slog.Logger
 }
 
 // Recorder collects one replica's telemetry. It is safe for concurrent use, and recording never blocks.
@@ -50,20 +52,17 @@ type Recorder struct {
 	tracer *tracer
 }
 
-// NewRecorder registers the metrics and starts the log writer.
+// NewRecorder registers the metrics.
 func NewRecorder(options Options) *Recorder {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	recorder := &Recorder{
 		metrics: newRequestMetrics(options.Registerer),
-		log:     startEventLog(options.Logger),
+		log:     newEventLog(options.Logger),
 	}
 	if options.SpanExporter != nil {
 		recorder.tracer = startTracer(options)
 	}
 	recorder.ringByModel.Store(&map[string]*windowRing{})
-	for _, model := range options.Models {
-		recorder.AddModel(model)
-	}
 	return recorder
 }
 
@@ -75,9 +74,8 @@ func (recorder *Recorder) AddModel(model string) {
 	recorder.ringByModel.Store(&rings)
 }
 
-// Close writes the pending log lines and spans.
+// Close writes the pending spans.
 func (recorder *Recorder) Close() error {
-	recorder.log.close()
 	if recorder.tracer == nil {
 		return nil
 	}
@@ -102,7 +100,7 @@ func (recorder *Recorder) GetActivity() map[string]*Activity {
 }
 
 // RecordCall is the client API's Options.Observer.
-func (recorder *Recorder) RecordCall(call api.Observation) {
+func (recorder *Recorder) RecordCall(call Observation) {
 	recorder.metrics.recordCall(&call)
 	recorder.log.recordCall(&call)
 	ring := (*recorder.ringByModel.Load())[call.Model]
@@ -120,11 +118,11 @@ func (recorder *Recorder) RecordCall(call api.Observation) {
 
 // isFirstSubmission excludes retries and resumptions, whose first token is already stored.
 // The receiving replica creates the ID, so a first submission's ID is not older than the call.
-func isFirstSubmission(call *api.Observation) bool {
+func isFirstSubmission(call *Observation) bool {
 	return !call.Resumed && strings.HasPrefix(call.Route, http.MethodPost) && call.ID.Time().UnixMilli() >= call.StartTime.UnixMilli()
 }
 
-func (recorder *Recorder) recordFirstToken(ring *windowRing, call *api.Observation) {
+func (recorder *Recorder) recordFirstToken(ring *windowRing, call *Observation) {
 	class := findLengthClass(call.TokenCount)
 	if call.Summary.Status != request.Status_COMPLETED && class != lengthClassCount-1 {
 		return // The true length class is unknown.

@@ -15,15 +15,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.opentelemetry.io/otel/sdk/trace/tracetest"
 
-	"lengthwise/internal/api"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/predictor"
 )
 
 func newTestRecorder(t testing.TB, options Options) (*Recorder, *prometheus.Registry) {
 	registry := prometheus.NewRegistry()
-	options.Models, options.Registerer = []string{"sim"}, registry
+	options.Registerer = registry
 	recorder := NewRecorder(options)
+	recorder.AddModel("sim")
 	t.Cleanup(func() {
 		if err := recorder.Close(); err != nil {
 			t.Error(err)
@@ -46,9 +46,9 @@ func newSummary() *request.Summary {
 	}
 }
 
-func newCall(firstToken time.Duration, tokenCount int) api.Observation {
+func newCall(firstToken time.Duration, tokenCount int) Observation {
 	start, summary := time.Now(), newSummary()
-	return api.Observation{
+	return Observation{
 		Route: "POST /v1/chat/completions", Status: http.StatusOK, Model: "sim", ID: request.ID(summary.Id),
 		StartTime: start, TimeToFirstToken: firstToken, TokenCount: tokenCount, Summary: summary,
 	}
@@ -86,11 +86,11 @@ func TestWindowsOfReplicasMergeAndExpire(t *testing.T) {
 func TestFirstTokenOmitsRetriesAndUnknownLengths(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder, _ := newTestRecorder(t, Options{})
-		for _, edit := range []func(*api.Observation){
-			func(call *api.Observation) { call.Resumed = true },
-			func(call *api.Observation) { call.StartTime = call.StartTime.Add(time.Second) },
-			func(call *api.Observation) { call.Route = "GET /v1/requests/{id}" },
-			func(call *api.Observation) { call.Summary.Status = request.Status_RUNNING },
+		for _, edit := range []func(*Observation){
+			func(call *Observation) { call.Resumed = true },
+			func(call *Observation) { call.StartTime = call.StartTime.Add(time.Second) },
+			func(call *Observation) { call.Route = "GET /v1/requests/{id}" },
+			func(call *Observation) { call.Summary.Status = request.Status_RUNNING },
 		} {
 			call := newCall(time.Millisecond, 10)
 			edit(&call)
@@ -138,7 +138,9 @@ func countSuppressed(text string) (total int) {
 
 func TestListPhases(t *testing.T) {
 	for expected, edit := range map[string]func(*request.Summary){
-		"queued 1ms, attempt 1ms, paused 2ms, attempt 4ms": func(*request.Summary) {},
+		"queued 1ms, attempt 1ms, paused 2ms, attempt 4ms":                  func(*request.Summary) {},
+		"accepting 800µs, queued 1ms, attempt 1ms, paused 2ms, attempt 4ms": func(summary *request.Summary) { summary.Spec.ReceiveTime = 200 },
+		"accepting 1ms, queued 1ms, attempt 1ms, paused 2ms, attempt 4ms":   func(summary *request.Summary) { clear(summary.Id) }, // The ID's time.
 		"queued 9ms":                           func(summary *request.Summary) { summary.StartTime, summary.FinishTime, summary.Attempts = 0, 0, nil },
 		"queued 1ms, omitted 3ms, attempt 4ms": func(summary *request.Summary) { summary.Attempts = summary.Attempts[1:] },
 		"queued 1ms, attempt 1ms, attempt 6ms": func(summary *request.Summary) { summary.Attempts[1].StartTime = 1 }, // A leader with a slow clock.

@@ -20,6 +20,7 @@ import (
 
 const (
 	traceparentHeader = "traceparent"
+	tracestateHeader  = "tracestate"
 	// flushTimeout keeps an unreachable collector from delaying a shutdown.
 	flushTimeout = 250 * time.Millisecond
 )
@@ -81,13 +82,14 @@ func (tracer *tracer) startSpan(parent context.Context, key spanKey, name string
 	return tracer.spans.Start(context.WithValue(parent, derivedIDGenerator{}, key), name, trace.WithSpanKind(kind), trace.WithTimestamp(start))
 }
 
-func parseTraceparent(traceparent string) context.Context {
-	return propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{traceparentHeader: traceparent})
+func parseTraceContext(traceparent, tracestate string) context.Context {
+	carrier := propagation.MapCarrier{traceparentHeader: traceparent, tracestateHeader: tracestate}
+	return propagation.TraceContext{}.Extract(context.Background(), carrier)
 }
 
 func (tracer *tracer) buildTraceparent(id request.ID, attemptNumber int, clientTraceparent string) string {
 	// This span only supplies the trace ID and the sampling decision. It never ends, so it is not exported.
-	ctx, span := tracer.startSpan(parseTraceparent(clientTraceparent), spanKey{id, 0}, "", trace.SpanKindServer, time.Time{})
+	ctx, span := tracer.startSpan(parseTraceContext(clientTraceparent, ""), spanKey{id, 0}, "", trace.SpanKindServer, time.Time{})
 	_, attemptID := spanKey{id, attemptNumber}.deriveIDs()
 	carrier := propagation.MapCarrier{}
 	propagation.TraceContext{}.Inject(trace.ContextWithSpanContext(ctx, span.SpanContext().WithSpanID(attemptID)), carrier)
@@ -96,8 +98,8 @@ func (tracer *tracer) buildTraceparent(id request.ID, attemptNumber int, clientT
 
 func (tracer *tracer) recordSpans(summary *request.Summary, tokenCount int) {
 	id, spec, endTime := request.ID(summary.Id), summary.Spec, time.UnixMicro(max(summary.AcceptTime, summary.FinishTime))
-	ctx, span := tracer.startSpan(parseTraceparent(spec.Traceparent), spanKey{id, 0},
-		getOperationName(spec)+" "+spec.Model, trace.SpanKindServer, time.UnixMicro(summary.AcceptTime))
+	ctx, span := tracer.startSpan(parseTraceContext(spec.Traceparent, spec.Tracestate), spanKey{id, 0},
+		getOperationName(spec)+" "+spec.Model, trace.SpanKindServer, GetReceiveTime(summary))
 	if !span.IsRecording() {
 		return
 	}
@@ -130,6 +132,7 @@ func (tracer *tracer) recordAttempt(parent context.Context, id request.ID, phase
 func describeRequest(span trace.Span, summary *request.Summary, tokenCount int) {
 	span.SetAttributes(
 		attribute.String("gen_ai.operation.name", getOperationName(summary.Spec)),
+		attribute.String("gen_ai.provider.name", providerName),
 		attribute.String("gen_ai.request.model", summary.Spec.Model),
 		attribute.String("gen_ai.response.id", request.ID(summary.Id).String()),
 		attribute.Int("gen_ai.usage.input_tokens", int(summary.Result.GetUsage().GetPromptTokenCount())),

@@ -60,7 +60,8 @@ func TestStatusAndMetricsCountEachRequestOnce(t *testing.T) {
 	})
 	for prefix, expected := range map[string]float64{
 		`lengthwise_requests_total{model="sim",outcome="completed"}`: 4, `lengthwise_tokens_total{model="sim",type="output"}`: 360,
-		"gen_ai_server_time_to_first_token_seconds_count": 4, "gen_ai_server_request_duration_seconds_count": 4, "lengthwise_members": 9,
+		`gen_ai_server_time_to_first_token_seconds_count{gen_ai_operation_name="chat",gen_ai_provider_name="lengthwise"`: 4,
+		"gen_ai_server_request_duration_seconds_count":                                                                   4, "lengthwise_members": 9,
 	} {
 		if actual := f.sumSeries(prefix); actual != expected {
 			t.Errorf("sum of %s: expected %g, actual %g", prefix, expected, actual)
@@ -68,6 +69,7 @@ func TestStatusAndMetricsCountEachRequestOnce(t *testing.T) {
 	}
 	expectText(t, "Last minute: 4 completed, 0 failed, 0 refused", f.runCommand("status"))
 	expectText(t, "Status: completed, stop Tokens: 300", f.runCommand("status", strings.ToUpper(id)))
+	expectText(t, `"kind": "accepting"`, f.runCommand("status", id, "--json"))
 	expectText(t, `"kind": "attempt"`, f.runCommand("status", id, "--json"))
 	f.expectCommandError("request not found", "status", id[:len(id)-16]+strings.Repeat("0", 16))
 	f.expectCommandError("invalid request ID", "status", "chatcmpl-1")
@@ -79,9 +81,10 @@ func TestStatusAndMetricsCountEachRequestOnce(t *testing.T) {
 
 func TestTraceReachesServerAndCollector(t *testing.T) {
 	const traceID, clientSpanID = "0af7651916cd43dd8448eb211c80319c", "b7ad6b7169203331"
+	const tracestate = "vendor=opaque"
 	var (
-		mutex                       sync.Mutex
-		exported, serverTraceparent string
+		mutex                                         sync.Mutex
+		exported, serverTraceparent, serverTracestate string
 	)
 	appendText := func(target *string, text string) {
 		mutex.Lock()
@@ -94,12 +97,17 @@ func TestTraceReachesServerAndCollector(t *testing.T) {
 		}
 	}))
 	t.Cleanup(collector.Close)
-	url := startServer(t, simserver.Options{TimeScale: timeScale}, func(request *http.Request) { appendText(&serverTraceparent, request.Header.Get("Traceparent")) })
+	url := startServer(t, simserver.Options{TimeScale: timeScale}, func(request *http.Request) {
+		appendText(&serverTraceparent, request.Header.Get("Traceparent"))
+		appendText(&serverTracestate, request.Header.Get("Tracestate"))
+	})
 	f := startFixture(t, devcluster.Options{
 		ServerCount: 1, Environment: []string{"OTEL_EXPORTER_OTLP_ENDPOINT=" + collector.URL + "/", "OTEL_BSP_SCHEDULE_DELAY=50"},
 		EditConfig: func(generated *config.Config) { generated.Pools[0].Servers = []config.Server{{URL: url}} },
 	})
-	f.requireStatus(http.StatusOK, f.sendCall(f.Gateways[0], clientCall{headers: map[string]string{"Traceparent": "00-" + traceID + "-" + clientSpanID + "-01"}}))
+	f.requireStatus(http.StatusOK, f.sendCall(f.Gateways[0], clientCall{headers: map[string]string{
+		"Traceparent": "00-" + traceID + "-" + clientSpanID + "-01", "Tracestate": tracestate,
+	}}))
 	testutil.WaitUntil(t, "the collector has the span that the server got as its parent", func() bool {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -109,4 +117,10 @@ func TestTraceReachesServerAndCollector(t *testing.T) {
 		}
 		return strings.Contains(exported, traceID) && strings.Contains(exported, fields[2]) && strings.Contains(exported, clientSpanID)
 	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	testutil.ExpectEqual(t, "tracestate at the server", tracestate, serverTracestate)
+	for _, text := range []string{tracestate, "gen_ai.provider.name"} {
+		testutil.ExpectEqual(t, "spans contain "+text, true, strings.Contains(exported, hex.EncodeToString([]byte(text))))
+	}
 }

@@ -19,15 +19,17 @@ type Console struct {
 	JSON bool
 }
 
-// printResult prints result as JSON or with writeText, whose tab-separated columns it aligns.
-func printResult[Result any](console Console, result Result, writeText func(io.Writer, Result)) error {
+// printResult prints result as JSON or with writeResult, whose tab-separated columns it aligns.
+func printResult[Result any](console Console, result Result, writeResult func(io.Writer, Result)) error {
 	if console.JSON {
-		encoder := json.NewEncoder(console.Output)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(result)
+		encoded, err := json.MarshalIndent(result, "", "  ")
+		if err == nil {
+			_, err = fmt.Fprintln(console.Output, escapeJSON(encoded))
+		}
+		return err
 	}
 	table := tabwriter.NewWriter(console.Output, 0, 0, 2, ' ', 0)
-	writeText(table, result)
+	writeResult(table, result)
 	return table.Flush()
 }
 

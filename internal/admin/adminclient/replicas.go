@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"lengthwise/internal/admin"
@@ -22,13 +23,16 @@ func (console Console) ListReplicas(ctx context.Context) error {
 func writeReplicas(output io.Writer, replicas []admin.ReplicaHealth) {
 	fmt.Fprintln(output, "REPLICA\tPEER ADDRESS\tVERSION\tSHARDS\tSTREAMS\tDATA\tDISK FREE\tSTATE")
 	for _, replica := range replicas {
-		figures := "-\t-\t-\t-\t-"
-		if replica.Version != "" {
-			figures = fmt.Sprintf("%s\t%d\t%d\t%s\t%s",
+		writeText(output, "%s\t%s\t", replica.Name, replica.PeerAddress)
+		if replica.Version == "" {
+			fmt.Fprint(output, "-\t-\t-\t-\t-\t")
+		} else {
+			writeText(output, "%s\t%d\t%d\t%s\t%s\t",
 				replica.Version, replica.LedShardCount, replica.StreamCount, formatBytes(replica.DataBytes), formatBytes(replica.DiskFreeBytes))
 		}
-		state := strings.TrimSuffix(string(replica.State)+": "+replica.Reason, ": ")
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", replica.Name, replica.PeerAddress, figures, state)
+		details := slices.DeleteFunc([]string{string(replica.State), replica.Reason, describeReloadProblem(replica.LastReload)},
+			func(detail string) bool { return detail == "" })
+		writeText(output, "%s\n", strings.Join(details, ": "))
 	}
 }
 
@@ -60,7 +64,7 @@ func (console Console) RemoveReplica(ctx context.Context, name string) error {
 			return err
 		}
 		return printResult(console, replica.Member, func(output io.Writer, member admin.Member) {
-			fmt.Fprintf(output, "Removed replica %s. Stop it, delete its data directory and take it out of the configuration file.\n", member.Name)
+			writeText(output, "Removed replica %s. Stop it, delete its data directory and take it out of the configuration file.\n", member.Name)
 		})
 	}
 	return fmt.Errorf("replica %q is not a member, expected one of %s", name, strings.Join(names, ", "))

@@ -34,7 +34,7 @@ func listServerRows(status *admin.ClusterStatus, model string) []ServerRow {
 func writeServers(output io.Writer, rows []ServerRow) {
 	fmt.Fprintln(output, "MODEL\tSERVER\tSTATE\tSHORT\tLONG\tFREE\tBLOCKED\tDOWN")
 	for _, row := range rows {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\n", row.Model, row.URL, row.State, row.Short, row.Long, row.Free, row.Blocked, row.Down)
+		writeText(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\n", row.Model, row.URL, row.State, row.Short, row.Long, row.Free, row.Blocked, row.Down)
 	}
 }
 
@@ -79,7 +79,7 @@ func (console Console) RemoveServers(ctx context.Context, model string, urls []s
 	}
 	return printResult(console, urls, func(output io.Writer, urls []string) {
 		for _, url := range urls {
-			fmt.Fprintf(output, "Removed server %s\n", url)
+			writeText(output, "Removed server %s\n", url)
 		}
 	})
 }

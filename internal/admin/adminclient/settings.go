@@ -59,14 +59,14 @@ func writeSettings(output io.Writer, current *admin.Settings) {
 			if overrides.Scheduler[key] != "" {
 				source = "live"
 			}
-			fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", model, key, values[key], source)
+			writeText(output, "%s\t%s\t%s\t%s\n", model, key, values[key], source)
 		}
 		for _, url := range slices.Sorted(maps.Keys(overrides.Servers)) {
 			value := string(overrides.Servers[url].State)
 			if slots := overrides.Servers[url].Slots; slots > 0 {
 				value += fmt.Sprintf(", %d slots", slots)
 			}
-			fmt.Fprintf(output, "%s\t%s\t%s\tlive\n", model, url, value)
+			writeText(output, "%s\t%s\t%s\tlive\n", model, url, value)
 		}
 	}
 }

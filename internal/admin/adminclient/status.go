@@ -21,7 +21,7 @@ func (console Console) PrintStatus(ctx context.Context, requireHealthy bool) err
 		return err
 	}
 	if problems := listProblems(status); len(problems) > 0 {
-		return fmt.Errorf("the cluster is degraded: %s", strings.Join(problems, "; "))
+		return fmt.Errorf("the cluster is degraded: %s", escapeText(strings.Join(problems, "; ")))
 	}
 	return nil
 }
@@ -58,7 +58,7 @@ func writeStatus(output io.Writer, status *admin.ClusterStatus) {
 	if problems := listProblems(status); len(problems) > 0 {
 		verdict = "degraded: " + strings.Join(problems, "; ")
 	}
-	fmt.Fprintf(output, "Cluster %s, seen from %s, is %s.\n\n", cmp.Or(status.ClusterID, "(not founded)"), status.Replica, verdict)
+	writeText(output, "Cluster %s, seen from %s, is %s.\n\n", cmp.Or(status.ClusterID, "(not founded)"), status.Replica, verdict)
 	writeReplicas(output, status.Replicas)
 	for _, pool := range status.Pools {
 		writePool(output, pool)
@@ -67,19 +67,19 @@ func writeStatus(output io.Writer, status *admin.ClusterStatus) {
 
 func writePool(output io.Writer, pool admin.PoolStatus) {
 	slots, recent := pool.Slots, pool.LastMinute
-	fmt.Fprintf(output, "\nModel %s: %d servers, policy %s, max_wait %s, continuation %s\n",
-		pool.Model, len(pool.Servers.URLs), pool.Policy, formatMilliseconds(pool.MaxWait), pool.Continuation)
-	fmt.Fprintf(output, "Slots:\t%d short, %d long, %d free, %d blocked, %d down\n", slots.Short, slots.Long, slots.Free, slots.Blocked, slots.Down)
-	fmt.Fprintf(output, "Requests:\t%d running, %d queued, %d paused\n", pool.RunningCount, pool.QueuedCount, pool.PausedCount)
-	fmt.Fprintf(output, "Last minute:\t%d completed, %d failed, %d refused, %d unavailable\n\n",
+	writeText(output, "\nModel %s: %d servers, policy %s, max_wait %s, continuation %s, reasoning continuation %s, engine %s\n",
+		pool.Model, len(pool.Servers.URLs), pool.Policy, formatMilliseconds(pool.MaxWait), pool.Continuation, pool.ReasoningContinuation, pool.Engine)
+	writeText(output, "Slots:\t%d short, %d long, %d free, %d blocked, %d down\n", slots.Short, slots.Long, slots.Free, slots.Blocked, slots.Down)
+	writeText(output, "Requests:\t%d running, %d queued, %d paused\n", pool.RunningCount, pool.QueuedCount, pool.PausedCount)
+	writeText(output, "Last minute:\t%d completed, %d failed, %d refused, %d unavailable\n\n",
 		recent.CompletedCount, recent.FailedCount, recent.RefusedCount, recent.UnavailableCount)
 	fmt.Fprintln(output, "LENGTH\tCOUNT\tFIRST TOKEN P50\tP99\tSLOT WAIT P99")
 	for _, class := range recent.Classes {
 		if class.FirstToken.Count == 0 {
-			fmt.Fprintf(output, "%s\t0\t-\t-\t-\n", class.Name)
+			writeText(output, "%s\t0\t-\t-\t-\n", class.Name)
 			continue
 		}
-		fmt.Fprintf(output, "%s\t%d\t%s\t%s\t%s\n", class.Name, class.FirstToken.Count,
+		writeText(output, "%s\t%d\t%s\t%s\t%s\n", class.Name, class.FirstToken.Count,
 			formatMilliseconds(class.FirstToken.P50), formatMilliseconds(class.FirstToken.P99), formatMilliseconds(class.SlotWait.P99))
 	}
 }
@@ -94,15 +94,16 @@ func (console Console) PrintTimeline(ctx context.Context, id string) error {
 }
 
 func writeTimeline(output io.Writer, timeline *admin.Timeline) {
-	fmt.Fprintf(output, "Request:\t%s (model %s, caller %s)\n", timeline.ID, timeline.Model, timeline.Caller)
-	fmt.Fprintf(output, "Status:\t%s\n", strings.TrimSuffix(timeline.Status+", "+cmp.Or(timeline.ErrorCode, timeline.FinishReason), ", "))
-	fmt.Fprintf(output, "Tokens:\t%d (predicted %d, 80%% within %d to %d)\n", timeline.TokenCount, timeline.Prediction.P50, timeline.Prediction.P10, timeline.Prediction.P90)
+	writeText(output, "Request:\t%s (model %s, caller %s)\n", timeline.ID, timeline.Model, timeline.Caller)
+	writeText(output, "Status:\t%s\n", strings.TrimSuffix(timeline.Status+", "+cmp.Or(timeline.ErrorCode, timeline.FinishReason), ", "))
+	writeText(output, "Tokens:\t%d (predicted %d, 80%% within %d to %d)\n", timeline.TokenCount, timeline.Prediction.P50, timeline.Prediction.P10, timeline.Prediction.P90)
 	if timeline.FirstToken != nil {
-		fmt.Fprintf(output, "First token:\t%s after acceptance\n", formatMilliseconds(*timeline.FirstToken))
+		writeText(output, "First token:\t%s after receipt\n", formatMilliseconds(*timeline.FirstToken))
 	}
+	writeText(output, "Attempts:\t%d (%d preempted, %d failed)\n", timeline.AttemptCount, timeline.PreemptionCount, timeline.FailureCount)
 	fmt.Fprintln(output, "\nSTART\tDURATION\tPHASE\tSERVER\tSTOP REASON")
 	for _, phase := range timeline.Phases {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", formatMilliseconds(phase.StartOffset), formatMilliseconds(phase.EndOffset-phase.StartOffset),
+		writeText(output, "%s\t%s\t%s\t%s\t%s\n", formatMilliseconds(phase.StartOffset), formatMilliseconds(phase.EndOffset-phase.StartOffset),
 			phase.Kind, cmp.Or(phase.Server, "-"), cmp.Or(phase.StopReason, "-"))
 	}
 }

@@ -137,12 +137,13 @@ func (t *Transport) runHandshake(ctx context.Context, rawSocket net.Conn,
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, func() { abortSocket(rawSocket) })
-	if err := t.exchangePreambles(rawSocket); err != nil {
+	tlsConfig := t.tlsConfig.Load()
+	if err := t.exchangePreambles(rawSocket, tlsConfig != nil); err != nil {
 		return nil, err
 	}
 	var socket net.Conn = newPeerSocket(rawSocket)
-	if t.tlsConfig != nil {
-		socket = wrap(socket, t.tlsConfig)
+	if tlsConfig != nil {
+		socket = wrap(socket, tlsConfig)
 	}
 	if err := exchangeNames(socket); err != nil {
 		// crypto/tls reports the peer's rejection of the certificate as a "remote error" operation.
@@ -157,9 +158,9 @@ func (t *Transport) runHandshake(ctx context.Context, rawSocket net.Conn,
 	return socket, nil
 }
 
-func (t *Transport) exchangePreambles(socket net.Conn) error {
+func (t *Transport) exchangePreambles(socket net.Conn, usesTLS bool) error {
 	var tlsFlag byte
-	if t.tlsConfig != nil {
+	if usesTLS {
 		tlsFlag = 1
 	}
 	preamble := append([]byte(protocolMagic), byte(t.clusterVersion.Load()), tlsFlag)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/pbkdf2"
 	"crypto/rand"
@@ -17,18 +18,39 @@ const (
 	keyIterationCount = 10_000
 )
 
-// deriveTLSConfig returns the configuration of both ends of a connection, or nil
-// for an empty secret. Every replica derives the same Ed25519 key and accepts only that key.
-func deriveTLSConfig(secret string) (*tls.Config, error) {
-	if secret == "" {
-		return nil, nil
+// SetSecrets makes later handshakes present secret, and accept it and secondarySecret. Open connections stay open.
+// Replicas stay connected while all of them pass through the pairs (old, new), (new, old) and (new, "").
+func (t *Transport) SetSecrets(secret, secondarySecret string) error {
+	tlsConfig, err := deriveTLSConfig(secret, cmp.Or(secondarySecret, secret))
+	if err == nil {
+		t.tlsConfig.Store(tlsConfig)
 	}
+	return err
+}
+
+func derivePrivateKey(secret string) (ed25519.PrivateKey, error) {
 	seed, err := pbkdf2.Key(sha256.New, secret, []byte(keySalt), keyIterationCount, ed25519.SeedSize)
 	if err != nil {
 		return nil, fmt.Errorf("derive peer key: %w", err)
 	}
-	privateKey := ed25519.NewKeyFromSeed(seed)
-	publicKey := privateKey.Public().(ed25519.PublicKey)
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// deriveTLSConfig returns the configuration of both ends of a connection, or nil for an
+// empty secret. Every replica derives the same Ed25519 key from a secret, and accepts only those two keys.
+func deriveTLSConfig(secret, secondarySecret string) (*tls.Config, error) {
+	if secret == "" {
+		return nil, nil
+	}
+	privateKey, err := derivePrivateKey(secret)
+	secondaryKey := privateKey
+	if err == nil && secondarySecret != secret {
+		secondaryKey, err = derivePrivateKey(secondarySecret)
+	}
+	if err != nil {
+		return nil, err
+	}
+	publicKey, secondaryPublicKey := privateKey.Public().(ed25519.PublicKey), secondaryKey.Public().(ed25519.PublicKey)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	if err != nil {
@@ -43,7 +65,10 @@ func deriveTLSConfig(secret string) (*tls.Config, error) {
 		// Key pinning in VerifyConnection replaces chain, host name and expiry verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || !publicKey.Equal(state.PeerCertificates[0].PublicKey) {
+			if len(state.PeerCertificates) == 0 {
+				return errSecretMismatch
+			}
+			if presented := state.PeerCertificates[0].PublicKey; !publicKey.Equal(presented) && !secondaryPublicKey.Equal(presented) {
 				return errSecretMismatch
 			}
 			return nil

@@ -40,6 +40,8 @@ type Options struct {
 	Peers map[string]string
 	// Secret authenticates and encrypts all connections unless it is empty.
 	Secret string
+	// SecondarySecret, unless empty, is accepted from peers too. See Transport.SetSecrets.
+	SecondarySecret string
 	// Listener is closed by Close.
 	Listener net.Listener
 	Dial     DialFunc
@@ -48,11 +50,12 @@ type Options struct {
 
 // Transport is one replica's endpoint. All methods are safe for concurrent use.
 type Transport struct {
-	name      string
-	listener  net.Listener
-	dial      DialFunc
-	logger    *slog.Logger
-	tlsConfig *tls.Config
+	name     string
+	listener net.Listener
+	dial     DialFunc
+	logger   *slog.Logger
+	// tlsConfig is nil without a secret.
+	tlsConfig atomic.Pointer[tls.Config]
 
 	clusterVersion atomic.Uint32
 
@@ -80,19 +83,17 @@ func New(options Options) (*Transport, error) {
 	if options.Listener == nil {
 		return nil, fmt.Errorf("create transport %q: Listener is nil", options.Name)
 	}
-	tlsConfig, err := deriveTLSConfig(options.Secret)
-	if err != nil {
-		return nil, fmt.Errorf("create transport %q: %w", options.Name, err)
-	}
 	t := &Transport{
 		name:         options.Name,
 		listener:     options.Listener,
 		dial:         options.Dial,
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		tlsConfig:    tlsConfig,
 		localQueue:   newFrameQueue(),
 		notifier:     &notifier{ready: make(chan struct{}, 1)},
 		rejectionLog: rate.Sometimes{Interval: rejectionLogInterval},
+	}
+	if err := t.SetSecrets(options.Secret, options.SecondarySecret); err != nil {
+		return nil, fmt.Errorf("create transport %q: %w", options.Name, err)
 	}
 	if t.dial == nil {
 		t.dial = new(net.Dialer).DialContext

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/scheduling/cell"
 )
 
 // Elements of Change.Reset that name a whole section.
@@ -174,7 +173,7 @@ func (overrides Overrides) changePool(change Change, pool Pool) error {
 }
 
 func (overrides Overrides) hasActiveServer(pool Pool) bool {
-	return slices.ContainsFunc(overrides.ResolveServers(pool), func(server cell.Server) bool { return !server.Draining })
+	return slices.ContainsFunc(overrides.ResolveServers(pool), func(server Server) bool { return !server.Draining })
 }
 
 // serverEditor stores only differences from the listed servers: those of the configuration file and discovery.

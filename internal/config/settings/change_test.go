@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/scheduling/cell"
 )
 
 const first, second, extra = "http://first", "http://second", "http://third"
@@ -46,21 +45,21 @@ func TestServerChanges(t *testing.T) {
 	}
 	drain := func(url string) Change { return Change{DrainServers: []string{url}} }
 	remove := func(url string) Change { return Change{RemoveServers: []string{url}} }
-	listed := []cell.Server{{URL: first, Slots: 16}, {URL: second, Slots: 4}}
+	listed := []Server{{URL: first, Slots: 16}, {URL: second, Slots: 4}}
 	testCases := map[string]struct {
 		changes  []Change
-		expected []cell.Server
+		expected []Server
 	}{
-		"addition normalizes the URL":    {[]Change{add("HTTP://Third:80/v1/", 0)}, []cell.Server{listed[0], listed[1], {URL: extra, Slots: 16}}},
-		"addition changes a slot count":  {[]Change{add(second, 2)}, []cell.Server{listed[0], {URL: second, Slots: 2}}},
-		"end of a drain keeps the slots": {[]Change{add(extra, 3), drain(extra), add(extra, 0)}, []cell.Server{listed[0], listed[1], {URL: extra, Slots: 3}}},
-		"drain":                          {[]Change{drain(second)}, []cell.Server{listed[0], {URL: second, Slots: 4, Draining: true}}},
+		"addition normalizes the URL":    {[]Change{add("HTTP://Third:80/v1/", 0)}, []Server{listed[0], listed[1], {URL: extra, Slots: 16}}},
+		"addition changes a slot count":  {[]Change{add(second, 2)}, []Server{listed[0], {URL: second, Slots: 2}}},
+		"end of a drain keeps the slots": {[]Change{add(extra, 3), drain(extra), add(extra, 0)}, []Server{listed[0], listed[1], {URL: extra, Slots: 3}}},
+		"drain":                          {[]Change{drain(second)}, []Server{listed[0], {URL: second, Slots: 4, Draining: true}}},
 		"drain does not undo a removal":  {[]Change{remove(second), drain(second), remove(second)}, listed[:1]},
 		"addition undoes a removal":      {[]Change{remove(second), add(second, 0)}, listed},
 		"removal undoes an addition":     {[]Change{add(extra, 0), remove(extra)}, listed},
 		"reset":                          {[]Change{add(extra, 0), remove(first), {Reset: []string{ResetServers}}}, listed},
 		"atomic replacement": {
-			[]Change{{Model: "chat", AddServers: []string{extra}, RemoveServers: []string{first, second}}}, []cell.Server{{URL: extra, Slots: 16}},
+			[]Change{{Model: "chat", AddServers: []string{extra}, RemoveServers: []string{first, second}}}, []Server{{URL: extra, Slots: 16}},
 		},
 	}
 	for name, testCase := range testCases {

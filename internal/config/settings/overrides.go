@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"lengthwise/internal/config"
-	"lengthwise/internal/scheduling/cell"
 )
 
 // format changes whenever an older release would misread the stored document or drop a part of it.
@@ -25,6 +24,13 @@ type Pool struct {
 	Slots     int
 	Servers   []config.Server
 	Scheduler config.Scheduler
+}
+
+// Server is a server of a pool with the live changes applied.
+type Server struct {
+	URL      string
+	Slots    int
+	Draining bool
 }
 
 // Overrides holds the live changes by model.
@@ -93,15 +99,15 @@ func (overrides Overrides) ResolveScheduler(pool Pool) (resolved config.Schedule
 }
 
 // ResolveServers returns the pool's effective servers, sorted by URL.
-func (overrides Overrides) ResolveServers(pool Pool) []cell.Server {
+func (overrides Overrides) ResolveServers(pool Pool) []Server {
 	overrideByURL, slotsByURL := overrides[pool.Model].Servers, pool.indexSlots()
 	for url, override := range overrideByURL {
 		slotsByURL[url] = cmp.Or(override.Slots, slotsByURL[url])
 	}
-	var servers []cell.Server
+	var servers []Server
 	for _, url := range slices.Sorted(maps.Keys(slotsByURL)) {
 		if state := overrideByURL[url].State; state != ServerRemoved && slotsByURL[url] > 0 {
-			servers = append(servers, cell.Server{URL: url, Slots: slotsByURL[url], Draining: state == ServerDraining})
+			servers = append(servers, Server{URL: url, Slots: slotsByURL[url], Draining: state == ServerDraining})
 		}
 	}
 	return servers

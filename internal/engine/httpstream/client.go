@@ -15,8 +15,8 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// TLS configures connections to https servers.
 	TLS *tls.Config
-	// APIKey is sent as a bearer token.
-	APIKey string
+	// GetAPIKey, if set, returns the bearer token of each request, or "".
+	GetAPIKey func() string
 	// MaxIdleCount bounds the idle connections to all servers. The default is 8,192.
 	MaxIdleCount int
 	// RunPollCycle, if set, must call cycle, which feeds many consumers in a row.

@@ -55,7 +55,7 @@ func (connection *connection) close() { _ = connection.socket.Close() }
 type connectionPool struct {
 	dial         func(ctx context.Context, network, address string) (net.Conn, error)
 	tlsConfig    *tls.Config
-	apiKey       string
+	getAPIKey    func() string
 	maxIdleCount int
 
 	dialCount atomic.Uint64
@@ -73,8 +73,11 @@ func newConnectionPool(options Options) *connectionPool {
 	if tlsConfig.ClientSessionCache == nil {
 		tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(maxIdleCount)
 	}
+	if options.GetAPIKey == nil {
+		options.GetAPIKey = func() string { return "" }
+	}
 	return &connectionPool{
-		dial: options.Dial, tlsConfig: tlsConfig, apiKey: strings.TrimSpace(options.APIKey),
+		dial: options.Dial, tlsConfig: tlsConfig, getAPIKey: options.GetAPIKey,
 		idleByServer: make(map[string][]*connection), maxIdleCount: cmp.Or(options.MaxIdleCount, maxIdleCount),
 	}
 }

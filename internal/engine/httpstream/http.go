@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -51,8 +52,10 @@ type Response struct {
 // is closed, the end of ctx interrupts it. If a reused connection ends
 // before any response byte, the server closed it as idle, and a new one is tried.
 func (pool *connectionPool) sendRequest(ctx context.Context, server string, request Request) (*Response, error) {
-	if !httpguts.ValidHeaderFieldValue(pool.apiKey) {
+	if apiKey := strings.TrimSpace(pool.getAPIKey()); !httpguts.ValidHeaderFieldValue(apiKey) {
 		return nil, fmt.Errorf("%w: the API key contains a control character", ErrUnreached)
+	} else if apiKey != "" {
+		request.Headers += "Authorization: Bearer " + apiKey + "\r\n"
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreached, err)
@@ -100,9 +103,6 @@ func (pool *connectionPool) encodeRequest(connection *connection, request Reques
 	data := fmt.Appendf(make([]byte, 0, typicalHeaderBytes+len(request.Body)),
 		"%s %s%s HTTP/1.1\r\nHost: %s\r\nUser-Agent: lengthwise\r\nAccept-Encoding: identity\r\n%s",
 		request.Method, connection.basePath, request.Path, connection.host, request.Headers)
-	if pool.apiKey != "" {
-		data = fmt.Appendf(data, "Authorization: Bearer %s\r\n", pool.apiKey)
-	}
 	if request.Body != nil {
 		data = fmt.Appendf(data, "Content-Length: %d\r\n", len(request.Body))
 	}

@@ -1,0 +1,148 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"maps"
+	"sync/atomic"
+
+	"lengthwise/internal/admin"
+	"lengthwise/internal/config"
+)
+
+// reloadState holds what a reload replaces. Only the goroutine of runReplica stores it.
+type reloadState struct {
+	config      atomic.Pointer[config.Config]
+	credentials atomic.Pointer[credentials]
+	lastResult  atomic.Pointer[admin.ReloadResult]
+	// requests carries the admin API's calls to that goroutine. Each has room for its result.
+	requests chan chan admin.ReloadResult
+}
+
+type credentials struct {
+	config.Secrets
+	// listenerTLS is nil without a certificate.
+	listenerTLS *tls.Config
+	// poolKeys maps each model to its servers' bearer key.
+	poolKeys map[string]string
+}
+
+func (replica *replica) getConfig() *config.Config { return replica.reloads.config.Load() }
+
+// GetSecrets implements admin.Replica.
+func (replica *replica) GetSecrets() config.Secrets {
+	return replica.reloads.credentials.Load().Secrets
+}
+
+// loadCredentials reads and checks the secrets and the certificate of configuration. It applies none of them.
+func (replica *replica) loadCredentials(configuration *config.Config) (*credentials, error) {
+	secrets, err := config.LoadSecrets(replica.options.Getenv)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &credentials{Secrets: secrets, poolKeys: map[string]string{}}
+	if previous := replica.reloads.credentials.Load(); previous != nil { // A removed pool finishes its requests.
+		maps.Copy(loaded.poolKeys, previous.poolKeys)
+	}
+	loaded.listenerTLS, err = configuration.TLS.LoadConfig()
+	for _, pool := range configuration.Pools {
+		key, keyError := pool.LoadAPIKey(replica.options.Getenv)
+		loaded.poolKeys[pool.Model], err = key, errors.Join(err, keyError)
+	}
+	if err = errors.Join(err, secrets.CheckListeners(replica.addresses)); err != nil {
+		return nil, err
+	}
+	if secrets.HasShortSecret(replica.addresses) {
+		replica.options.Logger.Warn("a short cluster secret is still accepted; finish its rotation")
+	}
+	return loaded, nil
+}
+
+// buildListenerTLS returns nil without a certificate. Each handshake uses the certificate that was loaded last.
+func (replica *replica) buildListenerTLS() *tls.Config {
+	initial := replica.reloads.credentials.Load().listenerTLS
+	if initial == nil {
+		return nil
+	}
+	return &tls.Config{MinVersion: initial.MinVersion, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return &replica.reloads.credentials.Load().listenerTLS.Certificates[0], nil
+	}}
+}
+
+// Reload implements admin.Replica.
+func (replica *replica) Reload(ctx context.Context) (admin.ReloadResult, error) {
+	if replica.isDraining.Load() {
+		return admin.ReloadResult{}, errDraining
+	}
+	result := make(chan admin.ReloadResult, 1)
+	select {
+	case replica.reloads.requests <- result:
+		return <-result, nil
+	case <-ctx.Done():
+		return admin.ReloadResult{}, ctx.Err()
+	}
+}
+
+// GetReloadResult implements admin.Replica.
+func (replica *replica) GetReloadResult() admin.ReloadResult {
+	if result := replica.reloads.lastResult.Load(); result != nil {
+		return *result
+	}
+	return admin.ReloadResult{}
+}
+
+// reload runs on the goroutine of runReplica.
+func (replica *replica) reload(ctx context.Context) admin.ReloadResult {
+	restartKeys, err := replica.applyFiles(ctx)
+	result, logger := admin.ReloadResult{RestartKeys: restartKeys}, replica.options.Logger
+	switch {
+	case err != nil:
+		result.Error = err.Error()
+		logger.Error("reload failed; keeping the previous configuration and secrets", "error", err)
+	case len(restartKeys) > 0:
+		logger.Warn("configuration reloaded, except for keys that need a restart", "keys", restartKeys, "models", replica.pools.getModels())
+	default:
+		logger.Info("configuration reloaded", "models", replica.pools.getModels())
+	}
+	replica.reloads.lastResult.Store(&result)
+	return result
+}
+
+// applyFiles checks the configuration file and everything that it and the environment name, and then applies them together.
+func (replica *replica) applyFiles(ctx context.Context) (restartKeys []string, err error) {
+	next, err := replica.options.ReloadConfig()
+	if err != nil {
+		return nil, err
+	}
+	// A model that returns to the file gets its earlier pool, so the comparison includes the removed pools.
+	current := *replica.getConfig()
+	current.Pools = nil
+	for _, pool := range replica.pools.listPools() {
+		current.Pools = append(current.Pools, *pool.config.Load())
+	}
+	merged, restartKeys := current.MergeReload(next)
+	if err := next.CheckFiles(); err != nil {
+		return nil, err
+	}
+	loaded, err := replica.loadCredentials(merged)
+	if err != nil {
+		return nil, err
+	}
+	added, err := replica.addPools(merged.Pools)
+	for _, pool := range added {
+		replica.startProbeResultRequests(pool)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := replica.transport.SetSecrets(loaded.ClusterSecret, loaded.SecondarySecret); err != nil {
+		return nil, err
+	}
+	replica.reloads.config.Store(merged)
+	replica.reloads.credentials.Store(loaded)
+	replica.clientAPI.SetAPIKeys(loaded.APIKeys)
+	replica.configureTopology(ctx, merged.Pools)
+	replica.startDiscovery()
+	return restartKeys, nil
+}
