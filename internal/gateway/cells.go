@@ -44,6 +44,7 @@ func (replica *replica) checkServer(ctx context.Context, model string, check cel
 		return result
 	case errors.Is(err, health.ErrUnreachable):
 		result.Status = capacity.CheckUnreachable
+		upstream.ReportServerDown(check.Server)
 	case errors.Is(err, health.ErrUnanswered):
 		result.Status = capacity.CheckUnanswered
 	default:
