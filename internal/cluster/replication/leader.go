@@ -57,8 +57,9 @@ type follower struct {
 	probeExpected bool
 	// loadCount is the number of appends queued for the loader goroutine.
 	loadCount int
-	// loadIndex is the Index field of the last of them.
-	loadIndex uint64
+	// appendIndex is the Index field of the last append with entries, which was sent at appendTime.
+	appendIndex uint64
+	appendTime  time.Duration
 }
 
 // messageLoad is an append that waits for disk reads, or for an earlier append that does.
@@ -170,9 +171,13 @@ func (s *shard) sendAppend(message *raftpb.Message) {
 	if f == nil || len(message.Entries) == 0 && !f.probeExpected {
 		return
 	}
-	if f.loadCount > 0 && f.loadIndex == message.GetIndex() {
-		// Raft repeats a probe at every heartbeat, which can be faster than the loader.
-		return
+	if len(message.Entries) > 0 {
+		// Raft repeats a probe for every heartbeat response, and a resumed follower answers all that have queued up.
+		isInFlight := f.loadCount > 0 || f.peer.confirmTime < f.appendTime+heartbeatInterval/2
+		if isInFlight && f.appendIndex == message.GetIndex() {
+			return
+		}
+		f.appendIndex, f.appendTime = message.GetIndex(), s.node.now
 	}
 	f.probeExpected, f.sentCommit = false, message.GetCommit()
 	reads := s.log.locatePlaceholders(message.Entries)
@@ -182,7 +187,7 @@ func (s *shard) sendAppend(message *raftpb.Message) {
 		}
 		return
 	}
-	f.loadCount, f.loadIndex = f.loadCount+1, message.GetIndex()
+	f.loadCount++
 	s.node.loads.push(messageLoad{shardMessage{s, message}, f, reads})
 }
 
@@ -198,6 +203,7 @@ func (n *Node) loadMessages(loads []messageLoad) {
 		}
 		n.postFunction(func() {
 			load.follower.loadCount--
+			load.follower.appendTime = n.now
 			if err == nil {
 				load.shard.sendMessage(load.message)
 				n.scheduleUrgentBatch(load.follower.peer)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestRepeatedProbeIsLoadedFromDiskOnce(t *testing.T) {
-	recipient := &follower{}
+	recipient := &follower{peer: &peer{}}
 	s := &shard{
 		node:       &Node{loads: newQueue[messageLoad]()},
 		log:        &shardLog{base: &schema.Base{}, locations: []entryLocation{{term: 1, sequence: 1, size: 10}, {term: 1, sequence: 2, size: 10}}},

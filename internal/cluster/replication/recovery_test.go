@@ -203,3 +203,23 @@ func TestLeaderWithStateAheadOfCommitIndexSendsSnapshot(t *testing.T) {
 		c.requireProgress(c.replicas...)
 	})
 }
+
+// While it is paused, the follower's connections fill with heartbeats, which it then answers all at once.
+func TestResumedFollowerReceivesMissedEntriesOnce(t *testing.T) {
+	runWithIdleCluster(t, 3, func(c *testCluster, leader *testReplica) {
+		const entryBytes = 200 << 10
+		paused := c.replicas[2]
+		c.network.SetSilent(paused.name, true)
+		time.Sleep(time.Second)
+		proposal := leader.disk.stateMachines[0].lastProposal
+		proposal.Counter++
+		leader.node.ProposeEntry(0, proposal.Term, append(encodeProposal(proposal), make([]byte, entryBytes)...), Delivery{})
+		time.Sleep(heartbeatInterval)
+		c.network.SetSilent(paused.name, false)
+		c.waitUntil("the follower has caught up", func() bool { return paused.getAppliedIndex() == leader.getAppliedIndex() })
+		time.Sleep(time.Second)
+		if actual := leader.transport.GetStatus()[1].SentByteCount; actual > 5*entryBytes/2 {
+			c.t.Errorf("expected at most two copies of %d bytes, actual %d bytes", entryBytes, actual)
+		}
+	})
+}
