@@ -10,7 +10,7 @@ import (
 )
 
 func TestRepeatedProbeIsLoadedFromDiskOnce(t *testing.T) {
-	recipient := &follower{peer: &peer{}}
+	recipient := &follower{peer: &peer{confirmTime: heartbeatInterval}}
 	s := &shard{
 		node:       &Node{loads: newQueue[messageLoad]()},
 		log:        &shardLog{base: &schema.Base{}, locations: []entryLocation{{term: 1, sequence: 1, size: 10}, {term: 1, sequence: 2, size: 10}}},

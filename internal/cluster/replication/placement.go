@@ -16,6 +16,11 @@ const (
 	minBusyLoad      = 200
 	busyDelay        = 2 * time.Second
 	busyHoldDuration = time.Minute
+
+	// clientStreamCost is the cost of serving a client's stream, relative to leading its generation.
+	clientStreamCost = 0.25
+	// maxLoadRatio bounds the new leader's load after a transfer, relative to the old leader's before it.
+	maxLoadRatio = 0.85
 )
 
 type placementState struct {
@@ -38,7 +43,7 @@ func (n *Node) SetLeadershipEligible(eligible bool) {
 }
 
 // SetClientLoad states the number of client streams that this replica serves.
-// With far more than the mean, it hands its shards to the least loaded replicas.
+// With far more than the mean, it hands shards to the least loaded replicas, as long as that lowers the highest load.
 func (n *Node) SetClientLoad(streamCount int) { n.clientLoad.Store(uint64(max(streamCount, 0))) }
 
 func (p *peer) getClientLoad() uint64 { return p.received.flags >> clientLoadShift }
@@ -137,51 +142,63 @@ func (s *shard) balanceLeadership() {
 	case n.flags&flagBusy != 0:
 		// The busiest replica chooses first, so that the next one sees its choice.
 		busierCount := n.countPeers(func(p *peer) bool { return p.hasFlags(flagBusy) && p.getClientLoad() > n.clientLoad.Load() })
-		s.rebalanceLeadership(s.sortVotersByLoad(), time.Duration(busierCount)*electionTimeout/2)
+		s.rebalanceLeadership(n.selectLessLoaded(s.voters), time.Duration(1+busierCount)*electionTimeout/2)
 	default:
-		// A shard that has left a busy replica stays where it is.
+		// A shard whose preferred replica is busy moves only to lower the load.
 		count := slices.IndexFunc(s.voters, func(id uint64) bool { return id == n.id || n.peers[id].hasFlags(flagBusy) })
-		s.rebalanceLeadership(s.voters[:max(count, 0)], rebalanceDelay)
+		if count >= 0 && s.voters[0] != n.id {
+			s.rebalanceLeadership(slices.Concat(s.voters[:count], n.selectLessLoaded(s.voters[count:count+1])), rebalanceDelay)
+		}
 	}
 }
 
-// sortVotersByLoad puts first those that lead the fewest shards, then those with the fewest clients.
-func (s *shard) sortVotersByLoad() []uint64 {
-	shardCounts := make(map[uint64]int)
-	for _, other := range s.node.shards {
-		shardCounts[other.leaderID]++
+// selectLessLoaded returns those of ids that would, with one more shard, be clearly
+// less loaded than this replica is now. The least loaded is first.
+func (n *Node) selectLessLoaded(ids []uint64) []uint64 {
+	streamCount := float64(n.clientLoad.Load())
+	loads := map[uint64]float64{n.id: clientStreamCost * streamCount}
+	for id, p := range n.peers {
+		if p.isReachable() {
+			loads[id], streamCount = clientStreamCost*float64(p.getClientLoad()), streamCount+float64(p.getClientLoad())
+		}
 	}
-	others := slices.DeleteFunc(slices.Clone(s.voters), func(id uint64) bool { return id == s.node.id })
-	slices.SortStableFunc(others, func(left, right uint64) int {
-		return cmp.Or(cmp.Compare(shardCounts[left], shardCounts[right]),
-			cmp.Compare(s.node.peers[left].getClientLoad(), s.node.peers[right].getClientLoad()))
-	})
-	return others
+	if streamCount < minBusyLoad {
+		return nil // The proportions of so few streams are noise.
+	}
+	shardLoad := streamCount / float64(len(n.shards))
+	for _, s := range n.shards {
+		loads[s.leaderID] += shardLoad
+	}
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return loads[id]+shardLoad >= maxLoadRatio*loads[n.id] })
+	slices.SortStableFunc(ids, func(left, right uint64) int { return cmp.Compare(loads[left], loads[right]) })
+	return ids
 }
 
 // rebalanceLeadership transfers the shard once one of candidates has been able to take it for delay.
 func (s *shard) rebalanceLeadership(candidates []uint64, delay time.Duration) {
 	n, l := s.node, s.leadership
-	id := s.findSuccessor(candidates, computeFitness(flagEligible))
+	id := s.findSuccessor(candidates, computeFitness(flagEligible|flagBusy))
 	// A busy leader's best successor changes with the loads, which is no sign of instability.
 	if id != l.successorID && (n.flags&flagBusy == 0 || l.successorID == raft.None) {
 		l.successorTime = n.now
 	}
 	if l.successorID = id; id != raft.None && n.now-l.successorTime >= delay && n.now-n.placement.rebalanceTime >= rebalanceInterval &&
-		s.isTransferSafe() {
+		s.isTransferSafe() && s.transferLeadership(id) {
 		n.placement.rebalanceTime = n.now
-		s.transferLeadership(id)
 	}
 }
 
-// transferLeadership pauses proposals for up to electionTimeout if the
-// successor fails, so attempts within a term are spaced.
-func (s *shard) transferLeadership(id uint64) {
-	if l := s.leadership; id != raft.None && s.node.now >= l.nextTransferTime {
-		l.nextTransferTime = s.node.now + electionTimeout + rebalanceInterval
-		s.submitProposals()
-		s.raft.TransferLeader(id)
-		s.node.scheduleUrgentBatch(s.node.peers[id])
-		s.markPending()
+// transferLeadership reports whether it has started a transfer. That pauses proposals
+// for up to electionTimeout if the successor fails, so attempts within a term are spaced.
+func (s *shard) transferLeadership(id uint64) bool {
+	n, l := s.node, s.leadership
+	if id == raft.None || n.now < l.nextTransferTime || n.options.PrepareTransfer != nil && !n.options.PrepareTransfer(s.number) {
+		return false
 	}
+	l.nextTransferTime = n.now + electionTimeout + rebalanceInterval
+	s.submitProposals()
+	s.raft.TransferLeader(id)
+	n.scheduleUrgentBatch(n.peers[id])
+	s.markPending()
+	return true
 }

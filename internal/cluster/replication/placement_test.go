@@ -59,8 +59,8 @@ func TestPausesOfMostReplicasMoveNoLeadership(t *testing.T) {
 	})
 }
 
-func TestBusyReplicasHandTheirShardsToTheLeastLoadedOnce(t *testing.T) {
-	runWithCluster(t, clusterOptions{replicaCount: 10, shardCount: 10}, func(c *testCluster) {
+func TestBusyReplicaHandsOverShardsOnlyWhileThatLowersTheHighestLoad(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 20}, func(c *testCluster) {
 		c.pauseClients()
 		setLoads := func(highestLoad int) {
 			for index, r := range c.replicas {
@@ -76,8 +76,8 @@ func TestBusyReplicasHandTheirShardsToTheLeastLoadedOnce(t *testing.T) {
 		for _, r := range c.replicas {
 			actual = append(actual, r.countLedShards())
 		}
-		if expected := []int{0, 0, 1, 1, 1, 1, 1, 1, 2, 2}; !slices.Equal(expected, actual) || c.getLeaderChangeCount() != initialCount+2 {
-			c.t.Errorf("expected shard counts %v after 2 changes, actual %v after %d", expected, actual, c.getLeaderChangeCount()-initialCount)
+		if expected := []int{3, 4, 4, 4, 5}; !slices.Equal(expected, actual) || c.getLeaderChangeCount() != initialCount+1 {
+			c.t.Errorf("expected shard counts %v after 1 change, actual %v after %d", expected, actual, c.getLeaderChangeCount()-initialCount)
 		}
 		setLoads(0)
 		time.Sleep(busyHoldDuration)
