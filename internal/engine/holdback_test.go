@@ -25,6 +25,8 @@ func TestStopStringIsRemovedByGateway(t *testing.T) {
 		{"that the server ignores", "END", encodeEvents(fmt.Sprintf(counted, "a", 1), fmt.Sprintf(counted, " b", 2), fmt.Sprintf(counted, "END", 3), fmt.Sprintf(counted, "c", 4)), "/a b", 3, true},
 		{"of many tokens", longStop, encodeTokens("go") + encodeTokens(strings.Split(longStop, "")...) + ending, "/go", 82, false},
 		{"at the end of reasoning", "END", encodeReasoning("hm", " E", "ND") + ending, "hm /", 3, false},
+		{"in a chunk with logprobs", "END", encodeEvents(`{"choices":[{"delta":{"content":"goEND"},"logprobs":{"a":1}}]}`) + ending, "/go", 1, false},
+		{"in a reasoning chunk", "END", encodeEvents(`{"choices":[{"delta":{"reasoning":"hmEND"},"logprobs":{"a":1}}]}`) + ending, "hm/", 1, false},
 		{"after reasoning that has it", "END", encodeReasoning("END", " no") + encodeTokens("go", "END") + ending, "END no/go", 4, false},
 	}
 	for _, testCase := range testCases {
