@@ -13,7 +13,9 @@ print_gateway_config() {
     printf '  - {name: gw%d, listen: "127.0.0.1:%d", peer: "127.0.0.1:%d", admin: "127.0.0.1:%d"}\n' \
       "$index" $((base_port + index)) $((base_port + 100 + index)) $((base_port + 200 + index))
   done
-  printf 'pools:\n  - model: sim\n    slots: %d\n    continuation: prefill\n    servers:\n' "$slot_count"
+  printf 'pools:\n  - model: sim\n    slots: %d\n    continuation: prefill\n' "$slot_count"
+  [[ $workload != mixed ]] || echo '    reasoning_continuation: field'
+  echo '    servers:'
   printf '      - http://127.0.0.1:%d\n' "${server_ports[@]}"
   [[ $workload != herd ]] || scheduler+=", load_view_delay: $(evaluate_expression "200 / $time_scale")ms"
   echo "scheduler: {$scheduler${scheduler_config:+, $scheduler_config}}"
