@@ -14,3 +14,6 @@ writes a checkpoint was wrong: the state database was empty and everything came 
 | Another segment number for request bodies | missed | caught: a live request fails |
 | State format version 2 | missed | caught: the replica refuses to start |
 | Log format version 2 | not tried | caught: the replica refuses to start |
+
+Format 2 has its own fixture, with live requests whose prompts are only in the body store. A binary that looks for them in another
+directory is caught: the requests end in `prompt_lost`.

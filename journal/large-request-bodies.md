@@ -95,3 +95,5 @@ Each of these was tried alone, before pacing, in three alternating runs, and dro
 | s2 compression of the prompt in the log entry | Small requests beside large ones: p50 30 to 39 ms instead of 44 to 58, and no gain on tmpfs. A 2 MB prompt alone: 75 to 91 ms instead of 60 to 84. No change at 48 KB. Loopback hides any saving on a real network. |
 | Parsing without two copies of the body, and a vectorized depth check | Parsing was 40% of the CPU time, but no latency changed beyond the noise. |
 | `GOGC=600`, because a replica collected over 20 times a second | p50 16 to 18 ms instead of 18 to 34 on tmpfs, with the same p99, for several times the heap. |
+
+The pacing was later replaced by [the body store](body-store.md), in the commit "Refuse large bodies while earlier ones queue".

@@ -147,6 +147,19 @@ func TestBodySurvivesLossOfEveryDiskInTurn(t *testing.T) {
 	}
 }
 
+func TestRunningReplicaFetchesBodyThatItMissed(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		body := generateBody(1, 100_000)
+		c.c.isDiskFailing.Store(true)
+		c.a.commit("caller", body)
+		time.Sleep(2 * stragglerTimeout)
+		testutil.ExpectEqual(t, "on the failing disk", false, c.c.isOnDisk(body))
+		c.c.isDiskFailing.Store(false)
+		time.Sleep(2 * repairInterval)
+		testutil.ExpectEqual(t, "on the repaired disk", true, c.c.isOnDisk(body))
+	})
+}
+
 func TestReplicaIsNotReadyWhileOnlyHolderIsDown(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		c.c.stop()
