@@ -29,7 +29,7 @@ const (
 
 // drain fails readiness, then hands over leadership and clients within shutdown_grace. It returns as soon as that ends no reply.
 func (replica *replica) drain() {
-	start, grace := time.Now(), replica.config.ShutdownGrace
+	start, grace := time.Now(), replica.getConfig().ShutdownGrace
 	computeDeadline := func(fraction float64) time.Time { return start.Add(time.Duration(fraction * float64(grace))) }
 	replica.options.Logger.Info("shutting down", "shutdown_grace", grace.String())
 	replica.isDraining.Store(true)
