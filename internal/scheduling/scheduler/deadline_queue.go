@@ -12,6 +12,14 @@ type deadlineQueue struct{ jobs []*jobRecord }
 
 func (queue *deadlineQueue) Len() int { return len(queue.jobs) }
 
+// getFirstDeadline returns the earliest deadline, or never.
+func (queue *deadlineQueue) getFirstDeadline() time.Duration {
+	if len(queue.jobs) == 0 {
+		return never
+	}
+	return queue.jobs[0].deadline
+}
+
 // countUntil returns the number of jobs whose deadline is at most limit.
 func (queue *deadlineQueue) countUntil(limit time.Duration) int {
 	return sort.Search(len(queue.jobs), func(index int) bool { return queue.jobs[index].deadline > limit })

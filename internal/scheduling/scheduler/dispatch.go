@@ -141,7 +141,7 @@ func (scheduler *Scheduler) selectWaitingJob(headroom, hysteresis int) *jobRecor
 	switch {
 	case critical.startCount > 0:
 		return scheduler.starts.jobs[0]
-	case critical.resumptionCount > 0 && critical.continuationCount == 0:
+	case critical.resumptionCount > 0 && scheduler.resumptions.getFirstDeadline() < scheduler.continuations.getFirstDeadline():
 		return scheduler.resumptions.jobs[0]
 	case scheduler.continuations.Len() > 0:
 		return scheduler.continuations.jobs[0]

@@ -102,7 +102,7 @@ func (host *cellHost) reportProgress() {
 	host.progress = host.progress[:0]
 	for _, server := range host.servers {
 		server.advanceTokenClock()
-		for _, attempt := range server.decoding {
+		for _, attempt := range server.running {
 			tokenCount := attempt.getTokenCount()
 			host.progress = append(host.progress, attempt.job.describeProgress(tokenCount))
 			host.simulation.observeLength(attempt.job, tokenCount, false)

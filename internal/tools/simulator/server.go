@@ -29,11 +29,12 @@ type server struct {
 	// tokenCapacity is the size of the KV cache that the server reports, or 0.
 	tokenCapacity        int
 	slotCount, busyCount int
-	decoding, queue      []*attempt
-	tokenClock           float64
-	tokenClockTime       time.Duration
-	completionTimer      wakeTimer
-	cache                prefixCache
+	// running holds the attempts that have a slot.
+	running, queue  []*attempt
+	tokenClock      float64
+	tokenClockTime  time.Duration
+	completionTimer wakeTimer
+	cache           prefixCache
 }
 
 func (server *server) getTokenInterval() float64 {
@@ -52,9 +53,9 @@ func (attempt *attempt) getTokenCount() int {
 	return attempt.prefixTokenCount + int(max(0, attempt.server.tokenClock-attempt.decodeStart)+tokenTolerance)
 }
 
-// countCachedTokens returns the contexts of the decoding attempts, as of the last advanceTokenClock call.
+// countCachedTokens returns the contexts of the attempts that have a slot, as of the last advanceTokenClock call.
 func (server *server) countCachedTokens() (tokenCount int) {
-	for _, attempt := range server.decoding {
+	for _, attempt := range server.running {
 		tokenCount += attempt.job.inputTokenCount + attempt.getTokenCount()
 	}
 	return tokenCount
@@ -88,7 +89,7 @@ func (server *server) submitJob(job *job) bool {
 
 func (server *server) startPrefill(attempt *attempt) {
 	simulation, job := server.simulation, attempt.job
-	attempt.hasSlot = true
+	attempt.hasSlot, server.running = true, append(server.running, attempt)
 	server.addBusySlots(1)
 	inputTokenCount := job.inputTokenCount + job.tokenCount
 	cachedTokenCount := server.cache.findPrefix(job)
@@ -108,7 +109,6 @@ func (server *server) startDecoding(attempt *attempt) {
 	server.advanceTokenClock()
 	attempt.decodeStart = server.tokenClock
 	attempt.decodeEnd = server.tokenClock + float64(job.sample.OutputTokenCount-job.tokenCount)
-	server.decoding = append(server.decoding, attempt)
 	if job.sample.FirstToken == 0 {
 		job.sample.FirstToken = server.simulation.clock.now + time.Duration(server.getTokenInterval()) - job.submitTime
 		job.sample.IdleFirstToken = server.cost.ComputeFirstTokenTime(job.inputTokenCount)
@@ -130,8 +130,8 @@ func (server *server) scheduleCompletion() {
 }
 
 func (server *server) findNextCompletion() (next *attempt) {
-	for _, attempt := range server.decoding {
-		if next == nil || attempt.decodeEnd < next.decodeEnd {
+	for _, attempt := range server.running {
+		if !math.IsInf(attempt.decodeEnd, 1) && (next == nil || attempt.decodeEnd < next.decodeEnd) {
 			next = attempt
 		}
 	}
@@ -163,7 +163,7 @@ func (server *server) removeAttempt(removed *attempt, tokenCount int) {
 	removed.job.generatedTokenCount += tokenCount - removed.prefixTokenCount
 	removed.job.attempt, removed.job.tokenCount = nil, tokenCount
 	if removed.hasSlot {
-		server.decoding = slices.DeleteFunc(server.decoding, isRemoved)
+		server.running = slices.DeleteFunc(server.running, isRemoved)
 		server.cache.storePrefix(removed.job)
 	} else {
 		server.queue = slices.DeleteFunc(server.queue, isRemoved)

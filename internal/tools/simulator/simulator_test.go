@@ -50,6 +50,7 @@ func TestDefaultPolicyMeetsGuardsWithoutShortWait(t *testing.T) {
 		"burst at 1.25":      func(options *Options) { options.Workload.LoadFactor = 1.25 },
 		"constant predictor": func(options *Options) { options.Predictor.Variant = predictor.VariantConstant },
 		"mispredict":         func(options *Options) { options.Workload.Name = workload.Mispredict },
+		"mixed":              func(options *Options) { options.Workload.Name = workload.Mixed },
 		"herd":               func(options *Options) { options.Workload.Name, options.CellCount = workload.Herd, 2 },
 		"overload": func(options *Options) {
 			options.Workload.Name, options.Workload.Peak = workload.Overload, 8*time.Minute

@@ -1,0 +1,64 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"lengthwise/internal/scheduling/predictor"
+	"lengthwise/internal/tools/workload"
+)
+
+func TestShortRepliesAtTwiceCapacityAreRefusedAndNeverPaused(t *testing.T) {
+	for _, slotCount := range []int{1, 4, 64} {
+		// A reply holds a slot for about one second.
+		options := Options{Workload: workload.Options{Name: workload.Replay}, Servers: ServerOptions{Count: 1, SlotCount: slotCount}}
+		for offset := time.Duration(0); offset < 35*time.Second; offset += time.Second / time.Duration(2*slotCount) {
+			options.Workload.Trace = append(options.Workload.Trace, workload.TraceRow{Offset: offset, InputTokenCount: 100, OutputTokenCount: 30})
+		}
+		result := runOrFail(t, options)
+		if short := result.Short; short.PreemptedCount+short.FailedCount > 0 || short.RefusedCount == 0 || short.CompletedCount < 34*slotCount {
+			t.Errorf("slotCount=%d: expected full throughput, refusals, and no pause or late start, actual:\n%s", slotCount, formatResults(t, result))
+		}
+	}
+}
+
+func TestMediumRepliesAreNotPausedInBurst(t *testing.T) {
+	options := buildOptions(workload.Burst, 0.05)
+	options.Workload.MediumShare = 0.1
+	if result := runOrFail(t, options); !result.MeetsGuards() || result.Medium.CompletedCount == 0 || result.Medium.Slowdown.P99 > 1.1 {
+		t.Errorf("expected every guard to hold and a medium p99 slowdown of at most 1.1, actual:\n%s", formatResults(t, result))
+	}
+}
+
+func TestPinnedOverloadRefusesLongRepliesOnlyWithPrediction(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		editOptions        func(*Options)
+		minShare, maxShare float64
+	}{
+		"pinned at admission":   {func(options *Options) { options.NonContinuableFraction = 1 }, 0, 0.02},
+		"pinned at first token": {func(options *Options) { options.Workload.Kinds.Reasoning, options.PinsReasoning = 1, true }, 0, 0.02},
+		"constant predictor": {func(options *Options) {
+			options.NonContinuableFraction, options.Predictor.Variant = 1, predictor.VariantConstant
+		}, 0.1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := buildOptions(workload.Steady, 0.03)
+			options.Workload.LoadFactor = 1.8 // 145% of the capacity
+			testCase.editOptions(&options)
+			short := runOrFail(t, options).Short
+			if share := float64(short.RefusedCount) / float64(short.RequestCount); share < testCase.minShare || share > testCase.maxShare {
+				t.Errorf("share of short replies refused: expected %g to %g, actual %g", testCase.minShare, testCase.maxShare, share)
+			}
+		})
+	}
+}
+
+func TestTokenBudgetKeepsContextsWithinCache(t *testing.T) {
+	options := buildOptions(workload.Burst, 0.02)
+	options.Servers.TokenCapacity = 50_000
+	result := runOrFail(t, options)
+	if result.PeakCacheShare < 0.9 || result.PeakCacheShare > 1 || result.Short.RefusedCount > 0 || result.Short.AddedWait.P99 > 0.2 {
+		t.Errorf("expected a peak cache share from 0.9 to 1 and a short p99 wait of at most 0.2s, actual:\n%s", formatResults(t, result))
+	}
+}
