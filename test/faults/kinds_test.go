@@ -135,9 +135,10 @@ func (h *harness) pauseGateways(targets gatewaySet) repairFunc { return pausePro
 func (h *harness) killServers() repairFunc                     { return killProcesses(h, h.selectServers()) }
 func (h *harness) pauseServers() repairFunc                    { return pauseProcesses(h.selectServers()) }
 
+// terminateGateways allows as long as a client does, because a shutdown waits for the replica's open streams and pinned replies.
 func (h *harness) terminateGateways(targets gatewaySet) repairFunc {
 	for _, gateway := range targets {
-		h.requireNoError(gateway.Terminate(recoveryTimeout))
+		h.requireNoError(gateway.Terminate(drainTimeout))
 	}
 	return func() { startProcesses(h, targets) }
 }
