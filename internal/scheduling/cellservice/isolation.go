@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/scheduling/cell"
@@ -49,21 +50,19 @@ func (service *Service) checkCellReachability() {
 	service.isolation.silentHostTickCount.Store(0)
 }
 
-// sampleServers checks one server, after a failure a whole sample, and asks a peer if most of that fails.
+// sampleServers checks one server, after a failure or a late answer a whole sample, and asks a peer if most of that fails.
 func (service *Service) sampleServers() {
 	targets := service.drawServerSample()
 	wasCutOff := service.isolation.isCutOffFromServers.Load()
-	if !wasCutOff && len(service.findFailingServers(service.ctx, targets[:min(1, len(targets))])) == 0 {
+	if !wasCutOff && len(service.findFailingServers(service.ctx, cell.TickInterval, targets[:min(1, len(targets))])) == 0 {
 		return
 	}
-	failing := service.findFailingServers(service.ctx, targets)
+	failing := service.findFailingServers(service.ctx, sampleTimeout, targets)
 	reachedCount := len(targets) - len(failing)
 	isCutOff := len(failing) > reachedCount && service.countServersReachedByPeer(failing) > reachedCount
 	if isCutOff && !wasCutOff {
 		// The servers may have started between the local check and the peer's.
-		ctx, cancel := context.WithTimeout(service.ctx, cell.TickInterval)
-		defer cancel()
-		isCutOff = 2*len(service.findFailingServers(ctx, failing)) > len(failing)
+		isCutOff = 2*len(service.findFailingServers(service.ctx, cell.TickInterval, failing)) > len(failing)
 	}
 	if service.isolation.isCutOffFromServers.Swap(isCutOff) != isCutOff {
 		service.options.Logger.Warn("reachability of generation servers changed", "isolated", isCutOff)
@@ -95,8 +94,8 @@ func (service *Service) drawServerSample() []*ServerSample_Target {
 }
 
 // findFailingServers checks targets concurrently. A target outside the local topology fails without being contacted.
-func (service *Service) findFailingServers(ctx context.Context, targets []*ServerSample_Target) []*ServerSample_Target {
-	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+func (service *Service) findFailingServers(ctx context.Context, timeout time.Duration, targets []*ServerSample_Target) []*ServerSample_Target {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	failing := slices.Clone(targets)
 	var checks sync.WaitGroup
@@ -139,5 +138,5 @@ func (service *Service) handleServerSample(ctx context.Context, _ string, payloa
 	if err := sample.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("decode server sample: %w", err)
 	}
-	return (&ServerSample{Targets: service.findFailingServers(ctx, sample.Targets)}).MarshalVT()
+	return (&ServerSample{Targets: service.findFailingServers(ctx, sampleTimeout, sample.Targets)}).MarshalVT()
 }
