@@ -1,0 +1,86 @@
+// Package runtimetuning fits the Go runtime to a process that is mostly idle and wakes thousands
+// of times a second. With spare processors, each goroutine hand-off wakes a thread that finds
+// no work, and with a small heap the collector runs every few seconds. See journal/runtime-tuning.md.
+package runtimetuning
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+
+	"lengthwise/internal/base/timing"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// windowSampleCount is the number of samples whose peak must allow fewer processors.
+	windowSampleCount = 50
+	// minProcessorCount leaves a processor for the network while another runs a long task.
+	minProcessorCount = 2
+	// maxUtilization is the share of the processors in use above which goroutines begin to queue.
+	maxUtilization = 0.6
+	// minHeapGrowth is the least allocation between two collections.
+	minHeapGrowth = 96 << 20
+)
+
+// Run adjusts the processor count and the collector until ctx ends. It leaves alone what GOMAXPROCS or GOGC sets.
+func Run(ctx context.Context) {
+	tunesProcessors, tunesCollector := os.Getenv("GOMAXPROCS") == "", os.Getenv("GOGC") == ""
+	limit := runtime.GOMAXPROCS(0)
+	processors := processorController{limit: limit, count: limit}
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	lastCPUTime, lastTime, percent := readCPUTime(), time.Now(), 100
+	timing.RunPeriodically(ctx, sampleInterval, func() {
+		cpuTime, now := readCPUTime(), time.Now()
+		if tunesProcessors && processors.addSample(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime))) {
+			runtime.GOMAXPROCS(processors.count)
+		}
+		lastCPUTime, lastTime = cpuTime, now
+		metrics.Read(liveHeap)
+		if next := computeGCPercent(liveHeap[0].Value.Uint64()); tunesCollector && next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
+	})
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// computeGCPercent rounds down to a multiple of 100, because each change stops the world.
+func computeGCPercent(liveBytes uint64) int {
+	const maxMultiple = 8
+	return 100 * int(max(1, min(maxMultiple, minHeapGrowth/max(liveBytes, 1))))
+}
+
+// processorController takes every processor at the first sign of need, and returns them slowly.
+type processorController struct {
+	limit, count int
+	peakUsage    float64
+	sampleCount  int
+}
+
+// addSample takes the number of cores in use, and reports whether count has changed.
+func (controller *processorController) addSample(usage float64) bool {
+	previousCount := controller.count
+	controller.peakUsage = max(controller.peakUsage, usage)
+	controller.sampleCount++
+	switch {
+	case usage > maxUtilization*float64(controller.count):
+		controller.count = controller.limit
+	case controller.sampleCount < windowSampleCount:
+		return false
+	default:
+		controller.count = min(controller.count, max(minProcessorCount, int(math.Ceil(controller.peakUsage/maxUtilization))))
+	}
+	controller.peakUsage, controller.sampleCount = 0, 0
+	return controller.count != previousCount
+}
