@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // electionState replaces Raft's randomized election timer: followers are never
@@ -19,6 +20,8 @@ type electionState struct {
 	// since a leader was known.
 	termTime  time.Duration
 	termCount int
+	// refusingIDs are the voters that have refused the latest pre-vote, and lostIDs those that have lost theirs in this election.
+	refusingIDs, lostIDs []uint64
 }
 
 // orderVoters returns a shard's order of preference for leadership. First
@@ -40,7 +43,7 @@ func (s *shard) computeRank() int {
 	for _, id := range s.voters {
 		if id == s.node.id {
 			precedes = false
-		} else if p := s.node.peers[id]; p.isReachable() {
+		} else if p := s.node.peers[id]; p.isReachable() && !slices.Contains(s.election.lostIDs, id) {
 			if fitness := computeFitness(p.received.flags); fitness > ownFitness || fitness == ownFitness && precedes {
 				rank++
 			}
@@ -78,10 +81,51 @@ func (s *shard) campaignIfDue() {
 	}
 	// The first retries are quick: peers ignore a pre-vote until they too have
 	// detected the failure.
-	e.attemptCount++
+	e.attemptCount, e.refusingIDs = e.attemptCount+1, nil
 	e.retryTime = now + delay + min(time.Duration(e.attemptCount)*tickInterval, voteTimeout)
 	_ = s.raft.Campaign() // Raft returns no error for this message type.
 	s.markPending()
+}
+
+// recordPreVoteRefusal tells the voters once this replica cannot win, so that the next candidate starts
+// at once. Only the fastest followers get an urgent entry, so the first candidates are often behind.
+func (s *shard) recordPreVoteRefusal(refusingID uint64) {
+	e, possibleCount := &s.election, 0
+	e.refusingIDs = append(e.refusingIDs, refusingID)
+	for _, id := range s.voters {
+		if id == s.node.id || s.node.peers[id].isReachable() && !slices.Contains(e.refusingIDs, id) {
+			possibleCount++
+		}
+	}
+	if s.leaderID != raft.None || possibleCount >= computeQuorum(len(s.voters)) || slices.Contains(e.lostIDs, s.node.id) {
+		return
+	}
+	e.lostIDs, e.retryTime = append(e.lostIDs, s.node.id), s.node.now+voteTimeout
+	for _, id := range s.voters {
+		s.sendMessage(&raftpb.Message{Type: messageCandidacyLost.Enum(), To: &id, Term: new(s.log.term)})
+	}
+}
+
+func (s *shard) receiveLostCandidacy(message *raftpb.Message) {
+	if e := &s.election; s.leaderID == raft.None && message.GetTerm() == s.log.term && !slices.Contains(e.lostIDs, message.GetFrom()) {
+		e.lostIDs = append(e.lostIDs, message.GetFrom())
+		s.campaignIfDue()
+	}
+}
+
+// handleLostPeer does not wait for an election whose candidate has failed.
+func (s *shard) handleLostPeer(p *peer) {
+	switch {
+	case s.leaderID == p.id:
+		s.forgetLeader()
+	case s.leadership != nil:
+		s.raft.ReportUnreachable(p.id)
+	case s.raft != nil && s.leaderID == raft.None:
+		if s.log.vote == p.id {
+			s.election.startTime = min(s.election.startTime, s.node.now)
+		}
+		s.campaignIfDue()
+	}
 }
 
 // updateRole follows a change of Raft's term, role or leader.
@@ -114,7 +158,7 @@ func (s *shard) updateRole(termChanged bool) {
 
 func (s *shard) scheduleElection(termChanged bool) {
 	e, now := &s.election, s.node.now
-	e.startTime, e.retryTime, e.attemptCount = now, 0, 0
+	e.startTime, e.retryTime, e.attemptCount, e.lostIDs = now, 0, 0, nil
 	if termChanged {
 		e.termTime = now
 		e.termCount++

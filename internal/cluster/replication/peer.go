@@ -63,11 +63,7 @@ func (n *Node) handlePeerState(p *peer, state transport.PeerState) {
 		return
 	}
 	for _, s := range n.shards {
-		if s.leaderID == p.id {
-			s.forgetLeader()
-		} else if s.leadership != nil {
-			s.raft.ReportUnreachable(p.id)
-		}
+		s.handleLostPeer(p)
 	}
 }
 

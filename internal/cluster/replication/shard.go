@@ -125,6 +125,8 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 	case messageCommitNotice:
 		s.drainReady()
 		s.commitAsFollower(message.GetCommit(), message.GetTerm())
+	case messageCandidacyLost:
+		s.receiveLostCandidacy(message)
 	case messageReaderRequest:
 		s.acknowledgeToReader(message)
 	case messageReaderAcknowledgement:
@@ -139,6 +141,9 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 		if p.confirmed {
 			s.leadership.recordResponse(message, s.node.now)
 			s.stepResponse(message)
+			if message.GetType() == raftpb.MsgPreVoteResp && message.GetReject() {
+				s.recordPreVoteRefusal(p.id)
+			}
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !(position{message.GetLogTerm(), message.GetIndex()}).isBehind(s.voteFloor) {

@@ -28,6 +28,8 @@ const (
 	// messageReaderRequest asks for a messageReaderAcknowledgement of Index, sent to the replica with the ID in RejectHint.
 	messageReaderRequest         raftpb.MessageType = 101
 	messageReaderAcknowledgement raftpb.MessageType = 102
+	// messageCandidacyLost says that the sender cannot win the election, because its log is behind.
+	messageCandidacyLost raftpb.MessageType = 103
 )
 
 var errTruncated = errors.New("encoded value is truncated")
