@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,14 +17,18 @@ type applyTask struct {
 	response *raftpb.Message
 }
 
-// applier makes all ordered calls to one shard's state machine and observer on
-// its own goroutine.
+// applier makes all ordered calls to one shard's state machine and observer.
+// Its own goroutine runs the urgent tasks, and the node's shared goroutines the deferred ones.
 type applier struct {
 	shard        *shard
 	stateMachine StateMachine
 	tasks        *queue[applyTask]
 	appliedIndex atomic.Uint64
-	leaderTerm   uint64 // the term announced to the observer, or 0
+	// isDeferred is true while the applier is in deferredAppliers.queue.
+	isDeferred atomic.Bool
+
+	mutex      sync.Mutex // Held while tasks run. Guards leaderTerm.
+	leaderTerm uint64     // the term announced to the observer, or 0
 }
 
 func newApplier(s *shard, stateMachine StateMachine) *applier {
@@ -35,8 +40,13 @@ func newApplier(s *shard, stateMachine StateMachine) *applier {
 // dispatchEntries passes committed entries from the event loop to the applier.
 func (s *shard) dispatchEntries(entries []*raftpb.Entry, response *raftpb.Message) {
 	last := entries[len(entries)-1]
+	task := applyTask{entries: entries, reads: s.log.locatePlaceholders(entries), response: response}
+	if s.dispatchedIndex < s.awaitedIndex || len(task.reads) > 0 || last.GetIndex() < s.log.commit {
+		s.applier.tasks.push(task)
+	} else {
+		s.node.deferTask(s.applier, task)
+	}
 	s.dispatchedIndex = last.GetIndex()
-	s.applier.tasks.push(applyTask{entries: entries, reads: s.log.locatePlaceholders(entries), response: response})
 	if l := s.leadership; l != nil && !l.announced && last.GetTerm() == l.term {
 		l.announced = true
 		s.applier.queueFunction(func() { s.applier.beginLeadership(l.term) })
@@ -47,21 +57,37 @@ func (s *shard) dispatchEntries(entries []*raftpb.Entry, response *raftpb.Messag
 
 func (a *applier) queueFunction(run func()) { a.tasks.push(applyTask{run: run}) }
 
-func (a *applier) runTasks() {
-	n := a.shard.node
-	defer a.endLeadership()
-	a.tasks.consumeUntilDone(n.ctx, func(tasks []applyTask) {
-		for _, task := range tasks {
-			if n.ctx.Err() != nil {
-				return
-			}
-			if task.run != nil {
-				task.run()
-			} else if err := a.applyEntries(task); err != nil {
-				n.reportFailure(fmt.Errorf("apply shard=%d index=%d: %w", a.shard.number, a.appliedIndex.Load()+1, err))
-			}
+func (a *applier) runUrgentTasks() {
+	for {
+		select {
+		case <-a.tasks.signal:
+			a.runQueuedTasks()
+		case <-a.shard.node.ctx.Done():
+			return
 		}
-	})
+	}
+}
+
+// runQueuedTasks leaves the tasks to another goroutine that is running some.
+func (a *applier) runQueuedTasks() {
+	for !a.tasks.isEmpty() && a.mutex.TryLock() {
+		a.tasks.drain(a.runTasks)
+		a.mutex.Unlock()
+	}
+}
+
+func (a *applier) runTasks(tasks []applyTask) {
+	n := a.shard.node
+	for _, task := range tasks {
+		if n.ctx.Err() != nil {
+			return
+		}
+		if task.run != nil {
+			task.run()
+		} else if err := a.applyEntries(task); err != nil {
+			n.reportFailure(fmt.Errorf("apply shard=%d index=%d: %w", a.shard.number, a.appliedIndex.Load()+1, err))
+		}
+	}
 }
 
 func (a *applier) applyEntries(task applyTask) error {

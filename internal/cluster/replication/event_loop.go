@@ -83,7 +83,7 @@ func (n *Node) runInline(events ...event) {
 			return
 		}
 	}
-	n.events.push()
+	sendSignal(n.events.signal)
 }
 
 // handleEvents is one iteration. It produces at most one log write and,
@@ -105,6 +105,7 @@ func (n *Node) handleEvents(events []event) {
 		s.processReady()
 	}
 	n.pendingShards = n.pendingShards[:0]
+	n.wakeDeferredAppliers()
 	n.flushIfDue()
 	n.scheduleTimer()
 	n.sendScheduledBatches()

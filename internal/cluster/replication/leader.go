@@ -240,8 +240,8 @@ func (n *Node) addCommitNotices(p *peer) {
 		if f == nil {
 			continue
 		}
-		if f.sentCommit < s.log.commit {
-			notice := &raftpb.Message{Type: messageCommitNotice.Enum(), Term: &s.leadership.term, Commit: new(s.log.commit)}
+		if f.sentCommit < s.log.commit || f.notifiedCommit < min(f.noticeIndex, s.log.commit) {
+			notice := &raftpb.Message{Type: messageCommitNotice.Enum(), Term: &s.leadership.term, Commit: new(s.log.commit), Index: new(f.noticeIndex)}
 			n.queueMessage(p, shardMessage{s, notice})
 		}
 		f.sentCommit, f.notifiedCommit = s.log.commit, s.log.commit

@@ -39,11 +39,12 @@ type Node struct {
 	closeOnce  func() error
 	failures   chan error
 
-	events        *queue[event]
-	writes        *queue[logWrite]
-	loads         *queue[messageLoad]
-	deletions     *queue[uint64]
-	snapshotSlots *semaphore.Weighted
+	events           *queue[event]
+	writes           *queue[logWrite]
+	loads            *queue[messageLoad]
+	deletions        *queue[uint64]
+	deferredAppliers deferredAppliers
+	snapshotSlots    *semaphore.Weighted
 
 	ineligible, isDraining atomic.Bool
 	clientLoad             atomic.Uint64
@@ -138,6 +139,7 @@ func newNode(options Options, disk *diskLog, replay *logReplay) *Node {
 		configured: buildMembership(options.Members), peers: make(map[uint64]*peer),
 		lastSequence: replay.lastSequence, syncedSequence: replay.lastSequence, retention: replay.retention,
 	}
+	n.deferredAppliers = deferredAppliers{queue: make(chan *applier, options.ShardCount), signal: make(chan struct{}, 1)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.timer, n.flush.gatherTimer = time.AfterFunc(never, n.handleTimer), time.AfterFunc(never, n.finishGathering)
 	n.closeOnce = sync.OnceValue(func() error {
@@ -146,6 +148,9 @@ func newNode(options Options, disk *diskLog, replay *logReplay) *Node {
 		n.timer.Stop()
 		n.loopMutex.Unlock()
 		n.goroutines.Wait()
+		for _, s := range n.shards {
+			s.applier.endLeadership()
+		}
 		return n.disk.close()
 	})
 	for number, stateMachine := range options.StateMachines {
@@ -178,12 +183,13 @@ func (n *Node) registerHandlers() {
 func (n *Node) Start(observer LeadershipObserver) {
 	n.observer = observer
 	n.goroutines.Go(n.runPostedEvents)
-	n.events.push() // The first iteration starts the timer.
+	sendSignal(n.events.signal) // The first iteration starts the timer.
 	n.goroutines.Go(func() { n.writes.consumeUntilDone(n.ctx, n.commitWrites) })
 	n.goroutines.Go(func() { n.loads.consumeUntilDone(n.ctx, n.loadMessages) })
 	n.goroutines.Go(func() { n.deletions.consumeUntilDone(n.ctx, n.deleteRecords) })
 	for _, s := range n.shards {
-		n.goroutines.Go(s.applier.runTasks)
+		n.goroutines.Go(s.applier.runUrgentTasks)
+		n.goroutines.Go(n.runDeferredAppliers)
 	}
 }
 

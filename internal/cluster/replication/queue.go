@@ -6,7 +6,7 @@ import (
 )
 
 // queue is an unbounded FIFO with one consumer, which takes items in batches.
-// Raft's flow control bounds what the producers add.
+// Raft's flow control bounds appends, writes and tasks, and maxUncommittedBytes proposals.
 type queue[Item any] struct {
 	signal chan struct{}
 	mutex  sync.Mutex
@@ -21,8 +21,13 @@ func newQueue[Item any]() *queue[Item] {
 // push adds items and wakes the consumer.
 func (q *queue[Item]) push(items ...Item) {
 	q.pushWithoutSignal(items...)
+	sendSignal(q.signal)
+}
+
+// sendSignal wakes one receiver of a channel of capacity 1 without blocking.
+func sendSignal(signal chan<- struct{}) {
 	select {
-	case q.signal <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }

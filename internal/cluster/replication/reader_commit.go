@@ -56,6 +56,7 @@ func (s *shard) acknowledgeToReader(request *raftpb.Message) {
 		})
 	}
 	if request.GetRejectHint() == s.node.id {
+		s.awaitedIndex = request.GetIndex()
 		s.commitAsReader() // The acknowledgements of others may have overtaken the entry.
 	}
 }

@@ -52,6 +52,7 @@ type shard struct {
 	pending    bool        // in Node.pendingShards
 
 	dispatchedIndex uint64 // last index passed to the applier
+	awaitedIndex    uint64 // last index that is applied urgently
 	appliedIndex    uint64 // last index that the applier has confirmed
 
 	election     electionState
@@ -123,8 +124,7 @@ func (s *shard) stepResponse(message *raftpb.Message) {
 func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 	switch message.GetType() {
 	case messageCommitNotice:
-		s.drainReady()
-		s.commitAsFollower(message.GetCommit(), message.GetTerm())
+		s.receiveCommitNotice(p, message)
 	case messageCandidacyLost:
 		s.receiveLostCandidacy(message)
 	case messageReaderRequest:
@@ -161,6 +161,17 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 	case raftpb.MsgReadIndexResp:
 		s.stepMessage(message)
 	}
+}
+
+func (s *shard) receiveCommitNotice(p *peer, notice *raftpb.Message) {
+	if s.awaitedIndex = max(s.awaitedIndex, notice.GetIndex()); p.received.getSupportedVersion() == 1 {
+		s.awaitedIndex = notice.GetCommit()
+	}
+	if s.applier.isDeferred.Load() && s.applier.appliedIndex.Load() < notice.GetIndex() {
+		sendSignal(s.applier.tasks.signal) // An earlier append has carried the commit index.
+	}
+	s.drainReady()
+	s.commitAsFollower(notice.GetCommit(), notice.GetTerm())
 }
 
 // commitAsFollower commits up to index in the log of the leader of term. By log

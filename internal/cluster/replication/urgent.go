@@ -47,7 +47,7 @@ func (f *follower) recordAcknowledgement(index uint64, now time.Duration) {
 // replicateUrgently starts the commit of the whole log.
 func (s *shard) replicateUrgently() {
 	n, l := s.node, s.leadership
-	n.pendingWrite.isUrgent = true
+	n.pendingWrite.isUrgent, s.awaitedIndex = true, s.log.getLastIndex()
 	slices.SortStableFunc(l.voters, func(left, right *follower) int {
 		return cmp.Compare(left.estimateLatency(n.now), right.estimateLatency(n.now))
 	})

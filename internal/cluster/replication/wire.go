@@ -23,7 +23,7 @@ const (
 
 // Message types beyond Raft's. The first release ignores those that it does not know.
 const (
-	// messageCommitNotice carries a leader's commit index and has no response.
+	// messageCommitNotice carries a leader's commit index and has no response. The recipient has a reader up to Index.
 	messageCommitNotice raftpb.MessageType = 100
 	// messageReaderRequest asks for a messageReaderAcknowledgement of Index, sent to the replica with the ID in RejectHint.
 	messageReaderRequest         raftpb.MessageType = 101
