@@ -10,7 +10,7 @@ const (
 	// pauseTargetFraction is the part of max_pause after which a paused job is due.
 	pauseTargetFraction = 0.7
 	// A job that has used the fraction u of the wait that max_slowdown allows has its rank divided by e^(agingCredit * u^agingExponent).
-	agingCredit, agingExponent = 36, 4
+	agingCredit, agingExponent = 30, 4
 )
 
 // computeWaitedTime returns the part of a job's age in which it did not decode.
@@ -31,6 +31,12 @@ func (scheduler *Scheduler) computeDueTime(job *jobRecord) time.Duration {
 	slack -= scheduler.computeDecodingTime(float64(scheduler.options.QuantumTokenCount)) // A due job may wait for a quantum to end.
 	maxPause := scheduler.options.MaxPause
 	return min(scheduler.now+slack, job.waitStartTime+scaleDuration(maxPause-scheduler.computeMargin(maxPause), pauseTargetFraction))
+}
+
+// computeNextAgingTime returns the time at which a paused job is ranked again. The rounding lets jobs share a wake-up.
+func (scheduler *Scheduler) computeNextAgingTime() time.Duration {
+	halfQuantum := scheduler.computeDecodingTime(float64(scheduler.options.QuantumTokenCount) / 2)
+	return (scheduler.now + halfQuantum).Truncate(reportLatency) + reportLatency
 }
 
 // computeRank returns the logarithm of a job's Gittins rank less its aging credit. Lower ranks run first.

@@ -71,7 +71,11 @@ func getFirstTime[Item any](timers *priorityQueue[Item]) time.Duration {
 
 func (scheduler *Scheduler) expireJobTimers() {
 	for getFirstTime(&scheduler.dueTimers) <= scheduler.now {
-		scheduler.setState(scheduler.dueTimers.getFirst(), stateDue)
+		if job := scheduler.dueTimers.getFirst(); scheduler.computeDueTime(job) <= scheduler.now+reportLatency {
+			scheduler.setState(job, stateDue)
+		} else {
+			scheduler.updateJob(job)
+		}
 	}
 	for getFirstTime(&scheduler.preemptionTimers) <= scheduler.now {
 		job := scheduler.preemptionTimers.getFirst()

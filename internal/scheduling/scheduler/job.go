@@ -247,7 +247,7 @@ func (scheduler *Scheduler) updateJob(job *jobRecord) {
 		scheduler.resumptions.setDeadline(job, job.waitStartTime+scheduler.options.MaxPause)
 	case statePaused:
 		scheduler.pausedJobs.setKey(&job.rankNode, scheduler.computeRank(job))
-		scheduler.dueTimers.setKey(&job.timerNode, float64(scheduler.computeDueTime(job)))
+		scheduler.dueTimers.setKey(&job.timerNode, float64(min(scheduler.computeDueTime(job), scheduler.computeNextAgingTime())))
 	case stateYielded:
 		scheduler.yieldedJobs.setKey(&job.rankNode, job.forecast.rank)
 	case stateReserved, stateRunning, statePreempting:

@@ -36,7 +36,7 @@ type Scheduler struct {
 	pausedJobs, yieldedJobs priorityQueue[jobRecord]
 	// runningJobs holds the jobs of stateRunning, next victim first.
 	runningJobs [tierCount]priorityQueue[jobRecord]
-	// dueTimers ends statePaused, and preemptionTimers ends statePreempting.
+	// dueTimers ages the jobs of statePaused and ends that state, and preemptionTimers ends statePreempting.
 	dueTimers, preemptionTimers priorityQueue[jobRecord]
 
 	servers map[string]*serverRecord
