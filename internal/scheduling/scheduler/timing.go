@@ -83,3 +83,8 @@ func (scheduler *Scheduler) GetServerTokenInterval(name string) time.Duration {
 	}
 	return scheduler.latency.EstimateTokenInterval(&server.latency).Mean
 }
+
+// EstimatePrefill returns the mean time to the first token of an input of tokenCount tokens.
+func (scheduler *Scheduler) EstimatePrefill(tokenCount int) time.Duration {
+	return scheduler.latency.EstimatePrefill(tokenCount).Mean
+}
