@@ -75,11 +75,12 @@ func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) boo
 }
 
 func (scheduler *Scheduler) findRefusalReason(job *jobRecord) string {
+	headroom, _ := scheduler.computeHeadroom()
 	waitingCount := len(scheduler.jobs) - scheduler.runningCount
 	switch {
 	case scheduler.capacity == 0:
 		return ReasonNoCapacity
-	case job.LowPriority && scheduler.freeCount <= waitingCount:
+	case job.LowPriority && scheduler.freeCount <= waitingCount+headroom:
 		return ReasonNoSpareSlot
 	case !scheduler.canFitTokens(job):
 		return ReasonTokenBudget
@@ -201,8 +202,8 @@ func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
 }
 
 // computeLongDemand returns the number of slots that the jobs past their first quantum need. A pinned one needs a slot, and
-// any other 1/max_slowdown of one, less the slack that it has earned. The arrivals of the
-// near future count too, at the recent rate less one standard deviation. A sudden overload would otherwise spend the slack.
+// any other 1/max_slowdown of one, less the slack that it has earned. The arrivals of the near future count too,
+// at the recent rate less one standard deviation, because a sudden overload would otherwise spend that slack.
 func (scheduler *Scheduler) computeLongDemand() float64 {
 	demand, slowdown := &scheduler.demand, scheduler.options.MaxSlowdown
 	ageTokenCount := (demand.longCount*scheduler.now.Seconds() - demand.longAcceptTime) / scheduler.computeDecodingTime(1).Seconds()

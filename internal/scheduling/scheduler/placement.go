@@ -10,6 +10,8 @@ const (
 	PreferenceProbe
 	// PreferenceSuspect takes a job that has failed only if no other server has a free slot.
 	PreferenceSuspect
+	// PreferenceFailing has recently failed an attempt. A job that has failed avoids it like its own failed server.
+	PreferenceFailing
 )
 
 // Placement restricts the jobs that a server gets. The zero value restricts nothing.
@@ -45,7 +47,7 @@ const (
 	fitnessAfterPreemption
 	// fitnessAfterTurn has room once protected jobs yield.
 	fitnessAfterTurn
-	// fitnessDistrusted has room, but has failed this job, or is under probe while the job has failed elsewhere.
+	// fitnessDistrusted has room, but has failed this job, or is failing or under probe while the job has failed elsewhere.
 	// In a full pool a faulty server has the only free slots, and would use up the job's attempts.
 	fitnessDistrusted
 	// fitnessBlocked has no room that the job can count on.
@@ -57,7 +59,8 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 	footprint, hasFailed := scheduler.computeFootprint(job, server), job.failedServer != ""
 	hasRoom := server.freeCount > 0 && server.canHoldTokens(server.tokenCount+footprint)
 	isRisky := hasFailed && server.Preference != PreferenceNormal || !job.Continuable && server.Preference == PreferenceProbe
-	isDistrusted := server.name == job.failedServer || hasFailed && server.Preference == PreferenceProbe
+	isDistrusted := server.name == job.failedServer ||
+		hasFailed && (server.Preference == PreferenceProbe || server.Preference == PreferenceFailing)
 	switch {
 	case server.excludesJob(job):
 		return fitnessExcluded

@@ -21,7 +21,7 @@ func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand,
 	case 0:
 		scheduler.SetServer(server, random.IntN(8))
 	case 1:
-		scheduler.SetPlacement(server, Placement{Preference(random.IntN(3)), 4000 * random.IntN(3), random.IntN(4) == 0})
+		scheduler.SetPlacement(server, Placement{Preference(random.IntN(4)), 4000 * random.IntN(3), random.IntN(4) == 0})
 	case 2:
 		scheduler.RemoveServer(fmt.Sprint("s", random.IntN(16)))
 	case 3:

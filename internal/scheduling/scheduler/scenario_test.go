@@ -130,7 +130,7 @@ func (pool *testPool) applyCommand(command string, arguments arguments) {
 			DisableAffinity: arguments.takeFlag("no-affinity"), DisableCalibration: arguments.takeFlag("no-calibration"),
 		}, pool.now)
 	case "server": // server NAME
-		preferences := map[string]Preference{"probe": PreferenceProbe, "suspect": PreferenceSuspect}
+		preferences := map[string]Preference{"probe": PreferenceProbe, "suspect": PreferenceSuspect, "failing": PreferenceFailing}
 		pool.scheduler.SetServer(arguments.first, arguments.takeInteger("slots", 1))
 		pool.scheduler.SetPlacement(arguments.first, Placement{
 			Preference: preferences[arguments.takeText("preference")], TokenBudget: arguments.takeInteger("budget", 0),
