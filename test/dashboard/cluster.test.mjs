@@ -25,6 +25,7 @@ test("asks for the secret until it is correct", async () => {
 
 test("shows the load of the whole cluster", async () => {
   await waitForText("#verdict", "Short replies");
+  await waitForText(".page-header", "Policy gittins: short replies first");
   await waitForText("#figures", "3 of 3");
   await waitForText("#pool-description", "8 servers · 128 slots");
   await waitForText("#predictions", "within one bucket");
@@ -49,6 +50,17 @@ test("selects a slow request by click, and names the cause of a failed lookup", 
   await submitInput("#request-id", idleModel);
   await waitForText("#timeline", "invalid request ID");
   assert.equal(await page.textContent("#timeline code"), idleModel);
+});
+
+test("shows the request of a shared link in the viewport, with its pool", async () => {
+  const id = await page.locator("#slowest a").last().getAttribute("title");
+  await page.goto("about:blank");
+  await page.goto(`${dashboardURL}/#request=${id}`);
+  await waitForText("#timeline", "Before acceptance");
+  await page.waitForFunction(() => document.getElementById("timeline").getBoundingClientRect().bottom <= innerHeight);
+  assert.equal(await page.inputValue("#request-id"), id);
+  assert.equal(await page.getAttribute("#timeline a", "href"), `#request=${id}&pool=sim`);
+  assert.equal(page.url(), `${dashboardURL}/#request=${id}&pool=sim`);
 });
 
 test("shows an idle pool, with its name as text", async () => {
@@ -87,8 +99,9 @@ test("follows a running request through the crash of its server", async () => {
   await waitForText("#timeline", /It is running after .* with [1-9]/);
   const [address] = (await page.locator(".phase", { hasText: "running" }).textContent()).match(/127\S+/);
   process.kill(pids[`http://${address}`], "SIGKILL");
-  await waitForText("#timeline", /server failure.* It is running/);
-  await waitForText("#verdict", "of 8 servers down or ejected");
+  await waitForText("#timeline", /paused \d+ times?, .*server failure.* It is running/);
+  await waitForText("#verdict", `1 of 8 servers down or ejected: ${address}`);
+  assert.doesNotMatch(await page.getAttribute("#verdict", "class"), /good/);
   await waitForText("#unhealthy-servers", address);
   assert.ok(await measureSlotShare(page, "down") > 0);
   await response.body.cancel();

@@ -36,6 +36,17 @@ test("identifies the server under the pointer in both orders", async () => {
   await waitForText("#tooltip", "/rack17/server100 down");
 });
 
+test("lists every down server for the keyboard, across updates", async () => {
+  await page.press("#unhealthy-servers [data-state=down] summary", "Enter");
+  await measureRenders(2);
+  const list = page.getByRole("group", { name: "Servers in state down" });
+  assert.equal((await list.innerText()).match(/\/rack17\/server\d+/g).length, 200);
+  await page.keyboard.press("Tab");
+  assert.ok(await list.evaluate((element) => element === document.activeElement));
+  await saveScreenshot("8000-servers-listed");
+  await page.click("#unhealthy-servers [data-state=down] summary");
+});
+
 // One machine cannot fill 128,000 slots, so this test rewrites the slot counts of the real status.
 test("draws a full pool", async (context) => {
   await page.route("**/status", async (route) => {

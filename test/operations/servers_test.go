@@ -40,6 +40,7 @@ func TestServerCommandsUnderLoad(t *testing.T) {
 	f.runCommand("server", "add", added.URL+"/v1/", "--slots", "12")
 	f.waitForNewAttempts(added)
 	expectText(t, listed.URL+" draining 0 0", f.runCommand("server", "drain", listed.URL))
+	expectText(t, "Servers draining: "+listed.URL, f.runCommand("status"))
 	f.expectNoNewAttempts(listed, added)
 
 	f.runCommand("server", "add", listed.URL)

@@ -69,6 +69,9 @@ func writePool(output io.Writer, pool admin.PoolStatus) {
 	slots, recent := pool.Slots, pool.LastMinute
 	writeText(output, "\nModel %s: %d servers, policy %s, max_wait %s, continuation %s, reasoning continuation %s, engine %s\n",
 		pool.Model, len(pool.Servers.URLs), pool.Policy, formatMilliseconds(pool.MaxWait), pool.Continuation, pool.ReasoningContinuation, pool.Engine)
+	for _, state := range []cell.ServerState{cell.ServerDown, cell.ServerEjected, cell.ServerOnTrial, admin.ServerUnknown, cell.ServerDraining} {
+		writeServersInState(output, pool.Servers, state)
+	}
 	writeText(output, "Slots:\t%d short, %d long, %d free, %d blocked, %d down\n", slots.Short, slots.Long, slots.Free, slots.Blocked, slots.Down)
 	writeText(output, "Requests:\t%d running, %d queued, %d paused\n", pool.RunningCount, pool.QueuedCount, pool.PausedCount)
 	writeText(output, "Last minute:\t%d completed, %d failed, %d refused, %d unavailable\n\n",
@@ -81,6 +84,22 @@ func writePool(output io.Writer, pool admin.PoolStatus) {
 		}
 		writeText(output, "%s\t%d\t%s\t%s\t%s\n", class.Name, class.FirstToken.Count,
 			formatMilliseconds(class.FirstToken.P50), formatMilliseconds(class.FirstToken.P99), formatMilliseconds(class.SlotWait.P99))
+	}
+}
+
+func writeServersInState(output io.Writer, servers admin.ServerTable, state cell.ServerState) {
+	const maxListedCount = 5
+	var urls []string
+	for index, url := range servers.URLs {
+		if servers.States[index] == state {
+			urls = append(urls, url)
+		}
+	}
+	if omittedCount := len(urls) - maxListedCount; omittedCount > 0 {
+		urls = append(urls[:maxListedCount], fmt.Sprintf("and %d more (see `server list`)", omittedCount))
+	}
+	if len(urls) > 0 {
+		writeText(output, "Servers %s:\t%s\n", state, strings.Join(urls, ", "))
 	}
 }
 

@@ -1,5 +1,5 @@
 // Decides whether a pool's short replies are fast, and lists the causes if not. No DOM access.
-import { formatCount, formatDuration, formatIdentifier, formatPercent, formatQuantity } from "./format.js";
+import { formatCount, formatDuration, formatIdentifier, formatNames, formatPercent, formatQuantity, formatServerURL } from "./format.js";
 import { countSlots, OVERRUN, summarizePredictions } from "./pool.js";
 
 // The p99 of short replies, in milliseconds, above which each severity applies.
@@ -10,8 +10,9 @@ const FIRST_TOKEN_LIMITS = { warning: 1000, critical: 5000 };
 const MAX_QUEUED_PER_SLOT = 0.02;
 const MAX_OVERRUN_SHARE = 0.03;
 const MIN_OVERRUN_COUNT = 5;
-const MAX_LISTED_NAME_COUNT = 4;
-const NON_PREEMPTIVE_POLICIES = ["fcfs", "shortest"];
+// A large pool always has a few failed servers. This is also the threshold of the alert ServersUnavailable.
+const MAX_FAILED_SERVER_SHARE = 0.1;
+const FAILED_SERVER_STATES = ["down", "ejected", "trial"];
 const SEVERITY_ORDER = ["critical", "warning", "neutral"];
 
 /** Returns {severity, headline, evidence, findings}. Findings are {severity, text}, the most severe first. */
@@ -19,7 +20,7 @@ export function diagnosePool(status, pool) {
   const findings = [...inspectQueue(pool), ...inspectReplicas(status), ...inspectServers(pool), ...inspectOutcomes(pool)]
     .map(([severity, text]) => ({ severity, text }))
     .sort((left, right) => SEVERITY_ORDER.indexOf(left.severity) - SEVERITY_ORDER.indexOf(right.severity));
-  const [severity, headline, evidence] = evaluateAvailability(status, pool) ?? evaluateLatency(pool);
+  const [severity, headline, evidence] = evaluateAvailability(status, pool) ?? applyDegradation(evaluateLatency(pool), status, pool);
   return { severity, headline, evidence, findings };
 }
 
@@ -53,7 +54,25 @@ function evaluateAvailability(status, pool) {
   if (unservedCount > recent.completed_count) {
     return ["critical", "Most requests are not served", `${formatCount(unservedCount)} refused or failed and ${formatCount(recent.completed_count)} completed in the last 10 s.`];
   }
+  const failedCount = listServerURLs(pool, FAILED_SERVER_STATES).length, serverCount = pool.servers.state.length;
+  if (2 * failedCount > serverCount) {
+    return ["critical", "Most servers are down", `Only ${formatCount(serverCount - failedCount)} of ${formatCount(serverCount)} have not failed.`];
+  }
   return null;
+}
+
+const listServerURLs = ({ servers }, states) => servers.url.filter((_, index) => states.includes(servers.state[index]));
+
+/** Turns a verdict without a problem into a warning if the cluster has lost its slack. */
+function applyDegradation([severity, headline, evidence], { replicas }, pool) {
+  const computeShare = (states) => listServerURLs(pool, states).length / pool.servers.state.length;
+  const unreadyCount = replicas.filter((replica) => replica.state !== "ready").length;
+  const [, cause] = [
+    [computeShare(FAILED_SERVER_STATES) > MAX_FAILED_SERVER_SHARE, "servers are down"],
+    [computeShare(["draining"]) > 0.5, "most servers are draining"],
+    [unreadyCount > 0, unreadyCount === 1 ? "a replica is not ready" : "replicas are not ready"],
+  ].find(([applies]) => applies) ?? [];
+  return cause && ["good", "neutral"].includes(severity) ? ["warning", `${headline}, but ${cause}`, evidence] : [severity, headline, evidence];
 }
 
 function evaluateLatency(pool) {
@@ -85,12 +104,13 @@ function* inspectQueue(pool) {
 function explainQueue(pool) {
   const slots = countSlots(pool);
   if (slots.usable === 0) return "No slot is usable.";
-  if (slots.blocked > slots.busy) return "Most slots are being released or are held by another client of the servers.";
+  if (slots.blocked > slots.busy) return "Most slots are being released, lack KV cache or are held by another client of the servers.";
   if (slots.free > pool.queued_count) return "Slots are free, but a cell is full or still recovering.";
   if (slots.long < slots.short) return `Short work holds ${formatPercent(slots.short / slots.usable)} of the slots: add servers if this lasts.`;
   const occupancy = `Long replies hold ${formatPercent(slots.long / slots.usable)} of the slots`;
-  if (NON_PREEMPTIVE_POLICIES.includes(pool.policy)) return `${occupancy}, and policy ${pool.policy} never preempts them.`;
+  if (pool.policy === "fcfs") return `${occupancy}, and policy ${pool.policy} never preempts them.`;
   if (pool.continuation !== "prefill") return `${occupancy}, and cannot be preempted while continuation is ${pool.continuation}.`;
+  if (pool.reasoning_continuation === "none") return `${occupancy}; those with reasoning cannot be preempted while reasoning_continuation is none.`;
   return `${occupancy}; only continuable ones past their quantum can be preempted.`;
 }
 
@@ -100,16 +120,20 @@ function* inspectReplicas({ replicas, leaderless_shard_count: leaderlessCount, s
     ...["down", "unreachable", "not_ready"].map((state) => [`Replica ${formatIdentifier(state)}`, (replica) => replica.state === state]),
     ["Disk full", (replica) => replica.is_disk_full],
     ["Disk slow", (replica) => replica.is_disk_slow],
+    ["Reload failed", (replica) => replica.last_reload?.error],
+    ["Restart needed to apply the configuration", (replica) => replica.last_reload?.restart_keys],
   ];
   for (const [label, matches] of conditions) {
-    const names = replicas.filter(matches).map((replica) => replica.name), omittedCount = names.splice(MAX_LISTED_NAME_COUNT).length;
-    if (names.length > 0) yield ["warning", `${label}: ${names.join(", ")}${omittedCount > 0 ? ` and ${omittedCount} more` : ""}.`];
+    const names = replicas.filter(matches).map((replica) => replica.name);
+    if (names.length > 0) yield ["warning", `${label}: ${formatNames(names, 4)}.`];
   }
 }
 
 function* inspectServers(pool) {
-  const states = pool.servers.state, failedCount = states.filter((state) => state === "down" || state === "ejected").length;
-  if (failedCount > 0) yield ["warning", `${formatCount(failedCount)} of ${formatQuantity(states.length, "server")} down or ejected.`];
+  for (const [severity, states, description] of [["warning", FAILED_SERVER_STATES, "down or ejected"], ["neutral", ["draining"], "draining"]]) {
+    const names = listServerURLs(pool, states).map(formatServerURL), total = formatQuantity(pool.servers.state.length, "server");
+    if (names.length > 0) yield [severity, `${formatCount(names.length)} of ${total} ${description}: ${formatNames(names)}.`];
+  }
   if (pool.is_incomplete) yield ["warning", "A cell did not answer or is recovering, so the counts may be too low."];
 }
 

@@ -2,22 +2,20 @@
 import { formatDuration, formatQuantity } from "./format.js";
 import { sumValues } from "./pool.js";
 
-const INTERRUPTIONS = {
-  preempted: "preemption",
-  server_failed: "server failure",
-  server_busy: "busy server",
-  leader_changed: "leader change",
-};
-
 const MIN_OVERHEAD_MILLISECONDS = 20;
 
 /** clientFirstToken, if known, is the time from the receipt of the request to the delivery of its first token. */
 export function explainTimeline(timeline, clientFirstToken = 0) {
-  return [explainStart(timeline), explainOverhead(timeline, clientFirstToken), explainInterruptions(timeline), explainResult(timeline)]
-    .filter(Boolean).join(" ");
+  return [explainAcceptance, explainStart, explainDelivery, explainPauses, explainResult]
+    .map((explain) => explain(timeline, clientFirstToken)).filter(Boolean).join(" ");
 }
 
 const sumDurations = (phases, kind) => sumValues(phases.filter((phase) => phase.kind === kind).map((phase) => phase.end_ms - phase.start_ms));
+
+function explainAcceptance({ phases }) {
+  const duration = sumDurations(phases, "accepting");
+  return duration < MIN_OVERHEAD_MILLISECONDS ? "" : `The upload, the search for a leader and admission took ${formatDuration(duration)}.`;
+}
 
 function explainStart({ phases, attempt_count: attemptCount, first_token_ms: firstToken }) {
   const queueTime = sumDurations(phases, "queued");
@@ -25,22 +23,28 @@ function explainStart({ phases, attempt_count: attemptCount, first_token_ms: fir
   const start = queueTime < 1 ? "It got a slot at once" : `It waited ${formatDuration(queueTime)} for a slot`;
   return firstToken === null
     ? `${start} and has produced no token.`
-    : `${start}, and its first token came ${formatDuration(Math.max(0, firstToken - queueTime))} later.`;
+    : `${start}, and its first token came ${formatDuration(Math.max(0, firstToken - queueTime - sumDurations(phases, "accepting")))} later.`;
 }
 
-function explainOverhead({ first_token_ms: firstToken }, clientFirstToken) {
-  const overhead = clientFirstToken - firstToken;
-  return overhead < MIN_OVERHEAD_MILLISECONDS ? "" : `Routing to the shard's leader, replication and delivery added ${formatDuration(overhead)}.`;
+function explainDelivery({ first_token_ms: firstToken }, clientFirstToken) {
+  const overhead = firstToken === null ? 0 : clientFirstToken - firstToken;
+  return overhead < MIN_OVERHEAD_MILLISECONDS ? "" : `Replication and delivery added ${formatDuration(overhead)}.`;
 }
 
-function explainInterruptions({ phases }) {
-  const causes = Object.entries(INTERRUPTIONS).flatMap(([reason, noun]) => {
-    const count = phases.filter((phase) => phase.stop_reason === reason).length;
-    return count > 0 ? [formatQuantity(count, noun)] : [];
-  });
-  if (causes.length === 0) return "";
-  const subject = phases.some((phase) => phase.kind === "omitted") ? "In its latest attempts it" : "It";
-  return `${subject} was paused for ${formatDuration(sumDurations(phases, "paused"))} by ${new Intl.ListFormat("en-GB").format(causes)}.`;
+/** phases holds only the latest attempts, so the counts come from the totals. Every attempt but the last was interrupted. */
+function explainPauses({ phases, attempt_count: attemptCount, preemption_count: preemptionCount, failure_count: failureCount }) {
+  const lastReason = phases.findLast((phase) => phase.kind === "attempt")?.stop_reason ?? "finished";
+  const pauseCount = attemptCount - (lastReason === "finished" ? 1 : 0);
+  if (pauseCount <= 0) return "";
+  const countListed = (reason) => phases.filter((phase) => phase.stop_reason === reason).length;
+  const counts = {
+    "preemption": preemptionCount, "server failure": failureCount,
+    "busy server": countListed("server_busy"), "leader change": countListed("leader_changed"),
+  };
+  counts["other interruption"] = pauseCount - sumValues(Object.values(counts));
+  const causes = Object.entries(counts).filter(([, count]) => count > 0).map(([noun, count]) => formatQuantity(count, noun));
+  const duration = (phases.some((phase) => phase.kind === "omitted") ? "over " : "") + formatDuration(sumDurations(phases, "paused"));
+  return `It was paused ${formatQuantity(pauseCount, "time")}, for ${duration}, by ${new Intl.ListFormat("en-GB").format(causes)}.`;
 }
 
 function explainResult({ status, error_code: errorCode, duration_ms: duration, token_count: tokenCount }) {

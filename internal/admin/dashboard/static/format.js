@@ -13,6 +13,11 @@ export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${c
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
 export const formatServerURL = (url) => url.replace(/^https?:\/\//, "");
 
+/** Joins the first maxCount names and counts the others. */
+export function formatNames(names, maxCount = 3) {
+  return names.slice(0, maxCount).join(", ") + (names.length > maxCount ? ` and ${formatCount(names.length - maxCount)} more` : "");
+}
+
 /** A unit is [size, name, minCount], and applies from minCount times its size. */
 function formatWithUnit(value, units) {
   const [size, name] = units.findLast(([unitSize, , minCount = 1]) => value >= minCount * unitSize) ?? units[0];

@@ -1,5 +1,5 @@
 // The heat map of predicted against actual reply length.
-import { createEmptyState, createNote } from "./components.js";
+import { createEmptyState, createLegendItem, createNote } from "./components.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { formatCompact, formatPercent, formatQuantity } from "./format.js";
 import { isOverrun, summarizePredictions } from "./pool.js";
@@ -9,7 +9,10 @@ export function renderPredictions(statistics) {
   renderChildren(getElement("predictions"), totalCount === 0 ? createEmptyState("No request completed in the last minute.") : [
     createElement("div", { class: "axis-titles" }, createNote("↑ predicted median"), createNote("actual tokens →")),
     createMatrix(statistics),
-    createNote(`${formatPercent(adjacentCount / totalCount)} within one bucket · ${formatPercent(overrunCount / totalCount)} predicted short but long`),
+    createElement("div", { class: "legend" },
+      createLegendItem(createElement("span", { class: "swatch short" }), "Requests", formatCompact(totalCount)),
+      createLegendItem(createElement("span", { class: "swatch long" }), "Predicted short but long", formatPercent(overrunCount / totalCount)),
+      `${formatPercent(adjacentCount / totalCount)} within one bucket`),
   ]);
 }
 

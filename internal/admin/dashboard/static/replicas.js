@@ -11,7 +11,7 @@ const defineFigure = (title, renderValue) => ({ title, isRightAligned: true, ren
 
 const COLUMNS = [
   { title: "Replica", renderCell: createDashboardLink },
-  { title: "State", renderCell: ({ state, reason = "" }) => [createBadge(SEVERITY_BY_STATE[state] ?? "critical", formatIdentifier(state)), createNote(` ${reason}`)] },
+  { title: "State", renderCell: describeState },
   defineFigure("Shards led", (replica) => replica.led_shard_count),
   defineFigure("Cells", (replica) => replica.cell_count),
   defineFigure("Streams", (replica) => formatCount(replica.stream_count)),
@@ -29,6 +29,11 @@ export function renderReplicas(replicas) {
 export function createDashboardLink({ name, admin, peer }) {
   const address = admin.replace(/^(0\.0\.0\.0|\[::\])?(?=:\d+$)/, () => peer.replace(/:\d+$/, ""));
   return createElement("a", { href: `${location.protocol}//${address}/${location.hash}` }, name);
+}
+
+function describeState({ state, reason, last_reload: { error, restart_keys: restartKeys } }) {
+  const details = [reason, error && `reload failed: ${error}`, restartKeys && `needs a restart for ${restartKeys.join(", ")}`];
+  return [createBadge(SEVERITY_BY_STATE[state] ?? "critical", formatIdentifier(state)), createNote(` ${details.filter(Boolean).join("; ")}`)];
 }
 
 function describeDisk(replica) {

@@ -19,7 +19,7 @@ getElement("request-form").addEventListener("submit", (event) => {
 
 /** Shows the timeline of the request in the URL fragment, or else of the slowest one. */
 export function renderRequests({ slowest }) {
-  const id = readRoute().request ?? slowest[0]?.id;
+  const linkedID = readRoute().request, id = linkedID ?? slowest[0]?.id;
   renderChildren(getElement("slowest"), slowest.length === 0 ? createEmptyState("No request ended in the last minute.") : createTable([
     { title: "Request", renderCell: (request) => createRequestLink(request.id, request.id === id) },
     { title: "First token", isRightAligned: true, renderCell: (request) => formatDuration(request.first_token_ms) },
@@ -27,7 +27,11 @@ export function renderRequests({ slowest }) {
     { title: "Tokens", isRightAligned: true, renderCell: (request) => formatCount(request.token_count) },
     { title: "Length", isRightAligned: true, renderCell: (request) => request.length_class },
   ], slowest));
-  if (id !== selection.id) selection = { id, needsFetch: true, clientFirstToken: slowest.find((request) => request.id === id)?.first_token_ms };
+  if (id !== selection.id || linkedID !== selection.linkedID) {
+    if (linkedID !== selection.linkedID) getElement("request-id").value = linkedID ?? "";
+    const clientFirstToken = slowest.find((request) => request.id === id)?.first_token_ms;
+    selection = { id, linkedID, clientFirstToken, needsFetch: true, needsScroll: Boolean(linkedID) };
+  }
   if (!id) renderChildren(getElement("timeline"), createEmptyState("Enter a request ID to see where its time went."));
   else if (selection.needsFetch) loadTimeline(selection);
 }
@@ -42,10 +46,14 @@ async function loadTimeline(target) {
   try {
     const timeline = await fetchTimeline(target.id);
     target.needsFetch = timeline.status !== "completed" && timeline.status !== "failed";
+    if (target === selection && target.linkedID && !readRoute().pool) location.replace(buildFragment({ pool: timeline.model }));
     content = createTimeline(timeline, target.clientFirstToken);
   } catch (error) {
     target.needsFetch = !PERMANENT_ERROR_STATUSES.includes(error.status);
     content = [createElement("code", {}, target.id), createElement("p", { class: "error-text" }, `Cannot load the timeline: ${error.message}.`)];
   }
-  if (target === selection) renderChildren(getElement("timeline"), content);
+  if (target !== selection) return;
+  renderChildren(getElement("timeline"), content);
+  if (target.needsScroll) getElement("request-panel").scrollIntoView({ block: "nearest" });
+  target.needsScroll = false;
 }

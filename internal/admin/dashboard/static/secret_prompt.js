@@ -1,4 +1,4 @@
-// Asks for the cluster secret after a 401.
+// Asks for the read token or the cluster secret after a 401.
 import { clearSecret, hasSecret, storeSecret } from "./api.js";
 import { getElement } from "./dom.js";
 

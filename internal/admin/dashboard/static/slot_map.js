@@ -1,13 +1,12 @@
 // The slot panel: legend, map, tooltip and the list of servers that are not healthy.
 import { createBadge, createLegendItem, createNote } from "./components.js";
 import { createElement, getElement, readRadioValue, renderChildren } from "./dom.js";
-import { formatCount, formatQuantity, formatServerURL } from "./format.js";
+import { formatCount, formatNames, formatQuantity, formatServerURL } from "./format.js";
 import { countSlots, SLOT_KINDS, sumValues } from "./pool.js";
 import { drawServers } from "./slot_canvas.js";
 import { computeLayout, findServerIndex } from "./slot_layout.js";
 import { attachTooltip } from "./tooltip.js";
 
-const MAX_LISTED_SERVER_COUNT = 3;
 const SEVERITY_BY_STATE = { down: "critical", ejected: "critical", unknown: "warning", trial: "warning" };
 const [LONG_INDEX, FREE_INDEX, DOWN_INDEX] = ["long", "free", "down"].map((kind) => SLOT_KINDS.indexOf(kind));
 
@@ -22,7 +21,10 @@ attachTooltip(canvas, (x, y) => {
 export function renderSlotMap(pool) {
   const slots = countSlots(pool), legend = getElement("slot-legend");
   servers = listServers(pool.servers);
-  renderChildren(getElement("pool-description"), `${formatQuantity(servers.length, "server")} · ${formatQuantity(slots.total, "slot")} · policy ${pool.policy}`);
+  renderChildren(getElement("pool-description"), [
+    formatQuantity(servers.length, "server"), formatQuantity(slots.total, "slot"),
+    `engine ${pool.engine}`, `continuation ${pool.continuation}`, `reasoning ${pool.reasoning_continuation}`,
+  ].join(" · "));
   renderChildren(legend, createLegendItems(SLOT_KINDS.map((kind) => slots[kind])));
   renderChildren(getElement("unhealthy-servers"),
     [...Map.groupBy(servers.filter(({ state }) => state !== "healthy"), ({ state }) => state)].map(createStateItem));
@@ -52,9 +54,13 @@ function createLegendItems(counts) {
     createLegendItem(createElement("span", { class: `swatch ${kind}` }), kind[0].toUpperCase() + kind.slice(1), formatCount(counts[index])));
 }
 
+/** The full list is one text node, so the size of the DOM does not depend on the number of servers. */
 function createStateItem([state, members]) {
-  const names = members.slice(0, MAX_LISTED_SERVER_COUNT).map(({ url }) => formatServerURL(url));
-  return createElement("li", {},
-    createBadge(SEVERITY_BY_STATE[state] ?? "neutral", `${formatCount(members.length)} ${state}`),
-    createNote(` ${names.join(", ")}${members.length > names.length ? ", …" : ""}`));
+  const names = members.map(({ url }) => formatServerURL(url));
+  const isOpen = document.querySelector(`#unhealthy-servers [data-state="${state}"]`)?.open;
+  return createElement("details", { "data-state": state, ...(isOpen && { open: "" }) },
+    createElement("summary", {},
+      createBadge(SEVERITY_BY_STATE[state] ?? "neutral", `${formatCount(names.length)} ${state}`), createNote(` ${formatNames(names)}`)),
+    createElement("div", { class: "server-list", tabindex: 0, role: "group", "aria-label": `Servers in state ${state}` },
+      createElement("p", {}, names.join("\n"))));
 }

@@ -6,10 +6,13 @@ import { formatCount, formatDuration, formatPercent, formatQuantity, formatRate 
 import { countSlots, sumValues } from "./pool.js";
 import { buildFragment } from "./route.js";
 
+const POLICY_DESCRIPTIONS = { gittins: "short replies first", fcfs: "first come, first served" };
+
 export function renderSummary(status, pool) {
   renderChildren(getElement("pools"), status.pools.map((candidate) => createPoolTab(status, candidate, candidate === pool)));
   const { severity, headline, evidence, findings } = diagnosePool(status, pool), verdict = getElement("verdict");
   document.title = `${headline} · ${pool.policy} · Lengthwise`;
+  renderChildren(getElement("policy"), "Policy ", createElement("b", {}, pool.policy), `: ${POLICY_DESCRIPTIONS[pool.policy]}`);
   verdict.className = `panel span-5 ${severity}`;
   renderChildren(verdict,
     createElement("h2", {}, createBadge(severity, headline)),

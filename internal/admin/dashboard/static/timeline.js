@@ -3,13 +3,14 @@ import { createNote } from "./components.js";
 import { createElement } from "./dom.js";
 import { explainTimeline } from "./explanation.js";
 import { formatClockTime, formatCount, formatDuration, formatIdentifier, formatQuantity, formatServerURL } from "./format.js";
+import { buildFragment } from "./route.js";
 
-const PHASE_LABELS = { queued: "Queued", paused: "Paused", omitted: "Earlier attempts" };
+const PHASE_LABELS = { accepting: "Before acceptance", queued: "Queued", paused: "Paused", omitted: "Earlier attempts" };
 
 export function createTimeline(timeline, clientFirstToken) {
   const { p10, p50, p90 } = timeline.predicted_token_count;
   const attributes = [
-    `Accepted ${formatClockTime(timeline.accept_time_ms)}`,
+    `Received ${formatClockTime(timeline.receive_time_ms)}`,
     `model ${timeline.model}`,
     timeline.caller && `caller ${timeline.caller}`,
     formatQuantity(timeline.prompt_token_count, "prompt token"),
@@ -18,9 +19,10 @@ export function createTimeline(timeline, clientFirstToken) {
     timeline.traceparent && `traceparent ${timeline.traceparent}`,
   ];
   return [
-    createElement("code", {}, timeline.id),
+    createElement("a", { href: buildFragment({ pool: timeline.model, request: timeline.id }), title: "Link to this request" },
+      createElement("code", {}, timeline.id)),
     createElement("p", { class: "explanation" }, explainTimeline(timeline, clientFirstToken)),
-    createElement("ul", { class: "phases" }, timeline.phases.map((phase) => createPhaseRow(phase, timeline.duration_ms))),
+    createElement("ul", { class: "phases", tabindex: 0, "aria-label": "Phases" }, timeline.phases.map((phase) => createPhaseRow(phase, timeline.duration_ms))),
     createNote(attributes.filter(Boolean).join(" · ")),
   ];
 }
