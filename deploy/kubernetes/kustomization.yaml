@@ -11,6 +11,7 @@ images:
     newName: registry.example.com/lengthwise
     newTag: v0.1.0
 # The generated name includes a hash of the file, so a change starts a rolling restart.
+# To use `lengthwise reload` instead, add "options: {disableNameSuffixHash: true}".
 configMapGenerator:
   - name: lengthwise
     files: [lengthwise.yaml]

@@ -25,4 +25,4 @@ pools:
     slots: 16
     # A headless Service, so that the name resolves to one address per server.
     servers_dns: http://my-model-servers:8000
-shutdown_grace: 20s
+shutdown_grace: 10m

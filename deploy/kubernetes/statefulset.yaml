@@ -20,7 +20,7 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       # Keep this above the preStop sleep plus shutdown_grace.
-      terminationGracePeriodSeconds: 35
+      terminationGracePeriodSeconds: 615
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532
@@ -56,14 +56,14 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
-            # Without a CPU limit Go would count the node's cores, and streams.coalescing would start too late.
+            # Without a CPU limit Go would count the node's cores.
             - name: GOMAXPROCS
               valueFrom:
                 resourceFieldRef: {resource: requests.cpu}
             # Keep this below the memory limit.
             - {name: GOMEMLIMIT, value: 3500MiB}
           envFrom:
-            # LENGTHWISE_CLUSTER_SECRET, LENGTHWISE_API_KEYS and each pool's api_key_env.
+            # The LENGTHWISE_ secrets and each pool's api_key_env, or their _FILE forms with paths in /etc/lengthwise-secrets.
             - secretRef: {name: lengthwise}
           ports:
             - {name: client, containerPort: 8081}
@@ -99,10 +99,14 @@ spec:
               drop: [ALL]
           volumeMounts:
             - {name: config, mountPath: /etc/lengthwise, readOnly: true}
+            - {name: secrets, mountPath: /etc/lengthwise-secrets, readOnly: true}
             - {name: data, mountPath: /var/lib/lengthwise}
       volumes:
         - name: config
           configMap: {name: lengthwise}
+        # Unlike variables, these files change in a running pod, and `lengthwise reload` reads them again.
+        - name: secrets
+          secret: {secretName: lengthwise-files, optional: true}
   volumeClaimTemplates:
     - metadata:
         name: data

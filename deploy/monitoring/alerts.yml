@@ -67,10 +67,16 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: A log sync takes over 20 ms on average. A first token waits for two on a majority.
+          summary: A log sync takes over 20 ms on average. A first token waits for one on a majority.
       - alert: LengthwiseDiscoveryFailing
         expr: max by (job, model) (lengthwise_discovery_failing) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: servers_file or servers_dns cannot be read, so the server list is frozen.
+      - alert: LengthwiseConfigurationNotApplied
+        expr: lengthwise_reload_failed + lengthwise_restart_required > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica's files are invalid, or differ in a key that needs a restart.

@@ -108,7 +108,7 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: {job: lengthwise, instance: gw1, severity: warning}
-            exp_annotations: {summary: "A log sync takes over 20 ms on average. A first token waits for two on a majority."}
+            exp_annotations: {summary: "A log sync takes over 20 ms on average. A first token waits for one on a majority."}
   - name: DiscoveryFailing
     interval: 1m
     input_series:
@@ -120,3 +120,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: lengthwise, model: sim, severity: warning}
             exp_annotations: {summary: "servers_file or servers_dns cannot be read, so the server list is frozen."}
+  - name: ConfigurationNotApplied
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_reload_failed{job="lengthwise",instance="gw1"}', values: 0x10 1x60}
+      - {series: 'lengthwise_restart_required{job="lengthwise",instance="gw1"}', values: 0x70}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseConfigurationNotApplied
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, instance: gw1, severity: warning}
+            exp_annotations: {summary: "The replica's files are invalid, or differ in a key that needs a restart."}

@@ -2,10 +2,10 @@
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, autoscaling.yml]
 scrape_configs:
   - job_name: lengthwise
     authorization:
-      credentials_file: cluster-secret # Holds the value of LENGTHWISE_CLUSTER_SECRET.
+      credentials_file: read-token # Holds the value of LENGTHWISE_READ_TOKEN.
     static_configs:
       - targets: ["gw1:9081", "gw2:9081", "gw3:9081"]

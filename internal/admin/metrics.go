@@ -71,7 +71,7 @@ func (writer metricWriter) writeReplica(status ReplicaStatus) {
 	writer.writeGauge("ready", "1 if /readyz answers 200.", convertToNumber(status.NotReadyReason == ""))
 	writer.writeGauge("client_connections", "Open client connections.", float64(status.ConnectionCount))
 	writer.writeGauge("client_streams", "Open client streams.", float64(status.StreamCount))
-	writer.writeGauge("data_bytes", "Size of the log and the stored results.", float64(status.DataBytes))
+	writer.writeGauge("data_bytes", "Size of the log, the stored bodies and the results.", float64(status.DataBytes))
 	writer.writeGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(status.DiskFreeBytes))
 	writer.writeGauge("disk_size_bytes", "Size of the data directory's file system.", float64(status.DiskTotalBytes))
 	writer.writeGauge("disk_full", "1 if free space is below limits.min_free_disk.", convertToNumber(status.IsDiskFull))

@@ -40,7 +40,7 @@ func (server *Server) getReplicaStatus() ReplicaStatus {
 	status := ReplicaStatus{Name: server.name, Status: options.Cells.GetStatus(), ProcessStatus: ProcessStatus{
 		Version: options.Version, UptimeSeconds: int64(time.Since(server.startTime).Seconds()),
 		ConnectionCount: clients.ConnectionCount, StreamCount: clients.StreamCount,
-		DataBytes:     uint64(node.LogBytes) + options.Store.GetDiskBytes(),
+		DataBytes:     uint64(node.LogBytes) + options.Store.GetDiskBytes() + options.Bodies.GetDiskBytes(),
 		DiskFreeBytes: disk.FreeBytes, DiskTotalBytes: disk.TotalBytes, IsDiskFull: disk.IsFull, IsDiskSlow: node.DiskSlow,
 	}}
 	status.LastReload = options.Replica.GetReloadResult()

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"lengthwise/internal/api"
+	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
@@ -49,6 +50,7 @@ type Options struct {
 	Transport *transport.Transport
 	Node      *replication.Node
 	Store     *store.Store
+	Bodies    *bodystore.Store
 	Cells     *cellservice.Service
 	Executor  *executor.Service
 	ClientAPI *api.Server

@@ -56,7 +56,7 @@ type ProcessStatus struct {
 	UptimeSeconds   int64  `json:"uptime_seconds"`
 	ConnectionCount int64  `json:"connection_count"`
 	StreamCount     int64  `json:"stream_count"`
-	// DataBytes is the size of the log and the stored results. DiskTotalBytes is 0 if the file system does not report it.
+	// DataBytes is the size of the log, the stored bodies and the results. DiskTotalBytes is 0 if the file system does not report it.
 	DataBytes      uint64       `json:"data_bytes"`
 	DiskFreeBytes  uint64       `json:"disk_free_bytes"`
 	DiskTotalBytes uint64       `json:"disk_total_bytes"`

@@ -53,6 +53,7 @@ func (replica *replica) startAdminAPI() error {
 		Transport: replica.transport,
 		Node:      replica.node,
 		Store:     replica.store,
+		Bodies:    replica.bodies,
 		Cells:     replica.cells,
 		Executor:  replica.executor,
 		ClientAPI: replica.clientAPI,

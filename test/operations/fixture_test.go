@@ -30,6 +30,7 @@ const (
 	// timeScale gives 1 ms per token.
 	timeScale     = 30
 	clusterSecret = "operations-cluster-secret-0123456789"
+	readToken     = "operations-read-token"
 	apiKey        = "operations-api-key"
 	prompt        = "Summarize the confidential-merger-plan"
 )

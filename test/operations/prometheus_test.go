@@ -3,7 +3,6 @@
 package operations
 
 import (
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/config"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
 )
@@ -41,7 +41,7 @@ func runPromtool(t *testing.T, input string, arguments ...string) {
 }
 
 func TestAlertRules(t *testing.T) {
-	runPromtool(t, "", "test", "rules", filepath.Join(monitoringDirectory, "alerts_test.yml"))
+	runPromtool(t, "", "test", "rules", filepath.Join(monitoringDirectory, "alerts_test.yml"), filepath.Join(monitoringDirectory, "autoscaling_test.yml"))
 }
 
 // startPrometheus uses the shipped files with the cluster's addresses and shorter times. It returns a function that counts a query's series.
@@ -51,23 +51,23 @@ func (f fixture) startPrometheus() (countSeries func(query string) int) {
 		configuration = strings.Replace(configuration, replica.Name+":9081", replica.Admin, 1)
 	}
 	rules := holdTimePattern.ReplaceAllString(readMonitoringFile(f.t, "alerts.yml"), "for: 1s")
-	for name, content := range map[string]string{"prometheus.yml": configuration, "alerts.yml": rules, "cluster-secret": clusterSecret} {
+	for name, content := range map[string]string{
+		"prometheus.yml": configuration, "alerts.yml": rules, "autoscaling.yml": readMonitoringFile(f.t, "autoscaling.yml"), "read-token": readToken,
+	} {
 		testutil.RequireNoError(f.t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testutil.RequireNoError(f.t, err)
-	testutil.RequireNoError(f.t, listener.Close())
-	command := exec.CommandContext(f.t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+listener.Addr().String(), "--log.level=warn")
+	address := findFreeAddress(f.t)
+	command := exec.CommandContext(f.t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address, "--log.level=warn")
 	command.Dir, command.Stderr = directory, f.t.Output()
 	testutil.RequireNoError(f.t, command.Start())
 	f.t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
 	return func(query string) int {
-		return int(f.sendRequest(http.MethodGet, "http://"+listener.Addr().String()+"/api/v1/query?query="+url.QueryEscape(query), "", "", nil).Get("data.result.#").Int())
+		return int(f.sendRequest(http.MethodGet, "http://"+address+"/api/v1/query?query="+url.QueryEscape(query), "", "", nil).Get("data.result.#").Int())
 	}
 }
 
 func TestPrometheusEvaluatesDashboardAndAlerts(t *testing.T) {
-	f := startFixture(t, devcluster.Options{})
+	f := startFixture(t, devcluster.Options{Environment: []string{config.ReadTokenVariable + "=" + readToken}})
 	stopAndCheck := f.startLoad(f.GetURLs())
 	countSeries := f.startPrometheus()
 	queries := selectorPattern.FindAllString(readMonitoringFile(t, "alerts.yml"), -1)
@@ -82,6 +82,9 @@ func TestPrometheusEvaluatesDashboardAndAlerts(t *testing.T) {
 	for _, query := range queries {
 		testutil.WaitUntil(t, query+" has data", func() bool { return countSeries("("+query+") >= 0") > 0 })
 	}
+	_, scalerQuery, _ := strings.Cut(readMonitoringFile(t, "keda-scaledobject.yaml"), "query: ")
+	scalerQuery, _, _ = strings.Cut(strings.ReplaceAll(scalerQuery, "my-model", "sim"), "\n")
+	testutil.WaitUntil(t, scalerQuery+" asks for servers", func() bool { return countSeries(scalerQuery+" >= 1") == 1 })
 	runPromtool(t, f.sendRequest(http.MethodGet, f.Gateways[0].AdminURL+"/metrics", clusterSecret, "", nil).Raw, "check", "metrics")
 	stopAndCheck()
 

@@ -183,7 +183,6 @@ func TestShortSecretRotatesUnderLoad(t *testing.T) {
 }
 
 func TestReadTokenChangesNothing(t *testing.T) {
-	const readToken = "operations-read-token"
 	f := startFixture(t, devcluster.Options{GatewayCount: 1, ServerCount: 1, Environment: []string{config.ReadTokenVariable + "=" + readToken}})
 	gateway := f.Gateways[0]
 	for route, expected := range map[string]int{

@@ -1,0 +1,28 @@
+# Scales the generation servers of one model to lengthwise:servers_desired, from autoscaling.yml. Needs KEDA 2.
+# The pool finds the pods through servers_dns.
+apiVersion: keda.sh/v1alpha1
+kind: ScaledObject
+metadata:
+  name: my-model-servers
+spec:
+  scaleTargetRef:
+    name: my-model-servers
+  # A pool without servers refuses every request, so it shows no demand.
+  minReplicaCount: 2
+  maxReplicaCount: 100
+  advanced:
+    horizontalPodAutoscalerConfig:
+      behavior:
+        # A stopped server's continuable replies move to another. To let the others end, give
+        # its pod a preStop sleep and a termination grace period as long as the longest reply.
+        scaleDown:
+          stabilizationWindowSeconds: 600
+          policies: [{type: Percent, value: 10, periodSeconds: 60}]
+  triggers:
+    - type: prometheus
+      metadata:
+        serverAddress: http://prometheus.monitoring:9090
+        query: lengthwise:servers_desired{job="lengthwise", model="my-model"}
+        threshold: "1"
+        # Without data, keep the current size.
+        ignoreNullValues: "false"
