@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lengthwise/internal/base/runtimetuning"
 	"lengthwise/internal/config"
 	"lengthwise/internal/gateway"
 )
@@ -36,6 +37,7 @@ func newServeCommand() *cobra.Command {
 			}
 			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
 			options.Logger = slog.New(handler).With("replica", options.Name)
+			go runtimetuning.Run(command.Context())
 			return gateway.Run(command.Context(), options)
 		},
 	}
