@@ -67,14 +67,18 @@ func (cell *Cell) HasHold(holder Holder) bool {
 }
 
 // checkQueuedAttempt handles an attempt that may wait in its server's queue behind a deposed leader's. The scheduler
-// counts it as running and no longer enforces its deadline, so from half of max_wait on the cell frees a slot for it.
+// counts it as running and no longer enforces its deadline. So the cell moves it once, and if it cannot
+// move or is queued again, frees a slot for it from half of max_wait on.
 func (cell *Cell) checkQueuedAttempt(job *job) {
 	waited := cell.now.Sub(job.attempt.GrantTime)
+	isLate := waited >= max(capacity.ProbeInterval, 2*cell.scheduler.EstimatePrefill(job.PromptTokenCount+job.tokenCount))
 	isOverdue := job.tokenCount == 0 && cell.now.Sub(job.acceptTime) >= cell.maxWait/2 && waited > TickInterval
-	if isOverdue || waited >= capacity.ProbeInterval {
-		job.server.capacity.RecordQueueing(cell.now)
+	if !isLate && !isOverdue || job.isEvictionPending {
+		return
 	}
-	if isOverdue && cell.now.Sub(job.noticeTime) >= 2*TickInterval {
+	job.server.capacity.RecordQueueing(cell.now)
+	isMoved := !job.isEvicted && cell.evictJob(job)
+	if !isMoved && isOverdue && cell.now.Sub(job.noticeTime) >= 2*TickInterval {
 		cell.scheduler.PreemptOn(job.server.url, cell.now)
 	}
 }
