@@ -111,6 +111,14 @@ func (server *Server) RecordCheck(status CheckStatus, now time.Time) {
 	}
 }
 
+// Eject opens a closed breaker on evidence from elsewhere. Any token of a later attempt refutes that.
+func (server *Server) Eject(now time.Time) {
+	if server.breaker.state == StateClosed {
+		server.breaker = breaker{failureCount: 1, firstFailureTime: now, proofGrantTime: now}
+		server.breaker.open(now)
+	}
+}
+
 // EndBackoff lets an open breaker take a probe now.
 func (server *Server) EndBackoff() {
 	if server.breaker.state == StateOpen {

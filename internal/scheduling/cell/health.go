@@ -27,9 +27,17 @@ func (cell *Cell) initializeHealth(server *server, isHealthy bool) {
 	server.state = server.capacity.GetState()
 }
 
-// applyTo keeps a new cell from granting the free slots of a dead server to its most urgent jobs.
+// applyTo keeps a new cell from granting the free slots of a failed server to its most urgent jobs.
 func (input Start) applyTo(cell *Cell) {
 	cell.isStarted = true
+	for _, url := range input.EjectedServers {
+		if server := cell.serversByURL[url]; server != nil {
+			server.cause = "ejected in the previous epoch"
+			server.capacity.Eject(cell.now)
+			cell.publishServer(server)
+		}
+	}
+	defer cell.endBackoffsWithoutCapacity()
 	for _, url := range input.DownServers {
 		if server := cell.serversByURL[url]; server != nil && !server.isVerified {
 			server.cause, server.checkTime = "down in the previous epoch", cell.now
@@ -118,7 +126,7 @@ func (cell *Cell) recordAttemptEnd(job *job, end AttemptEnd) {
 			server.capacity.RecordFailure(&job.attempt, cell.now)
 			job.failures = append(job.failures, failure{server, cell.now})
 		}
-		job.hasFailed, server.cause = true, "attempts failed"
+		job.hasFailed, server.cause, server.failureTime = true, "attempts failed", cell.now
 		if server.isOwned && !server.isCheckRunning && server.state != capacity.StateDown {
 			cell.requestCheck(server, false)
 		}

@@ -18,8 +18,8 @@ type Configure struct {
 
 // Start ends the recovery of a new cell, during which it collects the jobs of the previous epoch.
 type Start struct {
-	// DownServers failed their health checks in the previous epoch.
-	DownServers []string
+	// These lists hold the result of ListFailedServers in the previous epoch.
+	DownServers, EjectedServers []string
 }
 
 // Submit asks for the admission of a job. ActionAdmit or ActionRefuse follows, possibly after ActionDefer.

@@ -22,6 +22,8 @@ type server struct {
 	isCheckRunning, isVerified bool
 	// cause explains the latest evidence against the server.
 	cause string
+	// failureTime is the time of the last failed attempt, even if the breaker ignored it.
+	failureTime time.Time
 	// fastReportTime is the time of the last progress report at normal speed.
 	fastReportTime time.Time
 	// continuationTime is the time before which the server gets no continuation.
@@ -131,7 +133,9 @@ func (cell *Cell) computePlacement(server *server) scheduler.Placement {
 	switch {
 	case server.state == capacity.StateHalfOpen:
 		placement.Preference = scheduler.PreferenceProbe
-	case server.capacity.IsSuspect() || !server.capacity.IsGenerating(cell.now):
+	case server.capacity.IsSuspect() || cell.now.Sub(server.failureTime) < capacity.ProbeInterval:
+		placement.Preference = scheduler.PreferenceFailing
+	case !server.capacity.IsGenerating(cell.now):
 		// A failed server looks idle, so the least-loaded ones could use up all attempts of one request.
 		placement.Preference = scheduler.PreferenceSuspect
 	}

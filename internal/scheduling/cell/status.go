@@ -127,15 +127,18 @@ func (cell *Cell) GetStatus() CellStatus {
 	return status
 }
 
-// ListDownServers returns the sorted URLs of the servers that fail their health checks.
-func (cell *Cell) ListDownServers() (urls []string) {
+// ListFailedServers returns the URLs of the servers that are out of service, in a stable order.
+func (cell *Cell) ListFailedServers() (down, ejected []string) {
 	for _, server := range cell.servers {
-		if server.isOwned && server.state == capacity.StateDown {
-			urls = append(urls, server.url)
+		switch {
+		case !server.isOwned || server.state == capacity.StateClosed:
+		case server.state == capacity.StateDown:
+			down = append(down, server.url)
+		default:
+			ejected = append(ejected, server.url)
 		}
 	}
-	slices.Sort(urls)
-	return urls
+	return down, ejected
 }
 
 // HasVerifiedCapacity reports whether the cell grants slots and has a server that passes its health checks.

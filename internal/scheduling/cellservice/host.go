@@ -177,17 +177,18 @@ func (host *host) checkRecovery(now time.Time) {
 	var start cell.Start
 	for _, link := range host.links {
 		start.DownServers = append(start.DownServers, link.health.GetDownServers()...)
+		start.EjectedServers = append(start.EjectedServers, link.health.GetEjectedServers()...)
 		link.markUnflushed(urgent)
 	}
-	slices.Sort(start.DownServers)
-	start.DownServers = slices.Compact(start.DownServers)
+	start.DownServers, start.EjectedServers = buildSortedSet(start.DownServers), buildSortedSet(start.EjectedServers)
 	host.addInput(start)
-	host.health = &HealthReport{DownServers: start.DownServers}
+	host.health = &HealthReport{DownServers: start.DownServers, EjectedServers: start.EjectedServers}
 }
 
 func (host *host) refreshHealthReport() {
-	if urls := host.cell.ListDownServers(); !slices.Equal(urls, host.health.GetDownServers()) && !host.isRecovering() {
-		host.health = &HealthReport{DownServers: urls}
+	down, ejected := host.cell.ListFailedServers()
+	if !host.isRecovering() && (!slices.Equal(down, host.health.DownServers) || !slices.Equal(ejected, host.health.EjectedServers)) {
+		host.health = &HealthReport{DownServers: down, EjectedServers: ejected}
 	}
 }
 

@@ -927,10 +927,12 @@ func (x *Lease) GetMaxPromptTokenCount() uint32 {
 
 // HealthReport passes a cell's knowledge of its servers to its successor.
 type HealthReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DownServers   []string               `protobuf:"bytes,1,rep,name=down_servers,json=downServers,proto3" json:"down_servers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DownServers []string               `protobuf:"bytes,1,rep,name=down_servers,json=downServers,proto3" json:"down_servers,omitempty"`
+	// v2.
+	EjectedServers []string `protobuf:"bytes,2,rep,name=ejected_servers,json=ejectedServers,proto3" json:"ejected_servers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -966,6 +968,13 @@ func (*HealthReport) Descriptor() ([]byte, []int) {
 func (x *HealthReport) GetDownServers() []string {
 	if x != nil {
 		return x.DownServers
+	}
+	return nil
+}
+
+func (x *HealthReport) GetEjectedServers() []string {
+	if x != nil {
+		return x.EjectedServers
 	}
 	return nil
 }
@@ -1337,9 +1346,10 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x123\n" +
-	"\x16max_prompt_token_count\x18\x03 \x01(\rR\x13maxPromptTokenCount\"1\n" +
+	"\x16max_prompt_token_count\x18\x03 \x01(\rR\x13maxPromptTokenCount\"Z\n" +
 	"\fHealthReport\x12!\n" +
-	"\fdown_servers\x18\x01 \x03(\tR\vdownServers\"\x97\x02\n" +
+	"\fdown_servers\x18\x01 \x03(\tR\vdownServers\x12'\n" +
+	"\x0fejected_servers\x18\x02 \x03(\tR\x0eejectedServers\"\x97\x02\n" +
 	"\bDecision\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x128\n" +
 	"\x06action\x18\x02 \x01(\x0e2 .lengthwise.cell.Decision.ActionR\x06action\x12\x16\n" +

@@ -849,6 +849,15 @@ func (m *HealthReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EjectedServers) > 0 {
+		for iNdEx := len(m.EjectedServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EjectedServers[iNdEx])
+			copy(dAtA[i:], m.EjectedServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EjectedServers[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.DownServers) > 0 {
 		for iNdEx := len(m.DownServers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DownServers[iNdEx])
@@ -1419,6 +1428,12 @@ func (m *HealthReport) SizeVT() (n int) {
 	_ = l
 	if len(m.DownServers) > 0 {
 		for _, s := range m.DownServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.EjectedServers) > 0 {
+		for _, s := range m.EjectedServers {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3787,6 +3802,38 @@ func (m *HealthReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DownServers = append(m.DownServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EjectedServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EjectedServers = append(m.EjectedServers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

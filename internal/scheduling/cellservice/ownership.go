@@ -1,6 +1,7 @@
 package cellservice
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (host *host) refreshOwnership() {
 	}
 }
 
-func buildSortedSet(values []int) []int {
+func buildSortedSet[Value cmp.Ordered](values []Value) []Value {
 	slices.Sort(values)
 	return slices.Compact(values)
 }
