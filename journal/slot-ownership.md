@@ -44,3 +44,26 @@ token does not prove a slot free, because a server that queues also delivers one
 produce tokens at the same time.
 
 A replica that never observed the previous leader cannot name it to a new cell. Those slots count as free.
+
+## The cell as a state machine
+The sections above describe the first version, whose package `internal/cell` is now `internal/scheduling/cell` and `cellservice`. It ran scheduler
+steps and log writes on the peer reader, under a mutex, and the simulator could not run it. `Step` now takes plain inputs keyed by job. Passing the
+link messages instead would have made the simulator implement the link protocol. The extra goroutine costs nothing measurable:
+22 to 30 µs a request. `load_view_delay` stays, because the `herd` workload has no other way to make a real replica's views stale.
+
+Each change alone, in virtual time (`go test -v -run 'BurstSurvives|Stalls|AdmissionAndGrant' ./internal/scheduling/cellservice`):
+
+| Change | Figure | With | Without |
+| --- | --- | --: | --: |
+| Defer what no request waits for | messages sent at once, 500 requests | 1,000 | 7,308 |
+| Avoid a cell for 1 s after a late answer | of 1,000 requests, delayed by a host that stops 400 ms of every 500 | 3 to 5 | 57 |
+| Keep a crashed leader's slots for its successor | longest stall, with an election of 100 ms | 104 ms | 289 ms |
+| Do not count releases on dead servers as supply | longest stall when 5% of the servers die | 160 to 169 ms | 226 to 236 ms |
+| Sample all servers after one late answer | stall when a leader is cut off from the servers (real processes) | 1.9 s | 3.1 s |
+
+**Wrong guess:** a crashed leader's slots should be freed as early as possible. Freeing them on the transport's event instead of
+at the next tick raised the stall from 183 to 289 ms: paused jobs took the slots, and the inherited requests had to preempt them.
+
+An idle replica used 1.7% of a core on a heavily loaded machine, and 1.35% with the sessions' heartbeats, readiness queries and server
+samples removed. The cost is in about 40 wake-ups a second, not in the work. Sampling less often when idle was not done, because it delays
+the detection of a replica that is cut off.
