@@ -70,6 +70,8 @@ disabling 63 conditions one at a time. Fifteen survived at first; two of those r
 - *A failed request only needs to avoid its last server while another has a free slot.* In a full pool the faulty server has the
   only free slots, so the request returned until its attempts were gone and never confirmed the failure (3 of 120 simulation seeds).
   It now preempts elsewhere. With two such servers it then alternated between them, so it avoids every recently failing one.
+- *A probe can rely on the leader's first-token timeout.* A leader with few samples waited 20 s on a hung server. The cell now takes
+  a probe back after twice its own mean prefill time, and likewise a request that is queued behind a deposed leader's connections.
 - *The latency model's mean per server shows a slow server.* That mean is weighted by tokens, so one slow stream needed about
   24 s to move it. The model gives the median; single reports are compared with it.
 - *An increase of the limit that survives one second can reset the backoff.* Sporadic demand reached the new slot later than

@@ -195,13 +195,17 @@ func (cell *Cell) evictJob(job *job) bool {
 	return true
 }
 
-// checkProbe ends a silent probe by a job that has failed before, and got the slot because no other was free.
-// The failure has extended its own timeouts, so a hung server would hold it beyond max_wait.
+// isFirstTokenLate reports whether job's attempt has had no token for twice the pool's mean prefill time.
+func (cell *Cell) isFirstTokenLate(job *job) bool {
+	timeout := max(capacity.ProbeInterval, 2*cell.scheduler.EstimatePrefill(job.PromptTokenCount+job.tokenCount))
+	return !job.attempt.HasProgressed() && cell.now.Sub(job.attempt.GrantTime) >= timeout
+}
+
+// checkProbe moves a silent probe. Its own timeouts assume a healthy server, so a hung one would hold it beyond max_wait.
 func (cell *Cell) checkProbe(job *job) {
-	attempt := &job.attempt
-	if job.hasFailed && !attempt.HasProgressed() && cell.now.Sub(attempt.GrantTime) >= capacity.ProbeInterval && cell.evictJob(job) {
+	if cell.isFirstTokenLate(job) && cell.evictJob(job) {
 		job.server.cause = "probe is silent"
-		job.server.capacity.RecordFailure(attempt, cell.now)
+		job.server.capacity.RecordFailure(&job.attempt, cell.now)
 	}
 }
 

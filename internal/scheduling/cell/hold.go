@@ -3,8 +3,6 @@ package cell
 import (
 	"slices"
 	"time"
-
-	"lengthwise/internal/scheduling/capacity"
 )
 
 // EvidenceLifetime ends what nothing has tested since: a deposed leader's hold on slots, or a server's inability to continue.
@@ -71,9 +69,8 @@ func (cell *Cell) HasHold(holder Holder) bool {
 // move or is queued again, frees a slot for it from half of max_wait on.
 func (cell *Cell) checkQueuedAttempt(job *job) {
 	waited := cell.now.Sub(job.attempt.GrantTime)
-	isLate := waited >= max(capacity.ProbeInterval, 2*cell.scheduler.EstimatePrefill(job.PromptTokenCount+job.tokenCount))
 	isOverdue := job.tokenCount == 0 && cell.now.Sub(job.acceptTime) >= cell.maxWait/2 && waited > TickInterval
-	if !isLate && !isOverdue || job.isEvictionPending {
+	if !cell.isFirstTokenLate(job) && !isOverdue || job.isEvictionPending {
 		return
 	}
 	job.server.capacity.RecordQueueing(cell.now)

@@ -43,7 +43,6 @@ func (input Submit) applyTo(cell *Cell) {
 
 func (input Adopt) applyTo(cell *Cell) {
 	added := &job{Job: input.Job, acceptTime: cell.now.Add(-input.History.Age), tokenCount: input.History.TokenCount}
-	added.hasFailed = input.History.Interrupted
 	cell.jobs[added.ID] = added
 	cell.scheduler.Adopt(input.Job, input.History, cell.now)
 	if url := input.History.RunningOn; url != "" {
