@@ -70,7 +70,8 @@ func TestMalformedKindIsADefect(t *testing.T) {
 			})
 		}) {
 			if actual := request.Clients[0].StreamDefect; !strings.Contains(actual, testCase.expectedDefect) {
-				t.Fatalf("with %s in place of %s: expected defect %q, actual %q", testCase.replacement, testCase.original, testCase.expectedDefect, actual)
+				t.Fatalf("with %s in place of %s: expected defect %q, actual %q",
+					testCase.replacement, testCase.original, testCase.expectedDefect, actual)
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,7 +68,7 @@ func TestFaultsExcuseNoOtherGeneration(t *testing.T) {
 		edited.options.FaultsInjected = true
 		testCase.edit(edited)
 		result := edited.checkRun()
-		if !slices.ContainsFunc(result.Verdicts[2].Examples, func(text string) bool { return strings.Contains(text, testCase.expectedExample) }) {
+		if !strings.Contains(strings.Join(result.Verdicts[2].Examples, ""), testCase.expectedExample) {
 			t.Errorf("expected a violation of promise 3 with %q, actual:\n%s", testCase.expectedExample, result)
 		}
 	}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ func TestOvertakingGuard(t *testing.T) {
 		}
 		recorded := &history.History{Header: edited.header, Requests: []*history.Request{edited.request, other}}
 		guards := Check(recorded, edited.attempts, Options{QuantumTokenCount: 250}).Report.Guards
-		guard := guards[slices.IndexFunc(guards, func(guard report.Guard) bool { return guard.Name == "replies overtaken in their first quantum" })]
+		guard := guards[slices.IndexFunc(guards, func(guard report.Guard) bool { return strings.Contains(guard.Name, "overtaken") })]
 		testutil.ExpectEqual(t, name, testCase.expectedCount, guard.Actual)
 		testutil.ExpectEqual(t, name+": passed", testCase.expectedCount == 0, guard.Passed)
 	}
@@ -44,7 +45,11 @@ func TestLossOfLeaderIsAStallOfItsMinute(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		servers         []string
 		expectedSeconds report.Figure
-	}{"preemption": {nil, 0}, "preemption during one server's failure": {[]string{"a", "a"}, 0}, "loss of the leader": {[]string{"a", "b"}, 4}} {
+	}{
+		"preemption":                             {nil, 0},
+		"preemption during one server's failure": {[]string{"a", "a"}, 0},
+		"loss of the leader":                     {[]string{"a", "b"}, 4},
+	} {
 		edited := buildScenario()
 		edited.options = Options{FaultsInjected: true}
 		edited.header.TimeScale = 10

@@ -32,7 +32,7 @@ func (tracker *overtakingTracker) addRequest(request *observedRequest) {
 	for previous, current := range request.iterateStartedAttempts {
 		if previous == nil {
 			tracker.starts = append(tracker.starts, requestStart{current.getStartTime(), request.ScheduledTime})
-		} else if tokenCount := previous.prefixTokenCount + previous.outputTokenCount; previous.disconnected && request.isInFirstQuantum(tokenCount) {
+		} else if previous.disconnected && request.isInFirstQuantum(previous.prefixTokenCount+previous.outputTokenCount) {
 			periods = append(periods, period{previous.getEndTime(), current.getStartTime()})
 		}
 	}

@@ -172,7 +172,8 @@ func (result *Result) String() string {
 	}
 	fmt.Fprintf(&text, "clients: %d duplicates, %d retries and resumptions, %d status reads\n", result.DuplicateCount, result.RetryCount, result.StatusReadCount)
 	if result.HasServerLogs {
-		fmt.Fprintf(&text, "servers: %d attempts, %d continuations, %d restarts, %d abandoned, %d sent to a full server, %d requests not logged\n",
+		fmt.Fprintf(&text, "servers: %d attempts, %d continuations, %d restarts, %d abandoned, "+
+			"%d sent to a full server, %d requests not logged\n",
 			result.AttemptCount, result.ContinuationCount, result.RestartCount, result.AbandonedCount,
 			result.Report.Pool.SlotOverflowCount, result.UnloggedCount)
 	} else {

@@ -64,7 +64,8 @@ func (request *observedRequest) measureStall(client *history.Client) (duration, 
 	}
 	// A client records only its longest gap, so the servers' logs supply a shorter one.
 	for previous, current := range request.iterateStartedAttempts {
-		if resumeTime := current.getStartTime() + current.prefillDuration; previous != nil && previous.lostWithLeader && resumeTime-previous.getEndTime() > duration {
+		resumeTime := current.getStartTime() + current.prefillDuration
+		if previous != nil && previous.lostWithLeader && resumeTime-previous.getEndTime() > duration {
 			duration, endTime = resumeTime-previous.getEndTime(), resumeTime
 		}
 	}

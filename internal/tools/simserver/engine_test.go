@@ -50,6 +50,7 @@ func verifyMessage(reply simtext.Reply, isObject bool, attempts ...result) error
 
 func TestReasoningPrefillHasEachEnginesEffect(t *testing.T) {
 	const exact, changedPrompt, wrongText = "exact", "changed prompt", "wrong text"
+	lastCutIndex := reasoningReply.TokenCount - reasoningReply.CallTokenCount
 	// The forms are the open field, the closed field, the open marker and the closed marker.
 	for engine, expected := range map[string][]string{
 		EnginePlain:    {exact, exact, exact, exact},
@@ -58,7 +59,7 @@ func TestReasoningPrefillHasEachEnginesEffect(t *testing.T) {
 		EngineLlamaCpp: {exact, exact, wrongText, changedPrompt},
 	} {
 		runWithEngine(t, engine, func(t *testing.T, f *fixture) {
-			for cutIndex := 1; cutIndex <= reasoningReply.TokenCount-reasoningReply.CallTokenCount; cutIndex++ {
+			for cutIndex := 1; cutIndex <= lastCutIndex; cutIndex++ {
 				first := f.postReply(reasoningReply, "", fmt.Sprintf(`,"max_tokens":%d`, cutIndex))
 				field := fmt.Sprintf(`"reasoning_content":%q,"content":%q`, first.joinReasoning(), first.joinContent())
 				prefills := map[int]string{0: field, 2: fmt.Sprintf(`"content":%q`, "<think>"+first.joinReasoning())}
@@ -74,8 +75,11 @@ func TestReasoningPrefillHasEachEnginesEffect(t *testing.T) {
 					} else if second.joinField("usage.prompt_tokens") != fmt.Sprint(10+cutIndex) {
 						actual = changedPrompt
 					}
-					// After all content, a mislabelled answer has no content token left to show it.
-					if isLast := cutIndex == 22 && engine == EngineSGLang; second.status != http.StatusOK || actual != expected[formIndex] && !isLast {
+					// After the last content token nothing can be mislabelled, so only the dropped reasoning shows.
+					if engine == EngineSGLang && cutIndex == lastCutIndex && actual == changedPrompt {
+						actual = wrongText
+					}
+					if second.status != http.StatusOK || actual != expected[formIndex] {
 						t.Errorf("%s with prefill %s: expected %s, actual %s and status %d", engine, prefill, expected[formIndex], actual, second.status)
 					}
 				}

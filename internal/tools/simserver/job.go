@@ -136,7 +136,8 @@ func (j *job) parseExplicitReply(fields requestFields) error {
 	if j.chat {
 		j.reply.ReasoningTokenCount, j.reply.CallTokenCount = int(field.Get("reasoning_tokens").Int()), int(field.Get("call_tokens").Int())
 	}
-	if reply := j.reply; min(reply.ReasoningTokenCount, reply.CallTokenCount) < 0 || reply.GetAnswerTokenCount() < max(1, reply.CallTokenCount) {
+	reply := j.reply
+	if min(reply.ReasoningTokenCount, reply.CallTokenCount) < 0 || reply.GetAnswerTokenCount() < max(1, reply.CallTokenCount) {
 		return fmt.Errorf("%s.tokens=%d, expected at least 1 and call_tokens=%d more than reasoning_tokens=%d, neither of them negative",
 			simtext.FieldName, reply.TokenCount, reply.CallTokenCount, reply.ReasoningTokenCount)
 	}

@@ -129,7 +129,10 @@ func (column traceColumn) parseValue(text string, delimiter rune) (float64, erro
 	}
 	value, err := strconv.ParseFloat(number, 64)
 	if isValid := value >= 0 && value <= column.maxValue && (!column.isInteger || value == math.Trunc(value)); err != nil || !isValid {
-		kind := map[bool]string{false: "a number", true: "an integer"}[column.isInteger]
+		kind := "a number"
+		if column.isInteger {
+			kind = "an integer"
+		}
 		return 0, fmt.Errorf("%s=%q, expected %s from 0 to %g without thousands separators", column.name, text, kind, column.maxValue)
 	}
 	return value, nil
@@ -140,7 +143,8 @@ func computeMeanGap(rows []TraceRow) float64 {
 	return (rows[len(rows)-1].Offset - rows[0].Offset).Seconds() / float64(len(rows)-1)
 }
 
-// computeTraceArrivalRate returns the rate at which rows, mixed with the usual share of reports, keep traceUtilization of the reference pool busy.
+// computeTraceArrivalRate returns the rate at which rows, mixed with the usual
+// share of reports, keep traceUtilization of the reference pool busy.
 func computeTraceArrivalRate(rows []TraceRow) float64 {
 	const fixedSeconds, inputTokenSeconds, outputTokenSeconds = 0.1, 0.00005, 0.03
 	var totalSeconds float64
