@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -37,6 +38,7 @@ func newServeCommand() *cobra.Command {
 			}
 			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
 			options.Logger = slog.New(handler).With("replica", options.Name)
+			context.AfterFunc(command.Context(), func() { signal.Reset(os.Interrupt) }) // A second Ctrl-C skips the drain.
 			go runtimetuning.Run(command.Context())
 			return gateway.Run(command.Context(), options)
 		},

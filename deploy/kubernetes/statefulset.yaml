@@ -56,10 +56,6 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
-            # Without a CPU limit Go would count the node's cores.
-            - name: GOMAXPROCS
-              valueFrom:
-                resourceFieldRef: {resource: requests.cpu}
             # Keep this below the memory limit.
             - {name: GOMEMLIMIT, value: 3500MiB}
           envFrom:

@@ -2,7 +2,6 @@ package config
 
 import (
 	"os"
-	"path/filepath"
 	"reflect"
 	"regexp"
 	"strings"
@@ -17,17 +16,9 @@ func TestManualHasValidExampleAndEveryKey(t *testing.T) {
 	_, example, _ := strings.Cut(string(manual), "```yaml")
 	example, _, _ = strings.Cut(example, "```")
 	parseValidText(t, example)
-	pagePaths, _ := filepath.Glob("../../docs/*.md")
-	for _, pagePath := range pagePaths {
-		page, err := os.ReadFile(pagePath)
-		if err != nil {
-			t.Fatal(err)
-		}
-		manual = append(manual, page...)
-	}
 	for _, name := range listNestedKeys(reflect.TypeFor[Config]()) {
 		if !regexp.MustCompile(`\b` + name + "(`|:|\\.[a-z])").Match(manual) {
-			t.Errorf("expected the manual to describe the key %q", name)
+			t.Errorf("expected docs/configuration.md to describe the key %q", name)
 		}
 	}
 }
