@@ -47,4 +47,10 @@ An exact figure would need the first attempt's count in the log, and the case is
 | llama.cpp has no such parameter, and sends the part of a token before the stop string as an ordinary chunk. Cut there, ` Gr` + `een tea` ran on for 190 tokens. | The same, or release each chunk only when the next arrives. | The delay of one token, on llama.cpp with `stop` only. |
 | Text without spaces committed `。\n`, and a following `\n` was then deleted as a repetition. | Probe whether the template trims, or avoid the ambiguity. | Chat commits only a single trailing space, and holds a run of whitespace without limit. Nothing is removed for legacy requests, SGLang or llama.cpp, which do not trim. |
 
+The first choice was wrong. Both parameters also keep the text of a stop token, and a reasoning or tool parser turns
+`skip_special_tokens` off. On vLLM 0.36.0 a plain chat with `"stop": ["ZZZ"]` ended in `long.<|im_end|>`, and with a cut at every event
+it repeated that token until the context was full. No test had a stop string that does not occur. Removing the token afterwards is not
+exact: a chunk can merge it with earlier ones, and the stream does not name it. So vLLM now gets no `stop`, at the cost of one connection
+per match, unless a string could match markup that its parsers remove. SGLang withholds whole tokens, and uses llama.cpp's delay.
+
 The wrong guess above was itself wrong: the count of 40 against 38 came from the cut-short token, and is exact since the second change.

@@ -18,7 +18,7 @@ On a busy 32-core machine the steps took 190 s (vLLM, with empty caches), 115 s 
 
 ## What the tests detect
 
-Each change was made alone, on vLLM. Without `include_stop_str_in_output`, the reply became `T k tool.` Without the prompt
+Each change was made alone, on vLLM. With `stop` sent to the engine, the reply became `T k tool.` Without the prompt
 truncation, the probe selected `none`. With forced markers the text was right, and only the prompt size showed the extra block.
 
 The first runs found three faults: the token that a stop string cuts short (continuation-cut-points.md), vLLM's message

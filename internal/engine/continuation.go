@@ -14,7 +14,7 @@ import (
 // continueReply runs an attempt from committed output, on a server that is first identified and verified.
 func (pool *Pool) continueReply(ctx context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
 	spec := attempt.Spec
-	plan.prefix = adapter.Prefix{TokenCount: attempt.TokenCount, Markers: pool.options.ReasoningMarkers}
+	plan.prefix.TokenCount = attempt.TokenCount
 	plan.prefix.Text, plan.prefix.Reasoning = openai.ExtractChannels(attempt.Output)
 	hasReasoning := plan.prefix.Reasoning != ""
 	plan.adapter = pool.identifyServer(ctx, attempt.Server)

@@ -78,6 +78,7 @@ type attemptPlan struct {
 // connection, after relaying what has arrived, which stops the generation; that is done when Generate returns.
 func (pool *Pool) Generate(ctx context.Context, attempt Attempt, sink Sink) (outcome Outcome) {
 	plan := attemptPlan{adapter: pool.records.getAdapter(attempt.Server), policy: pool.getCutPolicy(attempt.Spec, false)}
+	plan.prefix.Markers = pool.options.ReasoningMarkers
 	if len(attempt.Output) == 0 {
 		outcome = pool.runAttempt(ctx, attempt, plan, sink)
 	} else {

@@ -62,6 +62,8 @@ type outputBuffer struct {
 
 	channel channel
 	stops   [][]byte
+	// isOnlyMatcher is set if the server has not received the stop strings.
+	isOnlyMatcher bool
 	// matchedStop is the stop string at which the text was truncated, or nil.
 	matchedStop []byte
 	// recentText is the channel's last maxStopLength bytes of released text, and then its held text. It is empty without stops.
@@ -103,7 +105,7 @@ func (buffer *outputBuffer) addEvent(event outputEvent) {
 	buffer.holdEvent(event)
 	if len(buffer.stops) > 0 {
 		buffer.recentText = append(buffer.recentText, event.text...)
-		if buffer.channel == channelText {
+		if buffer.channel == channelText || buffer.isOnlyMatcher {
 			buffer.truncateAtStop(len(event.text))
 		}
 	}

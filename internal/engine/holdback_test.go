@@ -42,6 +42,35 @@ func TestStopStringIsRemovedByGateway(t *testing.T) {
 	}
 }
 
+func TestGatewayAloneMatchesStopStringsOnVLLM(t *testing.T) {
+	testCases := []struct {
+		name, stop, stream, expected string
+		isSent, isInterrupted        bool
+	}{
+		{"in text", "END", encodeTokens("go", " E", "ND") + ending, "/go ", false, true},
+		{"in reasoning", "END", encodeReasoning("hm", "END", " no") + encodeTokens("go") + ending, "hm/", false, true},
+		{"in reasoning that shares a chunk with text", "END",
+			encodeEvents(`{"choices":[{"delta":{"reasoning":"hmEND","content":"go"}}]}`) + ending, "hm/", false, true},
+		{"at the token limit", "END", encodeEvents(`{"choices":[{"delta":{"content":"goEND"},"finish_reason":"length"}]}`) + doneEvent,
+			"/go", false, false},
+		{"that does not occur", "END", encodeTokens("go", " E") + ending, "/go E", false, false},
+		{"that is a reasoning marker", "</think>", encodeReasoning("hm") + ending, "hm/", true, false},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			server := startScriptedServer(t, sendStream(testCase.stream))
+			state := newChatRequest(t, `,"stop":"`+testCase.stop+`"`)
+			outcome := state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL)
+			testutil.ExpectEqual(t, "finish reason", "stop", requireSuccess(t, outcome).FinishReason)
+			testutil.ExpectEqual(t, "reasoning and text", testCase.expected, state.getReasoning()+"/"+state.getText())
+			testutil.ExpectEqual(t, "interrupted", testCase.isInterrupted, outcome.Interrupted)
+			body := gjson.Parse(server.getLastBody())
+			testutil.ExpectEqual(t, "stop is sent", testCase.isSent, body.Get("stop").Exists())
+			testutil.ExpectEqual(t, "include_stop_str_in_output is sent", false, body.Get("include_stop_str_in_output").Exists())
+		})
+	}
+}
+
 func TestTokenThatStopStringMayHaveCutIsNotCommitted(t *testing.T) {
 	state := newChatRequest(t, `,"stop":"een tea"`)
 	state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.LlamaCpp}), startScriptedServer(t, sendAndDisconnect(encodeTokens("a", " Gr"))).URL)

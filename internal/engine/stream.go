@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,7 +17,7 @@ import (
 var (
 	errSinkClosed     = errors.New("the sink closed the attempt")
 	errOutputTooLarge = errors.New("output too large")
-	// errDone reports the [DONE] event, and errStopMatched output after a stop string.
+	// errDone reports the [DONE] event, and errStopMatched a generation that continues after a stop string.
 	errDone        = errors.New("[DONE] event")
 	errStopMatched = errors.New("stop string matched")
 )
@@ -65,6 +64,8 @@ type stream struct {
 
 func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body, progress *stall.Stream, sink Sink) *stream {
 	isChat := attempt.Spec.Endpoint == request.Endpoint_CHAT
+	buffer := newOutputBuffer(&plan, body.Stops, isChat)
+	buffer.isOnlyMatcher = body.OmitsStops
 	return &stream{
 		pool: pool, attempt: attempt, plan: plan, sink: sink, progress: progress,
 		decoder: sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes},
@@ -72,7 +73,7 @@ func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body,
 			isChat: isChat, keepsTimings: body.KeepsTimings,
 			hidesReasoning: body.HidesReasoning, storesReasoningAsText: plan.policy.storesReasoningAsText,
 		},
-		buffer:       newOutputBuffer(&plan, body.Stops, isChat),
+		buffer:       buffer,
 		outputBytes:  len(attempt.Output),
 		hasReasoning: plan.prefix.Reasoning != "", hasAnswer: plan.prefix.HasAnswer(),
 		hasSeveralChoices: body.HasSeveralChoices,
@@ -150,8 +151,19 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 		stream.endContinuity(&payload)
 	}
 	if stream.addPayload(&payload, tokenCount); stream.buffer.matchedStop != nil {
-		// The reply is complete. The server usually ends it too, which keeps the connection.
-		stream.parser.finishReason = cmp.Or(stream.parser.finishReason, "stop")
+		return stream.endAtStop()
+	}
+	return nil
+}
+
+// endAtStop completes the reply. A server that has the stop strings usually ends it too, which keeps the connection.
+func (stream *stream) endAtStop() error {
+	hasServerEnded := stream.parser.finishReason != ""
+	if !hasServerEnded || stream.parser.finishReason == "length" {
+		stream.parser.finishReason = "stop"
+	}
+	if stream.buffer.isOnlyMatcher && !hasServerEnded {
+		return errStopMatched
 	}
 	return nil
 }
@@ -196,7 +208,9 @@ func (stream *stream) addPayload(payload *payload, tokenCount int) {
 		event.channel = channelOther
 	case len(payload.reasoning) > 0 && payload.chunk == nil:
 		reasoning.isIncomplete = true
-		stream.buffer.addEvent(reasoning)
+		if stream.buffer.addEvent(reasoning); stream.buffer.matchedStop != nil {
+			return
+		}
 	}
 	if payload.chunk != nil {
 		event.Event = request.Event{Kind: request.ChunkEvent, Data: payload.chunk}

@@ -95,6 +95,8 @@ func TestCutAtEveryEventGivesExactReply(t *testing.T) {
 		{"plain text", chat("text", withoutThinking), "", text.Content, "", 15},
 		{"stop string", chat("text", withoutThinking+`,"stop":["\nObservation:"]`), "", cutBefore(text.Content, "\nObservation:"), "", 15},
 		{"stop string inside a token", chat("text", withoutThinking+`,"stop":["een tea"]`), "", cutBefore(text.Content, "een tea"), "", 10},
+		{"stop string that does not occur", chat("text", withoutThinking+`,"stop":["ZZZ"]`), "", text.Content, "", 15},
+		{"legacy stop string that does not occur", []byte(legacy + `,"max_tokens":100,"stop":"ZZZ","skip_special_tokens":false}`), "", text.Content, "", 15},
 		{"token limit", chat("probe", `,"max_tokens":22`), tiny.replies["probe"].Reasoning, "", "", 5},
 		{"reasoning", chat("text", ""), text.Reasoning, text.Content, "", 25},
 		{"stop string in reasoning", chat("text", `,"stop":"keep it"`), cutBefore(text.Reasoning, "keep it"), "", "", 5},

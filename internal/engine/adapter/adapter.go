@@ -45,8 +45,9 @@ type Adapter struct {
 
 	// defaultCompletionLimit is the token limit of a legacy completion without max_tokens, or 0.
 	defaultCompletionLimit int
-	// keepStopKey is the parameter that makes the engine send whole tokens up to the end of a stop string, or empty.
-	keepStopKey string
+	// lagsWithStop is set if stop makes the engine withhold a fixed number of characters, so that every chunk ends inside a token.
+	// include_stop_str_in_output would prevent that, but it also adds the text of the end-of-sequence token to the reply.
+	lagsWithStop bool
 	// alwaysPrefills is set if a final assistant message is continued even without continue_final_message.
 	alwaysPrefills bool
 	// needsTimings is set if only timings_per_token gives a running token count.
@@ -62,12 +63,12 @@ var (
 	VLLM = &Adapter{
 		Name: "vllm", Encodings: []Encoding{EncodingField, EncodingMarkers, EncodingClosingMarker},
 		CountsTokens: true, MayTrimPrefix: true, ExactTraits: openai.TraitRepetitionPenalty,
-		defaultCompletionLimit: 16, keepStopKey: "include_stop_str_in_output", closesReasoning: true,
+		defaultCompletionLimit: 16, lagsWithStop: true, closesReasoning: true,
 	}
 	SGLang = &Adapter{
 		Name: "sglang", Encodings: []Encoding{EncodingMarkers, EncodingClosingMarker, EncodingField},
-		CountsTokens:           true,
-		defaultCompletionLimit: 16, keepStopKey: "no_stop_trim", preemptsByPriority: true,
+		CountsTokens: true, CutsTokenAtStop: true,
+		defaultCompletionLimit: 16, preemptsByPriority: true,
 	}
 	// LlamaCpp feeds the continued text to its grammar and to its penalty sampler.
 	LlamaCpp = &Adapter{
@@ -75,10 +76,10 @@ var (
 		CountsTokens: true, ExactTraits: openai.TraitConstrained | openai.TraitOutputPenalty | openai.TraitRepetitionPenalty,
 		CutsTokenAtStop: true, alwaysPrefills: true, needsTimings: true,
 	}
-	// Generic assumes OpenAI's streaming format, and sends vLLM's parameters, since it may be a proxy for vLLM.
+	// Generic assumes OpenAI's streaming format. It may be a proxy for vLLM.
 	Generic = &Adapter{
 		Name: "generic", Encodings: []Encoding{EncodingField, EncodingMarkers},
-		MayTrimPrefix: true, keepStopKey: "include_stop_str_in_output",
+		MayTrimPrefix: true,
 	}
 
 	adapters = []*Adapter{VLLM, SGLang, LlamaCpp, Generic}

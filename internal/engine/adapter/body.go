@@ -1,7 +1,9 @@
 package adapter
 
 import (
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -38,7 +40,9 @@ type Request struct {
 type Body struct {
 	Data []byte
 	// Stops are the stop strings that the reader must match and remove.
-	Stops       []string
+	Stops []string
+	// OmitsStops is set if Data lacks Stops, so that the reader must also match them in reasoning, and end the generation.
+	OmitsStops  bool
 	OffersTools bool
 	// HasSeveralChoices is set for n above 1 or several prompts.
 	HasSeveralChoices bool
@@ -62,7 +66,7 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	isChat := input.Spec.Endpoint == request.Endpoint_CHAT
 	continuesChat := !prefix.IsEmpty() && isChat
 	sendsPriority := input.Priority != 0 && adapter.preemptsByPriority
-	var streamOptions gjson.Result
+	var streamOptions, stops gjson.Result
 	data := append(make([]byte, 0, len(root.Raw)+(len(prefix.Text)+2*len(prefix.Reasoning))*9/8+addedFieldBytes), '{')
 	for key, value := range root.ForEach {
 		body.noteParameter(key.Str, value)
@@ -70,7 +74,9 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 		case name == "stream", name == "timings_per_token", name == "include_reasoning" && body.HidesReasoning:
 		case name == "stream_options":
 			streamOptions = value
-		case name == "priority" && sendsPriority, name == adapter.keepStopKey && name != "" && input.MayBeCut:
+		case name == "stop" && input.MayBeCut && adapter.lagsWithStop:
+			stops = value
+		case name == "priority" && sendsPriority:
 		case name == "stream_interval":
 			data, input.StreamInterval = jsonwrite.AppendField(data, key.Raw, value.Raw), 0
 		case continuesChat && (name == "continue_final_message" || name == "add_generation_prompt"):
@@ -97,15 +103,26 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	}
 	if !input.MayBeCut {
 		body.Stops = nil
-	} else if len(body.Stops) > 0 && adapter.keepStopKey != "" {
-		// Otherwise chunks end inside tokens: on vLLM all of them, since it withholds a fixed number of characters.
-		data = jsonwrite.AppendField(data, jsonwrite.Quote(adapter.keepStopKey), "true")
+	}
+	if body.OmitsStops = stops.Exists() && body.canMatchStops(prefix.Markers); stops.Exists() && !body.OmitsStops {
+		data = jsonwrite.AppendField(data, `"stop"`, stops.Raw)
 	}
 	if body.KeepsTimings || input.MayBeCut && adapter.needsTimings {
 		data = append(data, `,"timings_per_token":true`...)
 	}
 	body.Data = append(input.appendStreamFields(data, streamOptions), '}')
 	return body
+}
+
+// canMatchStops reports whether the reader receives all text in which a stop string can occur.
+// It does not receive hidden reasoning, or the markup that the engine's reasoning and tool parsers remove.
+func (body *Body) canMatchStops(markers Markers) bool {
+	return !body.HidesReasoning && !slices.ContainsFunc(body.Stops, func(stop string) bool {
+		overlapsStop := func(marker string) bool {
+			return marker != "" && (strings.Contains(stop, marker) || strings.Contains(marker, stop))
+		}
+		return overlapsStop(markers.Opening) || overlapsStop(markers.Closing) || body.OffersTools && strings.ContainsAny(stop, "<[")
+	})
 }
 
 func (body *Body) noteParameter(name string, value gjson.Result) {

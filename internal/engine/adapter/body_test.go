@@ -67,14 +67,24 @@ func TestBuildBodyContinuesPrefix(t *testing.T) {
 			expected: `"prompt":"Once a\"b"` + strings.TrimSuffix(streaming, "}") + `,"other":1}`,
 		},
 		{
-			name: "vLLM keeps the stop string and its default legacy limit", endpoint: request.Endpoint_COMPLETIONS, adapter: VLLM,
+			name: "vLLM gets no stop string, and keeps its default legacy limit", endpoint: request.Endpoint_COMPLETIONS, adapter: VLLM,
 			fields:   `"prompt":"x","stop":"END","include_stop_str_in_output":false`,
-			expected: `"prompt":"xa\"b","stop":"END","max_tokens":14,"include_stop_str_in_output":true` + streaming,
+			expected: `"prompt":"xa\"b","include_stop_str_in_output":false,"max_tokens":14` + streaming,
 		},
 		{
-			name: "SGLang keeps the stop string, and the gateway hides reasoning", endpoint: request.Endpoint_COMPLETIONS, adapter: SGLang,
+			name: "vLLM matches a stop string that its tool parser may remove", endpoint: request.Endpoint_COMPLETIONS, adapter: VLLM,
+			fields:   `"prompt":"x","stop":["END","</tool_call>"],"tools":[{}],"max_tokens":null`,
+			expected: `"prompt":"xa\"b","tools":[{}],"max_tokens":null,"stop":["END","</tool_call>"]` + streaming,
+		},
+		{
+			name: "client's treatment of stop tokens is kept", endpoint: request.Endpoint_COMPLETIONS,
+			fields:   `"prompt":"x","stop_token_ids":[7],"include_stop_str_in_output":true`,
+			expected: `"prompt":"xa\"b","stop_token_ids":[7],"include_stop_str_in_output":true` + streaming,
+		},
+		{
+			name: "SGLang gets the stop string, and the gateway hides reasoning", endpoint: request.Endpoint_COMPLETIONS, adapter: SGLang,
 			fields:   `"prompt":"x","stop":"END","max_tokens":null,"include_reasoning":false`,
-			expected: `"prompt":"xa\"b","stop":"END","max_tokens":null,"no_stop_trim":true` + streaming,
+			expected: `"prompt":"xa\"b","stop":"END","max_tokens":null` + streaming,
 		},
 	}
 	for _, testCase := range testCases {

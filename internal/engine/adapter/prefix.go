@@ -18,7 +18,7 @@ var DefaultMarkers = Markers{Opening: "<think>", Closing: "</think>"}
 type Prefix struct {
 	Reasoning, Text string
 	TokenCount      int
-	// Encoding and Markers apply if there is Reasoning.
+	// Encoding applies if there is Reasoning.
 	Encoding Encoding
 	Markers  Markers
 }
