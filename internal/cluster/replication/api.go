@@ -6,9 +6,8 @@
 // no part in a shard until enough peers have reported their log positions, and
 // it does not campaign until it has caught up. See docs/replication.md.
 //
-// Usage: Open (before Transport.Start), Start, then ProposeEntry, ReadBarrier,
-// GetLeader, IsCurrent, SetLeadershipEligible, AddMember, RemoveMember,
-// GetMembers, GetStatus and Failed from any goroutine, and finally Close.
+// Usage: Open and Start (before Transport.Start), then ProposeEntry, ReadBarrier,
+// GetLeader and the other methods of Node from any goroutine, and finally Close.
 package replication
 
 import (
@@ -24,7 +23,7 @@ import (
 )
 
 var (
-	// ErrCorrupt means that the log is unreadable. The caller moves the whole
+	// ErrCorrupt means that the log is damaged. The caller moves the whole
 	// data directory aside and starts empty.
 	ErrCorrupt = database.ErrCorrupt
 	// ErrIncompatible means that the data directory was written with another

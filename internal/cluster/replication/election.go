@@ -62,14 +62,6 @@ func (s *shard) checkLeaderTimeout() {
 	}
 }
 
-// forgetLeader lets this replica grant pre-votes. A leader is replaced only if
-// a majority has forgotten it.
-func (s *shard) forgetLeader() {
-	_ = s.raft.ForgetLeader() // Raft returns no error for this message type.
-	s.drainReady()
-	s.campaignIfDue()
-}
-
 func (s *shard) campaignIfDue() {
 	e, now := &s.election, s.node.now
 	if s.leaderID != raft.None || now < e.retryTime || !s.canCampaign() {

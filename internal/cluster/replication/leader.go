@@ -127,11 +127,6 @@ func (s *shard) queueProposal(term uint64, data []byte, delivery Delivery) {
 	s.markPending()
 }
 
-func (s *shard) endTerm() {
-	s.stepMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &s.node.id, Term: new(s.leadership.term + 1)})
-	s.drainReady()
-}
-
 // submitProposals appends the queued proposals with one message per follower. Raft refuses them
 // during a transfer and above maxUncommittedBytes. They then stay queued, so that no gap arises.
 func (s *shard) submitProposals() {
@@ -164,20 +159,11 @@ func (s *shard) handleLeaderTick(isHeartbeatTick bool) {
 	s.markPending()
 }
 
-// sendAppend drops the empty appends with which Raft broadcasts each commit,
-// and diverts appends of evicted entries to the loader goroutine.
+// sendAppend diverts appends of evicted entries to the loader goroutine.
 func (s *shard) sendAppend(message *raftpb.Message) {
 	f := s.leadership.getFollower(message.GetTo())
-	if f == nil || len(message.Entries) == 0 && !f.probeExpected {
+	if f == nil || !f.filterAppend(message, s.node.now) {
 		return
-	}
-	if len(message.Entries) > 0 {
-		// Raft repeats a probe for every heartbeat response, and a resumed follower answers all that have queued up.
-		isInFlight := f.loadCount > 0 || f.peer.confirmTime < f.appendTime+heartbeatInterval/2
-		if isInFlight && f.appendIndex == message.GetIndex() {
-			return
-		}
-		f.appendIndex, f.appendTime = message.GetIndex(), s.node.now
 	}
 	f.probeExpected, f.sentCommit = false, message.GetCommit()
 	reads := s.log.locatePlaceholders(message.Entries)
@@ -241,7 +227,9 @@ func (n *Node) addCommitNotices(p *peer) {
 			continue
 		}
 		if f.sentCommit < s.log.commit || f.notifiedCommit < min(f.noticeIndex, s.log.commit) {
-			notice := &raftpb.Message{Type: messageCommitNotice.Enum(), Term: &s.leadership.term, Commit: new(s.log.commit), Index: new(f.noticeIndex)}
+			notice := &raftpb.Message{
+				Type: messageCommitNotice.Enum(), Term: &s.leadership.term, Commit: new(s.log.commit), Index: new(f.noticeIndex),
+			}
 			n.queueMessage(p, shardMessage{s, notice})
 		}
 		f.sentCommit, f.notifiedCommit = s.log.commit, s.log.commit
@@ -263,20 +251,4 @@ func (s *shard) getProgress(id uint64) tracker.Progress {
 func (s *shard) isCaughtUp(id uint64) bool {
 	progress := s.getProgress(id)
 	return s.node.peers[id].isReachable() && progress.State == tracker.StateReplicate && progress.Match >= s.leadership.heartbeatCommit
-}
-
-// resetProgress makes the leader forget what a follower has acknowledged. Raft
-// never lowers a match index, so the follower is removed and added again, in
-// memory only. A voter that acknowledges nothing keeps the quorum from
-// shrinking in between.
-func (s *shard) resetProgress(id uint64) {
-	member := findMember(s.membership, s.node.peers[id].name)
-	if member == nil {
-		return
-	}
-	s.changeConfiguration(raftpb.ConfChangeAddNode, reservedRaftID)
-	s.changeConfiguration(raftpb.ConfChangeRemoveNode, id)
-	s.changeConfiguration(getChangeType(member), id)
-	s.changeConfiguration(raftpb.ConfChangeRemoveNode, reservedRaftID)
-	s.cancelSnapshotTransfer(id)
 }

@@ -113,7 +113,8 @@ func applyDefaults(options Options) Options {
 
 func validateOptions(options Options) error {
 	if options.ShardCount < 1 || options.ShardCount != len(options.StateMachines) {
-		return fmt.Errorf("ShardCount=%d with %d state machines, expected equal and positive counts", options.ShardCount, len(options.StateMachines))
+		return fmt.Errorf("ShardCount=%d with %d state machines, expected equal and positive counts",
+			options.ShardCount, len(options.StateMachines))
 	}
 	names := make(map[string]bool)
 	for _, member := range options.Members {

@@ -110,7 +110,8 @@ func (r *logReplay) checkConsistency(options Options) error {
 		case log.commit > log.getLastIndex():
 			return fmt.Errorf("shard=%d has commit_index=%d after last_index=%d", shard, log.commit, log.getLastIndex())
 		case durableIndex < log.base.Index:
-			return fmt.Errorf("%w: shard=%d has durable_index=%d, but its log starts after index %d", ErrCorrupt, shard, durableIndex, log.base.Index)
+			return fmt.Errorf("%w: shard=%d has durable_index=%d, but its log starts after index %d",
+				ErrCorrupt, shard, durableIndex, log.base.Index)
 		}
 	}
 	return nil

@@ -25,10 +25,6 @@ const (
 	maxCacheBytes    = maxInflightBytes
 )
 
-// noticeContext marks the heartbeat that stands for a commit notice, so that
-// its response is not sent. Raft's own contexts have eight bytes.
-var noticeContext = []byte{0}
-
 // shard is one Raft group. Except for published, applier and reads.next, its
 // state belongs to the event loop.
 type shard struct {
@@ -174,17 +170,6 @@ func (s *shard) receiveCommitNotice(p *peer, notice *raftpb.Message) {
 	s.commitAsFollower(notice.GetCommit(), notice.GetTerm())
 }
 
-// commitAsFollower commits up to index in the log of the leader of term. By log
-// matching, this log equals that one up to any entry of that term.
-func (s *shard) commitAsFollower(index, term uint64) {
-	index = min(index, s.log.getLastIndex())
-	if index > s.log.commit && s.log.getTerm(index) == term && s.log.term == term && s.leaderID != raft.None && s.leadership == nil {
-		s.stepMessage(&raftpb.Message{
-			Type: raftpb.MsgHeartbeat.Enum(), From: new(s.leaderID), Term: &term, Commit: &index, Context: noticeContext,
-		})
-	}
-}
-
 func (s *shard) handleTick(isHeartbeatTick bool) {
 	s.drainReady()
 	cacheBytes := 0
@@ -275,22 +260,6 @@ func (s *shard) routeMessage(message *raftpb.Message) {
 	default:
 		if !bytes.Equal(message.Context, noticeContext) {
 			s.sendMessage(message)
-		}
-	}
-}
-
-// deferResponses holds votes and acknowledgements, this replica's own included,
-// until the log is synced. Raft may read the entries from shardLog at once, so
-// entries that a majority has synced are applied without waiting for this disk.
-func (s *shard) deferResponses(responses []*raftpb.Message) {
-	for _, response := range responses {
-		switch isPreVote := response.GetType() == raftpb.MsgPreVoteResp; {
-		case isPreVote && response.GetTo() != s.node.id:
-			s.sendMessage(response) // A pre-vote promises nothing.
-		case isPreVote, response.GetType() == raftpb.MsgStorageAppendResp:
-			s.stepMessage(response)
-		default:
-			s.holdResponse(response)
 		}
 	}
 }

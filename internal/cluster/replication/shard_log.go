@@ -14,14 +14,6 @@ import (
 // MaxProposalBytes is the size limit of one proposal.
 const MaxProposalBytes = 60 << 20
 
-// placeholderData is the Data of entries that are only on disk. Raft needs just
-// their size, so the event loop never reads the disk. Its pages are never touched.
-var placeholderData [MaxProposalBytes]byte
-
-func isPlaceholder(entry *raftpb.Entry) bool {
-	return len(entry.Data) > 0 && &entry.Data[0] == &placeholderData[0]
-}
-
 // position identifies a log entry.
 type position struct{ term, index uint64 }
 
