@@ -46,7 +46,6 @@ func newConnection(p *peer, socket net.Conn, preferred bool) *connection {
 		inboundCalls:  map[uint32]context.CancelFunc{},
 	}
 	c.initializeOutput()
-	c.output.socket.peeker = &peekingReader{}
 	c.ctx, c.cancel = context.WithCancel(p.ctx)
 	context.AfterFunc(c.ctx, func() { abortSocket(socket) })
 	return c

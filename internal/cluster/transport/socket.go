@@ -16,8 +16,6 @@ type peerSocket struct {
 	*nonblocking.DeferringConn
 	poller syscall.RawConn // nil without a descriptor
 	reader nonblocking.Conn
-	// peeker is set on message connections. A socket with unread data is reset when it closes.
-	peeker *peekingReader
 }
 
 func newPeerSocket(socket net.Conn) *peerSocket {
@@ -33,12 +31,8 @@ func (socket *peerSocket) Read(buffer []byte) (size int, err error) {
 	if socket.poller == nil {
 		return socket.DeferringConn.Read(buffer)
 	}
-	if pollError := socket.poller.Read(func(descriptor uintptr) bool {
-		if socket.peeker != nil {
-			size, err = socket.peeker.tryRead(int(descriptor), buffer)
-		} else {
-			size, err = socket.reader.TryRead(buffer)
-		}
+	if pollError := socket.poller.Read(func(uintptr) bool {
+		size, err = socket.reader.TryRead(buffer)
 		return !errors.Is(err, os.ErrDeadlineExceeded)
 	}); pollError != nil {
 		return 0, pollError
