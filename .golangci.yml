@@ -34,6 +34,11 @@ linters:
           deny:
             - {pkg: net, desc: a pure package performs no I/O}
             - {pkg: lengthwise/internal/cluster, desc: a pure package performs no I/O}
+        settings:
+          files: ["**/internal/config/settings/*.go", "**/internal/telemetry/*.go", "!$test"]
+          deny:
+            - {pkg: lengthwise/internal/api, desc: the client API depends on telemetry}
+            - {pkg: lengthwise/internal/scheduling/cell, desc: the wiring converts settings for the cells}
         state-machine:
           files: ["**/internal/scheduling/{capacity,cell}/*.go", "!$test"]
           list-mode: strict

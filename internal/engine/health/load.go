@@ -73,7 +73,8 @@ func parseVLLMLoad(body []byte) Load {
 	}
 	// kv_cache_size_tokens is per rank and also right for hybrid models. Older versions have only the blocks of all ranks.
 	capacity := cmp.Or(
-		parseLabel(configs[0], "kv_cache_size_tokens")*len(configs), parseLabel(configs[0], "num_gpu_blocks")*parseLabel(configs[0], "block_size"),
+		parseLabel(configs[0], "kv_cache_size_tokens")*len(configs),
+		parseLabel(configs[0], "num_gpu_blocks")*parseLabel(configs[0], "block_size"),
 	)
 	usedFraction := 0.0
 	for _, usage := range usages {

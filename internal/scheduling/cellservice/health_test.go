@@ -127,7 +127,8 @@ func TestDrainingServerFinishesItsAttempts(t *testing.T) {
 		topology := buildTopology(2, 4)
 		topology.Pools[0].Servers[0].Draining = true
 		cluster.configureAll(topology)
-		expectEqual(t, "draining server", cell.ServerStatus{URL: formatServerURL(0), State: cell.ServerDraining, SlotCounts: cell.SlotCounts{Short: 2, Down: 2}}, cluster.listServers()[0])
+		expected := cell.ServerStatus{URL: formatServerURL(0), State: cell.ServerDraining, SlotCounts: cell.SlotCounts{Short: 2, Down: 2}}
+		expectEqual(t, "draining server", expected, cluster.listServers()[0])
 		cluster.submitRequests(20, 500*time.Millisecond, 20)
 		expectEqual(t, "attempts on the draining server", 2, cluster.countAttempts(1))
 		cluster.configureAll(buildTopology(2, 4))

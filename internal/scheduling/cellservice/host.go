@@ -232,5 +232,6 @@ func (host *host) fetchStatus() (status cell.CellStatus, isRunning bool) {
 }
 
 func (host *host) enqueueLog(message string, arguments ...any) {
-	host.service.enqueueLog(slog.LevelInfo, message, append([]any{"model", host.model, "cell", host.index, "epoch", host.epoch}, arguments...)...)
+	identity := []any{"model", host.model, "cell", host.index, "epoch", host.epoch}
+	host.service.enqueueLog(slog.LevelInfo, message, append(identity, arguments...)...)
 }

@@ -94,7 +94,9 @@ func (service *Service) drawServerSample() []*ServerSample_Target {
 }
 
 // findFailingServers checks targets concurrently. A target outside the local topology fails without being contacted.
-func (service *Service) findFailingServers(ctx context.Context, timeout time.Duration, targets []*ServerSample_Target) []*ServerSample_Target {
+func (service *Service) findFailingServers(
+	ctx context.Context, timeout time.Duration, targets []*ServerSample_Target,
+) []*ServerSample_Target {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	failing := slices.Clone(targets)

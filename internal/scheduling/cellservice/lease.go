@@ -123,7 +123,9 @@ func (host *host) addLeaseDecision(lease *hostedLease, decision cell.Decision) {
 	case cell.ActionLease:
 		lease.server = decision.Server
 		message := lease.link.markUnflushed(lease.urgency)
-		message.Leases = append(message.Leases, &Lease{Id: id, Server: lease.server, MaxPromptTokenCount: uint32(decision.MaxPromptTokenCount)})
+		message.Leases = append(message.Leases, &Lease{
+			Id: id, Server: lease.server, MaxPromptTokenCount: uint32(decision.MaxPromptTokenCount),
+		})
 	case cell.ActionRevoke:
 		message := lease.link.markUnflushed(urgent)
 		message.RevokedLeaseIds = append(message.RevokedLeaseIds, id)

@@ -197,7 +197,8 @@ func (reservation *SlotReservation) moveTo(link *cellLink) {
 	}
 	reservation.withdraw(cell.EndUnused)
 	reservation.attachTo(link)
-	link.send(&SessionMessage{Reservations: []*ReservationState{reservation.encodeState()}, RequestsLease: reservation.canUseLease()}, urgent)
+	states := []*ReservationState{reservation.encodeState()}
+	link.send(&SessionMessage{Reservations: states, RequestsLease: reservation.canUseLease()}, urgent)
 }
 
 func (reservation *SlotReservation) attachTo(link *cellLink) {
@@ -246,7 +247,9 @@ func (reservation *SlotReservation) applyDecision(decision *Decision, hasCapacit
 		reservation.state, reservation.acceptTime, reservation.waitStartTime = stateWaiting, now, now
 		reservation.wakeReserve()
 	case state == stateReserving && action == Decision_REFUSE:
-		reservation.refusal = &request.RefusedError{Reason: decision.RefusalReason, RetryAfter: time.Duration(decision.RetryAfterNanoseconds)}
+		reservation.refusal = &request.RefusedError{
+			Reason: decision.RefusalReason, RetryAfter: time.Duration(decision.RetryAfterNanoseconds),
+		}
 		reservation.refusingLinks = append(reservation.refusingLinks, reservation.link)
 		if hasCapacity {
 			reservation.refusalCount++
