@@ -50,6 +50,7 @@ linters:
             - github.com/cespare/xxhash/v2
             - lengthwise/internal/request$
             - lengthwise/internal/scheduling/capacity$
+            - lengthwise/internal/scheduling/latency$
             - lengthwise/internal/scheduling/scheduler$
   exclusions:
     generated: strict

@@ -8,9 +8,9 @@ import "time"
 const (
 	// ProbeInterval is the first backoff, and the time without a token after which a server or an attempt is silent.
 	ProbeInterval = time.Second
-	// Each consecutive failed probe multiplies the backoff by backoffFactor, up to maxBackoff.
+	// Each consecutive failed probe multiplies the backoff by backoffFactor, three times at most.
 	backoffFactor = 3
-	maxBackoff    = 30 * time.Second
+	maxBackoff    = backoffFactor * backoffFactor * backoffFactor * ProbeInterval
 )
 
 // backoff is an exponentially growing delay.

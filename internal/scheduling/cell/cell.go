@@ -43,6 +43,7 @@ type Cell struct {
 	leases       []*lease
 	// leaseRequests holds the IDs of the RequestLease inputs of the current step.
 	leaseRequests []scheduler.JobID
+	affinityGain  affinityGain
 	// refusalTime is the last time at which an arrival failed the admission test.
 	refusalTime time.Time
 	// usableSlotCount is the sum of the servers' limits.
@@ -60,6 +61,7 @@ func New(options scheduler.Options, now time.Time) *Cell {
 		scheduler:    scheduler.New(options, now),
 		random:       rand.New(rand.NewPCG(options.Seed, 1)),
 		tickTime:     ComputeTickTime(now),
+		affinityGain: affinityGain{perToken: -1},
 		jobs:         map[scheduler.JobID]*job{},
 		serversByURL: map[string]*server{},
 	}
@@ -105,6 +107,7 @@ func (cell *Cell) runTick() {
 	cell.expireHolds()
 	cell.removeUnusedServers()
 	cell.refreshPoolSummary()
+	cell.affinityGain.refresh()
 	for _, server := range cell.servers {
 		server.capacity.AdvanceClock(cell.now)
 		if server.isOwned {

@@ -5,7 +5,7 @@ import (
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-// Input is one of the types of this file or of lease.go.
+// Input is an event for Step: a type of this file, of lease.go or of affinity_gain.go.
 type Input interface{ applyTo(cell *Cell) }
 
 // Configure replaces the cell's servers and the scheduler's options.

@@ -9,8 +9,20 @@ import (
 	"lengthwise/internal/scheduling/scheduler"
 )
 
+// jobOrigin tells how a job entered the cell.
+type jobOrigin uint8
+
+const (
+	originAdopted jobOrigin = iota
+	originSubmitted
+	originLeased
+)
+
 type job struct {
 	scheduler.Job
+	origin jobOrigin
+	// affineServer ran the conversation's previous turn, if the scheduler remembers one.
+	affineServer                   string
 	acceptTime                     time.Time
 	tokenCount, withheldTokenCount int
 	isDeferralAnnounced            bool
@@ -35,10 +47,14 @@ type failure struct {
 	time   time.Time
 }
 
-func (input Submit) applyTo(cell *Cell) {
-	added := &job{Job: input.Job, acceptTime: cell.now}
+func (cell *Cell) addArrival(arrival scheduler.Job, origin jobOrigin) *job {
+	added := &job{Job: arrival, origin: origin, affineServer: cell.scheduler.GetAffineServer(arrival.AffinityKey), acceptTime: cell.now}
 	cell.jobs[added.ID] = added
-	cell.undecidedJobs = append(cell.undecidedJobs, added)
+	return added
+}
+
+func (input Submit) applyTo(cell *Cell) {
+	cell.undecidedJobs = append(cell.undecidedJobs, cell.addArrival(input.Job, originSubmitted))
 }
 
 func (input Adopt) applyTo(cell *Cell) {

@@ -88,8 +88,7 @@ func (input UseLease) applyTo(cell *Cell) {
 	if server == nil {
 		return
 	}
-	added := &job{Job: input.Job, acceptTime: cell.now}
-	cell.jobs[added.ID] = added
+	added := cell.addArrival(input.Job, originLeased)
 	if !cell.scheduler.AdmitOn(input.Job, server.url, cell.now) {
 		cell.refusalTime = cell.now
 	}

@@ -31,6 +31,8 @@ type cellLink struct {
 	load          cell.Load
 	hasSpareSlots bool
 	leases        []heldLease
+	// affinityGain is the last CellMessage.affinity_gain_nanoseconds.
+	affinityGain *int64
 }
 
 func (link *cellLink) hasReservations() bool { return len(link.reservations) > 0 }
@@ -138,7 +140,7 @@ func (link *cellLink) applyMessage(message *CellMessage) {
 	if message.Health != nil {
 		link.health = message.Health
 	}
-	link.hasSpareSlots = message.HasSpareSlots
+	link.hasSpareSlots, link.affinityGain = message.HasSpareSlots, message.AffinityGainNanoseconds
 	link.setLoad(cell.Load{JobsPerSlot: message.Load, SlotCount: int(message.UsableSlotCount), IsDegraded: message.Degraded})
 	for _, decision := range message.Decisions {
 		if reservation := link.reservations[decision.Serial]; reservation != nil {

@@ -29,6 +29,9 @@ type clusterOptions struct {
 	// latency is the least one-way delay, by default 1 ms. The jitter is as large.
 	latency time.Duration
 	logger  *slog.Logger
+	// prefillTime precedes an attempt's first token. With hasPrefixCache, a conversation pays it once on each server.
+	prefillTime    time.Duration
+	hasPrefixCache bool
 	// isVersion1 removes the fields of cluster version 2 from every message.
 	isVersion1 bool
 }

@@ -33,12 +33,13 @@ type testEngine struct {
 	fault                     engineFault
 	activeCount, attemptCount int
 	// died is closed and replaced when the process dies, which resets its connections at once.
-	died chan struct{}
+	died       chan struct{}
+	cachedKeys map[uint64]bool
 }
 
 func (cluster *testCluster) getEngineLocked(url string) *testEngine {
 	if cluster.engines[url] == nil {
-		cluster.engines[url] = &testEngine{died: make(chan struct{})}
+		cluster.engines[url] = &testEngine{died: make(chan struct{}), cachedKeys: map[uint64]bool{}}
 	}
 	return cluster.engines[url]
 }
@@ -108,7 +109,10 @@ func (live *testRequest) isRejected() bool   { return live.err != nil }
 
 func (live *testRequest) buildJob() Job {
 	return Job{
-		Spec:        &request.Spec{Model: testModel, MaxTokenCount: uint32(live.length), AffinityKey: live.affinityKey, StartsConversation: live.isFirstTurn},
+		Spec: &request.Spec{
+			Model: testModel, MaxTokenCount: uint32(live.length), PromptTokenCount: 1000,
+			AffinityKey: live.affinityKey, StartsConversation: live.isFirstTurn,
+		},
 		Continuable: !live.isPinned, TokenCount: live.GetTokenCount(), Started: live.isStarted, Age: time.Since(live.submitTime),
 		PreviousServer: live.lastServer, PreviousAttemptOpen: live.openServer != "",
 	}
@@ -220,6 +224,10 @@ func (leader *testLeader) runAttempt(live *testRequest, reservation *SlotReserva
 	engine.activeCount++
 	defer func() { engine.activeCount-- }()
 	const stepTokenCount = 4
+	if cluster.prefillTime > 0 && !engine.cachedKeys[live.affinityKey] {
+		engine.cachedKeys[live.affinityKey] = cluster.hasPrefixCache
+		leader.sleepUnlocked(engine.died, cluster.prefillTime)
+	}
 	prefixTokenCount := live.GetTokenCount()
 	for isReported := false; leader.ctx.Err() == nil && !live.isPreemptRequested.Load(); {
 		switch {

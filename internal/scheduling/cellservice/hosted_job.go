@@ -99,6 +99,9 @@ func (host *host) applyUpdate(job *hostedJob, update *ReservationUpdate) {
 	case ReservationUpdate_REPORT:
 		host.addInput(cell.Progress{{Job: job.id, TokenCount: tokenCount}})
 		host.addInput(cell.SetLowPriority{Job: job.id, IsLowPriority: update.LowPriority})
+		if elapsed := time.Duration(update.FirstTokenNanoseconds); elapsed > 0 {
+			host.addInput(cell.FirstToken{Job: job.id, Elapsed: elapsed, IsLaterTurn: update.IsLaterTurn})
+		}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-// Each first turn of a conversation asks its cell for one lease: to replace the one that it uses, or to have one more next
+// Each request that prefers a lease asks its cell for one: to replace the one that it uses, or to have one more next
 // time. A lease that stays unused for failoverTimeout is returned. A link thus holds as many as its arrivals need.
 
 // heldLease is the session's record of a lease. It is void from the link's next snapshot on.
@@ -17,10 +17,49 @@ type heldLease struct {
 	expireTime time.Time
 }
 
-// startOnLease admits a new reservation and grants it a leased slot of link. It returns false if no lease applies.
+// recordRoundTrip smooths as TCP does.
+func (pool *sessionPool) recordRoundTrip(elapsed time.Duration) {
+	pool.roundTrip += (min(elapsed, answerTimeout) - pool.roundTrip) / 8
+}
+
+// prefersLease excludes the requests that gain more from a cached prefix than a round trip
+// to link costs, and those to which stricter admission tests apply.
+func (reservation *SlotReservation) prefersLease(link *cellLink) bool {
+	return reservation.state == stateReserving && reservation.isContinuable && !reservation.isLowPriority &&
+		(reservation.spec.StartsConversation || reservation.isAffinityNegligible(link))
+}
+
+func (reservation *SlotReservation) isAffinityNegligible(link *cellLink) bool {
+	gain := link.affinityGain
+	return gain != nil && time.Duration(*gain)*time.Duration(reservation.spec.PromptTokenCount) <= reservation.pool.roundTrip
+}
+
+// startOnLease admits a new reservation and grants it a slot that is leased from the cell of link,
+// or from any if the choice of the cell does not matter either. It returns false if no lease applies.
 func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
+	pool := reservation.pool
+	isSample := !reservation.spec.StartsConversation && pool.session.random.IntN(cell.AffinitySampleWindow) == 0
+	if isSample || !reservation.prefersLease(link) {
+		return false
+	}
+	if reservation.takeLease(link) {
+		return true
+	}
+	if !reservation.isAffinityNegligible(link) {
+		return false
+	}
+	for offset := 1; offset < len(pool.links); offset++ {
+		if other := pool.links[(link.key.index+offset)%len(pool.links)]; other.isUsable() && reservation.takeLease(other) {
+			link.send(&SessionMessage{RequestsLease: true}, deferred)
+			return true
+		}
+	}
+	return false
+}
+
+func (reservation *SlotReservation) takeLease(link *cellLink) bool {
 	now := time.Now()
-	if !reservation.canUseLease() || link.isSlow(now) {
+	if link.isSlow(now) {
 		return false
 	}
 	// The newest lease is used first, so that surplus ones expire.
@@ -30,8 +69,7 @@ func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
 		}
 		link.leases = slices.Delete(link.leases, index, index+1)
 		reservation.attachTo(link)
-		reservation.state, reservation.server = stateRunning, lease.Server
-		reservation.grants <- Grant{Server: lease.Server}
+		reservation.grantSlot(lease.Server)
 		state := reservation.encodeState()
 		state.LeaseId = lease.Id
 		link.pool.session.service.leasedStartCount.Add(1)
@@ -40,13 +78,6 @@ func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
 		return true
 	}
 	return false
-}
-
-// canUseLease excludes later turns, which gain more from the server that has cached their prefix,
-// and the requests to which stricter admission tests apply.
-func (reservation *SlotReservation) canUseLease() bool {
-	return reservation.state == stateReserving && reservation.spec.StartsConversation && reservation.isContinuable &&
-		!reservation.isLowPriority
 }
 
 func (link *cellLink) applyLeases(message *CellMessage) {

@@ -39,6 +39,32 @@ func TestFirstTurnStartsWithoutRoundTripAndKeepsAffinity(t *testing.T) {
 	})
 }
 
+func TestLaterTurnsUseLeasesOnlyWithoutPrefixCache(t *testing.T) {
+	for _, hasPrefixCache := range []bool{false, true} {
+		options := clusterOptions{
+			serverCount: 50, slotCount: 16, serversPerCell: 25, prefillTime: 100 * time.Millisecond, hasPrefixCache: hasPrefixCache,
+		}
+		runCluster(t, options, func(t *testing.T, cluster *testCluster) {
+			submitTurns := func(count int) {
+				for index := range count {
+					cluster.submitRequest(index, &testRequest{length: 4, affinityKey: uint64(1 + index%50)})
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+			submitTurns(500)
+			initialCount := cluster.countLeasedStarts()
+			submitTurns(1000)
+			if hasPrefixCache {
+				expectEqual(t, "leased starts with a prefix cache", 0, cluster.countLeasedStarts())
+			} else {
+				expectRange(t, "leased starts without a prefix cache", 970, 1000, cluster.countLeasedStarts()-initialCount)
+			}
+			cluster.expectQuiescence()
+			cluster.expectNoOverflow()
+		})
+	}
+}
+
 func TestUnusedLeasesAreReturned(t *testing.T) {
 	runCluster(t, leaseOptions, func(t *testing.T, cluster *testCluster) {
 		cluster.submitRequest(0, &testRequest{length: 4, isFirstTurn: true})
@@ -90,22 +116,24 @@ func TestLeasesNeitherLeakNorDuplicateSlotsUnderRandomFaults(t *testing.T) {
 }
 
 // TestMeasureLeases compares runs with and without leases in a pool whose long replies exceed its slots.
-// A third of the short requests are second turns.
+// A third of the short requests are second turns. The engines have no prefix cache.
 func TestMeasureLeases(t *testing.T) {
 	if *leaseCellCount == 0 {
 		t.Skip("a measurement; pass -lease-cells")
 	}
 	for _, latency := range []time.Duration{700 * time.Microsecond, 1700 * time.Microsecond} {
 		for _, usesLeases := range []bool{false, true} {
-			options := clusterOptions{serverCount: 200 * *leaseCellCount, slotCount: 16, replicaCount: 20, shardCount: 20, latency: latency}
+			options := clusterOptions{
+				serverCount: 200 * *leaseCellCount, slotCount: 16, replicaCount: 20, shardCount: 20, latency: latency, isVersion1: !usesLeases,
+			}
 			runCluster(t, options, func(t *testing.T, cluster *testCluster) {
-				t.Logf("round_trip=%s leases=%t: %s", 3*latency, usesLeases, cluster.measureLeases(usesLeases))
+				t.Logf("round_trip=%s leases=%t: %s", 3*latency, usesLeases, cluster.measureLeases())
 			})
 		}
 	}
 }
 
-func (cluster *testCluster) measureLeases(usesLeases bool) string {
+func (cluster *testCluster) measureLeases() string {
 	const warmUpDuration, duration = 15 * time.Second, 25 * time.Second
 	slotCount, random := cluster.serverCount*cluster.slotCount, rand.New(rand.NewPCG(1, 3))
 	cluster.submitRequests(slotCount, 5*time.Second/time.Duration(slotCount), 2*longLength)
@@ -117,7 +145,7 @@ func (cluster *testCluster) measureLeases(usesLeases bool) string {
 		initialUrgentCount     int64
 	)
 	for start := time.Now(); time.Since(start) < warmUpDuration+duration; {
-		live := &testRequest{length: shortLength, affinityKey: random.Uint64(), isFirstTurn: usesLeases}
+		live := &testRequest{length: shortLength, affinityKey: random.Uint64(), isFirstTurn: true}
 		if index := len(submitted) - slotCount/5; index >= 0 && index%3 == 0 {
 			firstTurns[live], live.affinityKey, live.isFirstTurn = submitted[index], submitted[index].affinityKey, false
 		}
@@ -147,14 +175,13 @@ func (cluster *testCluster) measureLeases(usesLeases bool) string {
 			if laterTurnCount++; first.lastServer == live.lastServer {
 				hitCount++
 			}
-			continue
 		}
 		if delays, totalDelay = append(delays, live.startDelay), totalDelay+live.startDelay; live.isStarted && live.startDelay == 0 {
 			instantCount++
 		}
 	}
 	slices.Sort(delays)
-	return fmt.Sprintf("first turns: without wait %.1f%%, mean %s, p99 %s; affinity %.1f%%; busy slots %.2f%%; urgent messages per request %.2f",
+	return fmt.Sprintf("without wait %.1f%%, mean %s, p99 %s; affinity %.1f%%; busy slots %.2f%%; urgent messages per request %.2f",
 		100*instantCount/float64(len(delays)), totalDelay/time.Duration(len(delays)), delays[len(delays)*99/100], 100*hitCount/laterTurnCount,
 		100*float64(busyCount)/float64(sampleCount*slotCount), float64(urgentCount)/float64(sampleCount))
 }

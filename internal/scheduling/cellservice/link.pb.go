@@ -628,9 +628,12 @@ type ReservationUpdate struct {
 	// v2. A cell.AttemptEnd.
 	AttemptEnd uint32 `protobuf:"varint,5,opt,name=attempt_end,json=attemptEnd,proto3" json:"attempt_end,omitempty"`
 	// v2.
-	LowPriority   bool `protobuf:"varint,6,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LowPriority bool `protobuf:"varint,6,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
+	// v2. Set once: the time from the first grant to the first token, and whether the request continues a conversation.
+	FirstTokenNanoseconds int64 `protobuf:"varint,7,opt,name=first_token_nanoseconds,json=firstTokenNanoseconds,proto3" json:"first_token_nanoseconds,omitempty"`
+	IsLaterTurn           bool  `protobuf:"varint,8,opt,name=is_later_turn,json=isLaterTurn,proto3" json:"is_later_turn,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReservationUpdate) Reset() {
@@ -705,6 +708,20 @@ func (x *ReservationUpdate) GetLowPriority() bool {
 	return false
 }
 
+func (x *ReservationUpdate) GetFirstTokenNanoseconds() int64 {
+	if x != nil {
+		return x.FirstTokenNanoseconds
+	}
+	return 0
+}
+
+func (x *ReservationUpdate) GetIsLaterTurn() bool {
+	if x != nil {
+		return x.IsLaterTurn
+	}
+	return false
+}
+
 // CellMessage goes from a cell to a session.
 type CellMessage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -731,8 +748,10 @@ type CellMessage struct {
 	// v2. The session returns each revoked lease that it has not used.
 	Leases          []*Lease `protobuf:"bytes,13,rep,name=leases,proto3" json:"leases,omitempty"`
 	RevokedLeaseIds []uint64 `protobuf:"varint,14,rep,packed,name=revoked_lease_ids,json=revokedLeaseIds,proto3" json:"revoked_lease_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// v2. The time per prompt token that a later turn loses in a leased slot. It is absent while unknown.
+	AffinityGainNanoseconds *int64 `protobuf:"varint,15,opt,name=affinity_gain_nanoseconds,json=affinityGainNanoseconds,proto3,oneof" json:"affinity_gain_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *CellMessage) Reset() {
@@ -861,6 +880,13 @@ func (x *CellMessage) GetRevokedLeaseIds() []uint64 {
 		return x.RevokedLeaseIds
 	}
 	return nil
+}
+
+func (x *CellMessage) GetAffinityGainNanoseconds() int64 {
+	if x != nil && x.AffinityGainNanoseconds != nil {
+		return *x.AffinityGainNanoseconds
+	}
+	return 0
 }
 
 // Lease is a slot, with its admission, for one future request.
@@ -1307,7 +1333,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x0fprevious_server\x18\x0e \x01(\tR\x0epreviousServer\x12!\n" +
 	"\foffers_tools\x18\x14 \x01(\bR\voffersTools\x12!\n" +
 	"\flow_priority\x18\x15 \x01(\bR\vlowPriority\x12\x19\n" +
-	"\blease_id\x18\x16 \x01(\x04R\aleaseIdJ\x04\b\x0f\x10\x10\"\xb9\x02\n" +
+	"\blease_id\x18\x16 \x01(\x04R\aleaseIdJ\x04\b\x0f\x10\x10\"\x95\x03\n" +
 	"\x11ReservationUpdate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12J\n" +
 	"\toperation\x18\x02 \x01(\x0e2,.lengthwise.cell.ReservationUpdate.OperationR\toperation\x12\x1f\n" +
@@ -1317,13 +1343,15 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"tokenCount\x12\x1f\n" +
 	"\vattempt_end\x18\x05 \x01(\rR\n" +
 	"attemptEnd\x12!\n" +
-	"\flow_priority\x18\x06 \x01(\bR\vlowPriority\":\n" +
+	"\flow_priority\x18\x06 \x01(\bR\vlowPriority\x126\n" +
+	"\x17first_token_nanoseconds\x18\a \x01(\x03R\x15firstTokenNanoseconds\x12\"\n" +
+	"\ris_later_turn\x18\b \x01(\bR\visLaterTurn\":\n" +
 	"\tOperation\x12\v\n" +
 	"\aRELEASE\x10\x00\x12\v\n" +
 	"\aREQUEUE\x10\x01\x12\a\n" +
 	"\x03PIN\x10\x02\x12\n" +
 	"\n" +
-	"\x06REPORT\x10\x03\"\xd2\x04\n" +
+	"\x06REPORT\x10\x03\"\xb1\x05\n" +
 	"\vCellMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x127\n" +
@@ -1342,7 +1370,9 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x13progressing_serials\x18\v \x03(\x04R\x12progressingSerials\x12+\n" +
 	"\x11suspected_serials\x18\f \x03(\x04R\x10suspectedSerials\x12.\n" +
 	"\x06leases\x18\r \x03(\v2\x16.lengthwise.cell.LeaseR\x06leases\x12*\n" +
-	"\x11revoked_lease_ids\x18\x0e \x03(\x04R\x0frevokedLeaseIds\"d\n" +
+	"\x11revoked_lease_ids\x18\x0e \x03(\x04R\x0frevokedLeaseIds\x12?\n" +
+	"\x19affinity_gain_nanoseconds\x18\x0f \x01(\x03H\x00R\x17affinityGainNanoseconds\x88\x01\x01B\x1c\n" +
+	"\x1a_affinity_gain_nanoseconds\"d\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x123\n" +
@@ -1430,6 +1460,7 @@ func file_internal_scheduling_cellservice_link_proto_init() {
 	if File_internal_scheduling_cellservice_link_proto != nil {
 		return
 	}
+	file_internal_scheduling_cellservice_link_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -538,6 +538,21 @@ func (m *ReservationUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLaterTurn {
+		i--
+		if m.IsLaterTurn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.FirstTokenNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstTokenNanoseconds))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LowPriority {
 		i--
 		if m.LowPriority {
@@ -605,6 +620,11 @@ func (m *CellMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AffinityGainNanoseconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AffinityGainNanoseconds))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.RevokedLeaseIds) > 0 {
 		var pksize2 int
@@ -1324,6 +1344,12 @@ func (m *ReservationUpdate) SizeVT() (n int) {
 	if m.LowPriority {
 		n += 2
 	}
+	if m.FirstTokenNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstTokenNanoseconds))
+	}
+	if m.IsLaterTurn {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1395,6 +1421,9 @@ func (m *CellMessage) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AffinityGainNanoseconds != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AffinityGainNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3051,6 +3080,45 @@ func (m *ReservationUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LowPriority = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstTokenNanoseconds", wireType)
+			}
+			m.FirstTokenNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstTokenNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLaterTurn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLaterTurn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3599,6 +3667,26 @@ func (m *CellMessage) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokedLeaseIds", wireType)
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AffinityGainNanoseconds", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AffinityGainNanoseconds = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,9 +70,11 @@ type SlotReservation struct {
 	// deferredSerial equals serial if the reservation's cell has deferred its admission.
 	deferredSerial uint64
 	// serial changes with the link, so that a decision made before a move matches no reservation.
-	serial                                   uint64
-	server, previousServer                   string
-	acceptTime, waitStartTime, attachTime    time.Time
+	serial                                uint64
+	server, previousServer                string
+	acceptTime, waitStartTime, attachTime time.Time
+	// firstGrantTime is set from the first grant of a new request until its first token or the end of that attempt.
+	firstGrantTime                           time.Time
 	reportedTokenCount                       int
 	isContinuable, isLowPriority, hasStarted bool
 	// isInterrupted is set if a failure, not a preemption, ended the last attempt.
@@ -108,8 +110,12 @@ func (reservation *SlotReservation) ReportProgress() {
 	reservation.pool.session.mutex.Lock()
 	defer reservation.pool.session.mutex.Unlock()
 	if reservation.state == stateRunning {
+		update := &ReservationUpdate{Operation: ReservationUpdate_REPORT, IsLaterTurn: !reservation.spec.StartsConversation}
+		if !reservation.firstGrantTime.IsZero() {
+			update.FirstTokenNanoseconds, reservation.firstGrantTime = int64(time.Since(reservation.firstGrantTime)), time.Time{}
+		}
 		// After a failure, this token lets the cell eject the failed server.
-		reservation.sendUpdate(ReservationUpdate_REPORT, 0, urgency(reservation.isInterrupted))
+		reservation.sendUpdate(update, urgency(reservation.isInterrupted))
 	}
 }
 
@@ -119,7 +125,7 @@ func (reservation *SlotReservation) SetLowPriority(isLowPriority bool) {
 	defer reservation.pool.session.mutex.Unlock()
 	if reservation.link != nil && reservation.isLowPriority != isLowPriority {
 		reservation.isLowPriority = isLowPriority
-		reservation.sendUpdate(ReservationUpdate_REPORT, 0, deferred)
+		reservation.sendUpdate(&ReservationUpdate{Operation: ReservationUpdate_REPORT}, deferred)
 	}
 }
 
@@ -129,7 +135,7 @@ func (reservation *SlotReservation) Pin() {
 	defer reservation.pool.session.mutex.Unlock()
 	if reservation.link != nil {
 		reservation.isContinuable = false
-		reservation.sendUpdate(ReservationUpdate_PIN, 0, urgent)
+		reservation.sendUpdate(&ReservationUpdate{Operation: ReservationUpdate_PIN}, urgent)
 	}
 }
 
@@ -145,6 +151,7 @@ func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) {
 	default:
 	}
 	reservation.state, reservation.previousServer, reservation.server = stateWaiting, reservation.server, ""
+	reservation.firstGrantTime = time.Time{}
 	reservation.isServerSuspected.Store(false)
 	if reservation.isInterrupted = end != cell.EndDisconnected; reservation.isInterrupted {
 		reservation.previousServer = "" // A cell that adopts the reservation would prefer that server.
@@ -153,7 +160,7 @@ func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) {
 	if (end == cell.EndDisconnected || end == cell.EndFailed) && reservation.runner.GetTokenCount() > 0 {
 		reservation.hasStarted, reservation.waitStartTime = true, time.Now()
 	}
-	reservation.sendUpdate(ReservationUpdate_REQUEUE, end, urgent)
+	reservation.sendUpdate(newEndUpdate(ReservationUpdate_REQUEUE, end), urgent)
 }
 
 // Release ends the reservation in any state. end applies if it holds a slot.
@@ -167,12 +174,15 @@ func (reservation *SlotReservation) Release(end cell.AttemptEnd) {
 	reservation.state = stateReleased
 }
 
-// sendUpdate defers no update while a job may wait for a slot of the cell.
-func (reservation *SlotReservation) sendUpdate(operation ReservationUpdate_Operation, end cell.AttemptEnd, minUrgency urgency) {
-	reservation.link.send(&SessionMessage{Update: &ReservationUpdate{
-		Serial: reservation.serial, Operation: operation, AttemptEnd: uint32(end), StopReason: int32(end.GetStopReason()),
-		TokenCount: uint32(reservation.runner.GetTokenCount()), LowPriority: reservation.isLowPriority,
-	}}, minUrgency || urgency(!reservation.link.hasSpareSlots))
+func newEndUpdate(operation ReservationUpdate_Operation, end cell.AttemptEnd) *ReservationUpdate {
+	return &ReservationUpdate{Operation: operation, AttemptEnd: uint32(end), StopReason: int32(end.GetStopReason())}
+}
+
+// sendUpdate adds the reservation's state to update. It defers none while a job may wait for a slot of the cell.
+func (reservation *SlotReservation) sendUpdate(update *ReservationUpdate, minUrgency urgency) {
+	update.Serial, update.LowPriority = reservation.serial, reservation.isLowPriority
+	update.TokenCount = uint32(reservation.runner.GetTokenCount())
+	reservation.link.send(&SessionMessage{Update: update}, minUrgency || urgency(!reservation.link.hasSpareSlots))
 }
 
 func (reservation *SlotReservation) getWithheldTokenCount() int {
@@ -185,7 +195,7 @@ func (reservation *SlotReservation) getWithheldTokenCount() int {
 // withdraw removes the reservation from its cell, if it has one.
 func (reservation *SlotReservation) withdraw(end cell.AttemptEnd) {
 	if reservation.link != nil {
-		reservation.sendUpdate(ReservationUpdate_RELEASE, end, deferred)
+		reservation.sendUpdate(newEndUpdate(ReservationUpdate_RELEASE, end), deferred)
 		reservation.detach()
 	}
 }
@@ -198,7 +208,7 @@ func (reservation *SlotReservation) moveTo(link *cellLink) {
 	reservation.withdraw(cell.EndUnused)
 	reservation.attachTo(link)
 	states := []*ReservationState{reservation.encodeState()}
-	link.send(&SessionMessage{Reservations: states, RequestsLease: reservation.canUseLease()}, urgent)
+	link.send(&SessionMessage{Reservations: states, RequestsLease: reservation.prefersLease(link)}, urgent)
 }
 
 func (reservation *SlotReservation) attachTo(link *cellLink) {
@@ -244,6 +254,9 @@ func (reservation *SlotReservation) applyDecision(decision *Decision, hasCapacit
 	case state == stateReserving && action == Decision_ADMIT:
 		// The request is accepted only now, so time spent in Reserve does not count toward max_wait.
 		now := time.Now()
+		if reservation.deferredSerial != reservation.serial {
+			reservation.pool.recordRoundTrip(now.Sub(reservation.acceptTime))
+		}
 		reservation.state, reservation.acceptTime, reservation.waitStartTime = stateWaiting, now, now
 		reservation.wakeReserve()
 	case state == stateReserving && action == Decision_REFUSE:
@@ -257,11 +270,18 @@ func (reservation *SlotReservation) applyDecision(decision *Decision, hasCapacit
 		reservation.detach()
 		reservation.wakeReserve()
 	case state == stateWaiting && action == Decision_GRANT:
-		reservation.state, reservation.server = stateRunning, decision.Server
-		reservation.grants <- Grant{Server: decision.Server}
+		reservation.grantSlot(decision.Server)
 	case state == stateRunning && action == Decision_PREEMPT && reservation.isContinuable:
 		reservation.runner.Preempt()
 	}
+}
+
+func (reservation *SlotReservation) grantSlot(server string) {
+	if reservation.previousServer == "" && !reservation.isInterrupted {
+		reservation.firstGrantTime = time.Now()
+	}
+	reservation.state, reservation.server = stateRunning, server
+	reservation.grants <- Grant{Server: server}
 }
 
 func (reservation *SlotReservation) wakeReserve() {

@@ -35,6 +35,8 @@ type sessionPool struct {
 	model   string
 	// links is indexed by cell.
 	links []*cellLink
+	// roundTrip is the recent mean time for which Reserve waited for a cell.
+	roundTrip time.Duration
 	// loads is the buffer of selectLink.
 	loads []cell.Load
 	// predecessorServers lists the server of each attempt that the previous leader left open.

@@ -181,6 +181,9 @@ func (host *host) sendMessage(link *sessionLink, message *CellMessage) {
 	message.Recovering, message.CellCount = host.isRecovering(), uint32(host.layout.cellCount)
 	// A deferred release is missed only if the free slots run out before it arrives.
 	message.HasSpareSlots = host.cell.CountFreeSlots() >= len(host.links)
+	if gain, isKnown := host.cell.GetAffinityGain(); isKnown {
+		message.AffinityGainNanoseconds = new(int64(gain))
+	}
 	if !host.isRecovering() && link.health != host.health {
 		message.Health, link.health = host.health, host.health
 	}

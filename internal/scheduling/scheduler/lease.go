@@ -26,3 +26,8 @@ func (scheduler *Scheduler) AdmitOn(job Job, serverName string, now time.Time) b
 	scheduler.occupySlot(record, scheduler.ensureServer(serverName), stateRunning)
 	return isAdmissible
 }
+
+// GetAffineServer returns the server of the last attempt with affinityKey, or "".
+func (scheduler *Scheduler) GetAffineServer(affinityKey uint64) string {
+	return scheduler.affinity.findValue(affinityKey)
+}
