@@ -150,6 +150,9 @@ func (link *cellLink) applyMessage(message *CellMessage) {
 	link.applyLeases(message)
 	link.recordServerEvidence(message.ProgressingSerials, true)
 	link.recordServerEvidence(message.SuspectedSerials, false)
+	if link.isResponsive && link.load.IsOverloaded() {
+		link.rebalanceReservations()
+	}
 	if cellCount := max(1, int(message.CellCount)); link.key.index == 0 && cellCount != len(link.pool.links) {
 		link.pool.setCellCount(cellCount)
 	}

@@ -4,9 +4,10 @@ import "time"
 
 // FindSpareServer returns the least-loaded server with a slot that no queued job needs, or "". maxTokenCount is the longest
 // prompt that fits its share of the KV cache, or 0 for any. The caller withholds the slot with SetServer.
+// No slot is spare while a server awaits a probe, which only a submitted job can run.
 func (scheduler *Scheduler) FindSpareServer() (name string, maxTokenCount int) {
 	server := scheduler.availableServers.getFirst()
-	if server == nil || scheduler.freeCount <= scheduler.starts.Len()+scheduler.continuations.Len() {
+	if server == nil || scheduler.probeServers.Len() > 0 || scheduler.freeCount <= scheduler.starts.Len()+scheduler.continuations.Len() {
 		return "", 0
 	}
 	if server.TokenBudget > 0 {
