@@ -26,11 +26,15 @@ func (scheduler *Scheduler) computeAllowedWait(tokenCount float64) time.Duration
 // computeDueTime returns the end of a paused job's slack. The total wait is proportional to the length that the
 // job is nearly certain to reach, and with any prediction to at most max_slowdown times its tokens so far.
 func (scheduler *Scheduler) computeDueTime(job *jobRecord) time.Duration {
+	maxPause := scheduler.options.MaxPause
+	pauseEndTime := job.waitStartTime + scaleDuration(maxPause-scheduler.computeMargin(maxPause), pauseTargetFraction)
+	if !scheduler.latency.HasTokenSample() {
+		return pauseEndTime // On slow servers, the prior would make every job that a new cell adopts due at once.
+	}
 	tokenCount := min(job.forecast.earlyTokenCount, scheduler.options.MaxSlowdown*float64(job.tokenCount))
 	slack := scheduler.computeAllowedWait(tokenCount) - scheduler.computeWaitedTime(job)
 	slack -= scheduler.computeDecodingTime(float64(scheduler.options.QuantumTokenCount)) // A due job may wait for a quantum to end.
-	maxPause := scheduler.options.MaxPause
-	return min(scheduler.now+slack, job.waitStartTime+scaleDuration(maxPause-scheduler.computeMargin(maxPause), pauseTargetFraction))
+	return min(scheduler.now+slack, pauseEndTime)
 }
 
 // computeNextAgingTime returns the time at which a paused job is ranked again. The rounding lets jobs share a wake-up.

@@ -109,7 +109,8 @@ type offeredLoad struct {
 	// continuableSlotCount is the part of that for preemptible jobs.
 	shortSlotCount, continuableSlotCount float64
 	// longCount is the expected number of arrivals in one time constant that outlast their first quantum.
-	longCount float64
+	// longSlotCount is the mean number of slots that they need.
+	longCount, longSlotCount float64
 }
 
 func (load *offeredLoad) decay(elapsed, window time.Duration) {
@@ -117,6 +118,7 @@ func (load *offeredLoad) decay(elapsed, window time.Duration) {
 	load.arrivalRate *= factor
 	load.shortSlotCount *= factor
 	load.longCount *= factor
+	load.longSlotCount *= factor
 	load.continuableSlotCount *= factor
 }
 
@@ -140,6 +142,7 @@ func (scheduler *Scheduler) recordArrival(job *jobRecord) {
 	load.arrivalRate += 1 / window.Seconds()
 	load.shortSlotCount += slotCount
 	load.longCount += job.forecast.longProbability
+	load.longSlotCount += job.forecast.longTokenCount / float64(scheduler.getLoadWindowTokenCount())
 	if job.isPreemptible() {
 		load.continuableSlotCount += slotCount
 	}
