@@ -27,14 +27,26 @@ func transferBytes(trap, descriptor uintptr, buffer []byte) (int, syscall.Errno)
 // SuppressWakeups sets whether small arrivals on conn leave the runtime's poller
 // asleep. While they do, only TryRead sees them. It has no effect on other systems.
 func SuppressWakeups(conn Conn, isSuppressed bool) {
-	byteCount := 1
+	byteCount := int32(1)
 	if isSuppressed {
 		byteCount = suppressedLowWatermark
 	}
+	setSocketOption(conn, func(descriptor uintptr) { setOption(descriptor, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, byteCount) })
+}
+
+// DelayAcknowledgement keeps the next read of conn from sending a TCP acknowledgement, so that one covers
+// two segments. Linux resets the option when its timer sends that one. It has no effect on other systems.
+func DelayAcknowledgement(conn Conn) {
+	setSocketOption(conn, func(descriptor uintptr) { setOption(descriptor, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0) })
+}
+
+func setSocketOption(conn Conn, set func(descriptor uintptr)) {
 	if tcp, ok := conn.(*tcpConn); ok {
-		// Both calls fail only on a closed socket, which the next read reports.
-		_ = tcp.raw.Control(func(descriptor uintptr) {
-			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, byteCount)
-		})
+		_ = tcp.raw.Control(set)
 	}
+}
+
+// setOption fails only on a closed socket, which the next read reports.
+func setOption(descriptor, level, name uintptr, value int32) {
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, descriptor, level, name, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 }

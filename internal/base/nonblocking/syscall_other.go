@@ -22,3 +22,6 @@ func extractErrno(byteCount int, err error) (int, syscall.Errno) {
 
 // SuppressWakeups does nothing: only Linux returns less than SO_RCVLOWAT from a non-blocking read.
 func SuppressWakeups(Conn, bool) {}
+
+// DelayAcknowledgement has an effect only on Linux.
+func DelayAcknowledgement(Conn) {}

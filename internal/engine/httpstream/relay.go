@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/timing"
 )
 
@@ -93,6 +94,7 @@ func (response *Response) relayByPolling(ctx context.Context, consumer Consumer)
 		if consumer.GetPace().IsSuspended {
 			return 0, nil
 		}
+		nonblocking.DelayAcknowledgement(socket.nonblockingConn)
 		err := response.relayAvailable(consumer)
 		return consumer.GetPace().Interval, err
 	})
