@@ -7,6 +7,8 @@ Pebble provides checksums and crash recovery, but its compactions rewrite data.
 
 All figures are from four cores of a shared AMD EPYC virtual machine with an ext4 virtual disk, at a load average of 35–75 on 32 cores.
 
+The sections on Pebble describe the format of cluster version 1. Version 2 uses [segment files](#segment-files).
+
 ## Key layout
 
 A one-off program wrote 40,000 entries of 26.5 KB, one per shard in each synced batch, and truncated to the last 10,000 every 1,280. One run:
@@ -38,7 +40,7 @@ version that works also grows the memtable. Medians of three alternating runs (`
 | Sync of three of five logs | 1,019, 1,165, 1,306 | 723, 773, 857 |
 | Commit at five replicas | 1,827, 1,863, 2,143 | 1,573, 1,797, 1,729 |
 
-It costs 53 MiB of writes per start.
+It cost 53 MiB of writes per start, and was removed when version 1 became transitional.
 
 ## No measurable gain
 
@@ -52,3 +54,28 @@ CPU ms/s per replica (`-bench Load/replicas=5/bytes=26500 -benchtime 12000x`):
 
 New batches were 25% of all allocated bytes, so the reuse stayed. Writing tables is 22% of the CPU time at this load, but fewer, larger writes did not
 reduce it. Only a log that is not written twice would, which means a storage engine of our own.
+
+## Segment files
+
+Pebble wrote every byte twice, and its recycled files and partly excised tables kept deleted prompts for an unbounded time. The log needs
+neither keys nor sorting, so version 2 appends checksummed batches to plain files. Microseconds per 3 KB write and sync, two runs of a one-off C program:
+
+| File | p50 | CPU time |
+| --- | --- | --- |
+| Extended by each write | 417, 393 | 163, 158 |
+| Allocated with `fallocate` | 309, 340 | 106, 123 |
+| Filled with zeros | 138, 138 | 53, 53 |
+| Filled with zeros, `O_DIRECT` | 126, 153 | 46, 60 |
+
+So writing each byte once would triple the time of a sync. Recycling avoids both costs, but starts only after the retention of five
+minutes, and brings back the old bytes. We fill the next file with zeros at up to 8 MiB/s, which covers the reference peak. A faster log extends its
+files, where batches are large anyway, so 53 MB/s costs 61 MB/s of writes instead of 106.
+
+We expected less CPU time per sync and found none at scale 0.1 (289 against 284 ms/s). At scale 10 with five replicas it was 1,444 against
+1,680 ms/s, together with the other [wake-up changes](replication-batching.md#cpu-time).
+
+Every batch starts with a random marker. An invalid batch with a later marker behind it was synced, so it is damage, and the replica starts
+empty. Treating it as a torn tail would make the disk an old one, of which the [recovery rule](recovery-rule.md) tolerates only one at a time.
+
+An upgraded replica keeps its Pebble log until truncation has passed it. It then leaves a file that Pebble reads as a future format, which
+the first release refuses. For a missing log, that release would have discarded the state.

@@ -30,3 +30,9 @@ The writer sends all that was queued during its previous write, with no timer.
 ## Authentication
 Every replica derives the same Ed25519 key from the secret and accepts only that key, so there are no certificates to distribute,
 and clock skew cannot expire one. The cost is that the public key permits offline guessing of a weak secret; PBKDF2 only slows that.
+
+## Inline writes, deferred messages and bulk calls
+- A sender now writes to an idle socket itself, without blocking, and leaves bursts to the writer goroutine. That saved 8% of the wake-ups
+  ([replication-batching.md](replication-batching.md)).
+- A 20 MB body ahead of a heartbeat delays it by 160 ms at 1 Gbit/s. Splitting frames and sending by priority was not built, because the
+  kernel's send buffer would still hold megabytes ahead of it. Each bulk call takes a pooled connection instead, which needs no multiplexer or flow control of its own.

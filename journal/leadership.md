@@ -1,0 +1,46 @@
+# Leadership under gray failures and uneven load
+
+## Resumed replicas caused a second failover
+
+With 20 replicas on 8 cores, 4 were stopped for 8 s. After they resumed, healthy pairs declared each other silent, and replicas refused calls for up to 5 s.
+
+We first suspected stale leaders, abandoned handshakes and packet loss. The kernel's counters showed no loss. The sockets showed the cause: up
+to 7.5 MB waited on one connection, more than the whole log of those 8 s. A resumed follower answers about 80 queued heartbeats, and for each
+answer Raft sends its probe of up to 512 KiB again. That saturated the CPUs.
+
+A leader now repeats a probe only once the follower has echoed a later packet. In the same run the largest backlog was 238 kB, and no healthy
+replica was declared silent.
+
+## A replica that runs 100 ms of every 500 ms
+
+It answers within every timeout, so no peer suspects it. Shorter timeouts would cause elections whenever a machine is busy. The replica can see
+the cause itself, as late timers, and it can still transfer in good order. It lost its shards after 2.4 s.
+
+If most replicas pause, the cluster lacks CPU, and transfers would only concentrate the load. The first version counted peers in their 30 s
+penalty for that, so the third of three successive failures kept its shards. It now counts peers that have paused within a second.
+
+A slow network link does not make timers late. Leaders avoid such a follower, but such a leader keeps its shards.
+
+## Elections after urgent entries
+
+Only the fastest followers have the last entry, so the preferred successors often cannot win, and each cost a stagger of 80 ms. A candidate that
+crashed after getting votes cost 300 ms. Letting a follower campaign as soon as it sees a candidate behind it risks split votes. Instead a candidate
+announces when it cannot win. Virtual time from two crashes until three new entries are applied, 60 ms of which is the test's pace, over 100 or 150 seeds:
+
+| | 5 replicas, p50 / maximum | 20 replicas |
+| --- | --- | --- |
+| Before | 85 / 340 ms | 85 / 455 ms |
+| When Raft reports the pre-vote lost; no wait for a crashed candidate | 85 / 240 ms | 75 / 100 ms |
+| Unreachable voters count as refusals too | 80 / 135 ms | 75 / 100 ms |
+
+## Replicas that are busy with clients
+
+Load is measured in client streams, which leadership does not change, so a transfer cannot cause the next one. The first version moved every shard
+from a replica with twice the mean. On the VMs, the busiest replica's clients then cost it 4,000 packets a second, and a second shard would
+cost the receiver 28,000. A shard now moves only if the receiver ends 15% below where the sender was, with a client stream weighted as a quarter of a
+generation. With Zipf clients that moves a shard at 5 replicas and none at 20.
+
+## Planned stops
+
+A stop used to wait 4 s for generations that cannot be continued, and a removal not at all. Handing a server connection to another process is
+impossible, so both now wait up to 10 minutes, shard by shard. The price is that such a shard refuses new requests of that kind meanwhile.
