@@ -110,7 +110,9 @@ func (leader *leader) startJob(job *job, run func() error) {
 		}
 		job.cancel(err)
 		leader.mutex.Lock()
-		delete(leader.jobs, job.id)
+		if leader.jobs[job.id] == job { // A request that was not accepted can return under its ID.
+			delete(leader.jobs, job.id)
+		}
 		leader.mutex.Unlock()
 		close(job.done)
 	})
