@@ -23,6 +23,12 @@ everything yields excellent ones. The verdict checks the majority, the usable sl
 The first timeline also misled: it explained 126 ms of a request that the list beside it showed at 331 ms. A timeline is recorded by the shard
 leader and starts at acceptance, so it lacks routing, commits and delivery. The explanation now states that difference.
 
+That sentence appeared only for a request in the list of the slowest, so a lookup by ID still hid 0.8 s of failover. The request now
+stores the time of its receipt, and the timeline starts there. The ID's own time would have cost no storage, but it follows the upload.
+
+Latency also stayed green with 6 of 7 servers down and little load. Taking the worst finding's colour was rejected, because one of 800
+servers is always down. The headline now changes above 10% failed servers, as the alert does, and for any replica that is not ready.
+
 Time series live in the tab. Keeping them on the replicas would show the minutes before the page was opened, but would add per-second histograms to
 every peer report, and Prometheus already has that history.
 

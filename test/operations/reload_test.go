@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -98,6 +99,39 @@ func TestReloadAddsAndRemovesModelUnderLoad(t *testing.T) {
 	deployPools(extended)
 	waitUntilServed()
 	stopAndCheck()
+}
+
+func TestRemovedModelFinishesItsRequestsAfterCrashOfItsCell(t *testing.T) {
+	const requestCount = 12
+	f := startFixture(t, devcluster.Options{EditConfig: func(generated *config.Config) {
+		kept, removed := generated.Pools[0], generated.Pools[0]
+		kept.Model, kept.Servers, removed.Servers = "kept", kept.Servers[1:], removed.Servers[:1]
+		generated.Pools = []config.Pool{kept, removed}
+	}})
+	var host int
+	testutil.WaitUntil(t, "a replica hosts the cell", func() bool {
+		host = slices.IndexFunc(f.Gateways, func(gateway *devcluster.Gateway) bool {
+			status, err := gateway.GetStatus(t.Context())
+			testutil.RequireNoError(t, err)
+			return slices.Contains(status.Cells, devcluster.CellStatus{Model: "sim"})
+		})
+		return host >= 0
+	})
+	testutil.RequireNoError(t, f.Servers[0].SetFaults(t.Context(), throttled))
+	var results []<-chan response
+	for index := range requestCount { // The keys spread the requests over the shards.
+		call := clientCall{tokenCount: 3000, headers: map[string]string{"Idempotency-Key": strconv.Itoa(index)}}
+		results = append(results, f.startCall(f.Gateways[(host+1)%len(f.Gateways)], call))
+	}
+	testutil.WaitUntil(t, "all requests run", func() bool { return f.getServerStatus(f.Servers[0]).RunningCount == requestCount })
+	f.Config.Pools = f.Config.Pools[:1]
+	testutil.RequireNoError(t, f.WriteConfig())
+	f.runCommand("reload")
+	f.Gateways[host].Kill()
+	testutil.RequireNoError(t, f.Servers[0].SetFaults(t.Context(), simserver.Faults{}))
+	for _, result := range results {
+		f.requireStatus(http.StatusOK, <-result)
+	}
 }
 
 func TestReloadAppliesValidChangesOnly(t *testing.T) {
