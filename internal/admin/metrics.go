@@ -79,7 +79,8 @@ func (writer metricWriter) writeReplica(status ReplicaStatus) {
 	writer.writeGauge("reload_failed", "1 if the last reload kept the previous configuration.", convertToNumber(status.LastReload.Error != ""))
 	writer.writeGauge("restart_required", "1 if the last reload left out keys that need a restart.",
 		convertToNumber(len(status.LastReload.RestartKeys) > 0))
-	writer.writeCounter("leased_starts_total", "Requests that started in a leased slot, without a round trip to a cell.", float64(status.LeasedStartCount))
+	writer.writeCounter("leased_starts_total", "Requests that started in a leased slot, without a round trip to a cell.",
+		float64(status.LeasedStartCount))
 }
 
 func (server *Server) collectReplication(writer metricWriter) {

@@ -56,7 +56,10 @@ pools:
 			time.Sleep(time.Second) // Lets net/http's lingering closes end.
 		})
 		client := &http.Client{Transport: &http.Transport{DialContext: network.NewDialer("localhost"), DisableKeepAlives: true}}
-		readResponse := func(response *http.Response, err error) (int, string) {
+		sendCall := func(method, url, content string) (int, string) {
+			call, err := http.NewRequest(method, url, strings.NewReader(content))
+			requireNoError(err)
+			response, err := client.Do(call)
 			requireNoError(err)
 			defer response.Body.Close()
 			body, err := io.ReadAll(response.Body)
@@ -65,12 +68,12 @@ pools:
 		}
 		for _, expectedStatus := range []int{http.StatusNotFound, http.StatusOK, http.StatusOK} {
 			time.Sleep(5 * time.Second)
-			chat := strings.NewReader(`{"model":"sim","max_tokens":4,"messages":[{"role":"user","content":"a"}]}`)
-			status, _ := readResponse(client.Post("http://localhost:1/v1/chat/completions", "application/json", chat))
+			const chat = `{"model":"sim","max_tokens":4,"messages":[{"role":"user","content":"a"}]}`
+			status, _ := sendCall(http.MethodPost, "http://localhost:1/v1/chat/completions", chat)
 			testutil.ExpectEqual(t, "status", expectedStatus, status)
 			reloads <- syscall.SIGHUP
 		}
-		_, metrics := readResponse(client.Get("http://localhost:3/metrics"))
+		_, metrics := sendCall(http.MethodGet, "http://localhost:3/metrics", "")
 		const series = `lengthwise_requests_total{model="sim",outcome="completed"} 2`
 		testutil.ExpectEqual(t, "metrics contain "+series, true, strings.Contains(metrics, series))
 	})

@@ -41,7 +41,9 @@ func runPromtool(t *testing.T, input string, arguments ...string) {
 }
 
 func TestAlertRules(t *testing.T) {
-	runPromtool(t, "", "test", "rules", filepath.Join(monitoringDirectory, "alerts_test.yml"), filepath.Join(monitoringDirectory, "autoscaling_test.yml"))
+	for _, name := range []string{"alerts_test.yml", "autoscaling_test.yml"} {
+		runPromtool(t, "", "test", "rules", filepath.Join(monitoringDirectory, name))
+	}
 }
 
 // startPrometheus uses the shipped files with the cluster's addresses and shorter times. It returns a function that counts a query's series.
@@ -57,7 +59,8 @@ func (f fixture) startPrometheus() (countSeries func(query string) int) {
 		testutil.RequireNoError(f.t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	address := findFreeAddress(f.t)
-	command := exec.CommandContext(f.t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address, "--log.level=warn")
+	command := exec.CommandContext(f.t.Context(), "prometheus",
+		"--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address, "--log.level=warn")
 	command.Dir, command.Stderr = directory, f.t.Output()
 	testutil.RequireNoError(f.t, command.Start())
 	f.t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.

@@ -70,7 +70,8 @@ func (p proxy) startProcess(t *testing.T, replicaURLs []string) string {
 	for index, url := range replicaURLs {
 		replacements = append(replacements, fmt.Sprintf("gw%d:8081", index+1), strings.TrimPrefix(url, "http://"))
 	}
-	for name, content := range map[string]string{"example": strings.NewReplacer(replacements...).Replace(string(example)), "nginx.conf": nginxMainFile} {
+	edited := strings.NewReplacer(replacements...).Replace(string(example))
+	for name, content := range map[string]string{"example": edited, "nginx.conf": nginxMainFile} {
 		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	command := exec.CommandContext(t.Context(), p.command[0], p.command[1:]...)
@@ -106,7 +107,7 @@ func (p proxy) startWithMocks(t *testing.T, handle http.HandlerFunc) string {
 }
 
 func openStream(t *testing.T, url string) *bufio.Reader {
-	response, err := (&http.Client{Timeout: testTimeout}).Post(url, "application/json", strings.NewReader("{}")) //nolint:bodyclose // See Cleanup.
+	response, err := (&http.Client{Timeout: testTimeout}).Post(url, "application/json", strings.NewReader("{}"))
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
 	return bufio.NewReader(response.Body)

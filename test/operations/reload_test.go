@@ -140,8 +140,8 @@ func TestReloadAppliesValidChangesOnly(t *testing.T) {
 	gateway := f.Gateways[1]
 
 	files.writeFile(config.APIKeysVariable, "team:new-key")
-	testutil.RequireNoError(t, os.WriteFile(f.ConfigPath, []byte("pools:\n  - modle: sim\n"), 0o600))
-	f.signalReload(`lengthwise.yaml:2: pools[0].modle: unknown key`)
+	testutil.RequireNoError(t, os.WriteFile(f.ConfigPath, []byte("pools:\n  - name: sim\n"), 0o600))
+	f.signalReload(`lengthwise.yaml:2: pools[0].name: unknown key`)
 	f.expectCommandError("3 of 3 replicas have not applied", "reload")
 	expectText(t, `ready: reload failed: `+f.ConfigPath+`:2`, f.runCommand("replica", "list"))
 	testutil.ExpectEqual(t, "replicas whose reload failed", 3, f.sumSeries("lengthwise_reload_failed"))
@@ -234,7 +234,9 @@ func TestReadTokenChangesNothing(t *testing.T) {
 func (files secretFiles) writeCertificate(serialNumber int64) (path string) {
 	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
 	testutil.RequireNoError(files.t, err)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serialNumber), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(serialNumber), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	testutil.RequireNoError(files.t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
