@@ -62,7 +62,7 @@ Each mechanism removed alone, in virtual time (`go test -v -run 'Quarter|Rejects
 | Concurrency limit | refused attempts, 6 of 8 slots taken by another client | 6 | 230 |
 
 Slow start was deleted: no figure had ever shown a gain. The scenarios in `internal/scheduling/cell/testdata` were checked by
-disabling 63 conditions one at a time. Fifteen survived at first; two of those rules were deleted and the others got tests.
+disabling 63 conditions one at a time; rules added later got a scenario but no such check. Fifteen survived at first; two of those rules were deleted and the others got tests.
 
 ### Wrong guesses
 - *Any token refutes a failure.* A server that cuts every reply after ten tokens refutes itself all the time. The refuting
