@@ -31,10 +31,12 @@ Twenty replicas at scale 1. Each row differs from "as built" in one respect. A s
 | One byte left unread in the socket | 3,231 | 70 |
 
 The target was 3,000, and only the last two changes together would reach it. We spent the difference on latency: on the VMs the loaded round
-trip was 7 to 10 ms and noisy, and peer traffic had become a tenth of a replica's packets.
+trip was 7 to 10 ms and noisy, and peer traffic had become about an eighth of a replica's packets.
 
 **Acknowledgements to the reader** replace three one-way delays by two, which a test checks in virtual time. On loopback with five
-replicas the median was 1.26, 1.38 and 2.42 ms with them and 1.45, 1.57 and 2.10 ms without. They let a follower apply an entry before the leader has
+replicas the median was 1.26, 1.38 and 2.42 ms with them and 1.45, 1.57 and 2.10 ms without. On 80 VMs, in one noisy run
+each, the short added wait was 31.3 / 129 ms at p50 / p99 with them and 32.8 / 101 ms without. They added 4,000 received packets a second
+on the busiest replica and 1,800 on a light one. We kept them for the median; the p99 needs more runs. They let a follower apply an entry before the leader has
 committed it. A client could then get an ID and miss it on another replica, so the leader holds read barriers until it has caught up.
 Acknowledging only to the reader would cost no extra packet, but the leader could then neither rank its followers nor see that one is late.
 
