@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -205,10 +206,17 @@ func (c *Cluster) reservePort(defaultPort int) (int, error) {
 
 func (c *Cluster) newProcess(name string, arguments ...string) *Process {
 	secrets := []string{config.ClusterSecretVariable + "=" + c.options.ClusterSecret, config.APIKeysVariable + "=" + c.options.APIKeys}
+	// An operator's shell may hold another cluster's read token or secret files, which would keep a replica from starting.
+	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		name, _, _ := strings.Cut(entry, "=")
+		return slices.Contains([]string{
+			config.ClusterSecretVariable, config.SecondarySecretVariable, config.ReadTokenVariable, config.APIKeysVariable,
+		}, strings.TrimSuffix(name, config.FileVariableSuffix))
+	})
 	return &Process{
 		Name: name, LogPath: filepath.Join(c.Directory, name+".log"),
 		arguments:   append([]string{c.options.Binary}, arguments...),
-		environment: slices.Concat(os.Environ(), secrets, c.options.Environment),
+		environment: slices.Concat(inherited, secrets, c.options.Environment),
 	}
 }
 
