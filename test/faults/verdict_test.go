@@ -16,6 +16,7 @@ import (
 	"lengthwise/internal/tools/history"
 	"lengthwise/internal/tools/report"
 	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
 )
 
 const maxReportedErrorCount = 10
@@ -24,7 +25,7 @@ const maxReportedErrorCount = 10
 type kindFigures struct {
 	stallTarget time.Duration
 	// stall is the longest gap between two tokens, and addedWait the longest added
-	// wait for the first. Both cover only short replies, which are never preempted.
+	// wait for the first. Both cover only short replies, which are never preempted, and stall no pinned ones.
 	stall, addedWait, recovery time.Duration
 	stalledRequest             string
 
@@ -111,12 +112,12 @@ func (v *verdict) RecordRequest(request *history.Request) error {
 	case client.Ending == history.Ending_REFUSED:
 		v.findFigures(client.EndTime).refusedCount++
 		v.refusalCounts[client.Exchanges[len(client.Exchanges)-1].Error]++
-	case request.IsLostSchemaReply(client) && *engineName != simserver.EngineLlamaCpp && !v.isPlannedStop(client.EndTime):
+	case request.IsLostSchemaReply(client) && isPinned(request) && !v.isPlannedStop(client.EndTime):
 		v.findFigures(client.EndTime).lostSchemaCount++
 	case client.Ending != history.Ending_COMPLETED:
 		v.recordError(request)
 	case !client.StoppedReading && report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort:
-		if figures, gap := v.findFigures(client.LongestGapEndTime), time.Duration(client.LongestGapDuration); gap > figures.stall {
+		if figures, gap := v.findFigures(client.LongestGapEndTime), time.Duration(client.LongestGapDuration); gap > figures.stall && !isPinned(request) {
 			figures.stall, figures.stalledRequest = gap, acceptance.GetRequestId()
 		}
 		if figures := v.findFigures(client.FirstTokenTime); !request.IsCallOnly() {
@@ -144,6 +145,11 @@ func (v *verdict) recordError(request *history.Request) {
 		v.h.t.Errorf("request %q (nonce %d) ended at %s in an error that no outage explains: %s",
 			acceptance.GetRequestId(), request.Nonce, endTime.Format(time.StampMilli), client.DescribeEnding())
 	}
+}
+
+// isPinned reports whether the request cannot move to another server once it has started, and so waits for a silent one.
+func isPinned(request *history.Request) bool {
+	return workload.Kind(request.Kind) == workload.KindSchema && *engineName != simserver.EngineLlamaCpp
 }
 
 // isPlannedStop reports whether offset belongs to a SIGTERM, which must end no reply in an error.
