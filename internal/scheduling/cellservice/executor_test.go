@@ -1,6 +1,7 @@
 package cellservice
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -90,6 +91,8 @@ type testRequest struct {
 
 	tokenCount         atomic.Int64
 	isPreemptRequested atomic.Bool
+	// preemptions interrupts the generation, as the executor closes its connection. It is nil unless a test measures that.
+	preemptions chan struct{}
 
 	leader                            *testLeader
 	submitTime                        time.Time
@@ -103,7 +106,14 @@ type testRequest struct {
 	maxStall      time.Duration
 }
 
-func (live *testRequest) Preempt()           { live.isPreemptRequested.Store(true) }
+func (live *testRequest) Preempt() {
+	live.isPreemptRequested.Store(true)
+	select {
+	case live.preemptions <- struct{}{}:
+	default:
+	}
+}
+
 func (live *testRequest) GetTokenCount() int { return int(live.tokenCount.Load()) }
 func (live *testRequest) isRejected() bool   { return live.err != nil }
 
@@ -249,7 +259,7 @@ func (leader *testLeader) runAttempt(live *testRequest, reservation *SlotReserva
 			leader.sleepUnlocked(engine.died, 10*testTokenInterval)
 			live.tokenCount.Add(1)
 		default:
-			leader.sleepUnlocked(engine.died, stepTokenCount*testTokenInterval)
+			leader.sleepUnlocked(cmp.Or(live.preemptions, engine.died), stepTokenCount*testTokenInterval)
 			live.tokenCount.Add(stepTokenCount)
 		}
 	}

@@ -53,10 +53,13 @@ func TestReserveFailsWithoutCell(t *testing.T) {
 
 func TestShortRequestPreemptsLongOne(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 2, slotCount: 2}, func(t *testing.T, cluster *testCluster) {
-		cluster.submitRequests(4, 3*time.Second, 1000)
+		for shard := range 4 {
+			cluster.submitRequest(shard, &testRequest{length: 1000, preemptions: make(chan struct{})})
+			time.Sleep(3 * time.Second)
+		}
 		cluster.submitRequests(1, time.Second, 20)
 		cluster.expectQuiescence()
-		cluster.expectAllStarted(200 * time.Millisecond)
+		cluster.expectAllStarted(100 * time.Millisecond)
 		cluster.expectNoOverflow()
 		expectEqual(t, "preempted requests", 1, cluster.countRequests(func(live *testRequest) bool { return live.preemptionCount > 0 }))
 	})
