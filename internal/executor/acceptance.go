@@ -38,7 +38,7 @@ func (job *job) acceptAndRun(submitted *request.Accept, onAccepted func(error)) 
 	err := job.commitAndRun(submitted, onAccepted)
 	if errors.Is(err, bodystore.ErrNotStored) { // Nothing was proposed, so only the slot remains.
 		job.leader.service.options.Logger.Warn("request was not accepted", "id", job.id, "error", err)
-		job.ticket.Release(cell.ConvertStopReason(request.StopReason_PREEMPTED))
+		job.ticket.Release(cell.EndUnused)
 		return nil
 	}
 	return err

@@ -25,7 +25,7 @@ func (job *job) runAttempt() error {
 	case job.ctx.Err() != nil:
 		return nil
 	case errors.Is(outcome.Err, stall.ErrUnresponsive) && job.GetTokenCount() == 0:
-		return job.finish(&request.Result{Failure: newUnresponsiveFailure(job.view.Spec.Model, outcome.Err)}, outcome.Reason)
+		return job.finish(&request.Result{Failure: newUnresponsiveFailure(job.view.Spec.Model, outcome.Err)}, classifyAttemptEnd(outcome))
 	case outcome.IsMisconfigured:
 		job.misconfiguredCount++
 	}
@@ -47,9 +47,9 @@ func (job *job) finishAttempt(outcome engine.Outcome) error {
 		job.tokenCount.Add(int64(outcome.FinalTokenCount))
 	}
 	if outcome.Interrupted { // The server frees the slot as late as after a preemption.
-		return job.finish(outcome.Result, request.StopReason_PREEMPTED)
+		return job.finish(outcome.Result, cell.EndDisconnected)
 	}
-	return job.finish(outcome.Result, outcome.Reason)
+	return job.finish(outcome.Result, classifyAttemptEnd(outcome))
 }
 
 // listFinalRecords returns the records that commit in one entry with the result.

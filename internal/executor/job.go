@@ -8,6 +8,7 @@ import (
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/cellservice"
 )
 
@@ -124,7 +125,7 @@ func (job *job) run() error {
 		switch failure := job.findFailure(); {
 		case failure != nil:
 			// If an attempt was running, this side closed it, so the server frees its slot late.
-			err = job.finish(&request.Result{Failure: failure}, request.StopReason_PREEMPTED)
+			err = job.finish(&request.Result{Failure: failure}, cell.EndDisconnected)
 		case job.view.Status == request.Status_RUNNING:
 			err = job.runAttempt()
 		case job.readers.isSuspended.Load():
