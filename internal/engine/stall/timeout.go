@@ -101,9 +101,13 @@ func computeStreamLimit(stream *Stream, timeout time.Duration) time.Duration {
 		return maxTimeout
 	case stream.isTokenDue() && stream.attempt.AlternativeCount > 0: // The engine has suspended it, and another server can continue it now.
 		return timeout
-	default:
-		return applyBackoff(timeout, 1)
 	}
+	limit := applyBackoff(timeout, 1)
+	// The engine may be queueing it. If no prefill explains the silence, it moves in time to start elsewhere.
+	if latestMove := stream.attempt.RemainingWait - evidenceDelay; !stream.hasOutput() && latestMove >= timeout {
+		return min(limit, latestMove)
+	}
+	return limit
 }
 
 func applyBackoff(timeout time.Duration, level int) time.Duration {
