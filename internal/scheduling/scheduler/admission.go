@@ -42,7 +42,7 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 		scheduler.refusalCount++
 		return &Refusal{Reason: reason, RetryAfter: scheduler.computeRetryAfter(reason, record), NoCapacity: reason == ReasonNoCapacity}
 	}
-	if scheduler.hasOpenSlot() {
+	if scheduler.hasOpenSlot() && !scheduler.evidence.isArrivalDeferred {
 		scheduler.evidence = queueEvidence{startTime: scheduler.now, isFirstTokenPending: true}
 	}
 	scheduler.admissionCount++
@@ -57,7 +57,8 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) bool {
 	scheduler.advanceClock(now)
 	startTime := arrivalTime.Sub(scheduler.epoch)
-	if scheduler.starts.Len() > 0 {
+	scheduler.evidence.isArrivalDeferred = startTime < scheduler.now
+	if scheduler.starts.Len() > 0 || scheduler.evidence.isArrivalDeferred {
 		startTime = min(startTime, scheduler.evidence.startTime)
 	}
 	switch {
@@ -138,13 +139,17 @@ func (scheduler *Scheduler) canMeetMaxWait() bool {
 	}
 	minTurn := scheduler.computeMinTurn(prefill.Mean)
 	turn := minTurn + scheduler.computeDecodingTime(float64(demand.turnTokenCount)/float64(turnCount))
-	turn = max(min(turn, safetyFactor*scheduler.evidence.estimateTurn()), safetyFactor*minTurn)
+	// Observed turns end as a Poisson process, so a queue that is much shorter than the pool waits for only a part of one.
+	slotCount := scheduler.countRotatingSlots()
+	queuedCount := max(1, float64(demand.turnCount+1)-slotCount)
+	observedFraction := min(1, (queuedCount+deviationCount*math.Sqrt(queuedCount))/max(1, slotCount))
+	turn = max(min(turn, scaleDuration(scheduler.evidence.estimateTurn(), safetyFactor*observedFraction)), safetyFactor*minTurn)
 	// The slowest prefill can delay a job once.
 	maxWait := scheduler.options.MaxWait - (prefill.Upper - prefill.Mean)
 	horizon := maxWait - scheduler.computeMargin(scheduler.options.MaxWait)
 	// Only a single turn may end after the time at which a queued job has no slack.
 	horizon = max(maxWait-scheduler.computeStartMargin(), min(turn, horizon))
-	return horizon > prefill.Mean && canServeTurns(demand.turnCount, scheduler.countRotatingSlots(), turn, horizon)
+	return horizon > prefill.Mean && canServeTurns(demand.turnCount, slotCount, turn, horizon)
 }
 
 // canMeetMaxPause applies the demand-bound test to all preemptible jobs, each of which needs a turn in every max_pause.

@@ -148,11 +148,13 @@ func (scheduler *Scheduler) recordArrival(job *jobRecord) {
 	}
 }
 
-// queueEvidence holds what has been observed since the last arrival that found a slot. A queue is forecast
+// queueEvidence holds what has been observed since the last arrival that found a slot at once. A queue is forecast
 // from that alone, because the jobs that form a queue often differ from the ones before them.
 type queueEvidence struct {
 	startTime           time.Duration
 	isFirstTokenPending bool
+	// isArrivalDeferred tells that the job of the last ShouldDefer call has waited. Such jobs are part of the queue.
+	isArrivalDeferred bool
 	// slotTime, in nanoseconds, was spent in turns, of which endCount have ended. Both decay exponentially.
 	slotTime, endCount float64
 }
