@@ -1,5 +1,7 @@
 # Admission
 
+[scheduling-model.md](scheduling-model.md) replaced most of these rules, and some of these flags no longer exist.
+
 **Problem.** `max_wait` and `max_pause` must hold with every prediction wrong. `burst` at 1.25 times the peak must see no refusal, while `overload` must refuse enough to keep the report p99 slowdown within 3. At their peaks the two have nearly the same backlog.
 
 Figures are from `lengthwise simulate --prompts prompt_lengths.jsonl.gz --scale 0.1`, over two to eight seeds, taken during tuning.

@@ -1,5 +1,7 @@
 # Victims, quantum, headroom and slot release
 
+[scheduling-model.md](scheduling-model.md) replaced most of these rules, and some of these flags no longer exist.
+
 **Problem.** A preemption takes a confirmation and a slot release, about 85 ms at 30 ms a token, and costs a second prefill. Arrivals must not see that delay, yet 97% of the slots must be busy while work waits.
 
 Figures are from `lengthwise simulate --prompts prompt_lengths.jsonl.gz --scale 0.1 --seed 1,2` on `burst`, taken during tuning.

@@ -1,5 +1,7 @@
 # Scheduling policy
 
+[scheduling-model.md](scheduling-model.md) replaced most of these rules, and some of these flags no longer exist.
+
 **Problem.** Short replies must not wait for a slot, while reports keep a mean slowdown of at most 1.5 and a p99 of 2.1 in `burst`, and a p99 of 3 in `overload`.
 
 Figures are from `lengthwise simulate --prompts prompt_lengths.jsonl.gz --scale 0.1 --seed 1,2` plus the flags shown. They were taken during tuning, so they can differ from today's in the last digit. The workload is `burst` unless named.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// journal/scheduling-policy.md has the measurements of these constants.
+// journal/scheduling-model.md has the measurements of these constants.
 const (
 	// pauseTargetFraction is the part of max_pause after which a paused job is due.
 	pauseTargetFraction = 0.7
@@ -46,7 +46,8 @@ func (scheduler *Scheduler) computeNextAgingTime() time.Duration {
 // computeRank returns the logarithm of a job's Gittins rank less its aging credit. Lower ranks run first.
 // The credit is negligible until the job nears max_slowdown, so it shortens the tail at little cost to the mean.
 func (scheduler *Scheduler) computeRank(job *jobRecord) float64 {
-	usedFraction := float64(scheduler.computeWaitedTime(job)) / float64(max(1, scheduler.computeAllowedWait(job.forecast.earlyTokenCount)))
+	allowedWait := max(1, scheduler.computeAllowedWait(job.forecast.earlyTokenCount))
+	usedFraction := float64(scheduler.computeWaitedTime(job)) / float64(allowedWait)
 	return math.Log(job.forecast.rank) - agingCredit*math.Pow(usedFraction, agingExponent)
 }
 

@@ -133,7 +133,8 @@ func (scheduler *Scheduler) computeLoadWindow() time.Duration {
 func (scheduler *Scheduler) recordArrival(job *jobRecord) {
 	window, load := scheduler.computeLoadWindow(), &scheduler.load
 	footprint := float64(scheduler.computeFootprint(job, nil))
-	scheduler.typicalFootprint += (footprint - scheduler.typicalFootprint) / float64(min(sampleWindow, 1+scheduler.admissionCount+scheduler.refusalCount))
+	sampleCount := min(sampleWindow, 1+scheduler.admissionCount+scheduler.refusalCount)
+	scheduler.typicalFootprint += (footprint - scheduler.typicalFootprint) / float64(sampleCount)
 	if job.LowPriority {
 		return
 	}

@@ -114,7 +114,8 @@ func (scheduler *Scheduler) computeHeadroom() (headroom, hysteresis int) {
 	}
 	capacity := float64(scheduler.capacity)
 	// The slots that are being released count as headroom but are not idle.
-	releasingCount := scheduler.load.arrivalRate * (scheduler.computePoolReleaseDelay() + scheduler.latency.EstimateRelease(nil).Mean).Seconds()
+	preemptionTime := scheduler.computePoolReleaseDelay() + scheduler.latency.EstimateRelease(nil).Mean
+	releasingCount := scheduler.load.arrivalRate * preemptionTime.Seconds()
 	maxCount := maxIdleFraction*capacity + min(releasingCount, maxIdleFraction*capacity)
 	count := min(math.Ceil(deviationCount*math.Sqrt(2*releasingCount)), maxCount)
 	if fraction := scheduler.options.HeadroomFraction; fraction > 0 {

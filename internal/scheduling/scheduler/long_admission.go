@@ -2,6 +2,9 @@ package scheduler
 
 import "math"
 
+// likelyProbability is the probability from which a job is treated as long, or as one that will pin.
+const likelyProbability = 0.5
+
 // computeReserve returns the number of slots that short jobs with the given mean demand need. It covers one standard
 // deviation, and up to deviationCount as pinnedFraction, the part of the other slots that cannot be preempted, rises to 1.
 func (scheduler *Scheduler) computeReserve(meanCount, pinnedFraction float64) float64 {
@@ -20,7 +23,7 @@ func (scheduler *Scheduler) canPinSlot() bool {
 // long ones share the other slots. Above that bound the admitted work falls continuously, so the longest predictions go first.
 func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
 	waitingCount := len(scheduler.jobs) - scheduler.runningCount - scheduler.yieldedJobs.Len()
-	canYield := job.isPreemptible() && scheduler.pinProbability < 0.5
+	canYield := job.isPreemptible() && scheduler.pinProbability < likelyProbability
 	if !job.wasPolicyPreemptive || canYield && scheduler.freeCount > waitingCount {
 		return true
 	}
@@ -30,7 +33,7 @@ func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
 	slotCount := float64(scheduler.capacity-headroom) - reserve
 	// Refusing a job does not help a backlog that would drain even if every arrival were like it.
 	sustainedCount := scheduler.load.arrivalRate * scheduler.computeDecodingTime(job.forecast.longTokenCount).Seconds()
-	if neededCount <= slotCount || job.forecast.longProbability < 0.5 && sustainedCount < slotCount {
+	if neededCount <= slotCount || job.forecast.longProbability < likelyProbability && sustainedCount < slotCount {
 		return true
 	}
 	// The excess is measured in standard deviations of a Poisson count.

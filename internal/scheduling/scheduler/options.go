@@ -61,7 +61,7 @@ type Options struct {
 	// cache hits, so it is off. Turn it on for engines without a prefix cache (journal/placement.md).
 	DisableAffinity bool
 	// DisableCalibration uses predictions as given. It keeps the resolution of exact predictions, but trusts
-	// wrong ones, so it is off. The simulator's oracle turns it on (journal/scheduling-policy.md).
+	// wrong ones, so it is off. The simulator's oracle turns it on (journal/scheduling-model.md).
 	DisableCalibration bool
 	// Seed seeds the jitter of Refusal.RetryAfter.
 	Seed uint64

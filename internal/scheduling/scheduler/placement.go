@@ -99,7 +99,8 @@ func (server *serverRecord) canHoldBeside(minTier tier, footprint int) bool {
 func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness) {
 	candidates := [...]*serverRecord{scheduler.probeServers.getFirst(), nil, nil, scheduler.availableServers.getFirst()}
 	if !scheduler.options.DisableAffinity {
-		candidates[1], candidates[2] = scheduler.servers[job.previousServer], scheduler.servers[scheduler.affinity.findValue(job.AffinityKey)]
+		candidates[1] = scheduler.servers[job.previousServer]
+		candidates[2] = scheduler.servers[scheduler.affinity.findValue(job.AffinityKey)]
 	}
 	for _, server := range candidates {
 		if server != nil && scheduler.computeFitness(job, server) == fitnessFree {

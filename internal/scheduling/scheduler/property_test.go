@@ -29,7 +29,8 @@ func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand,
 		scheduler.SetOptions(Options{Policy: ListPolicies()[random.IntN(2)], MaxWait: maxWait, HeadroomFraction: 0.2 * random.Float64()}, now)
 	case 4:
 		waited := time.Duration(random.IntN(70)) * time.Second
-		scheduler.Adopt(job, History{Age: waited, Waited: waited, TokenCount: 200 * random.IntN(4), RunningOn: []string{"", server}[random.IntN(2)]}, now)
+		history := History{Age: waited, Waited: waited, TokenCount: 200 * random.IntN(4), RunningOn: []string{"", server}[random.IntN(2)]}
+		scheduler.Adopt(job, history, now)
 	case 5:
 		scheduler.Pin(id, now)
 	case 6, 7:

@@ -8,7 +8,7 @@ const (
 	maxRetryAfter = time.Minute
 )
 
-// retrySchedule places refused jobs in virtual queues that drain at the forecast completion rate, so that their retries do not collide.
+// retrySchedule places refused jobs in virtual queues that drain at the forecast rate, so that their retries do not collide.
 type retrySchedule struct {
 	// startTime and longTime are the ends of the queues for a turn and for a long job's share of a slot.
 	startTime, longTime time.Duration

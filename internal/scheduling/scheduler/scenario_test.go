@@ -164,7 +164,8 @@ func (pool *testPool) applyCommand(command string, arguments arguments) {
 		pool.logSummary(arguments.first, arguments.listIDs())
 	case "status":
 		status := pool.scheduler.GetStatus()
-		pool.logText("running %d, queued %d, paused %d, headroom %d", status.RunningCount, status.QueuedCount, status.PausedCount, status.HeadroomCount)
+		pool.logText("running %d, queued %d, paused %d, headroom %d",
+			status.RunningCount, status.QueuedCount, status.PausedCount, status.HeadroomCount)
 	default:
 		for _, id := range arguments.listIDs() {
 			pool.applyJobCommand(command, pool.jobs[id], arguments)

@@ -95,7 +95,7 @@ func (scheduler *Scheduler) indexServer(server *serverRecord) {
 	server.usableCount, server.freeCount = usableCount, freeCount
 	scheduler.availableServers.setMembership(&server.loadNode, freeCount > 0, server.computeLoad())
 	scheduler.probeServers.setMembership(&server.probeNode, freeCount > 0 && server.Preference == PreferenceProbe, 0)
-	isOvercommitted := server.reservedCount+server.requestedPreemptionCount > 0 || server.TokenBudget > 0 && server.tokenCount > server.TokenBudget
+	isOvercommitted := server.reservedCount+server.requestedPreemptionCount > 0 || !server.canHoldTokens(server.tokenCount)
 	scheduler.overcommittedServers.setMembership(&server.overcommitNode, isOvercommitted, 0)
 	if !server.isListed && usedCount == 0 {
 		server.overcommitNode.remove()

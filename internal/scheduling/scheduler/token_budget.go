@@ -52,6 +52,7 @@ func (scheduler *Scheduler) setFootprint(job *jobRecord, tier tier, footprint in
 // canFitTokens reports whether some server has room for job beside its pinned jobs.
 func (scheduler *Scheduler) canFitTokens(job *jobRecord) bool {
 	return slices.ContainsFunc(scheduler.serverList, func(server *serverRecord) bool {
-		return server.usableCount > 0 && server.canHoldTokens(server.tierOccupancies[tierPinned].tokenCount+scheduler.computeFootprint(job, server))
+		pinnedCount := server.tierOccupancies[tierPinned].tokenCount
+		return server.usableCount > 0 && server.canHoldTokens(pinnedCount+scheduler.computeFootprint(job, server))
 	})
 }

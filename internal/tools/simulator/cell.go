@@ -27,7 +27,8 @@ func newCellHost(simulation *simulation, index int) *cellHost {
 		options.Policy, options.DisableCalibration = scheduler.PolicyGittins, true
 	}
 	host := &cellHost{
-		simulation: simulation, cell: cell.New(options, virtualEpoch), configuration: cell.Configure{Scheduler: options, AssumesHealthy: true},
+		simulation: simulation, cell: cell.New(options, virtualEpoch),
+		configuration: cell.Configure{Scheduler: options, AssumesHealthy: true},
 	}
 	host.timer = wakeTimer{clock: &simulation.clock, callback: func() { host.runStep() }}
 	return host

@@ -39,7 +39,8 @@ func (simulation *simulation) scheduleNextArrival() {
 		id:              scheduler.JobID(arrival.Index),
 		arrival:         arrival,
 		inputTokenCount: arrival.InputTokenCount + simulation.options.ExtraInputTokenCount,
-		isPinned:        simulation.continuationRandom.Float64() < simulation.options.NonContinuableFraction || arrival.Kind == workload.KindSchema,
+		isPinned: simulation.continuationRandom.Float64() < simulation.options.NonContinuableFraction ||
+			arrival.Kind == workload.KindSchema,
 		sample: report.Sample{
 			Offset: arrival.Offset, OutputTokenCount: arrival.OutputTokenCount, LooksLong: arrival.LooksLong, Kind: arrival.Kind,
 		},

@@ -15,7 +15,9 @@ const maxDoublingCount = 8
 // FindServerCount searches for the smallest pool, to within 1%, that refuses nothing, keeps the short p99
 // added wait within shortWaitTarget, and keeps the report p99 slowdown within max_slowdown. It starts
 // at options.Servers.Count, passes every trial to observeTrial, and returns the result for that pool.
-func FindServerCount(ctx context.Context, options Options, shortWaitTarget time.Duration, observeTrial func(trial *Result, isSufficient bool)) (*Result, error) {
+func FindServerCount(
+	ctx context.Context, options Options, shortWaitTarget time.Duration, observeTrial func(trial *Result, isSufficient bool),
+) (*Result, error) {
 	var sufficient *Result
 	insufficientCount := 0
 	for trialIndex := 0; ; trialIndex++ {
