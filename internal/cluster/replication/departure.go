@@ -27,6 +27,9 @@ func (n *Node) IsBeingRemoved() bool {
 	return findMember(n.members.Load(), n.options.Name).GetLeaving()
 }
 
+// SetClientLoad states the number of client calls that this replica serves. Its removal waits for 0.
+func (n *Node) SetClientLoad(callCount int) { n.clientLoad.Store(uint64(max(callCount, 0))) }
+
 func (n *Node) isRemovalOverdue() bool { return n.now-n.placement.memberTime >= maxRemovalDelay }
 
 func (n *Node) isReadyForRemoval() bool {

@@ -170,6 +170,7 @@ func (s *shard) publishLeader() {
 	}
 	if leader.name != "" {
 		s.node.counters.leaderChanges.Add(1)
+		s.node.placement.latency.leaderChangeTime = s.node.now
 	}
 	s.published.leader.Store(leader)
 }

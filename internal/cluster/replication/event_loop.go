@@ -136,7 +136,7 @@ func (n *Node) handleTick() {
 	isHeartbeatTick := n.now >= n.heartbeatTime
 	if isHeartbeatTick {
 		n.recordTickLateness(n.now - n.heartbeatTime)
-		n.updateBusyState()
+		n.updateLatency()
 		n.heartbeatTime = n.computeHeartbeatTime()
 		n.heartbeatCount++
 	}

@@ -17,8 +17,9 @@ type freshnessState struct {
 	// targetIndex was the leader's commit index at targetTime.
 	targetIndex uint64
 	targetTime  time.Duration
-	// catchUpRound is the read barrier whose completion makes the shard current.
+	// catchUpRound is the read barrier whose completion makes the shard current, if that follows soon after catchUpTime.
 	catchUpRound *readRound
+	catchUpTime  time.Duration
 }
 
 func (s *shard) recordLeaderContact(p *peer, message *raftpb.Message) {
@@ -65,8 +66,8 @@ func (s *shard) updateFreshness() {
 	case !s.isFollowingLeader():
 		s.published.current.Store(false)
 		f.catchUpRound = nil
-	case !s.published.current.Load() && f.catchUpRound == nil && s.leaderID != raft.None:
-		f.catchUpRound = s.joinReadRound()
+	case !s.published.current.Load() && s.leaderID != raft.None && (f.catchUpRound == nil || s.node.now-f.catchUpTime > maxCatchUpDuration):
+		f.catchUpRound, f.catchUpTime = s.joinReadRound(), s.node.now
 	}
 }
 

@@ -25,8 +25,10 @@ type peer struct {
 	name      string
 	id        uint64
 	connected bool
-	// received is the peer's latest envelope.
-	received envelope
+	// received is the peer's latest envelope, which arrived at receiveTime.
+	received    envelope
+	receiveTime time.Duration
+	roundTrips  roundTrips
 	// restartTime is when the peer's incarnation was first seen.
 	restartTime time.Duration
 	// confirmTime is when that incarnation was last known to be running. The
@@ -128,10 +130,11 @@ func (n *Node) recordEnvelope(p *peer, header envelope) {
 		p.batch, p.batchBytes = nil, 0
 		n.scheduleBatch(p)
 	}
-	p.received = header
+	p.received, p.receiveTime = header, n.now
 	// Messages on a new connection can overtake its notification.
 	p.connected = p.connected || n.options.Transport.GetPeerState(p.name) == transport.Connected
 	if header.echoIncarnation == n.incarnation {
+		p.recordRoundTrip(header, n.now)
 		p.confirmTime = time.Duration(header.echoTime)
 		p.confirmed = n.now-p.confirmTime <= acknowledgementLifetime
 	}
@@ -230,7 +233,8 @@ func (n *Node) sendControlMessage(p *peer, kind transport.Kind, body []byte) {
 
 // encodeEnvelope returns a buffer with spare capacity for bodySize bytes.
 func (n *Node) encodeEnvelope(p *peer, bodySize int) []byte {
-	flags := n.flags | n.supportedVersion<<supportedVersionShift | n.clientLoad.Load()<<clientLoadShift
+	flags := n.flags | n.supportedVersion<<supportedVersionShift |
+		encodeDuration(n.placement.latency.latency, latencyShift) | encodeDuration(max(n.now-p.receiveTime, 1), echoDelayShift)
 	if p.isBatchUrgent {
 		flags |= flagUrgent
 	}

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,23 +9,10 @@ import (
 
 // This file decides which replica should lead. A transfer interrupts the shard's
 // generations, so one that only improves the balance is delayed and spaced.
-const (
-	// A replica is busy from busyDelay with minBusyLoad streams and twice the mean, until
-	// busyHoldDuration without half as many and 1.5 times the mean. Leadership has no effect on either number.
-	minBusyLoad      = 200
-	busyDelay        = 2 * time.Second
-	busyHoldDuration = time.Minute
-
-	// clientStreamCost is the cost of serving a client's stream, relative to leading its generation.
-	clientStreamCost = 0.25
-	// maxLoadRatio bounds the new leader's load after a transfer, relative to the old leader's before it.
-	maxLoadRatio = 0.85
-)
 
 type placementState struct {
-	pauses pauseMonitor
-	// The client load was last below the threshold at normalLoadTime.
-	normalLoadTime, busyUntil time.Duration
+	pauses  pauseMonitor
+	latency latencyMonitor
 	// eligibleTime is when the replica was last eligible, if it is not now.
 	eligibleTime time.Duration
 	// memberTime is when the replica was last a member whose removal had not been requested.
@@ -42,12 +28,6 @@ func (n *Node) SetLeadershipEligible(eligible bool) {
 	}
 }
 
-// SetClientLoad states the number of client streams that this replica serves.
-// With far more than the mean, it hands shards to the least loaded replicas, as long as that lowers the highest load.
-func (n *Node) SetClientLoad(streamCount int) { n.clientLoad.Store(uint64(max(streamCount, 0))) }
-
-func (p *peer) getClientLoad() uint64 { return p.received.flags >> clientLoadShift }
-
 func (p *peer) hasFlags(flags uint64) bool { return p.isReachable() && p.received.flags&flags == flags }
 
 func (n *Node) countPeers(predicate func(*peer) bool) (count int) {
@@ -57,24 +37,6 @@ func (n *Node) countPeers(predicate func(*peer) bool) (count int) {
 		}
 	}
 	return count
-}
-
-func (n *Node) updateBusyState() {
-	load := n.clientLoad.Load()
-	totalLoad, replicaCount := load, uint64(1)
-	for _, p := range n.peers {
-		if p.isReachable() && p.received.getSupportedVersion() > 1 {
-			totalLoad, replicaCount = totalLoad+p.getClientLoad(), replicaCount+1
-		}
-	}
-	state := &n.placement
-	if load < minBusyLoad || load*replicaCount <= 2*totalLoad {
-		state.normalLoadTime = n.now
-	}
-	staysBusy := n.now < state.busyUntil && 2*load >= minBusyLoad && 2*load*replicaCount > 3*totalLoad
-	if staysBusy || n.now-state.normalLoadTime >= busyDelay {
-		state.busyUntil = n.now + busyHoldDuration
-	}
 }
 
 func (n *Node) computeFlags() (flags uint64) {
@@ -92,16 +54,17 @@ func (n *Node) computeFlags() (flags uint64) {
 	setFlag(flagReadyForRemoval, n.isReadyForRemoval())
 	setFlag(flagCurrent, !slices.ContainsFunc(n.shards, func(s *shard) bool { return !s.published.current.Load() }))
 	setFlag(flagPausing, n.now < n.placement.pauses.recentUntil)
-	setFlag(flagBusy, n.now < n.placement.busyUntil)
+	setFlag(flagSlow, n.placement.latency.isSlow)
+	setFlag(flagHolding, n.now < n.placement.latency.holdUntil)
 	return flags
 }
 
-// computeFitness orders replicas for leadership: ineligible, busy, others.
+// computeFitness orders replicas for leadership: ineligible, slow or on hold, others.
 func computeFitness(flags uint64) int {
 	switch {
 	case flags&flagEligible == 0:
 		return 0
-	case flags&flagBusy != 0:
+	case flags&(flagSlow|flagHolding) != 0:
 		return 1
 	}
 	return 2
@@ -137,53 +100,27 @@ func (s *shard) balanceLeadership() {
 	switch {
 	case n.flags&flagEligible == 0:
 		if s.isTransferDue() {
-			s.transferLeadership(s.findSuccessor(s.voters, computeFitness(flagEligible|flagBusy)))
+			s.transferLeadership(s.findSuccessor(s.voters, computeFitness(flagEligible|flagSlow)))
 		}
-	case n.flags&flagBusy != 0:
-		// The busiest replica chooses first, so that the next one sees its choice.
-		busierCount := n.countPeers(func(p *peer) bool { return p.hasFlags(flagBusy) && p.getClientLoad() > n.clientLoad.Load() })
-		s.rebalanceLeadership(n.selectLessLoaded(s.voters), time.Duration(1+busierCount)*electionTimeout/2)
+	case n.placement.latency.isSlow:
+		s.leadership.successorID = raft.None
+		s.shedShard()
 	default:
-		// A shard whose preferred replica is busy moves only to lower the load.
-		count := slices.IndexFunc(s.voters, func(id uint64) bool { return id == n.id || n.peers[id].hasFlags(flagBusy) })
-		if count >= 0 && s.voters[0] != n.id {
-			s.rebalanceLeadership(slices.Concat(s.voters[:count], n.selectLessLoaded(s.voters[count:count+1])), rebalanceDelay)
-		}
+		// A shard that a preferred replica has shed stays where it is.
+		count := slices.IndexFunc(s.voters, func(id uint64) bool { return id == n.id || n.peers[id].received.flags&flagHolding != 0 })
+		s.rebalanceLeadership(s.voters[:max(count, 0)])
 	}
 }
 
-// selectLessLoaded returns those of ids that would, with one more shard, be clearly
-// less loaded than this replica is now. The least loaded is first.
-func (n *Node) selectLessLoaded(ids []uint64) []uint64 {
-	streamCount := float64(n.clientLoad.Load())
-	loads := map[uint64]float64{n.id: clientStreamCost * streamCount}
-	for id, p := range n.peers {
-		if p.isReachable() {
-			loads[id], streamCount = clientStreamCost*float64(p.getClientLoad()), streamCount+float64(p.getClientLoad())
-		}
-	}
-	if streamCount < minBusyLoad {
-		return nil // The proportions of so few streams are noise.
-	}
-	shardLoad := streamCount / float64(len(n.shards))
-	for _, s := range n.shards {
-		loads[s.leaderID] += shardLoad
-	}
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return loads[id]+shardLoad >= maxLoadRatio*loads[n.id] })
-	slices.SortStableFunc(ids, func(left, right uint64) int { return cmp.Compare(loads[left], loads[right]) })
-	return ids
-}
-
-// rebalanceLeadership transfers the shard once one of candidates has been able to take it for delay.
-func (s *shard) rebalanceLeadership(candidates []uint64, delay time.Duration) {
+// rebalanceLeadership transfers the shard once one of candidates has been able to take it for rebalanceDelay.
+func (s *shard) rebalanceLeadership(candidates []uint64) {
 	n, l := s.node, s.leadership
-	id := s.findSuccessor(candidates, computeFitness(flagEligible|flagBusy))
-	// A busy leader's best successor changes with the loads, which is no sign of instability.
-	if id != l.successorID && (n.flags&flagBusy == 0 || l.successorID == raft.None) {
-		l.successorTime = n.now
+	id := s.findSuccessor(candidates, computeFitness(flagEligible))
+	if id != l.successorID {
+		l.successorID, l.successorTime = id, n.now
 	}
-	if l.successorID = id; id != raft.None && n.now-l.successorTime >= delay && n.now-n.placement.rebalanceTime >= rebalanceInterval &&
-		s.isTransferSafe() && s.transferLeadership(id) {
+	isDue := n.now-l.successorTime >= rebalanceDelay && n.now-n.placement.rebalanceTime >= rebalanceInterval
+	if id != raft.None && isDue && s.isTransferSafe() && s.transferLeadership(id) {
 		n.placement.rebalanceTime = n.now
 	}
 }

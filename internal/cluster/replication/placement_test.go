@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,32 +55,6 @@ func TestPausesOfMostReplicasMoveNoLeadership(t *testing.T) {
 		if actual := c.getLeaderChangeCount(); actual != expected {
 			c.t.Errorf("expected the leader change count to stay %d, actual %d", expected, actual)
 		}
-	})
-}
-
-func TestBusyReplicaHandsOverShardsOnlyWhileThatLowersTheHighestLoad(t *testing.T) {
-	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 20}, func(c *testCluster) {
-		c.pauseClients()
-		setLoads := func(highestLoad int) {
-			for index, r := range c.replicas {
-				r.node.SetClientLoad(highestLoad / (index + 1) / (1 + index/2))
-			}
-		}
-		initialCount := c.getLeaderChangeCount()
-		for _, highestLoad := range []int{minBusyLoad - 1, 3000, 10, 3000, 1000} {
-			setLoads(highestLoad)
-			time.Sleep(10 * time.Second)
-		}
-		var actual []int
-		for _, r := range c.replicas {
-			actual = append(actual, r.countLedShards())
-		}
-		if expected := []int{3, 4, 4, 4, 5}; !slices.Equal(expected, actual) || c.getLeaderChangeCount() != initialCount+1 {
-			c.t.Errorf("expected shard counts %v after 1 change, actual %v after %d", expected, actual, c.getLeaderChangeCount()-initialCount)
-		}
-		setLoads(0)
-		time.Sleep(busyHoldDuration)
-		c.waitUntilBalanced()
 	})
 }
 

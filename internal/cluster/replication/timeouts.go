@@ -32,6 +32,8 @@ const (
 	// contactTimeout without a leader, or lagTimeout behind it, ends IsCurrent.
 	contactTimeout = 1500 * time.Millisecond
 	lagTimeout     = 3 * time.Second
+	// maxCatchUpDuration is the lag below which IsCurrent begins again.
+	maxCatchUpDuration = lagTimeout / 2
 
 	readRetryInterval = 250 * time.Millisecond
 

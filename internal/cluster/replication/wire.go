@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -40,15 +41,30 @@ const (
 	flagCurrent                     // all of the sender's shards are current
 	flagUrgent                      // the sender waits until the recipient has synced its log and acknowledged
 	flagPausing                     // the sender's process has just paused
-	flagBusy                        // the sender has far more client streams than the mean
+	flagSlow                        // the sender's round trips are far longer than the others'
 	flagReadyForRemoval             // the sender's removal would end no reply
+	flagHolding                     // the sender has shed a shard because it was slow, and takes none
 )
 
 // The higher bits of envelope.flags hold numbers, which are 0 from the first release.
 const (
 	supportedVersionShift = 8  // transport.LatestVersion
-	clientLoadShift       = 16 // the value of SetClientLoad
+	latencyShift          = 16 // latencyMonitor.latency
+	echoDelayShift        = 28 // the time from the arrival of the echoed envelope until sendTime
+
+	envelopeDurationUnit = 100 * time.Microsecond
+	envelopeDurationMask = 1<<12 - 1
+	maxEnvelopeDuration  = envelopeDurationMask * envelopeDurationUnit
 )
+
+// encodeDuration rounds up, and saturates at maxEnvelopeDuration.
+func encodeDuration(duration time.Duration, shift int) uint64 {
+	return uint64((min(duration, maxEnvelopeDuration)+envelopeDurationUnit-1)/envelopeDurationUnit) << shift
+}
+
+func (e envelope) getDuration(shift int) time.Duration {
+	return time.Duration(e.flags>>shift&envelopeDurationMask) * envelopeDurationUnit
+}
 
 // envelope starts every message between replicas. An incarnation is a random
 // number that identifies one run of a replica.

@@ -31,6 +31,7 @@ type Network struct {
 	connections map[*connection]struct{}
 	blocked     map[route]bool
 	silentHosts map[string]bool
+	hostDelays  map[string]time.Duration
 	// routesChanged is closed and replaced when a route may have opened.
 	routesChanged chan struct{}
 }
@@ -45,6 +46,7 @@ func New(options Options) *Network {
 		connections:   map[*connection]struct{}{},
 		blocked:       map[route]bool{},
 		silentHosts:   map[string]bool{},
+		hostDelays:    map[string]time.Duration{},
 		routesChanged: make(chan struct{}),
 	}
 }
@@ -54,6 +56,13 @@ func (n *Network) SetLatency(latency, jitter time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.options.Latency, n.options.Jitter = latency, jitter
+}
+
+// SetHostDelay adds delay to the later writes and dials from and to host.
+func (n *Network) SetHostDelay(host string, delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.hostDelays[host] = delay
 }
 
 // Partition stalls all data and dials between two sets of hosts until Heal. Partitions accumulate.
@@ -117,5 +126,5 @@ func (n *Network) drawLatencyLocked(from, to string) time.Duration {
 	if from == to {
 		return 0
 	}
-	return n.options.Latency + time.Duration(n.random.Int64N(int64(n.options.Jitter)+1))
+	return n.options.Latency + n.hostDelays[from] + n.hostDelays[to] + time.Duration(n.random.Int64N(int64(n.options.Jitter)+1))
 }

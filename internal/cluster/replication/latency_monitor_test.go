@@ -1,0 +1,84 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const slowHostDelay = 20 * time.Millisecond
+
+// runWithSlowHosts delays each replica for which isSlow holds, for duration. It returns the number of leader changes.
+func (c *testCluster) runWithSlowHosts(duration time.Duration, isSlow func(*testReplica) bool) int {
+	initialCount := c.getLeaderChangeCount()
+	for range duration / heartbeatInterval {
+		for _, r := range c.replicas {
+			if c.network.SetHostDelay(r.name, 0); isSlow(r) {
+				c.network.SetHostDelay(r.name, slowHostDelay)
+			}
+		}
+		time.Sleep(heartbeatInterval)
+	}
+	return int(c.getLeaderChangeCount() - initialCount)
+}
+
+func (c *testCluster) requireLeaderChanges(description string, expected, actual int) {
+	c.t.Helper()
+	if actual != expected {
+		c.t.Fatalf("%s: expected %d leader changes, actual %d", description, expected, actual)
+	}
+}
+
+func TestSlowLeaderUnderLoadShedsItsShardToTheFastestReplica(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 7, shardCount: 7}, func(c *testCluster) {
+		slow, fastest := c.replicas[0], c.replicas[4]
+		for _, r := range c.replicas {
+			if r != fastest {
+				c.network.SetHostDelay(r.name, 2*time.Millisecond)
+			}
+		}
+		time.Sleep(shedInterval)
+		c.network.SetHostDelay(slow.name, slowHostDelay)
+		c.requireWithin("transfer", c.waitUntil("the shard has moved", func() bool { return fastest.countLedShards() == 2 }), 3*time.Second)
+		c.requireProgress(c.replicas...)
+	})
+}
+
+func TestReplicaThatSheddingCuresTakesItsShardBackEverLessOften(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 3}, func(c *testCluster) {
+		c.pauseClients()
+		isSlow := func(r *testReplica) bool { return r == c.replicas[0] && r.countLedShards() > 0 }
+		c.requireLeaderChanges("first hold", 1, c.runWithSlowHosts(minShedHold, isSlow))
+		c.requireLeaderChanges("return and second hold", 2, c.runWithSlowHosts(2*minShedHold, isSlow))
+	})
+}
+
+func TestShardThatSlowsEveryReceiverStopsMoving(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 7, shardCount: 7}, func(c *testCluster) {
+		c.pauseClients()
+		leadsFirstShard := func(r *testReplica) bool { return r.node.GetStatus().Shards[0].Leader == r.name }
+		c.requireLeaderChanges("moves of the first shard", 2, c.runWithSlowHosts(time.Minute, leadsFirstShard))
+		for shard, r := range c.replicas[1:] {
+			if leader, _ := r.node.GetLeader(shard + 1); leader != r.name {
+				c.t.Errorf("shard=%d: expected leader %s, actual %s", shard+1, r.name, leader)
+			}
+		}
+	})
+}
+
+func TestSlowLeadersShedOneAtATime(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 7, shardCount: 7}, func(c *testCluster) {
+		time.Sleep(shedInterval)
+		isSlow := func(r *testReplica) bool { return slices.Contains(c.replicas[:2], r) }
+		c.requireLeaderChanges("first interval", 1, c.runWithSlowHosts(slowDelay+shedInterval/2, isSlow))
+		c.requireLeaderChanges("later", 1, c.runWithSlowHosts(2*shedInterval, isSlow))
+	})
+}
+
+func TestBriefOrGeneralSlownessMovesNoLeadership(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 5}, func(c *testCluster) {
+		time.Sleep(shedInterval)
+		c.requireLeaderChanges("brief", 0, c.runWithSlowHosts(slowDelay/2, func(r *testReplica) bool { return r == c.replicas[0] }))
+		c.requireLeaderChanges("general", 0, c.runWithSlowHosts(3*slowDelay, func(*testReplica) bool { return true }))
+	})
+}
