@@ -19,8 +19,6 @@ the cause itself, as late timers, and it can still transfer in good order. It lo
 If most replicas pause, the cluster lacks CPU, and transfers would only concentrate the load. The first version counted peers in their 30 s
 penalty for that, so the third of three successive failures kept its shards. It now counts peers that have paused within a second.
 
-A slow network link does not make timers late. Leaders avoid such a follower, but such a leader keeps its shards.
-
 ## Elections after urgent entries
 
 Only the fastest followers have the last entry, so the preferred successors often cannot win, and each cost a stagger of 80 ms. A candidate that
@@ -33,12 +31,21 @@ announces when it cannot win. Virtual time from two crashes until three new entr
 | When Raft reports the pre-vote lost; no wait for a crashed candidate | 85 / 240 ms | 75 / 100 ms |
 | Unreachable voters count as refusals too | 80 / 135 ms | 75 / 100 ms |
 
-## Replicas that are busy with clients
+## Replicas that are busy or slow
 
-Load is measured in client streams, which leadership does not change, so a transfer cannot cause the next one. The first version moved every shard
+We first measured load in client streams, which leadership does not change, so a transfer cannot cause the next one. The first version moved every shard
 from a replica with twice the mean. On the VMs, the busiest replica's clients then cost it 4,000 packets a second, and a second shard would
-cost the receiver 28,000. A shard now moves only if the receiver ends 15% below where the sender was, with a client stream weighted as a quarter of a
-generation. With Zipf clients that moves a shard at 5 replicas and none at 20.
+cost the receiver 28,000. A shard then moved only if the receiver ends 15% below where the sender was, with a client stream weighted as a quarter of a
+generation. With Zipf clients that moved a shard at 5 replicas and none at 20 (commit "Prepare planned transfers, and move a shard for load only if that lowers the maximum").
+
+Both versions guessed the wrong cause. In a full-size burst one leader set the p99, 230 ms against 60 to 100 ms elsewhere. Its machine lost CPU time to
+other tenants, and its round trip was 40 ms at the median while the others had 4 to 11 ms. It had few clients and no long pause. Placement now acts on that
+symptom. Commit latency would measure only leaders, and the acknowledgement latency only the fastest followers, so each envelope states how long it held
+its echo, which gives a round-trip time for every peer at no extra packet.
+
+Unlike the client count, latency depends on leadership, so it can oscillate. A replica that has shed a shard takes none for 5 minutes, doubled at each
+relapse. A receiver passes on the extra shard before its own, and shedding stops once a fifth of the replicas, or two, are on hold. Each rule has a test in virtual
+time, where the transfer follows within 3 s.
 
 ## Planned stops
 

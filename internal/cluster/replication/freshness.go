@@ -51,7 +51,7 @@ func (s *shard) isFollowingLeader() bool {
 		// A majority is reachable and is electing a leader.
 		timeout = lagTimeout
 	}
-	return !s.installing && now-f.contactTime <= timeout && now-f.targetTime <= lagTimeout
+	return !s.isInstalling() && now-f.contactTime <= timeout && now-f.targetTime <= lagTimeout
 }
 
 func (s *shard) updateFreshness() {

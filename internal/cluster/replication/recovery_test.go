@@ -223,3 +223,21 @@ func TestResumedFollowerReceivesMissedEntriesOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestStalledDiskKeepsShardStaleAfterSnapshot(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 1, retentionBytes: 4 << 10}, func(c *testCluster) {
+		stalled := c.replicas[2]
+		stalled.syncDelay.Store(int64(20 * time.Second))
+		c.network.SetSilent(stalled.name, true)
+		time.Sleep(5 * time.Second)
+		c.network.SetSilent(stalled.name, false)
+		for range 10 * time.Second / tickInterval {
+			if time.Sleep(tickInterval); stalled.node.IsCurrent(0) {
+				c.t.Fatal("expected a stale shard while the disk is stalled")
+			}
+		}
+		testutil.ExpectEqual(c.t, "received snapshots", 1, stalled.node.GetStatus().ReceivedSnapshotCount)
+		stalled.syncDelay.Store(0)
+		c.requireProgress(c.replicas...)
+	})
+}

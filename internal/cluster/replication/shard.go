@@ -58,6 +58,7 @@ type shard struct {
 
 	snapshotRecipients map[uint64]context.CancelFunc
 	installing         bool
+	installSequence    uint64 // the record of the last installed snapshot
 	installedBase      *schema.Base
 }
 

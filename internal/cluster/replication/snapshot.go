@@ -143,11 +143,15 @@ func (n *Node) receiveSnapshot(from string, connection net.Conn) error {
 	return writeConfirmation(connection)
 }
 
+// isInstalling is true until the log has synced the snapshot. Only then does the leader
+// resume its appends, so a replica with a stalled disk would fall behind again at once.
+func (s *shard) isInstalling() bool { return s.installing || s.node.syncedSequence < s.installSequence }
+
 // installSnapshot restores the state machine first and informs Raft afterwards.
 // If the replica crashes in between, or Raft ignores the message, the state
 // machine is merely ahead of the log.
 func (s *shard) installSnapshot(sender *peer, header *schema.SnapshotHeader, reader io.Reader, result chan<- error) {
-	if s.raft == nil || s.installing || header.LeaderTerm < s.log.term {
+	if s.raft == nil || s.isInstalling() || header.LeaderTerm < s.log.term {
 		result <- errors.New("shard is awaiting peer reports, installing another snapshot or in a later term")
 		return
 	}
@@ -163,6 +167,7 @@ func (s *shard) installSnapshot(sender *peer, header *schema.SnapshotHeader, rea
 					Type: raftpb.MsgSnap.Enum(), From: &sender.id, Term: &header.LeaderTerm, Snapshot: buildRaftSnapshot(header.Base),
 				})
 				s.drainReady()
+				s.installSequence, s.node.pendingWrite.isUrgent = s.node.lastSequence, true
 			}
 			result <- err
 		})
