@@ -32,7 +32,7 @@ func TestStopStringIsRemovedByGateway(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			state := newChatRequest(t, `,"stop":"`+testCase.stop+`"`)
-			outcome := state.runAttempt(t, newTestPool(t, Options{}), startScriptedServer(t, sendStream(testCase.stream)).URL)
+			outcome := state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.SGLang}), startScriptedServer(t, sendStream(testCase.stream)).URL)
 			result := requireSuccess(t, outcome)
 			testutil.ExpectEqual(t, "reasoning and text", testCase.expected, state.getReasoning()+"/"+state.getText())
 			testutil.ExpectEqual(t, "stop reason", testCase.stop, gjson.GetBytes(result.FinalChunk, "choices.0.stop_reason").Str)
@@ -42,7 +42,14 @@ func TestStopStringIsRemovedByGateway(t *testing.T) {
 	}
 }
 
+// A generic server may be vLLM behind a proxy.
 func TestGatewayAloneMatchesStopStringsOnVLLM(t *testing.T) {
+	for _, selected := range []*adapter.Adapter{adapter.VLLM, adapter.Generic} {
+		t.Run(selected.Name, func(t *testing.T) { checkGatewayAloneMatchesStopStrings(t, selected) })
+	}
+}
+
+func checkGatewayAloneMatchesStopStrings(t *testing.T, selected *adapter.Adapter) {
 	testCases := []struct {
 		name, stop, stream, expected string
 		isSent, isInterrupted        bool
@@ -60,7 +67,7 @@ func TestGatewayAloneMatchesStopStringsOnVLLM(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			server := startScriptedServer(t, sendStream(testCase.stream))
 			state := newChatRequest(t, `,"stop":"`+testCase.stop+`"`)
-			outcome := state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL)
+			outcome := state.runAttempt(t, newTestPool(t, Options{Adapter: selected}), server.URL)
 			testutil.ExpectEqual(t, "finish reason", "stop", requireSuccess(t, outcome).FinishReason)
 			testutil.ExpectEqual(t, "reasoning and text", testCase.expected, state.getReasoning()+"/"+state.getText())
 			testutil.ExpectEqual(t, "interrupted", testCase.isInterrupted, outcome.Interrupted)

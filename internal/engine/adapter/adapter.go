@@ -79,7 +79,7 @@ var (
 	// Generic assumes OpenAI's streaming format. It may be a proxy for vLLM.
 	Generic = &Adapter{
 		Name: "generic", Encodings: []Encoding{EncodingField, EncodingMarkers},
-		MayTrimPrefix: true,
+		MayTrimPrefix: true, lagsWithStop: true,
 	}
 
 	adapters = []*Adapter{VLLM, SGLang, LlamaCpp, Generic}
