@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lengthwise/internal/base/descriptor"
 )
 
@@ -22,6 +24,8 @@ const (
 	// connectionTimeout ends a dial that its request has abandoned, and an idle connection. Engines close one after 5 s too.
 	connectionTimeout = 5 * time.Second
 	maxBodyBytes      = 4 << 20
+	// maxReachabilityCheckCount bounds the descriptors that silent streams can cost.
+	maxReachabilityCheckCount = 128
 )
 
 var (
@@ -44,8 +48,9 @@ type Options struct {
 
 // Checker is safe for concurrent use. Each method takes a server's base URL and returns when ctx ends, or earlier.
 type Checker struct {
-	transport *http.Transport
-	getAPIKey func() string
+	transport          *http.Transport
+	getAPIKey          func() string
+	reachabilityChecks *semaphore.Weighted
 }
 
 // NewChecker returns a Checker, which the caller must close.
@@ -57,7 +62,7 @@ func NewChecker(options Options) *Checker {
 	if options.GetAPIKey == nil {
 		options.GetAPIKey = func() string { return "" }
 	}
-	return &Checker{getAPIKey: options.GetAPIKey, transport: &http.Transport{
+	return &Checker{getAPIKey: options.GetAPIKey, reachabilityChecks: semaphore.NewWeighted(maxReachabilityCheckCount), transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, connectionTimeout)
 			defer cancel()
@@ -95,6 +100,10 @@ func (checker *Checker) CheckHealth(ctx context.Context, server string, source L
 
 // IsReachable reports whether the server answers, with any status, a request that does not involve its model.
 func (checker *Checker) IsReachable(ctx context.Context, server string) bool {
+	if checker.reachabilityChecks.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer checker.reachabilityChecks.Release(1)
 	_, _, err := checker.fetchPath(ctx, server, "/v1/models")
 	return err == nil || descriptor.IsExhaustionError(err)
 }

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 )
 
+// maxWarmingCount bounds the concurrent dials of WarmConnection, which no descriptor budget covers.
+const maxWarmingCount = 64
+
 // Options configures a Client. Zero values select the defaults.
 type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -35,7 +38,8 @@ type Client struct {
 	connections *connectionPool
 	pollers     pollGroup
 	// streamCount is the number of responses in Relay.
-	streamCount atomic.Int64
+	streamCount  atomic.Int64
+	warmingCount atomic.Int64
 }
 
 // NewClient returns a Client. The caller must call CloseExpired periodically, and finally Close.
@@ -61,6 +65,10 @@ func (client *Client) Send(ctx context.Context, server string, request Request) 
 
 // WarmConnection dials server unless an idle connection to it is still open. The next Send reports a failure.
 func (client *Client) WarmConnection(ctx context.Context, server string) {
+	defer client.warmingCount.Add(-1)
+	if client.warmingCount.Add(1) > maxWarmingCount {
+		return
+	}
 	connection := client.connections.takeIdle(server)
 	if connection == nil {
 		connection, _ = client.connections.dialServer(ctx, server)

@@ -90,13 +90,18 @@ func (response *Response) relayByPolling(ctx context.Context, consumer Consumer)
 	socket := response.connection.socket
 	socket.setPolled(true)
 	defer socket.setPolled(false)
+	isUncoalesced := true
 	err := response.client.pollers.pollUntilError(ctx, func() (time.Duration, error) {
 		if consumer.GetPace().IsSuspended {
 			return 0, nil
 		}
-		nonblocking.DelayAcknowledgement(socket.nonblockingConn)
+		if isUncoalesced && socket.emptyReadCount <= 1 { // Only a fast stream has a second segment in time.
+			nonblocking.DelayAcknowledgement(socket.nonblockingConn)
+		}
 		err := response.relayAvailable(consumer)
-		return consumer.GetPace().Interval, err
+		interval := consumer.GetPace().Interval
+		isUncoalesced = interval == 0
+		return interval, err
 	})
 	if errors.Is(err, errPollingEnded) {
 		return nil

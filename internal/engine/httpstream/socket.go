@@ -17,6 +17,8 @@ type socket struct {
 	isPolled bool
 	// isDrained is set after a short read, and saves the system call that would find nothing.
 	isDrained bool
+	// emptyReadCount is the number of polled reads since the last one that found data.
+	emptyReadCount int
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -32,6 +34,9 @@ func (socket *socket) Read(buffer []byte) (int, error) {
 	}
 	byteCount, err := socket.nonblockingConn.TryRead(buffer)
 	socket.isDrained = byteCount < len(buffer)
+	if socket.emptyReadCount++; byteCount > 0 {
+		socket.emptyReadCount = 0
+	}
 	return byteCount, err
 }
 

@@ -44,6 +44,8 @@ type Detector struct {
 	streams    map[*Stream]struct{}
 	servers    map[string]*serverRecord
 	stallCount uint64
+	// recentGap is a moving average of the time between two chunks of a stream.
+	recentGap time.Duration
 }
 
 // serverRecord holds the evidence about a server. It exists while the server has a stream or a releaseWait.
@@ -142,6 +144,7 @@ func (detector *Detector) observeStream(stream *Stream) {
 		detector.model.AddPrefillSample(nil, attempt.PromptTokenCount, stream.idleDuration, int(newCount))
 	default:
 		detector.model.AddTokenSample(nil, stream.idleDuration, int(newCount))
+		detector.recentGap += (stream.idleDuration - detector.recentGap) / 16
 	}
 	stream.observedTokenCount += newCount
 	if stream.observedTokenCount == newCount {
@@ -154,7 +157,8 @@ func (detector *Detector) observeStream(stream *Stream) {
 // confirmRemoteProgress counts the progress of other replicas' streams once a health check shows that this replica reaches the server.
 func (detector *Detector) confirmRemoteProgress(ctx context.Context, stream *Stream) {
 	server, evidence := stream.server, stream.attempt.Evidence
-	if evidence == nil || server.idleDuration < evidenceDelay || server.isCheckRunning {
+	// A silence that is usual in the pool, as between large chunks, needs no evidence.
+	if evidence == nil || server.idleDuration < evidenceDelay+min(detector.recentGap, minTimeout/2) || server.isCheckRunning {
 		return
 	}
 	count := evidence.GetServerProgressCount()

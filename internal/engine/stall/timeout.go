@@ -82,7 +82,7 @@ func (stream *Stream) computeLevel(isSuspected bool) int {
 	if !stream.hasOutput() { // The start deadline is near or past, and the next server may be healthy.
 		level = min(level, 1)
 	}
-	if attempt.MayBuffer {
+	if attempt.MayBuffer && !stream.server.hasStalledStream { // A buffered call does not silence other streams.
 		level++
 	}
 	if stream.isIrreversible() || attempt.MayBuffer && stream.isStartingOnOnlyServer() {
