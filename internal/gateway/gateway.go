@@ -54,7 +54,7 @@ type Options struct {
 func (options *Options) applyDefaults() {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Descriptors = cmp.Or(options.Descriptors, descriptor.NewBudget(0))
-	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.FS = database.RetryingFS{FS: cmp.Or(options.FS, vfs.Default)}
 	if options.Listen == nil {
 		options.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 	}
