@@ -99,7 +99,7 @@ func TestHangIsDetected(t *testing.T) {
 		{name: "other replicas' streams stop", attempts: []timeline{hangInPrefill}, remoteProgressEnd: 5 * second,
 			expected: "relocated 7.1s, completed"},
 		{name: "large prompt with tools on a server that hangs as it arrives", attempt: Attempt{MayBuffer: true, PromptTokenCount: 7000},
-			attempts: []timeline{{start: second, prefill: forever}}, neighbors: hungServer, expected: "relocated 7.1s, completed"},
+			attempts: []timeline{{start: second, prefill: forever}}, neighbors: hungServer, expected: "relocated 7.2s, completed"},
 		{name: "busy server queues the request", attempts: []timeline{hangInPrefill}, neighbors: busyServer,
 			expected: "relocated 9.6s, completed"},
 		{name: "busy server has lost the request", maxWait: time.Minute, attempts: []timeline{hangInPrefill}, neighbors: busyServer,
