@@ -51,7 +51,7 @@ failure, so three prompts that got 500 ejected half of a pool and others got 429
 | A synthetic generation after each failure | Not built. It needs a valid prompt and a slot, and passes on a server that cuts or crawls, so passive evidence would be needed too. |
 | Eject once the same request succeeds elsewhere | Chosen. No refusal beside bad prompts. A hung quarter of the pool gets 51 attempts instead of 42. |
 
-Each mechanism removed alone, in virtual time (`go test -v -run 'Quarter|Rejects|CrawlingServerIs|BusyServer' ./internal/scheduling/cellservice`):
+Each mechanism removed alone, in virtual time (`go test -v -run 'Quarter|Rejects|SlowServerIs|BusyServer' ./internal/scheduling/cellservice`):
 
 | Mechanism | Figure | With | Without |
 | --- | --- | --: | --: |

@@ -118,11 +118,11 @@ func (writer metricWriter) writePeers(peers []transport.PeerStatus) {
 func (writer metricWriter) writePool(pool Pool) {
 	writer.writeGauge("max_wait_seconds", "The pool's max_wait.", pool.Scheduler.MaxWait.Seconds())
 	writer.writeGauge("discovery_failing", "1 if servers_file or servers_dns cannot be read.", convertToNumber(pool.IsDiscoveryFailing))
-	writer.writeGauge("continuation_enabled", "0 if the pool can neither preempt nor continue a reply.", convertToNumber(pool.Upstream.Continuation != engine.ContinuationNone))
-	writer.writeGauge("upstream_streams", "Attempts that this replica runs.", float64(pool.Upstream.StreamCount))
-	writer.writeGauge("upstream_token_interval_seconds", "Observed mean time per token.", pool.Upstream.TokenInterval.Seconds())
-	writer.writeCounter("upstream_dials_total", "Connections opened to servers.", float64(pool.Upstream.DialCount))
-	writer.writeCounter("upstream_stalls_total", "Attempts ended because the server fell silent.", float64(pool.Upstream.StallCount))
+	writer.writeGauge("continuation_enabled", "0 if the pool can neither preempt nor continue a reply.", convertToNumber(pool.EngineStatus.Continuation != engine.ContinuationNone))
+	writer.writeGauge("upstream_streams", "Attempts that this replica runs.", float64(pool.EngineStatus.StreamCount))
+	writer.writeGauge("upstream_token_interval_seconds", "Observed mean time per token.", pool.EngineStatus.TokenInterval.Seconds())
+	writer.writeCounter("upstream_dials_total", "Connections opened to servers.", float64(pool.EngineStatus.DialCount))
+	writer.writeCounter("upstream_stalls_total", "Attempts ended because the server fell silent.", float64(pool.EngineStatus.StallCount))
 }
 
 // writeCells sums the model's cells on this replica, and writes zeros if there are none.
@@ -130,7 +130,7 @@ func (writer metricWriter) writeCells(model string, cells []cell.CellStatus) {
 	var slots cell.SlotCounts
 	requestCounts := map[string]int{"running": 0, "queued": 0, "paused": 0}
 	serverCounts := map[cell.ServerState]int{
-		cell.ServerHealthy: 0, cell.ServerDown: 0, cell.ServerEjected: 0, cell.ServerOnTrial: 0, cell.ServerDraining: 0,
+		cell.ServerHealthy: 0, cell.ServerDown: 0, cell.ServerEjected: 0, cell.ServerHalfOpen: 0, cell.ServerDraining: 0,
 	}
 	for _, hosted := range cells {
 		if hosted.Model != model {

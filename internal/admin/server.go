@@ -78,12 +78,12 @@ type DiskStatus struct {
 	IsFull                bool
 }
 
-// Pool is one model's effective topology and the state of its upstream client.
+// Pool is one model's effective topology and the state of its engine pool.
 type Pool struct {
 	cell.Pool
 	// Source is the pool without the live settings.
 	Source             settings.Pool
-	Upstream           engine.Status
+	EngineStatus       engine.Status
 	IsDiscoveryFailing bool
 }
 

@@ -77,7 +77,7 @@ func mergePool(pool Pool, reports []memberReport) PoolStatus {
 	cells := selectCurrentCells(pool.Model, reports)
 	status := PoolStatus{
 		Model: pool.Model, Policy: string(cmp.Or(pool.Scheduler.Policy, scheduler.ListPolicies()[0])),
-		Continuation: pool.Upstream.Continuation, ReasoningContinuation: pool.Upstream.ReasoningContinuation, Engine: pool.Upstream.Engine,
+		Continuation: pool.EngineStatus.Continuation, ReasoningContinuation: pool.EngineStatus.ReasoningContinuation, Engine: pool.EngineStatus.Engine,
 		MaxWait: telemetry.ConvertToMilliseconds(pool.Scheduler.MaxWait), MaxPause: telemetry.ConvertToMilliseconds(pool.Scheduler.MaxPause),
 		MaxSlowdown: pool.Scheduler.MaxSlowdown, CellCount: len(cells),
 		Last10Seconds: summarizeWindow(&activity.Last10Seconds), LastMinute: summarizeWindow(&activity.LastMinute),

@@ -64,7 +64,7 @@ func TestNonDeterministicReplySurvivesEveryCut(t *testing.T) {
 	}
 }
 
-// Streams move between a sweeper and their own goroutine at every change of coalescing, and when the pool closes.
+// Streams move between a poll loop and their own goroutine at every change of coalescing, and when the pool closes.
 func TestConcurrentStreamsSurviveReadModeChanges(t *testing.T) {
 	const concurrentCount = 32
 	server, pool := serveSimulatedServer(t, simserver.Options{SlotCount: concurrentCount}), newTestPool(t, Options{})

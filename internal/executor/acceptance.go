@@ -38,7 +38,7 @@ func (job *job) acceptAndRun(submitted *request.Accept, onAccepted func(error)) 
 	err := job.commitAndRun(submitted, onAccepted)
 	if errors.Is(err, bodystore.ErrNotStored) { // Nothing was proposed, so only the slot remains.
 		job.leader.service.options.Logger.Warn("request was not accepted", "id", job.id, "error", err)
-		job.ticket.Release(cell.EndUnused)
+		job.reservation.Release(cell.EndUnused)
 		return nil
 	}
 	return err
@@ -51,7 +51,7 @@ func (job *job) commitAndRun(submitted *request.Accept, onAccepted func(error)) 
 	}
 	accept.Spec.MaxWait = job.pool.MaxWait.Microseconds()
 	select {
-	case grant := <-job.ticket.Grants():
+	case grant := <-job.reservation.Grants():
 		accept.Server = grant.Server
 	default:
 	}
@@ -68,7 +68,7 @@ func (job *job) commitAndRun(submitted *request.Accept, onAccepted func(error)) 
 		return job.run()
 	}
 	if accept.Server != "" {
-		job.pool.Upstream.WarmConnection(accept.Server) // The handshake overlaps the commit.
+		job.pool.EnginePool.WarmConnection(accept.Server) // The handshake overlaps the commit.
 	}
 	onAccepted(job.commitAcceptance(accept, urgent))
 	if err := job.waitForAcceptance(); err != nil {

@@ -31,7 +31,7 @@ func (job *job) runAttempt() error {
 	}
 	job.attemptError = cmp.Or(outcome.Err, errPreempted)
 	// The cell learns of a failed server before the commit, so that it stops granting its slots.
-	job.ticket.EndAttempt(classifyAttemptEnd(outcome))
+	job.reservation.EndAttempt(classifyAttemptEnd(outcome))
 	if errors.Is(outcome.Err, stall.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
 		return job.commitStop(request.StopReason_SERVER_BUSY, false)
 	}
@@ -88,7 +88,7 @@ func (job *job) generate() engine.Outcome {
 	if view.FirstTokenTime == 0 {
 		remainingWait = job.getMaxWait() - job.leader.proposer.measureSince(view.AcceptClock)
 	}
-	return job.pool.Upstream.Generate(ctx, engine.Attempt{
+	return job.pool.EnginePool.Generate(ctx, engine.Attempt{
 		ID:                 job.id,
 		Number:             int(view.AttemptCount),
 		Server:             view.GetLastAttempt().Server,
@@ -99,7 +99,7 @@ func (job *job) generate() engine.Outcome {
 		MisconfiguredCount: job.misconfiguredCount,
 		RemainingWait:      remainingWait,
 		StallHistory:       &job.stallHistory,
-		Evidence:           job.ticket,
+		Evidence:           job.reservation,
 		PromptTokenCount:   job.promptTokenCount,
 		IsSinkFull:         &job.leader.proposer.isFull,
 	}, &attemptSink{job: job, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0, hasStarted: view.FirstTokenTime != 0})
@@ -107,12 +107,12 @@ func (job *job) generate() engine.Outcome {
 
 // canResume reports whether another attempt can follow the committed output.
 func (job *job) canResume() bool {
-	return len(job.view.Output) == 0 || !job.view.Pinned && job.pool.Upstream.CanResume(job.spec, job.view.Output)
+	return len(job.view.Output) == 0 || !job.view.Pinned && job.pool.EnginePool.CanResume(job.spec, job.view.Output)
 }
 
 // canRecover reports whether the request would survive a change of leader.
 func (job *job) canRecover() bool {
-	return job.pool != nil && !job.isPinned.Load() && job.pool.Upstream.CanRecover(job.spec)
+	return job.pool != nil && !job.isPinned.Load() && job.pool.EnginePool.CanRecover(job.spec)
 }
 
 // attemptSink proposes one attempt's output.
@@ -141,7 +141,7 @@ func (sink *attemptSink) Append(events request.Output, tokenCount int, pinned bo
 func (sink *attemptSink) reportFirstToken() {
 	if !sink.hasReported {
 		sink.hasReported = true
-		sink.job.ticket.ReportProgress()
+		sink.job.reservation.ReportProgress()
 	}
 }
 

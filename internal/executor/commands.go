@@ -164,15 +164,15 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 		return nil, errBacklog
 	case leader.service.options.Descriptors.IsNearlyExhausted():
 		return nil, errFileLimit
-	case !pool.Upstream.WaitForProbe(ctx, operationTimeout/2):
+	case !pool.EnginePool.WaitForProbe(ctx, operationTimeout/2):
 		return nil, errProbing
-	case leader.service.options.Node.IsLeaving() && !pool.Upstream.CanRecover(accept.Spec):
+	case leader.service.options.Node.IsLeaving() && !pool.EnginePool.CanRecover(accept.Spec):
 		return nil, errDraining
 	}
 	view := request.NewView(&request.Entry{Clock: leader.proposer.readClock()}, accept, 0)
 	job := leader.newJob(view, pool, sender)
 	var err error
-	if job.ticket, err = leader.session.Reserve(ctx, job.describe(view), job); err != nil {
+	if job.reservation, err = leader.session.Reserve(ctx, job.describe(view), job); err != nil {
 		job.cancel(err)
 		return nil, err
 	}

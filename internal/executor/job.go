@@ -18,9 +18,9 @@ type job struct {
 	leader *leader
 	id     request.ID
 	caller string
-	// pool and ticket are nil for an inherited request whose model was removed.
-	pool   *Pool
-	ticket *cellservice.SlotReservation
+	// pool and reservation are nil for an inherited request whose model was removed.
+	pool        *Pool
+	reservation *cellservice.SlotReservation
 	// reader is the replica that received the request, or empty for an inherited one.
 	reader     string
 	acceptance acceptance

@@ -88,7 +88,7 @@ func (leader *leader) inherit(view request.View) {
 	if pool == nil {
 		job.abort(newUnknownModelFailure(view.Spec.Model))
 	} else {
-		job.ticket = leader.session.Enqueue(job.describe(view), job)
+		job.reservation = leader.session.Enqueue(job.describe(view), job)
 	}
 	leader.startJob(job, job.resumeAndRun)
 }

@@ -19,12 +19,12 @@ type preemption struct {
 	mutex              sync.Mutex
 	isPreemptRequested bool
 	hasDiscarded       bool
-	// stopAttempt is nil between attempts, when job.ticket may be unassigned or change.
+	// stopAttempt is nil between attempts, when job.reservation may be unassigned or change.
 	stopAttempt context.CancelFunc
 }
 
 func (job *job) canPreempt() bool {
-	return job.pool != nil && !job.isPinned.Load() && !job.isRefused.Load() && job.pool.Upstream.CanPreempt(job.spec)
+	return job.pool != nil && !job.isPinned.Load() && !job.isRefused.Load() && job.pool.EnginePool.CanPreempt(job.spec)
 }
 
 // Preempt implements cellservice.Runner.
@@ -35,7 +35,7 @@ func (job *job) Preempt() {
 	withheldCount := state.withheldTokenCount.Load()
 	if !job.canPreempt() || withheldCount > maxDiscardedTokenCount || withheldCount > 0 && state.hasDiscarded {
 		if state.isRefused.Store(true); state.stopAttempt != nil {
-			go job.ticket.Pin() // The caller holds the session's mutex.
+			go job.reservation.Pin() // The caller holds the session's mutex.
 		}
 		return
 	}
@@ -55,7 +55,7 @@ func (job *job) startPreemptibleAttempt(stop context.CancelFunc) {
 	}
 	state.mutex.Unlock()
 	if needsPin {
-		job.ticket.Pin()
+		job.reservation.Pin()
 	}
 }
 
@@ -74,7 +74,7 @@ func (job *job) pin() bool {
 	job.isPinned.Store(canPin)
 	job.mutex.Unlock()
 	if canPin {
-		job.ticket.Pin()
+		job.reservation.Pin()
 	}
 	return canPin
 }

@@ -13,9 +13,9 @@ import (
 
 // newUnassignedJob returns a job whose reservation is not assigned yet, as during its admission.
 func newUnassignedJob(t *testing.T, spec *request.Spec) *job {
-	upstream := engine.NewPool(engine.Options{Continuation: engine.ContinuationPrefill, Logger: slog.New(slog.DiscardHandler)})
-	t.Cleanup(upstream.Close)
-	return &job{pool: &Pool{Upstream: upstream}, spec: spec}
+	enginePool := engine.NewPool(engine.Options{Continuation: engine.ContinuationPrefill, Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(enginePool.Close)
+	return &job{pool: &Pool{EnginePool: enginePool}, spec: spec}
 }
 
 func TestPreemptionBetweenAttemptsStopsNextAttempt(t *testing.T) {

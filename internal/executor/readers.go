@@ -189,8 +189,8 @@ func (service *Service) checkReaders(graceReportCount int32) {
 				job.abort(newAbandonedFailure(service.options.AbandonAfter))
 			}
 			isReaderless := hasCompleteReports && (missedCount > graceReportCount || missedCount >= readerlessReportCount && !readers.isPolled.Load())
-			if job.ticket != nil {
-				job.ticket.SetLowPriority(isReaderless || readers.isFlex)
+			if job.reservation != nil {
+				job.reservation.SetLowPriority(isReaderless || readers.isFlex)
 			}
 			// A request without a token keeps its claim, so that it starts within max_wait.
 			if isReaderless && readers.isAbandonable && job.GetTokenCount() > 0 && job.canPreempt() && readers.setSuspended(true) {
@@ -221,22 +221,22 @@ func (service *Service) handleReaderReport(from string, payload []byte, isPoll b
 
 // waitForReader gives up a suspended job's reservation until a client returns or the job is aborted.
 func (job *job) waitForReader() {
-	job.ticket.Release(cell.EndUnused)
+	job.reservation.Release(cell.EndUnused)
 	for job.readers.isSuspended.Load() {
 		select {
 		case <-job.readers.changes:
 		case <-job.ctx.Done():
-			job.replaceTicket(nil)
+			job.replaceReservation(nil)
 			return
 		}
 	}
 	job.endAttempt()
-	job.replaceTicket(job.leader.session.Enqueue(job.describe(job.view), job))
+	job.replaceReservation(job.leader.session.Enqueue(job.describe(job.view), job))
 }
 
-// replaceTicket orders the write with checkReaders.
-func (job *job) replaceTicket(ticket *cellservice.SlotReservation) {
+// replaceReservation orders the write with checkReaders.
+func (job *job) replaceReservation(reservation *cellservice.SlotReservation) {
 	job.leader.mutex.Lock()
 	defer job.leader.mutex.Unlock()
-	job.ticket = ticket
+	job.reservation = reservation
 }

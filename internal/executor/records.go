@@ -22,8 +22,8 @@ func (job *job) commitStop(reason request.StopReason, isUnserved bool) error {
 
 // finish frees the slot and commits the terminal result.
 func (job *job) finish(result *request.Result, end cell.AttemptEnd) error {
-	if job.ticket != nil {
-		job.ticket.Release(end)
+	if job.reservation != nil {
+		job.reservation.Release(end)
 	}
 	if err := job.waitForAcceptance(); err != nil {
 		return err

@@ -50,7 +50,7 @@ const clockStepsPerRetention = 60
 
 // Pool is what the executor needs to run one model's requests.
 type Pool struct {
-	Upstream *engine.Pool
+	EnginePool *engine.Pool
 	// MaxWait bounds the time from acceptance to the start.
 	MaxWait time.Duration
 	// MaxAttempts bounds the attempts that end in a server failure.

@@ -12,7 +12,7 @@ const restartGracePeriod = time.Minute
 
 // waitForSlot commits the start of the next attempt, unless the job is aborted or misses max_wait first.
 func (job *job) waitForSlot() error {
-	grants := job.ticket.Grants()
+	grants := job.reservation.Grants()
 	var startDeadline <-chan time.Time
 	maxWait := job.getMaxWait()
 	if job.view.StartTime == 0 {
@@ -26,7 +26,7 @@ func (job *job) waitForSlot() error {
 	select {
 	case grant := <-grants:
 		start := &request.Start{Serial: job.view.Serial, Attempt: job.view.AttemptCount + 1, Server: grant.Server}
-		job.pool.Upstream.WarmConnection(grant.Server) // The handshake overlaps the commit.
+		job.pool.EnginePool.WarmConnection(grant.Server) // The handshake overlaps the commit.
 		wasPreempted := job.view.GetLastAttempt().GetStopReason() == request.StopReason_PREEMPTED
 		job.isRecovering.Store(!wasPreempted)
 		return job.commit(&request.Record{Operation: &request.Record_Start{Start: start}}, job.selectUrgency(wasPreempted))

@@ -19,7 +19,7 @@ func (replica *replica) newCellService() *cellservice.Service {
 		GetLeader:      replica.node.GetLeader,
 		CheckServer:    replica.checkServer,
 		IsReachable:    replica.isServerReachable,
-		WarmConnection: func(model, serverURL string) { replica.pools.findPool(model).upstream.WarmConnection(serverURL) },
+		WarmConnection: func(model, serverURL string) { replica.pools.findPool(model).enginePool.WarmConnection(serverURL) },
 		LoadViewDelay:  replica.config.Scheduler.LoadViewDelay,
 		Logger:         replica.options.Logger,
 	})
@@ -27,9 +27,9 @@ func (replica *replica) newCellService() *cellservice.Service {
 
 // checkServer leaves at least half of ctx's time to the health check.
 func (replica *replica) checkServer(ctx context.Context, model string, check cell.Check) cell.CheckResult {
-	upstream := replica.pools.findPool(model).upstream
-	checker, source := upstream.GetChecker(), health.LoadSource(check.LoadSource)
-	result := cell.CheckResult{Server: check.Server, CannotContinue: !upstream.CanContinueOn(check.Server)}
+	enginePool := replica.pools.findPool(model).enginePool
+	checker, source := enginePool.GetChecker(), health.LoadSource(check.LoadSource)
+	result := cell.CheckResult{Server: check.Server, CannotContinue: !enginePool.CanContinueOn(check.Server)}
 	if deadline, _ := ctx.Deadline(); check.NeedsLoad {
 		loadContext, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
@@ -44,7 +44,7 @@ func (replica *replica) checkServer(ctx context.Context, model string, check cel
 		return result
 	case errors.Is(err, health.ErrUnreachable):
 		result.Status = capacity.CheckUnreachable
-		upstream.ReportServerDown(check.Server)
+		enginePool.ReportServerDown(check.Server)
 	case errors.Is(err, health.ErrUnanswered):
 		result.Status = capacity.CheckUnanswered
 	default:
@@ -55,5 +55,5 @@ func (replica *replica) checkServer(ctx context.Context, model string, check cel
 }
 
 func (replica *replica) isServerReachable(ctx context.Context, model, serverURL string) bool {
-	return replica.pools.findPool(model).upstream.GetChecker().IsReachable(ctx, serverURL)
+	return replica.pools.findPool(model).enginePool.GetChecker().IsReachable(ctx, serverURL)
 }

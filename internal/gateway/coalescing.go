@@ -27,11 +27,11 @@ func (replica *replica) updateCoalescing() {
 	for _, pool := range replica.pools.listPools() {
 		interval := maxCoalescingInterval
 		if mode == config.CoalescingAuto {
-			interval = min(interval, time.Duration(pool.upstream.GetStatus().StreamCount)*time.Second/coalescedReadRate)
+			interval = min(interval, time.Duration(pool.enginePool.GetStatus().StreamCount)*time.Second/coalescedReadRate)
 		}
 		if interval < minCoalescingInterval {
 			interval = 0
 		}
-		pool.upstream.SetCoalescing(interval)
+		pool.enginePool.SetCoalescing(interval)
 	}
 }

@@ -35,7 +35,7 @@ func (replica *replica) CheckReady() error {
 
 // isEveryPoolProbing ignores single pools, because the probe of a pool without a live server never ends.
 func (replica *replica) isEveryPoolProbing() bool {
-	return !slices.ContainsFunc(replica.pools.listPools(), func(pool *pool) bool { return pool.isServing.Load() && !pool.upstream.IsProbing() })
+	return !slices.ContainsFunc(replica.pools.listPools(), func(pool *pool) bool { return pool.isServing.Load() && !pool.enginePool.IsProbing() })
 }
 
 func (replica *replica) startMonitors() error {

@@ -4,7 +4,7 @@ import "lengthwise/internal/cluster/transport"
 
 // The kinds of the messages between the gateways of two replicas.
 const (
-	kindVerdictRequest transport.Kind = 128 + iota // a model name
-	kindVerdict                                    // a verdictMessage
-	_                                              // cluster version 1 sends its CPU pressure with this kind
+	kindProbeResultRequest transport.Kind = 128 + iota // a model name
+	kindProbeResult                                    // a probeResultMessage
+	_                                                  // cluster version 1 sends its CPU pressure with this kind
 )

@@ -21,11 +21,11 @@ type poolSet struct {
 }
 
 type pool struct {
-	model     string
-	config    atomic.Pointer[config.Pool]
-	upstream  *engine.Pool
-	predictor *predictor.Predictor
-	learner   *learner.Learner
+	model      string
+	config     atomic.Pointer[config.Pool]
+	enginePool *engine.Pool
+	predictor  *predictor.Predictor
+	learner    *learner.Learner
 
 	// isServing is set while the pool is in the topology and accepts requests.
 	isServing          atomic.Bool
@@ -83,7 +83,7 @@ func (replica *replica) openPool(poolConfig *config.Pool, poolCount int) (*pool,
 	if configured := poolConfig.ReasoningMarkers; len(configured) > 0 {
 		markers = adapter.Markers{Opening: configured[0], Closing: configured[1]}
 	}
-	opened.upstream = engine.NewPool(engine.Options{
+	opened.enginePool = engine.NewPool(engine.Options{
 		Model:                 poolConfig.Model,
 		Continuation:          poolConfig.Continuation,
 		ReasoningContinuation: poolConfig.ReasoningContinuation,
@@ -129,7 +129,7 @@ func (pools *poolSet) findPool(model string) *pool {
 
 func (pools *poolSet) close() {
 	for _, closed := range pools.listPools() {
-		closed.upstream.Close()
+		closed.enginePool.Close()
 		closed.learner.Close()
 	}
 }

@@ -26,8 +26,8 @@ type probeResultMessage struct {
 
 // startProbeResultExchange makes one probe serve all replicas, so that a restart sends none to full servers.
 func (replica *replica) startProbeResultExchange() {
-	replica.transport.HandleMessage(kindVerdictRequest, replica.sendProbeResult)
-	replica.transport.HandleMessage(kindVerdict, replica.receiveProbeResult)
+	replica.transport.HandleMessage(kindProbeResultRequest, replica.sendProbeResult)
+	replica.transport.HandleMessage(kindProbeResult, replica.receiveProbeResult)
 	for _, pool := range replica.pools.listPools() {
 		replica.startProbeResultRequests(pool)
 	}
@@ -36,12 +36,12 @@ func (replica *replica) startProbeResultExchange() {
 // startProbeResultRequests asks the peers until the pool has a result, and less often the longer it has no live server.
 func (replica *replica) startProbeResultRequests(pool *pool) {
 	replica.startWorker(func(ctx context.Context) {
-		for start := time.Now(); pool.upstream.IsProbing(); {
+		for start := time.Now(); pool.enginePool.IsProbing(); {
 			if leaderName, _ := replica.node.GetLeader(probingShard); leaderName == replica.addresses.Name {
-				pool.upstream.StartProbe()
+				pool.enginePool.StartProbe()
 			}
 			for _, member := range replica.node.GetMembers() {
-				replica.transport.Send(member.Name, kindVerdictRequest, []byte(pool.model))
+				replica.transport.Send(member.Name, kindProbeResultRequest, []byte(pool.model))
 			}
 			if !timing.Sleep(ctx, min(probeResultInterval+time.Since(start)/20, time.Second)) {
 				return
@@ -54,10 +54,10 @@ func (replica *replica) sendProbeResult(peer string, model []byte) {
 	// For an unknown model the answer makes the peer probe.
 	message, hasResult := probeResultMessage{Model: string(model), ProbeResult: engine.ProbeResult{Age: engine.MaxProbeResultAge}}, true
 	if pool := replica.pools.findPool(message.Model); pool != nil {
-		message.ProbeResult, hasResult = pool.upstream.GetProbeResult()
+		message.ProbeResult, hasResult = pool.enginePool.GetProbeResult()
 	}
 	if payload, err := json.Marshal(message); err == nil && hasResult {
-		replica.transport.Send(peer, kindVerdict, payload)
+		replica.transport.Send(peer, kindProbeResult, payload)
 	}
 }
 
@@ -69,7 +69,7 @@ func (replica *replica) shareServerProfile(model, server string, profile engine.
 	}
 	for _, member := range replica.node.GetMembers() {
 		if member.Name != replica.addresses.Name {
-			replica.transport.Send(member.Name, kindVerdict, payload)
+			replica.transport.Send(member.Name, kindProbeResult, payload)
 		}
 	}
 }
@@ -82,8 +82,8 @@ func (replica *replica) receiveProbeResult(peer string, payload []byte) {
 		replica.options.Logger.Warn("invalid continuation probe result", "peer", peer, "error", err)
 	case pool == nil:
 	case message.Server != "":
-		pool.upstream.SetServerProfile(message.Server, message.Profile)
+		pool.enginePool.SetServerProfile(message.Server, message.Profile)
 	default:
-		pool.upstream.SetProbeResult(message.ProbeResult, peer)
+		pool.enginePool.SetProbeResult(message.ProbeResult, peer)
 	}
 }

@@ -158,7 +158,7 @@ func (replica *replica) updateTopology(update func(*topologyState) bool) {
 	}
 }
 
-// configurePool passes a pool's servers and bounds to its upstream client and the executor, and returns them for the cells.
+// configurePool passes a pool's servers and bounds to its engine pool and the executor, and returns them for the cells.
 func (replica *replica) configurePool(state *topologyState, source settings.Pool) cell.Pool {
 	scheduler, err := state.overrides.ResolveScheduler(source)
 	if err != nil {
@@ -169,13 +169,13 @@ func (replica *replica) configurePool(state *topologyState, source settings.Pool
 	for index, server := range servers {
 		urls[index], cellServers[index] = server.URL, cell.Server(server)
 	}
-	pool.upstream.SetServers(urls)
+	pool.enginePool.SetServers(urls)
 	maxWait := scheduler.MaxWait
 	if previous := pool.executorPool.Load(); previous != nil && !state.propagationEndTime.IsZero() {
 		maxWait = max(maxWait, previous.MaxWait) // A cell on another replica may still admit by the previous bound.
 	}
 	maxAttempts := cmp.Or(pool.config.Load().MaxAttempts, defaultMaxAttempts)
-	pool.executorPool.Store(&executor.Pool{Upstream: pool.upstream, MaxWait: maxWait, MaxAttempts: maxAttempts})
+	pool.executorPool.Store(&executor.Pool{EnginePool: pool.enginePool, MaxWait: maxWait, MaxAttempts: maxAttempts})
 	return cell.Pool{Model: source.Model, Servers: cellServers, Scheduler: scheduler.BuildOptions()}
 }
 
@@ -189,7 +189,7 @@ func (replica *replica) ListPools() []admin.Pool {
 	for index, source := range state.sources {
 		pool := replica.pools.findPool(source.Model)
 		pools[index] = admin.Pool{
-			Pool: state.applied.Pools[index], Source: source, Upstream: pool.upstream.GetStatus(), IsDiscoveryFailing: pool.isDiscoveryFailing.Load(),
+			Pool: state.applied.Pools[index], Source: source, EngineStatus: pool.enginePool.GetStatus(), IsDiscoveryFailing: pool.isDiscoveryFailing.Load(),
 		}
 	}
 	return pools

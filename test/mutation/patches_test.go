@@ -55,12 +55,12 @@ var noDeduplication = []patch{
 
 // staleAttempts lets a preempted attempt go on proposing tokens. Fencing alone then keeps them out of the reply.
 var staleAttempts = []patch{
-	{"internal/executor/attempt.go", `job.pool.Upstream.Generate(`, `job.generateWithoutStopping(`},
+	{"internal/executor/attempt.go", `job.pool.EnginePool.Generate(`, `job.generateWithoutStopping(`},
 	{path: "internal/executor/mutant.go", replacement: `package executor
 		import ("context"; "lengthwise/internal/request"; "lengthwise/internal/engine")
 		func (job *job) generateWithoutStopping(ctx context.Context, attempt engine.Attempt, sink engine.Sink) engine.Outcome {
 			outcomes := make(chan engine.Outcome, 1)
-			go func() { outcomes <- job.pool.Upstream.Generate(job.ctx, attempt, sink) }()
+			go func() { outcomes <- job.pool.EnginePool.Generate(job.ctx, attempt, sink) }()
 			select {
 			case outcome := <-outcomes:
 				return outcome

@@ -69,7 +69,7 @@ func writePool(output io.Writer, pool admin.PoolStatus) {
 	slots, recent := pool.Slots, pool.LastMinute
 	writeText(output, "\nModel %s: %d servers, policy %s, max_wait %s, continuation %s, reasoning continuation %s, engine %s\n",
 		pool.Model, len(pool.Servers.URLs), pool.Policy, formatMilliseconds(pool.MaxWait), pool.Continuation, pool.ReasoningContinuation, pool.Engine)
-	for _, state := range []cell.ServerState{cell.ServerDown, cell.ServerEjected, cell.ServerOnTrial, admin.ServerUnknown, cell.ServerDraining} {
+	for _, state := range []cell.ServerState{cell.ServerDown, cell.ServerEjected, cell.ServerHalfOpen, admin.ServerUnknown, cell.ServerDraining} {
 		writeServersInState(output, pool.Servers, state)
 	}
 	writeText(output, "Slots:\t%d short, %d long, %d free, %d blocked, %d down\n", slots.Short, slots.Long, slots.Free, slots.Blocked, slots.Down)

@@ -19,15 +19,15 @@ const (
 	ServerDown ServerState = "down"
 	// ServerEjected has an open circuit breaker.
 	ServerEjected ServerState = "ejected"
-	// ServerOnTrial has a half-open circuit breaker.
-	ServerOnTrial ServerState = "trial"
+	// ServerHalfOpen has a half-open circuit breaker.
+	ServerHalfOpen ServerState = "trial"
 	// ServerDraining finishes its attempts and gets no grants.
 	ServerDraining ServerState = "draining"
 )
 
 var serverStates = [...]ServerState{
 	capacity.StateClosed: ServerHealthy, capacity.StateOpen: ServerEjected,
-	capacity.StateHalfOpen: ServerOnTrial, capacity.StateDown: ServerDown,
+	capacity.StateHalfOpen: ServerHalfOpen, capacity.StateDown: ServerDown,
 }
 
 // Status is a snapshot of the cells that one replica hosts.

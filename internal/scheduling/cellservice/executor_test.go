@@ -22,9 +22,9 @@ type engineFault int
 const (
 	faultNone engineFault = iota
 	faultDead
-	// faultHung and faultCrawling leave the health check passing.
+	// faultHung and faultSlow leave the health check passing.
 	faultHung
-	faultCrawling
+	faultSlow
 	// faultRejecting answers every request with an error, and passes its health check.
 	faultRejecting
 )
@@ -255,7 +255,7 @@ func (leader *testLeader) runAttempt(live *testRequest, reservation *SlotReserva
 			return cell.EndFailed
 		case live.tokenCount.Load() >= live.length:
 			return cell.EndCompleted
-		case engine.fault == faultCrawling:
+		case engine.fault == faultSlow:
 			leader.sleepUnlocked(engine.died, 10*testTokenInterval)
 			live.tokenCount.Add(1)
 		default:

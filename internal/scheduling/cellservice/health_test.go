@@ -68,23 +68,23 @@ func TestInvalidRequestsDoNotEjectPool(t *testing.T) {
 	}
 }
 
-func TestCrawlingServerIsEjected(t *testing.T) {
+func TestSlowServerIsEjected(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 4, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
-		cluster.setFault(1, faultCrawling)
+		cluster.setFault(1, faultSlow)
 		cluster.submitRequests(50, 100*time.Millisecond, 40)
-		cluster.setFault(1, faultCrawling)
+		cluster.setFault(1, faultSlow)
 		cluster.submitRequests(600, 100*time.Millisecond, 40)
 		expectRange(t, "trials in 60 s", 1, 4, cluster.countAttempts(1))
 		expectEqual(t, "healthy servers", 3, cluster.countServers(cell.ServerHealthy))
 	})
 }
 
-func TestLastRequestLeavesCrawlingServer(t *testing.T) {
+func TestLastRequestLeavesSlowServer(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 4, slotCount: 8}, func(t *testing.T, cluster *testCluster) {
 		live := cluster.submitRequest(0, &testRequest{length: 600})
 		cluster.submitRequests(6, time.Second, 60)
 		time.Sleep(4 * time.Second)
-		cluster.runLocked(func() { cluster.getEngineLocked(live.openServer).fault = faultCrawling })
+		cluster.runLocked(func() { cluster.getEngineLocked(live.openServer).fault = faultSlow })
 		time.Sleep(15 * time.Second)
 		expectEqual(t, "finished requests", 7, cluster.countRequests(func(live *testRequest) bool { return live.isFinished }))
 	})
