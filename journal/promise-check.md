@@ -3,7 +3,8 @@
 The repository's tests share their authors' assumptions: its simulated server, its checker, and mostly pools of many slots. A model that
 wrote none of the code therefore checked the built binary as a black box. No person reviewed the results.
 The three defects under [Request path](#request-path) were fixed by the model that found them, so the check of those fixes is not independent.
-[guarantees.md](../docs/guarantees.md) states the outcome for users.
+[guarantees.md](../docs/guarantees.md) states the outcome for users. [The check of cluster version 2](#the-check-of-cluster-version-2) comes last;
+the sections before it describe the builds up to f6c8822.
 
 ## Method
 
@@ -105,3 +106,74 @@ Both corrections precede the tests' first commit, so the earlier forms were rebu
   blocking, release or expiry is removed from `foreign.go`.
 - The mock's dead server resets its connections at once, as a real process does. With the delayed reset restored,
   `TestQuarterOfServersFailsAtOnce/dead` passes 50 of 50 runs, so the correction hides no failure of that test.
+
+## The check of cluster version 2
+
+Another model that wrote none of the code repeated the check with a new harness, again kept out of the repository. No person reviewed it.
+Each case ran on both f6c8822 and the new build, so that a pass means something. Replicas ran with `GOMAXPROCS=2` on tmpfs, on a 32-core
+machine with a load average of 25 to 200. Arrivals and faults were not seeded.
+
+- **Servers:** plain, without `/v1/models`, `/tokenize` or a running token count, and non-deterministic even at temperature 0. A few cases
+  turn on one of these, or an engine's quirk.
+- **Load:** short and long text, reasoning, tool calls, non-streaming schemas and 52 KB prompts; with and without keys; random disconnects;
+  copies of a key sent at once, up to 10 s later and after the last fault.
+- **Faults:** SIGKILL, SIGTERM and SIGSTOP; empty and old disks; a stale majority; all replicas killed; partitions; a replica stopped 400 ms
+  of every 500 ms; dead and hung servers; replaced members; every disk replaced under 400 KB prompts; two cells; leased slots.
+- **Upgrade from f6c8822:** rolling, under load; with kills and a rollback while versions are mixed; a version-1 disk that returns
+  afterwards; a mistaken downgrade. Its configuration keys, commands, metrics and Python example were run against the new build.
+- **Checks:** as above. Also, a request may have one more attempt from the bare prompt per fault, and none after a delivered token.
+
+At 55ce2e0, 220 of 222 cases pass; f6c8822 fails 81. The checked records hold 29,717 requests, of which 25,075 were accepted, with 1.2 million
+events, 2,326 continuations and 205 faults. No stored request was lost, no token was skipped or repeated, no retry started a generation,
+and no refused request ran. The table of cases gives single runs, some from earlier commits of the same day.
+
+### Cases that fail on f6c8822 and pass now
+
+| Case | f6c8822 | Now |
+| --- | --- | --- |
+| `stop` with vLLM's character lag, then a cut | Changed words | Exact |
+| Two tool calls at one index or none; a line feed at a cut | Merged; deleted | Exact |
+| One of four servers restarts a continued reply | 5 of 28 with repeated text | 0 |
+| `frequency_penalty` in a full pool | 6 to 9 attempts | 1 |
+| 30-token replies at twice the capacity, largest gap | 38 s | 0.1 s |
+| Tokens generated again per preemption, 1,000 tokens/s, `coalescing: always` | 10 to 179 | Median 0, at most 16 |
+| Silence of 9 to 16 s: tool call, KV pause, hidden reasoning, cache miss | 2 to 5 attempts, or `server_lost` | 1 attempt |
+| Cold pool with 10 s prefills, `continuation: prefill` | None of 72 completed in 60 s | All |
+| One of four servers answers 401 or 404 | 30 to 50 of 100 fail | 0 |
+| Three prompts get 500 from an only server | Next 16 refused | 0 |
+| Leader and servers fail before the first token | 4 of 16 without a result after 85 s | All end after 64 s |
+| 1,000 status reads of a 128k-token result | 4,360 MiB, 387 got 503 | 100 MiB, none |
+| Catching up about 28,000 results of 4 KB | 800 MiB | 407 MiB |
+| Reasoning and tool replies under faults | `server_lost` | All complete |
+| Short requests refused at 145% load of reasoning, tool or schema replies | 40%, 33%, 29% | 0 |
+| Rolling restart behind the HAProxy and nginx examples, clients that never retry | Cut streams | None |
+| The Python SDK's keyless retry after a timeout or a kill | 2 or 3 generations | 1 |
+| Deleted and `store: false` text on disk | Present after 10 minutes | Gone after 340 s |
+
+### Findings in the new build
+
+None was in replication, storage, the early dispatch or the upgrade.
+
+| Finding | Evidence | Status |
+| --- | --- | --- |
+| A request that a busy server queues missed `max_wait`, because the server's progress excused its silence. A regression. | Start after 20 s with `max_wait: 10s` and another server free; f6c8822: 6.5 s | Fixed by 30d0327: 9.5 s |
+| After bb751e0, a server that does not name its engine got `stop` again, and a cut split a token. A regression. | `Zürich` continued from `Z` | Fixed by da552a9 |
+| The manual promised `start_timeout` at the deadline when all servers die during the prefill | 64 s with `max_wait: 3s`, as on f6c8822 | Manual corrected |
+| A fast probe makes a cold pool look fast, so 10 s prefills of 50-byte prompts look like hangs | 9 to 39 of about 75 refused, about two attempts each, first token after up to 25 s. Prompts of 8 KB pass, as does an equally slow probe. | **Open**; the manual states the repetition |
+| The reserve for short requests also holds in an idle pool | 16 idle slots accept 12 of 16 requests with `frequency_penalty`; f6c8822 accepts 16 | **Open**; the guarantee now covers only continuable requests |
+
+The new admission refuses more in a short overload of unpredictable lengths. At 156% load for 25 s with replica kills it refused 21 to 27%
+in three runs, and f6c8822 0.2% in one, while both kept `max_wait`. A stream with tools that hangs alone on a busy server now waits until the
+server has been silent for 20 s, or 200 s by the manual; f6c8822 moved it after 10 s.
+
+### Harness errors and gaps
+
+- The checker again blocked its own peer proxy, which caused 503s in one run. It now yields between requests.
+- Three expectations contradicted the manual and were corrected: an exact `prompt_tokens` without a server's count, vLLM's legacy
+  limit on a server that does not name its engine, and the timeout of that stream with tools.
+- The limit on tokens generated again rose from 12 to 25, with a median of at most 5, because the mock sends up to 20 at once after a delay.
+- One case ran on a server that the previous case had ejected, and now has its own cluster.
+- Six cases passed on f6c8822 at first, and were sharpened until they failed there. For example, it discards unread tokens only while it coalesces.
+
+Not covered: read errors and stalled disks, power loss, TLS, real engines, more than five replicas, the dashboard, the Node and Go
+transports, and catching up at the full 516,000 results.
