@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/request"
 )
 
@@ -155,10 +156,7 @@ func (stored *fakeRequest) applyChange(change func()) {
 		if subscription.inlineReader != nil && subscription.inlineReader() {
 			continue
 		}
-		select {
-		case subscription.updates <- struct{}{}:
-		default:
-		}
+		wakeup.Send(subscription.updates)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/base/wakeup"
 )
 
 // idlePartitionCount divides the streams, so that the keep-alives of paused ones are not sent in one burst.
@@ -22,10 +23,7 @@ type activity struct {
 }
 
 func (activity *activity) signalIdle() {
-	select {
-	case activity.idleSignals <- struct{}{}:
-	default:
-	}
+	wakeup.Send(activity.idleSignals)
 }
 
 // idleScanner finds idle streams with a periodic scan. A timer per stream would wake each active one too.

@@ -20,6 +20,7 @@ import (
 
 	"lengthwise/internal/base/sse"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/health"
 	"lengthwise/internal/engine/httpstream"
@@ -163,7 +164,7 @@ func NewPool(options Options) *Pool {
 func (pool *Pool) SetServers(urls []string) {
 	if previous := pool.servers.Swap(new(slices.Clone(urls))); !slices.Equal(*previous, urls) {
 		pool.records.removeUnlisted()
-		notify(pool.prober.serversChanged)
+		wakeup.Send(pool.prober.serversChanged)
 	}
 }
 

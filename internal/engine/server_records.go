@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/openai"
@@ -132,7 +133,7 @@ func (records *serverRecords) forgetServer(server string) bool {
 		records.adapters[server] = expiring[*adapter.Adapter]{value: entry.value}
 	}
 	delete(records.profiles, server)
-	notify(records.changed)
+	wakeup.Send(records.changed)
 	return wasKnown
 }
 
@@ -147,14 +148,7 @@ func (records *serverRecords) removeUnlisted() {
 	maps.DeleteFunc(records.adapters, func(server string, _ expiring[*adapter.Adapter]) bool { return !isListed[server] })
 	maps.DeleteFunc(records.profiles, func(server string, _ expiring[Profile]) bool { return !isListed[server] })
 	records.updateCommonAdapter()
-	notify(records.changed)
-}
-
-func notify(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	wakeup.Send(records.changed)
 }
 
 // identifyServers keeps every listed server identified until ctx ends.
@@ -169,7 +163,7 @@ func (pool *Pool) identifyServers(ctx context.Context) {
 			pool.identifyServer(ctx, server)
 		}
 		if slices.ContainsFunc(*pool.servers.Load(), pool.records.needsIdentification) && timing.Sleep(ctx, identifyRetryDelay) {
-			notify(pool.records.changed)
+			wakeup.Send(pool.records.changed)
 		}
 	}
 }

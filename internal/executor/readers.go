@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
@@ -138,10 +139,7 @@ func (readers *readership) setSuspended(isSuspended bool) bool {
 	if readers.isSuspended.Swap(isSuspended) == isSuspended {
 		return false
 	}
-	select {
-	case readers.changes <- struct{}{}:
-	default:
-	}
+	wakeup.Send(readers.changes)
 	return true
 }
 

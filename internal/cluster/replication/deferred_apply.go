@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"lengthwise/internal/base/wakeup"
+)
 
 // Waking a goroutine costs more than applying a typical entry. Entries that nobody awaits
 // are therefore collected across shards, and one goroutine applies them in a row.
@@ -30,7 +34,7 @@ func (n *Node) wakeDeferredAppliers() {
 	case len(d.queue) == 0:
 	case n.now >= min(d.wakeTime+deferredApplyInterval, n.flush.dueTime):
 		d.wakeTime = n.now
-		sendSignal(d.signal)
+		wakeup.Send(d.signal)
 	default:
 		n.requestFlush(flushInterval)
 	}
@@ -54,7 +58,7 @@ func (d *deferredAppliers) drainQueue() {
 		case a := <-d.queue:
 			if len(d.queue) > 0 && time.Since(startTime) > maxSerialApplyDuration {
 				startTime = time.Now()
-				sendSignal(d.signal)
+				wakeup.Send(d.signal)
 			}
 			a.isDeferred.Store(false)
 			a.runQueuedTasks()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/transport"
 )
 
@@ -83,7 +84,7 @@ func (n *Node) runInline(events ...event) {
 			return
 		}
 	}
-	sendSignal(n.events.signal)
+	wakeup.Send(n.events.signal)
 }
 
 // handleEvents is one iteration. It produces at most one log write and,

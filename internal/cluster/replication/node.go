@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/replication/schema"
 	"lengthwise/internal/cluster/transport"
 )
@@ -184,7 +185,7 @@ func (n *Node) registerHandlers() {
 func (n *Node) Start(observer LeadershipObserver) {
 	n.observer = observer
 	n.goroutines.Go(n.runPostedEvents)
-	sendSignal(n.events.signal) // The first iteration starts the timer.
+	wakeup.Send(n.events.signal) // The first iteration starts the timer.
 	n.goroutines.Go(func() { n.writes.consumeUntilDone(n.ctx, n.commitWrites) })
 	n.goroutines.Go(func() { n.loads.consumeUntilDone(n.ctx, n.loadMessages) })
 	n.goroutines.Go(func() { n.deletions.consumeUntilDone(n.ctx, n.deleteRecords) })

@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"sync"
+
+	"lengthwise/internal/base/wakeup"
 )
 
 // queue is an unbounded FIFO with one consumer, which takes items in batches.
@@ -21,15 +23,7 @@ func newQueue[Item any]() *queue[Item] {
 // push adds items and wakes the consumer.
 func (q *queue[Item]) push(items ...Item) {
 	q.pushWithoutSignal(items...)
-	sendSignal(q.signal)
-}
-
-// sendSignal wakes one receiver of a channel of capacity 1 without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	wakeup.Send(q.signal)
 }
 
 // pushWithoutSignal adds items for the consumer's next wake-up.

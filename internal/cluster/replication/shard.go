@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/replication/schema"
 )
 
@@ -165,7 +166,7 @@ func (s *shard) receiveCommitNotice(p *peer, notice *raftpb.Message) {
 		s.awaitedIndex = notice.GetCommit()
 	}
 	if s.applier.isDeferred.Load() && s.applier.appliedIndex.Load() < notice.GetIndex() {
-		sendSignal(s.applier.tasks.signal) // An earlier append has carried the commit index.
+		wakeup.Send(s.applier.tasks.signal) // An earlier append has carried the commit index.
 	}
 	s.drainReady()
 	s.commitAsFollower(notice.GetCommit(), notice.GetTerm())

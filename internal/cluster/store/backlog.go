@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/request"
 )
 
@@ -47,7 +48,7 @@ func (backlog *backlog) isAtLimit() bool { return backlog.byteCount.Load() > 2*b
 
 func (backlog *backlog) add(byteCount int64) {
 	if total := backlog.byteCount.Add(byteCount); total > backlog.threshold && total-byteCount <= backlog.threshold {
-		signal(backlog.becameLarge)
+		wakeup.Send(backlog.becameLarge)
 	}
 }
 
@@ -72,13 +73,5 @@ func (backlog *backlog) waitUntilBelowLimit(cancelled <-chan struct{}) {
 		case <-cancelled:
 			return
 		}
-	}
-}
-
-// signal wakes the receiver of a channel of capacity 1 without blocking.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/request"
 )
 
@@ -109,7 +110,7 @@ func (subscription *Subscription) Read() (request.View, error) {
 // Updates implements request.Subscription.
 func (subscription *Subscription) Updates() <-chan struct{} { return subscription.updates }
 
-func (subscription *Subscription) signalUpdate() { signal(subscription.updates) }
+func (subscription *Subscription) signalUpdate() { wakeup.Send(subscription.updates) }
 
 // SetInlineReader implements request.Subscription.
 func (subscription *Subscription) SetInlineReader(read func() bool) {

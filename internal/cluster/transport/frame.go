@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"sync"
+
+	"lengthwise/internal/base/wakeup"
 )
 
 type frameType uint8
@@ -115,7 +117,7 @@ func (q *frameQueue) drain(maxSize int, process func(frame)) bool {
 
 // consume calls process after each signal of ready, until it returns false or ctx ends.
 func (q *frameQueue) consume(ctx context.Context, process func() bool) {
-	defer context.AfterFunc(ctx, func() { signal(q.ready) })()
+	defer context.AfterFunc(ctx, func() { wakeup.Send(q.ready) })()
 	for range q.ready {
 		if ctx.Err() != nil || !process() {
 			return

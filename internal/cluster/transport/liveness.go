@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/base/wakeup"
 )
 
 // Silence is counted in ticks that the local process has executed, not in elapsed
@@ -110,7 +111,7 @@ func (p *peer) checkLiveness() {
 	c.sendPing()
 	if c.liveness.getSilentTickCount() >= silentTickCount {
 		p.changeStateLocked(Silent)
-		signal(p.redial)
+		wakeup.Send(p.redial)
 	} else {
 		p.changeStateLocked(Connected)
 	}
@@ -159,7 +160,7 @@ func (n *notifier) publish(peer string, state PeerState) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.changes = append(n.changes, stateChange{peer, state})
-	signal(n.ready)
+	wakeup.Send(n.ready)
 }
 
 func (n *notifier) run(ctx context.Context) {

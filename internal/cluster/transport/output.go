@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"sync"
 	"time"
+
+	"lengthwise/internal/base/wakeup"
 )
 
 const (
@@ -55,7 +57,7 @@ func (c *connection) sendFrame(f frame, maxSize int) bool {
 
 func (o *output) flushQueue() {
 	if !o.tryWriteQueue() {
-		signal(o.queue.ready)
+		wakeup.Send(o.queue.ready)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/base/wakeup"
 )
 
 const (
@@ -61,7 +62,7 @@ func (p *peer) setAddress(address string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.address = address
-	signal(p.redial)
+	wakeup.Send(p.redial)
 }
 
 func (p *peer) send(message frame) bool {
@@ -172,7 +173,7 @@ func (p *peer) removeConnection(c *connection, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connection.CompareAndSwap(c, nil) {
-		signal(p.redial)
+		wakeup.Send(p.redial)
 	}
 }
 

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
+
+	"lengthwise/internal/base/wakeup"
 )
 
 // MaxPayloadSize is the largest payload of a message, call or reply, in bytes.
@@ -216,7 +218,7 @@ func (t *Transport) SendDeferred(to string, kind Kind, payload []byte) bool {
 func (t *Transport) routeMessage(to string, message frame) bool {
 	if to == t.name {
 		_, isQueued := t.localQueue.push(message, maxQueueSize)
-		signal(t.localQueue.ready)
+		wakeup.Send(t.localQueue.ready)
 		return isQueued
 	}
 	p := t.getPeer(to)
@@ -234,12 +236,4 @@ func (t *Transport) deliverLocalMessages() {
 		t.localQueue.drain(maxQueueSize, func(message frame) { t.deliverMessage(t.name, message) })
 		return true
 	})
-}
-
-// signal wakes the receiver of a channel of capacity 1 without blocking.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
 )
@@ -114,10 +115,7 @@ func (tracker *Tracker) Release(id request.ID, isDelivered bool) {
 	tracker.mutex.Lock()
 	tracker.notice = append(tracker.notice, id[:]...)
 	tracker.mutex.Unlock()
-	select {
-	case tracker.noticeSignals <- struct{}{}:
-	default:
-	}
+	wakeup.Send(tracker.noticeSignals)
 }
 
 // Attach holds and returns an undelivered request with spec's caller and fingerprint. Without a local candidate it sends no message.

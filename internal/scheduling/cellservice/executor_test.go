@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/capacity"
 	"lengthwise/internal/scheduling/cell"
@@ -108,10 +109,7 @@ type testRequest struct {
 
 func (live *testRequest) Preempt() {
 	live.isPreemptRequested.Store(true)
-	select {
-	case live.preemptions <- struct{}{}:
-	default:
-	}
+	wakeup.Send(live.preemptions)
 }
 
 func (live *testRequest) GetTokenCount() int { return int(live.tokenCount.Load()) }

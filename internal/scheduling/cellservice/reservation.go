@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
 )
@@ -285,8 +286,5 @@ func (reservation *SlotReservation) grantSlot(server string) {
 }
 
 func (reservation *SlotReservation) wakeReserve() {
-	select {
-	case reservation.answered <- struct{}{}:
-	default:
-	}
+	wakeup.Send(reservation.answered)
 }
