@@ -79,7 +79,7 @@ func (call *call) writeLargeView(
 	ctx, renderer := call.request.Context(), call.server.results
 	key := resultKey{call.observation.Route, call.observation.ID, len(view.Output), view.Status, view.AttemptCount}
 	result, isFirst := renderer.join(key)
-	defer renderer.leave(key, result)
+	defer renderer.releaseResult(key, result)
 	if isFirst {
 		if err := renderer.produce(ctx, result, view, readView, func(view request.View) []byte { return encode(key.id, view) }); err != nil {
 			renderer.forget(key, result)
@@ -150,7 +150,7 @@ func (renderer *resultRenderer) forget(key resultKey, result *sharedResult) {
 	}
 }
 
-func (renderer *resultRenderer) leave(key resultKey, result *sharedResult) {
+func (renderer *resultRenderer) releaseResult(key resultKey, result *sharedResult) {
 	renderer.mutex.Lock()
 	defer renderer.mutex.Unlock()
 	if result.readerCount--; result.readerCount == 0 {

@@ -33,7 +33,7 @@ func (pool *Pool) continueReply(ctx context.Context, attempt Attempt, plan attem
 	case failure.Reason != request.StopReason_NOT_STOPPED:
 		return failure
 	case mode == ContinuationNone:
-		return pool.leaveServer(attempt.Server, hasReasoning)
+		return pool.requeueContinuation(attempt.Server, hasReasoning)
 	case mode == ContinuationAuto:
 		plan.prefix.Encoding = plan.adapter.Encodings[0]
 		if poolProfile := pool.prober.getProfile(); poolProfile.continuesReasoning() {
@@ -73,14 +73,14 @@ func (pool *Pool) runGuardedContinuation(ctx context.Context, attempt Attempt, p
 	if guard.hasRestarted {
 		hasReasoning := plan.prefix.Reasoning != ""
 		pool.prober.recordRestart(attempt.Server, hasReasoning)
-		outcome = pool.leaveServer(attempt.Server, hasReasoning)
+		outcome = pool.requeueContinuation(attempt.Server, hasReasoning)
 		outcome.Interrupted = true
 	}
 	return outcome
 }
 
-// leaveServer returns the request to the queue if another server may continue it.
-func (pool *Pool) leaveServer(server string, hasReasoning bool) Outcome {
+// requeueContinuation returns the request to the queue if another server may continue it.
+func (pool *Pool) requeueContinuation(server string, hasReasoning bool) Outcome {
 	mayContinue := func(profile Profile) bool { return profile.getMode(hasReasoning) != ContinuationNone }
 	if pool.CanContinueOn(server) || !pool.CanContinue() || !pool.records.hasServer(mayContinue) {
 		return newUnsupportedOutcome(server)

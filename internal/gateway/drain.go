@@ -45,13 +45,13 @@ func (replica *replica) drain() {
 
 func (replica *replica) transferLeadership(generationDeadline, transferDeadline time.Time) {
 	replica.node.BeginDrain()
-	waitUntil(generationDeadline, func() bool { return replica.holdsForAllShards(replica.executor.IsTransferSafe) })
+	waitUntil(generationDeadline, func() bool { return replica.isTrueForAllShards(replica.executor.IsTransferSafe) })
 	replica.node.SetLeadershipEligible(false)
 	// A transfer takes a round trip. One that fails for longer is left to an election.
 	if limit := time.Now().Add(maxTransferDelay); limit.Before(transferDeadline) {
 		transferDeadline = limit
 	}
-	waitUntil(transferDeadline, func() bool { return !replica.hasSuccessor() || replica.holdsForAllShards(replica.hasRemoteLeader) })
+	waitUntil(transferDeadline, func() bool { return !replica.hasSuccessor() || replica.isTrueForAllShards(replica.hasRemoteLeader) })
 }
 
 // hasRemoteLeader is false during an election, which may need this replica's vote.
@@ -80,7 +80,7 @@ func (replica *replica) hasSuccessor() bool {
 	return 2*connectedCount > len(replica.node.GetMembers())
 }
 
-func (replica *replica) holdsForAllShards(predicate func(shard int) bool) bool {
+func (replica *replica) isTrueForAllShards(predicate func(shard int) bool) bool {
 	for shard := range replica.config.ShardCount {
 		if !predicate(shard) {
 			return false

@@ -69,7 +69,7 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	var streamOptions, stops gjson.Result
 	data := append(make([]byte, 0, len(root.Raw)+(len(prefix.Text)+2*len(prefix.Reasoning))*9/8+addedFieldBytes), '{')
 	for key, value := range root.ForEach {
-		body.noteParameter(key.Str, value)
+		body.recordParameter(key.Str, value)
 		switch name := key.Str; {
 		case name == "stream", name == "timings_per_token", name == "include_reasoning" && body.HidesReasoning:
 		case name == "stream_options":
@@ -125,7 +125,7 @@ func (body *Body) canMatchStops(markers Markers) bool {
 	})
 }
 
-func (body *Body) noteParameter(name string, value gjson.Result) {
+func (body *Body) recordParameter(name string, value gjson.Result) {
 	switch name {
 	case "stop":
 		for _, stop := range value.ForEach {

@@ -22,7 +22,7 @@ func (host *host) holdSlotsOfLink(link *sessionLink) {
 
 // vacateLink removes the jobs and leases of link, and returns the server of each slot that they held.
 func (host *host) vacateLink(link *sessionLink) []string {
-	serverURLs := host.voidLeases(link)
+	serverURLs := host.invalidateLeases(link)
 	for _, job := range link.jobs {
 		if job.server != "" {
 			serverURLs = append(serverURLs, job.server)

@@ -136,8 +136,8 @@ func (host *host) takeLease(link *sessionLink, id scheduler.JobID) bool {
 	return true
 }
 
-// voidLeases ends the leases of link and returns their servers, on which the session may have started requests.
-func (host *host) voidLeases(link *sessionLink) (serverURLs []string) {
+// invalidateLeases ends the leases of link and returns their servers, on which the session may have started requests.
+func (host *host) invalidateLeases(link *sessionLink) (serverURLs []string) {
 	for id, lease := range host.leases {
 		if host.takeLease(link, id) {
 			host.addInput(cell.ReturnLease{Lease: id})

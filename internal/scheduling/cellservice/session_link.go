@@ -90,7 +90,7 @@ func (host *host) applySnapshot(from string, message *SessionMessage) {
 			host.removeJob(job, cell.EndDisconnected, 0)
 		}
 	}
-	host.voidLeases(link)
+	host.invalidateLeases(link)
 	host.releaseDeposedSlots(key, true)
 	host.applyChanges(link, message)
 	link.markUnflushed(urgent)
