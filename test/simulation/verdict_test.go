@@ -107,7 +107,7 @@ func (c *cluster) checkResult(header *history.Header, request *history.Request) 
 	result, err := c.fetchCommonResult(acceptance.RequestId)
 	for _, client := range request.Clients {
 		startTime, endTime := time.Unix(0, header.StartUnixNanos+request.ScheduledTime), time.Unix(0, header.StartUnixNanos+client.EndTime)
-		isExcused := c.overlapsOutage(startTime, endTime) || request.IsLostSchemaReply(client)
+		isExcused := c.overlapsOutage(startTime, endTime) || request.IsLostSchemaReply(client) && c.Engine != simserver.EngineLlamaCpp
 		// No fault schedule destroys the data of a majority, so no outage excuses a lost prompt.
 		if client.Ending == history.Ending_EXPLICIT_ERROR && (client.ErrorCode == "prompt_lost" || !isExcused) {
 			return fmt.Errorf("request failed with code=%s, which no outage explains: %s", client.ErrorCode, result)
