@@ -40,7 +40,7 @@ version that works also grows the memtable. Medians of three alternating runs (`
 | Sync of three of five logs | 1,019, 1,165, 1,306 | 723, 773, 857 |
 | Commit at five replicas | 1,827, 1,863, 2,143 | 1,573, 1,797, 1,729 |
 
-It cost 53 MiB of writes per start, and was removed when version 1 became transitional.
+It cost 53 MiB of writes per start. The commit "Keep the log in segment files, and discard data only for detected damage" removed it.
 
 ## No measurable gain
 

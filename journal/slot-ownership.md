@@ -46,7 +46,8 @@ produce tokens at the same time.
 A replica that never observed the previous leader cannot name it to a new cell. Those slots count as free.
 
 ## The cell as a state machine
-The sections above describe the first version, whose package `internal/cell` is now `internal/scheduling/cell` and `cellservice`. It ran scheduler
+The sections above describe the first version, which the commit "Make the cell a pure state machine with one breaker per server" replaced
+with `internal/scheduling/cell` and `cellservice`. It ran scheduler
 steps and log writes on the peer reader, under a mutex, and the simulator could not run it. `Step` now takes plain inputs keyed by job. Passing the
 link messages instead would have made the simulator implement the link protocol. The extra goroutine costs nothing measurable:
 22 to 30 µs a request. `load_view_delay` stays, because the `herd` workload has no other way to make a real replica's views stale.

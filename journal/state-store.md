@@ -10,7 +10,8 @@ Timings are from a shared 32-core AMD EPYC VM at a load average of 25 to 300.
 ## Checkpoints instead of writes at apply
 
 The log already makes an entry durable, so apply changes only memory. Every 5 s a checkpoint writes one segment per changed request
-without a write-ahead log, at first to Pebble and now to pack files (below). The segments stay in place as the stored result.
+without a write-ahead log, at first to Pebble and, since the commit "Append checkpoints to pack files, and bound the store's memory",
+to pack files (below). The segments stay in place as the stored result.
 
 Two designs were rejected on paper. Writing the whole live state at each checkpoint is about 130 MB at the reference load. Keeping
 every live output in memory is about 2.2 GB at ten times that load, before garbage collection doubles it. So a replica evicts the prompt
