@@ -1,10 +1,11 @@
 package api
 
 import (
-	"lengthwise/internal/telemetry"
 	"slices"
 	"testing"
 	"time"
+
+	"lengthwise/internal/telemetry"
 )
 
 // BenchmarkTimeToSubmit reports the median time from the start of the handler to Backend.Submit, for a 3 KB body and no predictor.

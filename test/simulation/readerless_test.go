@@ -77,7 +77,9 @@ func TestReaderlessAndFlexRequestsYield(t *testing.T) {
 	starters := map[string]func(c *cluster){
 		"readerless": func(c *cluster) { c.submitAndDisconnect("a", 400, "key") },
 		"flex": func(c *cluster) {
-			c.processes.Go(func() { c.readText(http.MethodPost, chatPath, buildBody(`"max_tokens":400,"service_tier":"flex",`, 400)) })
+			c.processes.Go(func() {
+				c.readText(http.MethodPost, chatPath, buildBody(`"max_tokens":400,"service_tier":"flex",`, 400))
+			})
 		},
 	}
 	for name, startLowPriority := range starters {
