@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	healthInterval     = 250 * time.Millisecond
+	healthInterval     = 200 * time.Millisecond
 	defaultMinFreeDisk = 512 << 20
 )
 
