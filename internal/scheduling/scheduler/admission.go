@@ -37,7 +37,11 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 	}
 	record := scheduler.newJobRecord(&job)
 	reason := scheduler.findRefusalReason(record)
-	scheduler.recordArrival(record)
+	if reason == ReasonMaxSlowdown {
+		scheduler.recordLongDemand(record)
+	} else {
+		scheduler.recordArrival(record)
+	}
 	if reason != "" {
 		scheduler.refusalCount++
 		return &Refusal{Reason: reason, RetryAfter: scheduler.computeRetryAfter(reason, record), NoCapacity: reason == ReasonNoCapacity}

@@ -101,7 +101,7 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 	return result
 }
 
-// offeredLoad holds exponentially weighted rates of all arrivals, refused ones included.
+// offeredLoad holds exponentially weighted rates of arrivals, refused ones included.
 type offeredLoad struct {
 	// arrivalRate is per second.
 	arrivalRate float64
@@ -130,20 +130,26 @@ func (scheduler *Scheduler) computeLoadWindow() time.Duration {
 	return max(reportLatency, scheduler.computeDecodingTime(float64(scheduler.getLoadWindowTokenCount())))
 }
 
+// recordLongDemand is all that is recorded of a job that max_slowdown refuses. Such a job is offered to a second
+// cell, and counting its short demand twice would shrink the long jobs' slots and so cause more refusals.
+func (scheduler *Scheduler) recordLongDemand(job *jobRecord) {
+	scheduler.load.longCount += job.forecast.longProbability
+	scheduler.load.longSlotCount += job.forecast.longTokenCount / float64(scheduler.getLoadWindowTokenCount())
+}
+
 func (scheduler *Scheduler) recordArrival(job *jobRecord) {
-	window, load := scheduler.computeLoadWindow(), &scheduler.load
 	footprint := float64(scheduler.computeFootprint(job, nil))
 	sampleCount := min(sampleWindow, 1+scheduler.admissionCount+scheduler.refusalCount)
 	scheduler.typicalFootprint += (footprint - scheduler.typicalFootprint) / float64(sampleCount)
 	if job.LowPriority {
 		return
 	}
+	scheduler.recordLongDemand(job)
+	window, load := scheduler.computeLoadWindow(), &scheduler.load
 	prefill := scaleDuration(scheduler.latency.EstimatePrefill(job.PromptTokenCount).Mean, 1-job.forecast.longProbability)
 	slotCount := float64(prefill+scheduler.computeDecodingTime(job.forecast.shortTokenCount)) / float64(window)
 	load.arrivalRate += 1 / window.Seconds()
 	load.shortSlotCount += slotCount
-	load.longCount += job.forecast.longProbability
-	load.longSlotCount += job.forecast.longTokenCount / float64(scheduler.getLoadWindowTokenCount())
 	if job.isPreemptible() {
 		load.continuableSlotCount += slotCount
 	}
