@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -99,20 +100,16 @@ func (learner *Learner) Close() {
 }
 
 func (learner *Learner) run(ctx context.Context) {
-	trainTicks, saveTicks := time.Tick(trainInterval), time.Tick(saveInterval)
-	for {
-		select {
-		case <-trainTicks:
-			learner.trainPending(ctx)
-		case <-saveTicks:
+	saveTime := time.Now().Add(saveInterval)
+	timing.RunPeriodically(ctx, trainInterval, func() {
+		if learner.trainPending(ctx); !time.Now().Before(saveTime) {
+			saveTime = time.Now().Add(saveInterval)
 			maps.DeleteFunc(learner.samples, func(_ request.ID, sampled sample) bool { return time.Since(sampled.acceptTime) > maxSampleAge })
 			learner.saveIfModified()
-		case <-ctx.Done():
-			learner.trainPending(ctx)
-			learner.saveIfModified()
-			return
 		}
-	}
+	})
+	learner.trainPending(ctx)
+	learner.saveIfModified()
 }
 
 func (learner *Learner) trainPending(ctx context.Context) {
