@@ -109,5 +109,11 @@ so 20-token replies have a slowdown of 1.1. The oracle misses that guard too, an
 
 ## Checking the rules
 
-Each of 127 edits that disable one rule changes the output of a script in `internal/scheduling/scheduler/testdata`. At first 17 of 118
+Each of 130 edits that disable one rule changes the output of a script in `internal/scheduling/scheduler/testdata`. At first 17 of 118
 did not. Sixteen got a scenario, and one rule was deleted.
+
+## Failed attempts
+
+In a full pool a faulty server has the only free slots, so a failed request returned to it until its attempts were gone. Preempting on a
+trusted server fixed four seeds of the cluster simulation. Seed 1983 still failed 2 of 12 runs: after a failover every healthy slot was
+blocked for a second, and five attempts took 0.3 s. With a doubling backoff before a distrusted server, 24 of 24 runs pass.

@@ -101,6 +101,8 @@ type attempt struct {
 	hasProgressed bool
 	// isTestingRelease tells that the attempt took a server's last slot just after a disconnect freed it.
 	isTestingRelease bool
+	// isDistrusted tells that the slot was reserved for lack of a better server.
+	isDistrusted bool
 	// isAdopted is set while progressTime is unknown.
 	isAdopted bool
 	// isUnresponsive is set from the timeout of a preemption to the next progress report.
@@ -122,11 +124,13 @@ type jobRecord struct {
 	acceptTime, waitStartTime time.Duration
 	// failedServer is the server of the last attempt that failed or was refused.
 	previousServer, failedServer string
-	lifeTable                    *lifeTable
-	hazards                      hazards
-	forecast                     lengthForecast
-	demand                       demand
-	rankNode, timerNode          queueNode[jobRecord]
+	// backoff doubles with each failure since the last token. Until backoffEndTime the job takes no distrusted server.
+	backoff, backoffEndTime time.Duration
+	lifeTable               *lifeTable
+	hazards                 hazards
+	forecast                lengthForecast
+	demand                  demand
+	rankNode, timerNode     queueNode[jobRecord]
 	// deadline is the job's key in deadlineQueue, which is nil unless the job is in one.
 	deadline      time.Duration
 	deadlineQueue *deadlineQueue

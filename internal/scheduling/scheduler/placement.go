@@ -95,7 +95,7 @@ func (server *serverRecord) canHoldBeside(minTier tier, footprint int) bool {
 }
 
 // selectServer returns the first of these that is free for job: a server under probe, the server that holds the job's prefix,
-// and the least-loaded one. Otherwise it scans for the best fitness. At least one slot must be free.
+// and the least-loaded one. Otherwise it scans for the best fitness.
 func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness) {
 	candidates := [...]*serverRecord{scheduler.probeServers.getFirst(), nil, nil, scheduler.availableServers.getFirst()}
 	if !scheduler.options.DisableAffinity {
@@ -122,13 +122,14 @@ func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness
 func (scheduler *Scheduler) placeJob(job *jobRecord) bool {
 	server, fitness := scheduler.selectServer(job)
 	switch {
-	case fitness <= fitnessRisky, fitness == fitnessDistrusted:
+	case fitness <= fitnessRisky, fitness == fitnessDistrusted && job.backoffEndTime <= scheduler.now:
 		scheduler.occupySlot(job, server, stateRunning)
 		scheduler.decisions.Grants = append(scheduler.decisions.Grants, Grant{Job: job.ID, Server: server.name})
 	case job.deadlineQueue == nil:
 		return false // A job with slack displaces no other.
 	case fitness < fitnessExcluded:
 		scheduler.occupySlot(job, server, stateReserved)
+		job.attempt.isDistrusted = fitness >= fitnessDistrusted
 	default:
 		scheduler.setState(job, statePaused)
 		scheduler.dueTimers.setKey(&job.timerNode, float64(scheduler.now+reportLatency))

@@ -42,6 +42,13 @@ func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 	if server.excludesJob(job) {
 		return scheduler.cancelReservation(job)
 	}
+	// Healthy servers can be full for a moment, as after a failover, and immediate retries would use up the job's attempts.
+	if job.attempt.isDistrusted && scheduler.now < job.backoffEndTime {
+		if _, fitness := scheduler.selectServer(job); fitness < fitnessDistrusted {
+			return scheduler.cancelReservation(job)
+		}
+		return job.backoffEndTime
+	}
 	maxTier, wakeTime := tierWithholding, job.deadline-scheduler.computeMargin(scheduler.options.MaxWait)
 	if wakeTime <= scheduler.now {
 		maxTier, wakeTime = tierRefilling, job.deadline-safetyFactor*reportLatency

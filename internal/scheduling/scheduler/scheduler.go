@@ -147,7 +147,7 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 		job.attempt.hasProgressed, job.attempt.isUnresponsive = true, false
 	}
 	job.lifeTable.recordProgress(job.tokenCount, tokenCount)
-	job.tokenCount, job.hasStarted = tokenCount, true
+	job.tokenCount, job.hasStarted, job.backoff = tokenCount, true, 0
 	if job.attempt.tier == tierRanked && tokenCount < job.rankedTokenCount+rankStepTokenCount {
 		return
 	}

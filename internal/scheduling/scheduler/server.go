@@ -138,6 +138,10 @@ func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason
 	} else if job.state != stateReserved {
 		job.failedServer = ""
 	}
+	if reason == request.StopReason_SERVER_FAILED {
+		job.backoff = min(max(reportLatency, 2*job.backoff), maxDeferral)
+		job.backoffEndTime = scheduler.now + job.backoff
+	}
 	if reason == request.StopReason_SERVER_BUSY && server.lastRelease != nil {
 		if server.latency.AddLateRelease(scheduler.now - server.lastRelease.startTime) {
 			scheduler.lateServer = &server.latency
