@@ -112,6 +112,9 @@ func (job *job) resumeAndRun() error {
 		return err
 	}
 	job.loadBody()
+	if job.pool != nil && len(job.view.Output) == 0 { // Reasoning that starts before the probe has a result pins the request for good.
+		job.pool.EnginePool.WaitForProbe(job.ctx, operationTimeout/2)
+	}
 	return job.run()
 }
 
