@@ -97,8 +97,13 @@ func (gateway *scriptedGateway) ServeHTTP(writer http.ResponseWriter, request *h
 
 // serveReplicas serves handler at two URLs of an in-memory network and points options at them.
 func serveReplicas(t *testing.T, options Options, handler http.Handler) Options {
-	network, server := memnet.New(memnet.Options{Latency: time.Millisecond}), &http.Server{Handler: handler}
-	t.Cleanup(func() { server.Close() })
+	const latency = time.Millisecond
+	network, server := memnet.New(memnet.Options{Latency: latency}), &http.Server{Handler: handler}
+	t.Cleanup(func() {
+		server.Close()
+		// net/http forgets a stream asynchronously, so the client may keep an HTTP/2 connection until the close reaches it.
+		time.Sleep(2 * latency)
+	})
 	server.Protocols = &http.Protocols{}
 	server.Protocols.SetHTTP1(!options.HTTP2)
 	server.Protocols.SetUnencryptedHTTP2(options.HTTP2)
