@@ -72,3 +72,23 @@ Seven seeds ran on separate 8-core VMs; [docs/benchmarks.md](../docs/benchmarks.
 faults, because a replica's `fdatasync` returned ENOSYS and the replica exited, as it should after a failed sync. Seccomp returns that once
 its listener is closed, and the suite's interceptor closed it on any poll result without POLLIN. It now closes only on POLLHUP. We infer that
 a signal caused POLLERR; the failure was not reproduced.
+
+## Reply kinds
+
+With reasoning, tool and schema replies in the load, the first runs passed for a wrong reason: an error was excused if its request
+overlapped any outage, and a long reply nearly always does. That hid a SIGTERM that ended a pinned reply. No outage excuses
+`server_lost` now. Two figures then needed a narrower scope: a pinned reply rightly waits for a paused server, so it has no stall, and a
+terminated replica may wait longer than a minute for its streams.
+
+Repeated runs on four engine profiles, with the cluster simulation beside them, found:
+
+| Symptom | Cause |
+| --- | --- |
+| `start_timeout` beside idle servers (2 of 120 seeds) | A request returned to the hung server, or was its probe |
+| The third gray failure in a row kept its shards | Recovered replicas still counted as pausing, which looked like a CPU shortage |
+| A first token after 22 s, a continuation after 67 s | A silent probe was not taken back; offering tools multiplied the timeout |
+| 503 from a ready replica (seed 1326) | Readiness flapped behind 5 s syncs |
+| `attempts_exhausted` in 0.3 s (seed 1983) | The failing server had the only free slots, and retries had no backoff |
+| `server_lost` for a tool reply | After a full restart its reasoning began before the probe had a result, and was pinned |
+
+Most short stalls above 3 s belong to the suite's client, which spends 2 s on each silent replica that it tries.
