@@ -55,7 +55,18 @@ about 270 MB/s of compressed log, 500 MB/s of state before compaction, 20 cores 
 hold 100,000 sockets. Relaying divides among more replicas, but then every commit has more voters. The way out is to store a request on a
 subset: several independent clusters behind a hash of the idempotency key.
 
-## Not tried
+## After the full-size redesign
 
-Slots leased to shard leaders would save the round trip to the cell, and followers that acknowledge to the reader's replica half of
-another. Together that is a quarter of the first-token path.
+The same set-up, with [the shorter first-token path](first-token-path.md), 32 tokens per chunk, 40 measured seconds and one run a row.
+
+| Build | Refused | Short wait p50 / p99 of admitted requests | Replicas lost | Promises |
+| --- | --: | --- | --: | --- |
+| As built | 46% of short | 1.8 s / 38 s | 5 | 4 and 5 broken |
+| Usual gaps need no evidence; bounded checks; storage waits for a descriptor | 0.9% of short | 82 / 433 ms | 0 | all kept |
+
+The first run found a defect. Stall detection asked a server for evidence after 0.5 s of silence, and 32 tokens per chunk is 0.96 s. Every stream therefore
+opened a connection per second, outside the descriptor budget, until a checkpoint could not open its file and the replica exited.
+
+In the second run a replica used 3.2 to 3.9 cores and 1.9 GiB, at a round trip of 17 to 23 ms. Its profile: applying entries and writing to clients 20%,
+reading servers 15%, client calls 11%, checkpoints 9%, peer connections 9%, garbage collection 14%. Nearly every start needed a new connection, since a replica
+keeps 1,250 idle ones for 8,000 servers under a limit of 20,000 descriptors. Placing a leader's leases on few servers is the next thing to try.
