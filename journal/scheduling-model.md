@@ -81,6 +81,25 @@ Slack alone was the wrong guess. A sudden overload spent it on one cohort, none 
 arrivals refused a single batch at 1.5 replies per slot, hence the cap. Seed 32 is still refused at 1.25, which the previous
 limit, fitted to this workload, admitted.
 
+### Several cells
+
+All of that was tuned on one cell. At scale 1, with four, `overload-all` refused 14–36% of the short requests. A refused request is offered
+to a second cell, so it counted twice as short demand, which shrank the long replies' slots and caused more refusals. With `--peak 6m`:
+
+| | short requests refused (guard 2%) | slots busy while work waits |
+| --- | --: | --: |
+| the previous scheduler | 4.2% | 91% |
+| refused long requests count only as long demand (chosen) | 3.1–4.9% | 92–96% |
+| the same with `--cells 1` | 1.98%, and 0.4% of the short-looking ones | 99.4% |
+
+The guard is still missed. Most of the rest arises between cells: slots are idle in one while replies are paused in another. A wider
+refusal ramp gained a tenth of it. We did not try moving paused replies between cells.
+
+### Brief overloads
+
+32 slots at 160% load for 25 s, with 7% unpredictable 400-token replies: the previous scheduler refused 7%, by pausing 161 short
+replies for up to 35 s. Protecting the first quantum makes that 24%, and the limit on long replies 33%, with no pause above 7 s.
+
 ## Pinned replies
 
 At 145% load with every reply pinned, 1.2% of short requests are refused. With replies that pin at their first token it was 46%, because
@@ -109,7 +128,7 @@ so 20-token replies have a slowdown of 1.1. The oracle misses that guard too, an
 
 ## Checking the rules
 
-Each of 130 edits that disable one rule changes the output of a script in `internal/scheduling/scheduler/testdata`. At first 17 of 118
+Each of 131 edits that disable one rule changes the output of a script in `internal/scheduling/scheduler/testdata`. At first 17 of 118
 did not. Sixteen got a scenario, and one rule was deleted.
 
 ## Failed attempts
