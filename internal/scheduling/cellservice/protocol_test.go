@@ -177,7 +177,8 @@ func TestServersMoveBetweenCellsUnderLoad(t *testing.T) {
 }
 
 func TestConversationReturnsToItsServer(t *testing.T) {
-	runCluster(t, clusterOptions{serverCount: 40, slotCount: 4, serversPerCell: 10}, func(t *testing.T, cluster *testCluster) {
+	// Up to four live requests may share the conversation's cell. They must stay below the load margin, a tenth of its slots.
+	runCluster(t, clusterOptions{serverCount: 40, slotCount: 6, serversPerCell: 10}, func(t *testing.T, cluster *testCluster) {
 		for shard := range 12 {
 			cluster.submitRequest(shard, &testRequest{length: 4, affinityKey: 7})
 			cluster.submitRequests(1, 300*time.Millisecond, 20)
