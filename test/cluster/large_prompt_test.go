@@ -63,7 +63,9 @@ func TestLongReplyWithTopLogprobsIsComplete(t *testing.T) {
 		strings.Repeat(alternative+",", 19) + alternative + "]}]}}]}\n\n"
 	cluster := startClusterWithServer(t, func(writer io.Writer, body []byte) {
 		if gjson.GetBytes(body, "logprobs").Bool() {
-			_, _ = io.WriteString(writer, strings.Repeat(chunk, tokenCount))
+			// A leader change ends the attempt, and the next one has the committed text as its last message.
+			committedCount := strings.Count(gjson.GetBytes(body, "messages.1.content").Str, " word")
+			_, _ = io.WriteString(writer, strings.Repeat(chunk, tokenCount-committedCount))
 		}
 	})
 	body := `{"model":"sim","logprobs":true,"top_logprobs":20,"messages":[{"role":"user","content":"Hi"}]}`
