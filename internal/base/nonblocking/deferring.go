@@ -10,8 +10,6 @@ import (
 type DeferringConn struct {
 	net.Conn
 	access Conn
-	// blocking is Conn for the reads and writes that may wait.
-	blocking net.Conn
 
 	mutex       sync.Mutex
 	isDeferring bool
@@ -20,7 +18,7 @@ type DeferringConn struct {
 
 // NewDeferringConn wraps conn. If conn can only block, every deferred write waits for Flush.
 func NewDeferringConn(conn net.Conn) *DeferringConn {
-	return &DeferringConn{Conn: conn, access: Wrap(conn), blocking: UseRawSystemCalls(conn)}
+	return &DeferringConn{Conn: conn, access: Wrap(conn)}
 }
 
 // StartDeferring makes later writes non-blocking. No Write may be in progress.
@@ -33,15 +31,12 @@ func (conn *DeferringConn) StartDeferring() {
 // StopDeferring flushes, and on success makes later writes block again.
 func (conn *DeferringConn) StopDeferring() error { return conn.flush(false) }
 
-// Read implements net.Conn.
-func (conn *DeferringConn) Read(buffer []byte) (int, error) { return conn.blocking.Read(buffer) }
-
 // Write implements net.Conn. While deferring, the caller bounds memory by flushing whenever HasBacklog is true.
 func (conn *DeferringConn) Write(data []byte) (int, error) {
 	conn.mutex.Lock()
 	if !conn.isDeferring {
 		conn.mutex.Unlock()
-		return conn.blocking.Write(data)
+		return conn.Conn.Write(data)
 	}
 	defer conn.mutex.Unlock()
 	writtenCount := 0
@@ -68,7 +63,7 @@ func (conn *DeferringConn) flush(keepsDeferring bool) error {
 	for len(conn.backlog) > 0 {
 		pending := conn.backlog
 		conn.mutex.Unlock()
-		writtenCount, err := conn.blocking.Write(pending)
+		writtenCount, err := conn.Conn.Write(pending)
 		conn.mutex.Lock()
 		if conn.backlog = conn.backlog[writtenCount:]; err != nil {
 			return err

@@ -2,6 +2,24 @@
 
 package nonblocking
 
+import (
+	"errors"
+	"syscall"
+)
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	return extractErrno(syscall.Read(int(descriptor), buffer))
+}
+
+func writeDescriptor(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	return extractErrno(syscall.Write(int(descriptor), buffer))
+}
+
+func extractErrno(byteCount int, err error) (int, syscall.Errno) {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return byteCount, errno
+}
+
 // SuppressWakeups does nothing: only Linux returns less than SO_RCVLOWAT from a non-blocking read.
 func SuppressWakeups(Conn, bool) {}
 

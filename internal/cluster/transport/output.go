@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/wakeup"
 )
 
@@ -25,13 +24,13 @@ type output struct {
 	// mutex guards the following fields. Only the writer goroutine waits for it, or blocks while holding it.
 	mutex     sync.Mutex
 	buffer    *bufio.Writer
-	socket    *nonblocking.DeferringConn
+	socket    *peerSocket
 	writeTime time.Time
 }
 
 func (c *connection) initializeOutput() {
 	o := &c.output
-	o.queue, o.buffer, o.socket = newFrameQueue(), bufio.NewWriterSize(c, bufferSize), unwrapTLS(c.socket).(*nonblocking.DeferringConn)
+	o.queue, o.buffer, o.socket = newFrameQueue(), bufio.NewWriterSize(c, bufferSize), unwrapTLS(c.socket).(*peerSocket)
 	o.deferralTimer = time.AfterFunc(time.Hour, o.flushQueue)
 	o.deferralTimer.Stop()
 }

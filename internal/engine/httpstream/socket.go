@@ -22,7 +22,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	return &socket{Conn: nonblocking.UseRawSystemCalls(conn), nonblockingConn: nonblocking.Wrap(conn)}
+	return &socket{Conn: conn, nonblockingConn: nonblocking.Wrap(conn)}
 }
 
 func (socket *socket) Read(buffer []byte) (int, error) {
