@@ -32,3 +32,57 @@ They are changes of `httpstream.PollInterval` and of replication's `flushInterva
 
 A dozen loops woke at unrelated phases. Putting every periodic call on one 100 ms grid, together with a store that sleeps when idle, took an idle
 replica from 3.0% of a core and 520 wake-ups a second to 1.9% and 270.
+
+The learner's ticker and every second tick of the 250 ms health monitor still fell between the grid's points. Both are now on it, the monitor at
+200 ms. Below are medians of five idle replicas, with both clusters running at once on a busy 32-vCPU AMD EPYC VM. The second column's
+build also had the raw socket calls described below, which alone did nothing at idle (243 against 244 wake-ups a second).
+
+| Before: % of a core; wake-ups/s | After |
+| --- | --- |
+| 1.04; 234 | 0.93; 173 |
+| 1.25; 247 | 1.09; 194 |
+| 1.23; 246 | 1.09; 174 |
+| 1.33; 249 | 1.13; 167 |
+| 1.41; 216 | 1.18; 146 |
+
+A sixth pair is omitted, because a replica and the simulated servers exited during it. Their logs were not kept; a port conflict is the likely cause.
+One replica of each five, presumably the cell's host, uses 1.4 to 1.6%. The target of 1% is therefore missed.
+
+Each alone, in one run against 1.26% and 271: the learner 1.13% and 229, the monitor about 1.2% and 250, `GOMAXPROCS=1` 1.12% and 234, and no
+sampling of servers 1.03% and 191. Sampling stayed, because it is how a replica learns that it is cut off from them. Of what remains, Raft's
+heartbeats with their packets are a quarter, Go's scheduler a quarter and its monitor thread an eighth. Slower heartbeats would delay failure detection.
+
+## Further options under load, none kept
+
+The steady trace at scale 0.1 with 5 replicas, on the same VM at a load average of 35 to 220. Each variant ran at the same time as an unchanged
+cluster, and each figure is one such pair. Two unchanged clusters differed by 7% in CPU time on the saturated machine. **Contention lowers the cost
+per token**, because more work shares a wake-up: one build took 21 µs at a median wait of 445 ms, and 56 µs at 4 ms. Only simultaneous runs compare.
+
+| Variant | CPU time, % | Context switches, % |
+| --- | --- | --- |
+| Raw system calls on client and server sockets | -4, -2, 0, -2, -2, 0 | -13, -8, -4, -6, -9, +1 |
+| A poll cycle runs the event loop itself, without the gather timer | +5, +1, +2 | +28, +7, +3 |
+| All replicas' poll cycles on the timer grid | +17, -1, -2 | +16, +1, -3 |
+| Write queue passes every 20 ms instead of 10 | -2, 0 | -4, 0 |
+| Deferred entries applied every 15 ms instead of 4 | -2, -3 | -2, -6 |
+| The five above, and the learner on the grid | -4 | -8 |
+| Deferred entries applied without a hand-off | 0, 0 | +2, +1 |
+| No `TCP_QUICKACK` call before a polled read | +3, +1 | +6, +1 |
+| 250 client writes a second instead of 1,000 | -1, -1 | +3, +2 |
+| No learning at all | -1, -1 | +2, +2 |
+| Checkpoints every 15 s instead of 5 | 0 | -2 |
+| `GOMAXPROCS=1` | -14, -17, -18 | -9, -16, -23 |
+
+**Raw system calls** do not wake the monitor thread (commit "Keep socket calls from waking the runtime's monitor thread"). Builds with them had the higher short
+p99 wait in 10 of 12 pairs, such as 7.5 against 6.5 ms and 7.9 against 7.8 on the quietest machine. That may be noise, or the monitor thread may be what
+frees one of two processors when the kernel preempts a call. They were removed. They also hide from the race detector that a write precedes its read.
+
+**One processor** raised the median wait two- to fourfold in those runs, all on a saturated machine. In a fourth, the wait reached 17 s.
+**Applying less often** delays every token for a gain within the noise. **Applying without a hand-off** would let a stalled state machine stop a peer's reader.
+
+Two ideas were not built. Entries under 8 KiB are already uncompressed. All socket reads are 8% of a profile, so skipping the empty ones can gain only a part of that, and a
+wrong prediction delays a token by a cycle.
+
+The wrong guess was that removing a timer or a hand-off removes its share of the wake-ups. At about 4,000 context switches a second, one of 50 to 120 a second does
+not show. System calls are 42% of the profile: socket and file writes 14%, reads 7% and syncs 6%. The targets of 35 µs and 5 ms are missed: the quietest runs
+had 56 µs and a short wait of 3.9 / 6.5 to 7.8 ms, with two or three clusters on the machine.
