@@ -31,7 +31,8 @@ that; it was not built, because it needs a valid prompt for every model and endp
   healthy in the same test.
 - *Ejection within a round trip protects retries.* A session on the cell's own replica retries faster than the other replicas
   report, and one request failed three times. A repeated failure now waits 50 to 100 ms, and a retry prefers a server with recent
-  tokens. The most was then two in 15 runs.
+  tokens. The most was then two in 15 runs. The state machine at first left out that delay, because single runs passed without it.
+  Repeating `TestQuarterOfServersFailsAtOnce/dead` gave three or more failures in 4 of 215 runs, and with 50 ms in none of 1,079.
 - *Slots blocked by a 429 can each expire after 10 s.* They expired together and were learned again together: 23 refused attempts.
   Expiring them one by one after the last 429 gave 11.
 - *The stream watchdog moves requests off a slow server.* A leader whose only stream is slow learns that speed as normal. The cell now

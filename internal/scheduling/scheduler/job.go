@@ -126,11 +126,13 @@ type jobRecord struct {
 	previousServer, failedServer string
 	// backoff doubles with each failure since the last token. Until backoffEndTime the job takes no distrusted server.
 	backoff, backoffEndTime time.Duration
-	lifeTable               *lifeTable
-	hazards                 hazards
-	forecast                lengthForecast
-	demand                  demand
-	rankNode, timerNode     queueNode[jobRecord]
+	// retryTime follows a repeated failure. Until then the job distrusts every server.
+	retryTime           time.Duration
+	lifeTable           *lifeTable
+	hazards             hazards
+	forecast            lengthForecast
+	demand              demand
+	rankNode, timerNode queueNode[jobRecord]
 	// deadline is the job's key in deadlineQueue, which is nil unless the job is in one.
 	deadline      time.Duration
 	deadlineQueue *deadlineQueue

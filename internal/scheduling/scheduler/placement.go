@@ -1,5 +1,11 @@
 package scheduler
 
+import "time"
+
+// retryDelay follows a job's second failure without a token. When many servers fail at once,
+// a leader on the cell's own replica would retry on them before the other leaders' reports arrive.
+const retryDelay = 50 * time.Millisecond
+
 // Preference tells which jobs a server should get.
 type Preference uint8
 
@@ -59,7 +65,7 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 	footprint, hasFailed := scheduler.computeFootprint(job, server), job.failedServer != ""
 	hasRoom := server.freeCount > 0 && server.canHoldTokens(server.tokenCount+footprint)
 	isRisky := hasFailed && server.Preference != PreferenceNormal || !job.Continuable && server.Preference == PreferenceProbe
-	isDistrusted := server.name == job.failedServer ||
+	isDistrusted := server.name == job.failedServer || job.backoff > 0 && scheduler.now < job.retryTime ||
 		hasFailed && (server.Preference == PreferenceProbe || server.Preference == PreferenceFailing)
 	switch {
 	case server.excludesJob(job):

@@ -44,6 +44,9 @@ func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 	}
 	// Healthy servers can be full for a moment, as after a failover, and immediate retries would use up the job's attempts.
 	if job.attempt.isDistrusted && scheduler.now < job.backoffEndTime {
+		if scheduler.now < job.retryTime {
+			return job.retryTime
+		}
 		if _, fitness := scheduler.selectServer(job); fitness < fitnessDistrusted {
 			return scheduler.cancelReservation(job)
 		}

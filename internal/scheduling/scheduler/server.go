@@ -139,6 +139,9 @@ func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason
 		job.failedServer = ""
 	}
 	if reason == request.StopReason_SERVER_FAILED {
+		if job.backoff > 0 {
+			job.retryTime = scheduler.now + retryDelay
+		}
 		job.backoff = min(max(reportLatency, 2*job.backoff), maxDeferral)
 		job.backoffEndTime = scheduler.now + job.backoff
 	}
