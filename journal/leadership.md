@@ -47,6 +47,16 @@ Unlike the client count, latency depends on leadership, so it can oscillate. A r
 relapse. A receiver passes on the extra shard before its own, and shedding stops once a fifth of the replicas, or two, are on hold. Each rule has a test in virtual
 time, where the transfer follows within 3 s.
 
+## A cell that moves across a failed link
+
+One fault schedule (seed 2940, not on reruns) cut the link between two of three replicas for good, and requests got 503 for 5 minutes. A shard leader that
+cannot reach the cell should transfer its shard, but it checked only the last host it knew. The cell had moved to the silent peer just after the cut, in the
+rebalancing that follows a restart, so that host was the connected predecessor. In a directed test, cuts 4.4 and 4.8 s after the restart failed, and one after 6 s passed.
+
+An unknown host now counts as silent if any peer is silent and the replica leads a shard. The second condition keeps a start or a lost majority from making
+replicas ineligible. We rejected two designs without building them. Relaying the host's name needs a new peer message. Making every replica that misses a shard's
+leader ineligible would oscillate: both ends of the link transfer their shards, catch up, and get them back.
+
 ## Planned stops
 
 A stop used to wait 4 s for generations that cannot be continued, and a removal not at all. Handing a server connection to another process is

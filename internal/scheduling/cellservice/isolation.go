@@ -37,8 +37,7 @@ func (service *Service) checkCellReachability() {
 	for model, layout := range service.getPools() {
 		silentCount := 0
 		for index := range layout.cellCount {
-			host := service.getCellLeader(cellKey{model, index})
-			if host.replica != "" && service.options.Transport.GetPeerState(host.replica) == transport.Silent {
+			if service.isHostSilent(cellKey{model, index}) {
 				silentCount++
 			}
 		}
@@ -48,6 +47,21 @@ func (service *Service) checkCellReachability() {
 		}
 	}
 	service.isolation.silentHostTickCount.Store(0)
+}
+
+// isHostSilent reports whether a cell's host is Silent, or is unknown while any peer is: a replica never learns
+// of a term that a Silent peer begins, so the last known host may be a connected predecessor.
+func (service *Service) isHostSilent(key cellKey) bool {
+	if host := service.getCellLeader(key); host.replica != "" && service.options.Transport.GetPeerState(host.replica) == transport.Silent {
+		return true
+	}
+	// Only a session shows that a majority is running. Without one, the cell may have no host at all.
+	if leader, _ := service.options.GetLeader(key.getShard(service.options.ShardCount)); leader != "" || len(service.listSessions()) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(service.options.Transport.GetStatus(), func(peer transport.PeerStatus) bool {
+		return peer.State == transport.Silent
+	})
 }
 
 // sampleServers checks one server, after a failure or a late answer a whole sample, and asks a peer if most of that fails.
