@@ -63,10 +63,18 @@ func TestUrgentEntriesAvoidSlowFollowers(t *testing.T) {
 					r.syncDelay.Store(int64(80 * time.Millisecond))
 				}
 			}
-			c.requireWithin("delivery by fallback", leader.measureDelivery(leader, true), 2*minFallbackDelay+3*networkDelay)
-			for range 20 {
+			// The first selection may contain a fast quorum by chance. The one fallback, which measures every follower, then comes later.
+			fallbackCount := 0
+			for range 21 {
+				elapsed := leader.measureDelivery(leader, true)
+				c.requireWithin("delivery", elapsed, 2*minFallbackDelay+3*networkDelay)
+				if elapsed > 2*networkDelay+networkDelay/5 {
+					fallbackCount++
+				}
 				time.Sleep(30 * time.Millisecond)
-				c.requireWithin("later delivery", leader.measureDelivery(leader, true), 2*networkDelay+networkDelay/5)
+			}
+			if fallbackCount > 1 {
+				t.Errorf("deliveries by fallback: expected at most 1, actual %d", fallbackCount)
 			}
 			time.Sleep(30 * time.Second) // The estimates decay.
 		}
