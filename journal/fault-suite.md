@@ -68,7 +68,7 @@ life. Failures that output followed no longer count. The last permitted attempt 
 
 ## Long runs
 
-Seven seeds ran on separate 8-core VMs; [docs/benchmarks.md](../docs/benchmarks.md#faults-and-soak) has the totals. One ended after 17
+Seven seeds ran on separate 8-core VMs; they accepted 914,835 requests under 481 faults and broke no promise. One ended after 17
 faults, because a replica's `fdatasync` returned ENOSYS and the replica exited, as it should after a failed sync. Seccomp returns that once
 its listener is closed, and the suite's interceptor closed it on any poll result without POLLIN. It now closes only on POLLHUP. We infer that
 a signal caused POLLERR; the failure was not reproduced.

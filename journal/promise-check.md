@@ -177,3 +177,9 @@ server has been silent for 20 s, or 200 s by the manual; f6c8822 moved it after 
 
 Not covered: read errors and stalled disks, power loss, TLS, real engines, more than five replicas, the dashboard, the Node and Go
 transports, and catching up at the full 516,000 results.
+
+## Repeat on 5d611d0
+
+A second independent run passed 219 of 222 cases, with 25,382 accepted requests, 201 faults and no broken promise. Besides the two known refusals, one of 337
+keyless requests behind nginx got 503 during a rolling restart. It reached a replica 40 ms after its start and 960 ms before its readiness, which nginx does not
+poll. A command could wait for the catch-up instead of failing at once; that is not built.
