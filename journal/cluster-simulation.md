@@ -58,3 +58,9 @@ Seed 73 failed intermittently, once with 78 `start_timeout` errors. [Admission](
 
 The gateway cannot know whether an attempt without output ever had a slot. Such a request keeps the priority of its start deadline,
 but does not end in `start_timeout`, because that would also fail a long prefill whose server crashed. If no server is left, it waits for one.
+
+## Pebble's table statistics
+
+Seed 191 once stopped virtual time for five minutes. Its only runnable goroutines were Pebble's collection of table statistics, which had been restarted
+hundreds of thousands of times. We infer a table that the schedule had damaged; the run did not repeat. The collection is now off. It only makes compactions
+reclaim tombstones sooner, and the database holds little but an index. The effect on its size was not measured.

@@ -51,6 +51,8 @@ func Open(directory string, options *pebble.Options, logger *slog.Logger, onCorr
 	if err := CreateDirectory(options.FS, directory); err != nil {
 		return nil, fmt.Errorf("create directory %s: %w", directory, err)
 	}
+	// Pebble repeats a failed collection of table statistics without delay, so a damaged table would keep a core busy.
+	options.DisableTableStats = true
 	opened, err := pebble.Open(directory, options)
 	if err != nil && removeRejectedOptionsFile(directory, options, err) {
 		logger.Warn("removed a damaged options file", "error", err)
