@@ -2,6 +2,7 @@ package simserver
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 
@@ -42,6 +43,9 @@ func newChoices(j *job, quirks *Quirks) ([]choice, error) {
 		answer, answerError := simtext.NewGenerator(j.reply, j.answerPrefix.text, seed)
 		if err := cmp.Or(reasoningError, answerError); err != nil {
 			return nil, err
+		}
+		if j.hasObjectSuffix && (answer.GetRemainingCount() > 0 || answer.IsInsideToken()) {
+			return nil, fmt.Errorf("%w: the object is closed at token_count=%d", simtext.ErrCorrupt, answer.GetTokenCount())
 		}
 		choices[index] = choice{
 			job: j, quirks: quirks, index: index, reasoning: reasoning, answer: answer, stops: newStopMatcher(j, quirks),
@@ -149,7 +153,7 @@ func (c *choice) generateAnswerToken() string {
 		c.isObjectOpen = true
 	}
 	token := c.appendToken(channel, &c.answer, j.reply.GetAnswerTokenCount())
-	if c.answer.GetRemainingCount() == 0 {
+	if c.answer.GetRemainingCount() == 0 && (!j.hasObjectSuffix || !c.quirks.ContinuesGrammar) {
 		c.appendText(channel, simtext.ObjectCloser)
 	}
 	return token

@@ -45,8 +45,8 @@ type job struct {
 	promptTokenCount              int
 	prefill                       prefill
 	reasoningPrefix, answerPrefix textPrefix
-	// hasObjectPrefix is set if the prefill's content starts with objectOpener.
-	hasObjectPrefix bool
+	// hasObjectPrefix is set if the prefill's content starts with objectOpener, and hasObjectSuffix if it also closes that object.
+	hasObjectPrefix, hasObjectSuffix bool
 }
 
 // requestFields holds the top-level fields of a request body.

@@ -119,6 +119,9 @@ func (j *job) applyPrefill() {
 	}
 	if j.toolName == "" && j.objectOpener != "" {
 		content, j.hasObjectPrefix = strings.CutPrefix(content, j.objectOpener)
+		if j.hasObjectPrefix {
+			content, j.hasObjectSuffix = strings.CutSuffix(content, simtext.ObjectCloser)
+		}
 	}
 	j.answerPrefix = j.splitPrefix(j.reply, content)
 	j.promptTokenCount += j.prefill.countTemplateTokens()
