@@ -64,3 +64,13 @@ but does not end in `start_timeout`, because that would also fail a long prefill
 Seed 191 once stopped virtual time for five minutes. Its only runnable goroutines were Pebble's collection of table statistics, which had been restarted
 hundreds of thousands of times. We infer a table that the schedule had damaged; the run did not repeat. The collection is now off. It only makes compactions
 reclaim tombstones sooner, and the database holds little but an index. The effect on its size was not measured.
+
+## A failure that was the simulated server's
+
+Seed 6 failed 23 of 192 runs with "continued from a corrupt prefix". A leader had committed all 336 tokens of a schema reply and lost
+its majority before the result. The next attempt sent the complete object as its prefix, and the simulated llama.cpp rejected the closing
+brace. Real llama.cpp accepts that prefix and ends with `stop` and no output, as the last attempt of the "streamed schema" case in
+`test/engine` shows. The simulated server now does the same, and still rejects an object that is closed early: 0 failures in 96 runs.
+
+One pass over 2,000 seeds had missed it, because a seed does not fix goroutine order. Repeating the same 200 seeds finds other failures than
+adding seeds does.
