@@ -249,8 +249,15 @@ func (cell *Cell) checkSilentAttempts(server *server) {
 		if cell.now.Sub(job.attempt.ProgressTime) <= 2*TickInterval || cell.now.Sub(job.noticeTime) < 2*TickInterval {
 			continue
 		}
-		switch progressTime := server.capacity.GetProgressTime(); {
-		case progressTime.After(job.noticeTime) && progressTime.Sub(job.attempt.ProgressTime) > TickInterval:
+		progressTime := server.capacity.GetProgressTime()
+		isProgressing := progressTime.After(job.noticeTime) && progressTime.Sub(job.attempt.ProgressTime) > TickInterval
+		// Other streams' tokens leave only one question for a one-token request: whether this attempt has got its slot.
+		if len(server.jobs) < server.capacity.GetLimit() && !server.capacity.HasHeldSlots() &&
+			cell.now.Sub(job.attempt.GrantTime) > TickInterval && (!isProgressing || !job.attempt.HasProgressed()) {
+			cell.addDecision(Decision{Job: job.ID, Action: ActionServerHasFreeSlot})
+		}
+		switch {
+		case isProgressing:
 			cell.addDecision(Decision{Job: job.ID, Action: ActionServerProgresses})
 		case server.state != capacity.StateClosed && !server.capacity.IsGenerating(cell.now) && !job.attempt.IsProbe() &&
 			!server.mayBeBlockedBy(job):

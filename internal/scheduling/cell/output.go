@@ -38,6 +38,8 @@ const (
 	ActionServerProgresses
 	// ActionServerSuspected tells such a job that no other does, and that the server is out of service.
 	ActionServerSuspected
+	// ActionServerHasFreeSlot tells such a job that a one-token request to its server would not be queued.
+	ActionServerHasFreeSlot
 )
 
 // Decision concerns one job or lease.

@@ -30,7 +30,7 @@ var (
 )
 
 // TestScenarios runs the scripts in testdata, one for each rule of this package and of package capacity.
-// Each "run" starts a new cell with the given servers. Its "show" argument adds "checks" or "notices" to the output.
+// Each "run" starts a new cell with the given servers. Its "show" argument adds "checks", "notices" or "free-slots" to the output.
 // The method applyCommand defines the commands. The flag -rewrite updates the expected output.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -175,6 +175,8 @@ func (run *scenario) step(inputs ...Input) {
 	for _, decision := range output.Decisions {
 		if name := actionNames[decision.Action]; name != "" && (decision.Action < ActionServerProgresses || run.shown == "notices") {
 			run.printLine(name, decision.Job, decision.Server)
+		} else if decision.Action == ActionServerHasFreeSlot && run.shown == "free-slots" {
+			run.printLine("free-slot", decision.Job)
 		}
 	}
 	var results []Input

@@ -130,6 +130,8 @@ func (host *host) addDecision(decision cell.Decision) {
 		message.ProgressingSerials = append(message.ProgressingSerials, job.serial)
 	case cell.ActionServerSuspected:
 		message.SuspectedSerials = append(message.SuspectedSerials, job.serial)
+	case cell.ActionServerHasFreeSlot:
+		message.FreeSlotSerials = append(message.FreeSlotSerials, job.serial)
 	default:
 		encoded := &Decision{Serial: job.serial, Action: wireActions[decision.Action], Server: decision.Server}
 		if refusal := decision.Refusal; refusal != nil {

@@ -750,8 +750,10 @@ type CellMessage struct {
 	RevokedLeaseIds []uint64 `protobuf:"varint,14,rep,packed,name=revoked_lease_ids,json=revokedLeaseIds,proto3" json:"revoked_lease_ids,omitempty"`
 	// v2. The time per prompt token that a later turn loses in a leased slot. It is absent while unknown.
 	AffinityGainNanoseconds *int64 `protobuf:"varint,15,opt,name=affinity_gain_nanoseconds,json=affinityGainNanoseconds,proto3,oneof" json:"affinity_gain_nanoseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// v2. Reservations without recent tokens whose server has a free slot.
+	FreeSlotSerials []uint64 `protobuf:"varint,16,rep,packed,name=free_slot_serials,json=freeSlotSerials,proto3" json:"free_slot_serials,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellMessage) Reset() {
@@ -887,6 +889,13 @@ func (x *CellMessage) GetAffinityGainNanoseconds() int64 {
 		return *x.AffinityGainNanoseconds
 	}
 	return 0
+}
+
+func (x *CellMessage) GetFreeSlotSerials() []uint64 {
+	if x != nil {
+		return x.FreeSlotSerials
+	}
+	return nil
 }
 
 // Lease is a slot, with its admission, for one future request.
@@ -1351,7 +1360,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\aREQUEUE\x10\x01\x12\a\n" +
 	"\x03PIN\x10\x02\x12\n" +
 	"\n" +
-	"\x06REPORT\x10\x03\"\xb1\x05\n" +
+	"\x06REPORT\x10\x03\"\xdd\x05\n" +
 	"\vCellMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x127\n" +
@@ -1371,7 +1380,8 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x11suspected_serials\x18\f \x03(\x04R\x10suspectedSerials\x12.\n" +
 	"\x06leases\x18\r \x03(\v2\x16.lengthwise.cell.LeaseR\x06leases\x12*\n" +
 	"\x11revoked_lease_ids\x18\x0e \x03(\x04R\x0frevokedLeaseIds\x12?\n" +
-	"\x19affinity_gain_nanoseconds\x18\x0f \x01(\x03H\x00R\x17affinityGainNanoseconds\x88\x01\x01B\x1c\n" +
+	"\x19affinity_gain_nanoseconds\x18\x0f \x01(\x03H\x00R\x17affinityGainNanoseconds\x88\x01\x01\x12*\n" +
+	"\x11free_slot_serials\x18\x10 \x03(\x04R\x0ffreeSlotSerialsB\x1c\n" +
 	"\x1a_affinity_gain_nanoseconds\"d\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +

@@ -621,19 +621,14 @@ func (m *CellMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AffinityGainNanoseconds != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AffinityGainNanoseconds))
-		i--
-		dAtA[i] = 0x78
-	}
-	if len(m.RevokedLeaseIds) > 0 {
+	if len(m.FreeSlotSerials) > 0 {
 		var pksize2 int
-		for _, num := range m.RevokedLeaseIds {
+		for _, num := range m.FreeSlotSerials {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.RevokedLeaseIds {
+		for _, num := range m.FreeSlotSerials {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -643,6 +638,33 @@ func (m *CellMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.AffinityGainNanoseconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AffinityGainNanoseconds))
+		i--
+		dAtA[i] = 0x78
+	}
+	if len(m.RevokedLeaseIds) > 0 {
+		var pksize4 int
+		for _, num := range m.RevokedLeaseIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.RevokedLeaseIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x72
 	}
@@ -659,33 +681,13 @@ func (m *CellMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.SuspectedSerials) > 0 {
-		var pksize4 int
-		for _, num := range m.SuspectedSerials {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.SuspectedSerials {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
-		i--
-		dAtA[i] = 0x62
-	}
-	if len(m.ProgressingSerials) > 0 {
 		var pksize6 int
-		for _, num := range m.ProgressingSerials {
+		for _, num := range m.SuspectedSerials {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.ProgressingSerials {
+		for _, num := range m.SuspectedSerials {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -695,6 +697,26 @@ func (m *CellMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j5++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i--
+		dAtA[i] = 0x62
+	}
+	if len(m.ProgressingSerials) > 0 {
+		var pksize8 int
+		for _, num := range m.ProgressingSerials {
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize8
+		j7 := i
+		for _, num := range m.ProgressingSerials {
+			for num >= 1<<7 {
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j7++
+			}
+			dAtA[j7] = uint8(num)
+			j7++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x5a
 	}
@@ -1424,6 +1446,13 @@ func (m *CellMessage) SizeVT() (n int) {
 	}
 	if m.AffinityGainNanoseconds != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AffinityGainNanoseconds))
+	}
+	if len(m.FreeSlotSerials) > 0 {
+		l = 0
+		for _, e := range m.FreeSlotSerials {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3687,6 +3716,82 @@ func (m *CellMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AffinityGainNanoseconds = &v
+		case 16:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.FreeSlotSerials = append(m.FreeSlotSerials, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.FreeSlotSerials) == 0 {
+					m.FreeSlotSerials = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.FreeSlotSerials = append(m.FreeSlotSerials, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreeSlotSerials", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

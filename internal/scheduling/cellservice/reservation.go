@@ -59,6 +59,8 @@ type SlotReservation struct {
 	answered            chan struct{}
 	serverProgressCount atomic.Uint64
 	isServerSuspected   atomic.Bool
+	// freeSlotTime is the time of the attempt's last cell.ActionServerHasFreeSlot, or nil.
+	freeSlotTime atomic.Pointer[time.Time]
 
 	// The session's mutex guards the remaining fields.
 	spec  *request.Spec
@@ -104,6 +106,12 @@ func (reservation *SlotReservation) GetServerProgressCount() uint64 {
 // IsServerSuspected reports whether the cell last found the attempt's server out of service and without any progress.
 func (reservation *SlotReservation) IsServerSuspected() bool {
 	return reservation.isServerSuspected.Load()
+}
+
+// HasFreeSlot reports whether the cell has found a free slot on the silent attempt's server in one of its last two notices.
+func (reservation *SlotReservation) HasFreeSlot() bool {
+	noticeTime := reservation.freeSlotTime.Load()
+	return noticeTime != nil && time.Since(*noticeTime) <= 4*cell.TickInterval
 }
 
 // ReportProgress reports the token count before the next heartbeat. Call it after an attempt's first token.
@@ -154,6 +162,7 @@ func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) {
 	reservation.state, reservation.previousServer, reservation.server = stateWaiting, reservation.server, ""
 	reservation.firstGrantTime = time.Time{}
 	reservation.isServerSuspected.Store(false)
+	reservation.freeSlotTime.Store(nil)
 	if reservation.isInterrupted = end != cell.EndDisconnected; reservation.isInterrupted {
 		reservation.previousServer = "" // A cell that adopts the reservation would prefer that server.
 	}
