@@ -21,6 +21,8 @@ type Job struct {
 	MaxTokenCount int
 	// AffinityKey is equal for jobs that share a prompt prefix, or 0.
 	AffinityKey uint64
+	// Source names the replica that connects to the job's servers, or is "".
+	Source string
 	// Continuable is false for a job that must never be preempted.
 	Continuable bool
 	// MayPin announces that the job may become non-continuable while it runs.

@@ -50,7 +50,8 @@ type Scheduler struct {
 	// vacantCount counts the usable slots that are free or under release. A release on a failed server yields no slot.
 	vacantCount int
 	// affinity maps an affinity key to the server of its last attempt.
-	affinity recentTable[string]
+	affinity        recentTable[string]
+	idleConnections idleConnections
 	// capacity counts the usable slots, freeCount the grantable ones, and runningCount the jobs that hold one.
 	capacity, freeCount, runningCount int
 
@@ -237,6 +238,7 @@ func (scheduler *Scheduler) Finish(id JobID, reason request.StopReason, now time
 	if job.attempt.server != nil {
 		if reason == request.StopReason_FINISHED && job.tokenCount > 0 {
 			job.lifeTable.recordEnd(job.tokenCount)
+			scheduler.addIdleConnection(job.Source, job.attempt.server)
 			if job.isProtected() {
 				scheduler.recordTurnEnd()
 			}
