@@ -3,8 +3,6 @@ package scheduler
 import (
 	"math"
 	"time"
-
-	"lengthwise/internal/scheduling/latency"
 )
 
 // maxDeferral bounds the wait for an admission decision.
@@ -138,7 +136,8 @@ func (scheduler *Scheduler) canMeetMaxWait() bool {
 	turnCount := max(1, demand.turnCount)
 	prefill := scheduler.latency.EstimatePrefill(demand.prefillTokenCount / max(1, demand.prefillCount))
 	if scheduler.evidence.isFirstTokenPending {
-		prefill.Upper = max(prefill.Upper, new(latency.Model).EstimateTypicalPrefill().Upper)
+		// Nothing bounds this prefill yet, so only a max_wait above its default lets a job queue behind it.
+		prefill.Upper = max(prefill.Upper, DefaultMaxWait)
 		prefill.Mean = prefill.Upper
 	}
 	minTurn := scheduler.computeMinTurn(prefill.Mean)
