@@ -31,8 +31,9 @@ type Attempt struct {
 	// Output holds the committed events of earlier attempts, and TokenCount their tokens.
 	Output     request.Output
 	TokenCount int
-	// IsLast is set if a failure would end the request.
-	IsLast bool
+	// MaxAttemptCount is the number of failures that end the request. IsLast is set if the next one would.
+	MaxAttemptCount int
+	IsLast          bool
 	// MisconfiguredCount is the number of earlier attempts that ended with Outcome.IsMisconfigured.
 	MisconfiguredCount int
 	// RemainingWait is the time left until the start deadline of a request without output.

@@ -151,7 +151,8 @@ func NewPool(options Options) *Pool {
 	probeContext, stopProbe := context.WithCancel(ctx)
 	pool.prober = newProber(pool, stopProbe)
 	pool.stalls = stall.NewDetector(stall.Options{
-		FirstTokenTimeout: options.FirstTokenTimeout, StallTimeout: options.StallTimeout, CheckHealth: pool.checkReachable,
+		FirstTokenTimeout: options.FirstTokenTimeout, StallTimeout: options.StallTimeout,
+		CheckHealth: pool.checkReachable, GenerateToken: pool.generateToken,
 	})
 	pool.goroutines.Go(func() { pool.stalls.Run(ctx) })
 	pool.goroutines.Go(func() { timing.RunPeriodically(ctx, maintenanceInterval, pool.client.CloseExpired) })

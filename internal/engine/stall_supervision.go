@@ -1,9 +1,13 @@
 package engine
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/engine/stall"
+	"lengthwise/internal/request"
 )
 
 // smallPromptTokenCount is about the size of the probe's prompt. Replicas share their prefill estimate for it.
@@ -17,6 +21,9 @@ func (pool *Pool) superviseAttempt(attempt *Attempt, mayBuffer bool, abort conte
 		HasOutput:        len(attempt.Output) > 0,
 		RemainingWait:    attempt.RemainingWait,
 		AlternativeCount: max(0, len(*pool.servers.Load())-1),
+		MaxAttemptCount:  attempt.MaxAttemptCount,
+		IsProbe:          attempt.isProbe(),
+		IsChat:           attempt.Spec.Endpoint == request.Endpoint_CHAT,
 		IsLast:           attempt.IsLast,
 		MayBuffer:        mayBuffer,
 		History:          attempt.StallHistory,
@@ -29,4 +36,18 @@ func (pool *Pool) superviseAttempt(attempt *Attempt, mayBuffer bool, abort conte
 		supervised.PromptTokenCount = max(supervised.PromptTokenCount, smallPromptTokenCount)
 	}
 	return pool.stalls.AddStream(supervised)
+}
+
+// generateToken uses the silent stream's endpoint, because a base model has no chat template.
+func (pool *Pool) generateToken(ctx context.Context, server string, isChat bool) error {
+	endpoint, prompt := request.Endpoint_COMPLETIONS, `"prompt":"Hi"`
+	if isChat {
+		endpoint, prompt = request.Endpoint_CHAT, `"messages":[{"role":"user","content":"Hi"}]`
+	}
+	body := fmt.Appendf(nil, `{"model":%s,%s,"max_tokens":1,"stream":true}`, jsonwrite.Quote(pool.options.Model), prompt)
+	events, err := pool.fetchBody(ctx, server, pool.buildHTTPRequest(Attempt{Spec: &request.Spec{Endpoint: endpoint}}, body), maxProbeWait)
+	if err == nil && !bytes.Contains(events, []byte(`"finish_reason"`)) { // The connection broke, or the stream holds an error.
+		return fmt.Errorf("server %s: the one-token reply has no finish_reason", server)
+	}
+	return err
 }

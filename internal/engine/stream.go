@@ -127,8 +127,12 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 		return errDone
 	}
 	var payload payload
-	if err := stream.parser.parseChunk(event.Data, &payload); err != nil || payload.isEmpty() {
+	if err := stream.parser.parseChunk(event.Data, &payload); err != nil {
 		return err
+	}
+	if payload.isEmpty() {
+		stream.progress.RecordOpeningEvent()
+		return nil
 	}
 	if stream.buffer.matchedStop != nil {
 		return errStopMatched

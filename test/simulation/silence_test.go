@@ -49,10 +49,13 @@ func (c *cluster) submitFields(idempotencyKey, prompt, fields string) string {
 	return c.requireStatus(call, http.StatusOK).requestID
 }
 
-func runOnSilentServers(t *testing.T, serverCount, shardCount int, script func(c *cluster)) {
+func runOnSilentServers(t *testing.T, serverCount, shardCount int, script func(c *cluster), options ...func(c *cluster)) {
 	configure := func(c *cluster) {
 		c.SlotCount, c.ShardCount = 16, shardCount
 		c.config = c.buildConfig()
+		for _, applyOption := range options {
+			applyOption(c)
+		}
 	}
 	runConfiguredScript(t, serverCount, configure, func(c *cluster) {
 		for _, s := range c.servers {

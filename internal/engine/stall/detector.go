@@ -1,5 +1,6 @@
 // Package stall aborts generations whose server has hung. Silence alone is no failure: a healthy engine sends nothing
-// while it prefills, buffers a tool call or has suspended a request. timeout.go holds the rule that tells the two apart.
+// while it prefills, buffers a tool call or has suspended a request. timeout.go holds the rule that tells the two apart,
+// and probe.go asks a server for evidence.
 //
 // One periodic scan reads each stream's token counter, so a token costs one atomic store and no timer reset.
 package stall
@@ -24,6 +25,8 @@ type Options struct {
 	FirstTokenTimeout, StallTimeout time.Duration
 	// CheckHealth returns nil if this replica reaches server. It is required if any Attempt has Evidence.
 	CheckHealth func(ctx context.Context, server string) error
+	// GenerateToken is the probe. It returns nil once server has generated one token for a small prompt, and is required likewise.
+	GenerateToken func(ctx context.Context, server string, isChat bool) error
 }
 
 // Status is a snapshot of a Detector's counters.
@@ -36,14 +39,18 @@ type Status struct {
 
 // Detector supervises the streams that one replica reads from one pool. It is safe for concurrent use.
 type Detector struct {
-	options      Options
-	healthChecks sync.WaitGroup
+	options Options
+	checks  sync.WaitGroup
 
-	mutex      sync.Mutex
-	model      latency.Model
-	streams    map[*Stream]struct{}
-	servers    map[string]*serverRecord
-	stallCount uint64
+	mutex sync.Mutex
+	// now is tickInterval times the number of ticks.
+	now   time.Duration
+	model latency.Model
+	// hasClientSample is set once the model has a prefill that was no probe's.
+	hasClientSample bool
+	streams         map[*Stream]struct{}
+	servers         map[string]*serverRecord
+	stallCount      uint64
 	// recentGap is a moving average of the time between two chunks of a stream.
 	recentGap time.Duration
 }
@@ -60,6 +67,7 @@ type serverRecord struct {
 	// releaseWait is the time for which a new request may still queue in the engine, behind the slot of a disconnected stream.
 	releaseWait    time.Duration
 	isCheckRunning bool
+	probe          serverProbe
 }
 
 // NewDetector returns a Detector. It detects nothing until Run is called.
@@ -70,7 +78,7 @@ func NewDetector(options Options) *Detector {
 // Run supervises the streams until ctx ends.
 func (detector *Detector) Run(ctx context.Context) {
 	timing.RunPeriodically(ctx, tickInterval, func() { detector.checkStreams(ctx) })
-	detector.healthChecks.Wait()
+	detector.checks.Wait()
 }
 
 // AddStream starts to supervise an attempt, just before its request is sent. The caller must close the Stream.
@@ -89,7 +97,7 @@ func (detector *Detector) AddStream(attempt Attempt) *Stream {
 		detector.servers[attempt.Server] = stream.server
 	}
 	stream.server.streamCount++
-	stream.releaseWait = stream.server.releaseWait
+	stream.startTime, stream.releaseWait = detector.now, stream.server.releaseWait
 	detector.streams[stream] = struct{}{}
 	return stream
 }
@@ -103,7 +111,11 @@ func (detector *Detector) removeStream(stream *Stream) {
 func (detector *Detector) checkStreams(ctx context.Context) {
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
+	detector.now += tickInterval
 	for name, server := range detector.servers {
+		if server.streamCount == 0 && server.probe.cancel != nil {
+			server.probe.cancel()
+		}
 		if server.releaseWait = max(0, server.releaseWait-tickInterval); server.releaseWait == 0 && server.streamCount == 0 {
 			delete(detector.servers, name)
 		}
@@ -122,7 +134,7 @@ func (detector *Detector) checkStreams(ctx context.Context) {
 	}
 	for _, stream := range silentStreams {
 		detector.confirmRemoteProgress(ctx, stream)
-		if err := detector.detectStall(stream); err != nil {
+		if err := detector.detectStall(ctx, stream); err != nil {
 			detector.abortStream(stream, err)
 		}
 	}
@@ -142,6 +154,7 @@ func (detector *Detector) observeStream(stream *Stream) {
 	case attempt.MayBuffer && stream.idleDuration > minTimeout: // Buffered generation is neither prefill nor one token interval.
 	case stream.isPrefilling():
 		detector.model.AddPrefillSample(nil, attempt.PromptTokenCount, stream.idleDuration, int(newCount))
+		detector.hasClientSample = detector.hasClientSample || !attempt.IsProbe
 	default:
 		detector.model.AddTokenSample(nil, stream.idleDuration, int(newCount))
 		detector.recentGap += (stream.idleDuration - detector.recentGap) / 16
@@ -166,7 +179,7 @@ func (detector *Detector) confirmRemoteProgress(ctx context.Context, stream *Str
 		return
 	}
 	stream.evidenceCount, server.isCheckRunning = count, true
-	detector.healthChecks.Go(func() {
+	detector.checks.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, minTimeout)
 		defer cancel()
 		err := detector.options.CheckHealth(ctx, stream.attempt.Server)

@@ -31,6 +31,8 @@ func (evidence *steadyEvidence) GetServerProgressCount() uint64 {
 
 func (*steadyEvidence) IsServerSuspected() bool { return false }
 
+func (*steadyEvidence) HasFreeSlot() bool { return false }
+
 func TestUsualGapsBetweenChunksCauseNoHealthChecks(t *testing.T) {
 	const ticksPerChunk, learningChunkCount = 10, 30
 	checkCount := 0
@@ -47,7 +49,7 @@ func TestUsualGapsBetweenChunksCauseNoHealthChecks(t *testing.T) {
 		}
 		stream.SetTokenCount(1 + 32*(tick/ticksPerChunk))
 		detector.checkStreams(t.Context())
-		detector.healthChecks.Wait()
+		detector.checks.Wait()
 	}
 	if checkCount != 0 {
 		t.Errorf("health checks with a chunk per second: expected 0, actual %d", checkCount)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -65,7 +66,13 @@ type scenario struct {
 	isSuspected       bool
 	isUnreachable     bool
 	suspensionEnd     time.Duration
-	expected          string
+	// hasOnlyProbeSamples tells that the earlier prefills were the continuation probe's.
+	hasOnlyProbeSamples bool
+	// The cell reports a free slot until freeSlotEnd. The server answers probes that are sent before probeAnswerEnd.
+	freeSlotEnd, probeAnswerEnd      time.Duration
+	rejectsProbes, sendsOpeningEvent bool
+	probeCount                       int
+	expected                         string
 }
 
 // scenarioRun holds the clock and the streams of one scenario. It implements Evidence.
@@ -74,6 +81,7 @@ type scenarioRun struct {
 	detector        *Detector
 	now             time.Duration
 	neighborStreams []*Stream
+	sentProbeCount  int
 }
 
 func (run *scenarioRun) GetServerProgressCount() uint64 {
@@ -81,6 +89,18 @@ func (run *scenarioRun) GetServerProgressCount() uint64 {
 }
 
 func (run *scenarioRun) IsServerSuspected() bool { return run.isSuspected }
+
+func (run *scenarioRun) HasFreeSlot() bool { return run.now < run.freeSlotEnd }
+
+func (run *scenarioRun) generateToken(ctx context.Context, _ string, _ bool) error {
+	if run.sentProbeCount++; run.rejectsProbes {
+		return errors.New("status 429")
+	}
+	if run.now >= run.probeAnswerEnd {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
 
 func (run *scenarioRun) advanceTick(ctx context.Context, stream *Stream, timeline timeline) {
 	for index, neighbor := range run.neighbors {
@@ -104,7 +124,7 @@ func (run *scenarioRun) advanceTick(ctx context.Context, stream *Stream, timelin
 		stream.SetTokenCount(timeline.countTokens(run.now))
 	}
 	run.detector.checkStreams(ctx)
-	run.detector.healthChecks.Wait()
+	synctest.Wait()
 }
 
 // runAttempt returns the attempt's abort cause, or nil if it completes.
@@ -114,6 +134,9 @@ func (run *scenarioRun) runAttempt(ctx context.Context, attempt *Attempt, timeli
 	defer stream.Close(false)
 	if run.isPinned {
 		stream.Pin()
+	}
+	if run.sendsOpeningEvent {
+		stream.RecordOpeningEvent()
 	}
 	for cause == nil && (!timeline.isComplete(run.now) || run.now <= run.suspensionEnd) {
 		run.advanceTick(ctx, stream, timeline)
@@ -158,26 +181,33 @@ func (run *scenarioRun) listOutcomes(ctx context.Context) (outcomes []string) {
 	}
 }
 
+func (scenario scenario) run(t *testing.T) {
+	run := &scenarioRun{scenario: scenario, neighborStreams: make([]*Stream, len(scenario.neighbors))}
+	run.options.GenerateToken = run.generateToken
+	run.options.CheckHealth = func(context.Context, string) error {
+		if scenario.isUnreachable {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}
+	run.detector = NewDetector(run.options)
+	run.detector.hasClientSample = !scenario.isCold && !scenario.hasOnlyProbeSamples
+	for index := 0; index < 64 && !scenario.isCold; index++ {
+		run.detector.AddPrefillSample(scenario.attempt.PromptTokenCount, cmp.Or(scenario.samplePrefill, fastPrefill))
+		if scenario.sampleInterval > 0 {
+			run.detector.model.AddTokenSample(nil, scenario.sampleInterval, 1)
+		}
+	}
+	if actual := strings.Join(run.listOutcomes(t.Context()), ", "); actual != scenario.expected {
+		t.Errorf("attempts: expected %q, actual %q", scenario.expected, actual)
+	}
+	if run.sentProbeCount != scenario.probeCount {
+		t.Errorf("probes: expected %d, actual %d", scenario.probeCount, run.sentProbeCount)
+	}
+}
+
 func runScenarios(t *testing.T, scenarios []scenario) {
 	for _, scenario := range scenarios {
-		t.Run(scenario.name, func(t *testing.T) {
-			scenario.options.CheckHealth = func(context.Context, string) error {
-				if scenario.isUnreachable {
-					return context.DeadlineExceeded
-				}
-				return nil
-			}
-			run := &scenarioRun{scenario: scenario, detector: NewDetector(scenario.options)}
-			run.neighborStreams = make([]*Stream, len(scenario.neighbors))
-			for index := 0; index < 64 && !scenario.isCold; index++ {
-				run.detector.AddPrefillSample(scenario.attempt.PromptTokenCount, cmp.Or(scenario.samplePrefill, fastPrefill))
-				if scenario.sampleInterval > 0 {
-					run.detector.model.AddTokenSample(nil, scenario.sampleInterval, 1)
-				}
-			}
-			if actual := strings.Join(run.listOutcomes(t.Context()), ", "); actual != scenario.expected {
-				t.Errorf("attempts: expected %q, actual %q", scenario.expected, actual)
-			}
-		})
+		t.Run(scenario.name, func(t *testing.T) { synctest.Test(t, scenario.run) })
 	}
 }

@@ -45,6 +45,8 @@ type Evidence interface {
 	// IsServerSuspected reports whether the server fails its health checks, or other streams have stalled on it.
 	// For a prefill, it excludes streams that stopped when the prefill began.
 	IsServerSuspected() bool
+	// HasFreeSlot reports whether the server has a slot for a probe.
+	HasFreeSlot() bool
 }
 
 // Attempt describes the stream of one attempt. Server and Abort are required.
@@ -57,8 +59,12 @@ type Attempt struct {
 	RemainingWait time.Duration
 	// AlternativeCount is the number of the pool's other servers.
 	AlternativeCount int
-	// IsLast is set if a failure would end the request.
-	IsLast bool
+	// MaxAttemptCount is the number of failures that end the request, or 0. IsLast is set if the next one would.
+	MaxAttemptCount int
+	IsLast          bool
+	// IsProbe is set if the request is the gateway's own.
+	IsProbe bool
+	IsChat  bool
 	// MayBuffer is set if the engine may generate without sending, as for a tool call or hidden reasoning.
 	MayBuffer bool
 	// FirstTokenTimeout, if positive, is the default of Options.FirstTokenTimeout for this attempt.
@@ -73,14 +79,16 @@ type Attempt struct {
 
 // Stream is the Detector's record of one attempt. Its methods are safe for concurrent use.
 type Stream struct {
-	tokenCount atomic.Int64
-	isPinned   atomic.Bool
+	tokenCount                atomic.Int64
+	isPinned, hasOpeningEvent atomic.Bool
 
 	// The detector's mutex guards the remaining fields.
 	detector           *Detector
 	attempt            Attempt
 	server             *serverRecord
 	observedTokenCount int64
+	// startTime is a value of Detector.now.
+	startTime time.Duration
 	// idleDuration is the time since the last token, or since the start.
 	idleDuration time.Duration
 	// releaseWait is the server's releaseWait at the start.
@@ -91,6 +99,9 @@ type Stream struct {
 
 // SetTokenCount sets the number of tokens that this attempt has received. It is one atomic store.
 func (stream *Stream) SetTokenCount(tokenCount int) { stream.tokenCount.Store(int64(tokenCount)) }
+
+// RecordOpeningEvent records an event without a token, such as the role. Engines send it once the request has a slot.
+func (stream *Stream) RecordOpeningEvent() { stream.hasOpeningEvent.Store(true) }
 
 // Pin records that, once the request has output, an abort ends it in an error.
 func (stream *Stream) Pin() { stream.isPinned.Store(true) }
@@ -119,6 +130,14 @@ func (stream *Stream) Close(isDisconnect bool) {
 func (stream *Stream) isPrefilling() bool { return stream.observedTokenCount == 0 }
 
 func (stream *Stream) hasOutput() bool { return stream.attempt.HasOutput || !stream.isPrefilling() }
+
+// countEarlierStalls returns the number of the request's stalls in the stream's present phase.
+func (stream *Stream) countEarlierStalls() int {
+	if stream.isPrefilling() {
+		return stream.attempt.History.prefillStallCount
+	}
+	return stream.attempt.History.decodeStallCount
+}
 
 // isIrreversible reports whether an abort would fail a request that has output.
 func (stream *Stream) isIrreversible() bool {

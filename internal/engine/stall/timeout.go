@@ -2,6 +2,7 @@ package stall
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"time"
@@ -10,32 +11,43 @@ import (
 const (
 	// minTimeout is the shortest timeout, and the largest margin on the silence that the latency model predicts.
 	minTimeout = 2 * time.Second
-	// backoffFactor multiplies a timeout per backoff level. A healthy prefill should be repeated at most once.
-	backoffFactor = 10
-	// cacheMissPerToken is the prefill time allowed per prompt token, because every sample may have been a prefix cache hit.
-	cacheMissPerToken = time.Millisecond
-
-	// maxLevel is the highest backoff level while the server is silent. maxTimeout, one level higher, bounds every timeout.
-	maxLevel   = 2
-	maxTimeout = minTimeout * backoffFactor * backoffFactor * backoffFactor
 	// evidenceDelay is the silence from which a stream is examined. It leaves time to obtain evidence within minTimeout.
 	evidenceDelay = minTimeout / 4
+	// backoffFactor multiplies a timeout for each reason to doubt an abort. A healthy prefill should be repeated at most once.
+	backoffFactor = 10
+	// maxTimeout bounds every timeout. It is minTimeout for a stream with both reasons, on a server that progresses.
+	maxTimeout = minTimeout * backoffFactor * backoffFactor * backoffFactor
+	// cacheMissPerToken is the prefill time allowed per prompt token, because every sample may have been a prefix cache hit.
+	cacheMissPerToken = time.Millisecond
 )
 
+// assessment holds what explains a stream's silence at one tick.
+type assessment struct {
+	// expected is the silence that the latency model predicts, and baseTimeout adds the margin and a cache miss.
+	expected, baseTimeout time.Duration
+	// mayBeSlow and mayBeHidden are the two reasons to doubt an abort: the model may underestimate
+	// this request, and the engine may work on it without sending.
+	mayBeSlow, mayBeHidden bool
+	// isSuspected and isProbeOverdue are evidence against the server.
+	isSuspected, isProbeOverdue bool
+}
+
 // detectStall returns an error if the stream must be aborted. The rule is: a stream stalls when it and its whole server have
-// been silent for the timeout of its backoff level. While the server progresses, the stream's own silence has a separate limit.
-func (detector *Detector) detectStall(stream *Stream) error {
+// been silent for its timeout. While the server progresses, the stream's own silence has a separate limit.
+func (detector *Detector) detectStall(ctx context.Context, stream *Stream) error {
 	if timeout := detector.getFixedTimeout(stream); timeout > 0 {
 		if stream.idleDuration <= timeout {
 			return nil
 		}
 		return fmt.Errorf("%w: no token for %s after %d tokens", ErrStalled, stream.idleDuration, stream.observedTokenCount)
 	}
-	timeout := detector.computeTimeout(stream)
-	if min(stream.idleDuration, stream.server.idleDuration) <= timeout && stream.idleDuration <= computeStreamLimit(stream, timeout) {
-		return nil
+	assessment := detector.assessSilence(stream)
+	timeout := detector.computeTimeout(stream, &assessment)
+	if min(stream.idleDuration, stream.server.idleDuration) > timeout || stream.idleDuration > computeStreamLimit(stream, &assessment, timeout) {
+		return buildStallError(stream)
 	}
-	return buildStallError(stream)
+	detector.startDueProbe(ctx, stream, &assessment)
+	return nil
 }
 
 func (detector *Detector) getFixedTimeout(stream *Stream) time.Duration {
@@ -45,73 +57,95 @@ func (detector *Detector) getFixedTimeout(stream *Stream) time.Duration {
 	return detector.options.StallTimeout
 }
 
-// computeTimeout returns the longest silence of the server that the stream tolerates.
-func (detector *Detector) computeTimeout(stream *Stream) time.Duration {
+func (detector *Detector) assessSilence(stream *Stream) assessment {
 	model, attempt := &detector.model, &stream.attempt
-	isSuspected := stream.isServerSuspected()
-	level := stream.computeLevel(isSuspected)
-	var expected, floor time.Duration
+	result := assessment{isSuspected: stream.isServerSuspected(), isProbeOverdue: detector.isProbeOverdue(stream)}
+	var floor time.Duration
 	switch prefill := model.EstimatePrefill(attempt.PromptTokenCount); {
 	case !stream.isPrefilling(): // Another request's prefill can suspend decoding.
-		expected = model.EstimateTokenInterval(nil).Upper + model.EstimateTypicalPrefill().Mean
-	case isSuspected:
-		expected = prefill.Mean
+		result.expected = model.EstimateTokenInterval(nil).Upper + model.EstimateTypicalPrefill().Mean
+	case result.isSuspected:
+		result.expected = prefill.Mean
 	default:
-		expected = prefill.Upper
-		floor = max(time.Duration(attempt.PromptTokenCount)*cacheMissPerToken, stream.releaseWait+prefill.Upper)
+		if model.HasPrefillSample() {
+			result.expected = prefill.Upper
+		}
+		floor = max(time.Duration(attempt.PromptTokenCount)*cacheMissPerToken, stream.releaseWait+result.expected)
 	}
-	timeout := applyBackoff(max(minTimeout, expected+min(expected, minTimeout), floor), level)
-	if stream.isIrreversible() || stream.isStartingOnOnlyServer() || !model.HasPrefillSample() {
+	result.baseTimeout = max(addMargin(result.expected), floor)
+
+	// Probes tell how fast a server answers probes. Clients' prompts may take longer for other reasons than their size.
+	isModelUntested := !detector.hasClientSample && !attempt.IsProbe && !result.isProbeOverdue && !stream.server.isProgressing()
+	result.mayBeSlow = stream.hasStalledBefore() || stream.isPrefilling() && (!model.HasPrefillSample() || isModelUntested)
+	// A buffered call silences neither other streams nor a probe.
+	result.mayBeHidden = (attempt.MayBuffer || stream.isPrefilling() && stream.hasSlot()) &&
+		!stream.server.hasStalledStream && !result.isProbeOverdue
+	return result
+}
+
+// computeTimeout returns the longest silence of the server that the stream tolerates.
+func (detector *Detector) computeTimeout(stream *Stream, assessment *assessment) time.Duration {
+	isFinal := stream.isFinal()
+	level := countTrue(assessment.mayBeSlow || isFinal, assessment.mayBeHidden || isFinal) - countTrue(assessment.isSuspected)
+	timeout := applyBackoff(assessment.baseTimeout, max(0, level))
+	if isFinal || stream.isStartingOnOnlyServer() || !detector.model.HasPrefillSample() {
 		// A wrong abort fails the request, or the engine's speed is unknown. Allow for an engine on a CPU.
 		timeout = max(timeout, applyBackoff(time.Duration(stream.server.largestPromptTokenCount)*cacheMissPerToken, 1))
 	}
 	if stream.isStartingOnOnlyServer() {
-		timeout = max(timeout, attempt.RemainingWait)
+		timeout = max(timeout, stream.attempt.RemainingWait)
 	}
 	return timeout
 }
 
-// computeLevel returns the backoff level, from 0 to maxLevel.
-func (stream *Stream) computeLevel(isSuspected bool) int {
-	attempt := &stream.attempt
-	// One earlier stall is usually a hung server. Only another server's silence before the first token suggests a slow prompt.
-	level := max(0, attempt.History.decodeStallCount-1)
-	if stream.isPrefilling() {
-		level = max(attempt.History.prefillStallCount-1, attempt.History.countOtherServers(attempt.Server))
-	}
-	if !stream.hasOutput() { // The start deadline is near or past, and the next server may be healthy.
-		level = min(level, 1)
-	}
-	if attempt.MayBuffer && !stream.server.hasStalledStream { // A buffered call does not silence other streams.
-		level++
-	}
-	if stream.isIrreversible() || attempt.MayBuffer && stream.isStartingOnOnlyServer() {
-		level = maxLevel
-	}
-	if level = min(level, maxLevel); isSuspected {
-		level = max(0, level-1)
-	}
-	return level
-}
-
 // computeStreamLimit returns the longest silence of the stream while its server progresses.
-func computeStreamLimit(stream *Stream, timeout time.Duration) time.Duration {
-	switch {
+func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Duration) time.Duration {
+	attempt := &stream.attempt
+	explained := applyBackoff(assessment.baseTimeout, countTrue(assessment.mayBeSlow))
+	limit := max(timeout, applyBackoff(explained, 1+countTrue(attempt.MayBuffer)))
+	switch latestMove := attempt.RemainingWait - evidenceDelay; {
 	case stream.isIrreversible() || stream.isStartingOnOnlyServer():
 		return maxTimeout
-	case stream.isTokenDue() && stream.attempt.AlternativeCount > 0: // The engine has suspended it, and another server can continue it now.
-		return timeout
-	}
-	limit := applyBackoff(timeout, 1)
-	// The engine may be queueing it. If no prefill explains the silence, it moves in time to start elsewhere.
-	if latestMove := stream.attempt.RemainingWait - evidenceDelay; !stream.hasOutput() && latestMove >= timeout {
+	case stream.isTokenDue() && attempt.AlternativeCount > 0: // The engine has suspended it, and another server can continue it now.
+		return explained
+	case stream.hasOutput() || stream.hasSlot():
+		return limit
+	case assessment.isProbeOverdue: // The engine queues requests although the cell counts a free slot.
+		return explained
+	case latestMove >= explained: // The engine may be queueing it, so it moves in time to start elsewhere.
 		return min(limit, latestMove)
+	default:
+		return limit
 	}
-	return limit
+}
+
+func addMargin(expected time.Duration) time.Duration {
+	return max(minTimeout, expected+min(expected, minTimeout))
 }
 
 func applyBackoff(timeout time.Duration, level int) time.Duration {
 	return time.Duration(min(float64(timeout)*math.Pow(backoffFactor, float64(level)), float64(maxTimeout)))
+}
+
+func countTrue(conditions ...bool) (count int) {
+	for _, condition := range conditions {
+		if condition {
+			count++
+		}
+	}
+	return count
+}
+
+// hasStalledBefore reports whether earlier stalls point to the request. One stall is usually a hung
+// server, and only another server's silence before the first token suggests a slow prompt.
+func (stream *Stream) hasStalledBefore() bool {
+	history := stream.attempt.History
+	return stream.countEarlierStalls() > 1 || stream.isPrefilling() && history.countOtherServers(stream.attempt.Server) > 0
+}
+
+// isFinal reports whether an abort would fail a request on which the engine may be working.
+func (stream *Stream) isFinal() bool {
+	return stream.isIrreversible() || stream.isStartingOnOnlyServer() && (stream.attempt.MayBuffer || stream.hasSlot())
 }
 
 // isStartingOnOnlyServer reports whether a retry could only repeat the prefill on the same server.
@@ -138,12 +172,13 @@ func (server *serverRecord) isProgressing() bool {
 }
 
 // isPoolUnresponsive reports whether a request without output is past its start deadline, and has stalled on every server or on
-// one per backoff level. A request that is placed on the same hung server again and again gets the timeout of maxLevel in total.
+// MaxAttemptCount of them. A request that is placed on the same hung server again and again gets the longest timeout in total.
 func (stream *Stream) isPoolUnresponsive() bool {
 	attempt := &stream.attempt
 	overdueDuration := stream.idleDuration - attempt.RemainingWait
-	return overdueDuration >= applyBackoff(minTimeout, maxLevel) ||
-		overdueDuration >= 0 && attempt.History.countOtherServers(attempt.Server) >= min(attempt.AlternativeCount, maxLevel)
+	serverLimit := min(attempt.AlternativeCount+1, cmp.Or(attempt.MaxAttemptCount, math.MaxInt))
+	return overdueDuration >= maxTimeout/backoffFactor ||
+		overdueDuration >= 0 && attempt.History.countOtherServers(attempt.Server)+1 >= serverLimit
 }
 
 func buildStallError(stream *Stream) error {

@@ -21,7 +21,7 @@ func TestHealthySilenceIsNotAborted(t *testing.T) {
 	prefill := func(duration time.Duration) []timeline { return []timeline{{prefill: duration}} }
 	scenarios := []scenario{
 		{name: "tool call buffered for 15 s on an idle server", attempt: offersTools, attempts: pause(15 * second)},
-		{name: "tool call buffered from the start", attempt: offersTools, attempts: prefill(15 * second)},
+		{name: "tool call buffered from the start", attempt: offersTools, sendsOpeningEvent: true, attempts: prefill(15 * second)},
 		{name: "tool call buffered for 2 minutes on a busy server", attempt: offersTools, attempts: pause(2 * time.Minute),
 			neighbors: busyServer},
 		{name: "another request's aborted tool call is no evidence", isPinned: true, attempts: pause(time.Minute),
@@ -112,7 +112,7 @@ func TestHangIsDetected(t *testing.T) {
 		{name: "pinned without output", isPinned: true, attempts: []timeline{hangInPrefill}, expected: "relocated 2.1s, completed"},
 		{name: "only server", isOnlyServer: true, attempts: []timeline{hangInPrefill}, expected: "unresponsive 10.1s"},
 		{name: "only server of a cold pool", isCold: true, isOnlyServer: true, attempts: []timeline{hangInPrefill},
-			expected: "unresponsive 17.1s"},
+			expected: "unresponsive 20.1s"},
 		{name: "every server", attempts: []timeline{hangInPrefill, hangInPrefill}, expected: "relocated 2.1s, unresponsive 20.1s"},
 		{name: "two servers before the start deadline", maxWait: time.Minute, attempts: []timeline{hangInPrefill, hangInPrefill},
 			expected: "relocated 2.1s, relocated 20.1s, completed"},
@@ -123,7 +123,8 @@ func TestHangIsDetected(t *testing.T) {
 			neighbors: []neighbor{{timeline: hangInDecode, disconnectTime: 2 * second}}, expected: "relocated 2.1s, completed"},
 		{name: "two servers of many", attempt: Attempt{AlternativeCount: 7}, attempts: []timeline{hangInPrefill, hangInPrefill},
 			expected: "relocated 2.1s, relocated 20.1s, completed"},
-		{name: "three servers of many", attempt: Attempt{AlternativeCount: 7}, attempts: slices.Repeat([]timeline{hangInPrefill}, 3),
+		{name: "max_attempts servers of many", attempt: Attempt{AlternativeCount: 7, MaxAttemptCount: 3},
+			attempts: slices.Repeat([]timeline{hangInPrefill}, 3),
 			expected: "relocated 2.1s, relocated 20.1s, unresponsive 20.1s"},
 		{name: "same server again", keepsServer: true, attempts: slices.Repeat([]timeline{hangInPrefill}, 3),
 			expected: "relocated 2.1s, relocated 2.1s, relocated 20.1s, completed"},
