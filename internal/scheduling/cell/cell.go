@@ -41,8 +41,8 @@ type Cell struct {
 	serversByURL map[string]*server
 	holds        []*hold
 	leases       []*lease
-	// leaseRequests holds the IDs of the RequestLease inputs of the current step.
-	leaseRequests []scheduler.JobID
+	// leaseRequests holds those of the current step.
+	leaseRequests []RequestLease
 	affinityGain  affinityGain
 	// refusalTime is the last time at which an arrival failed the admission test.
 	refusalTime time.Time

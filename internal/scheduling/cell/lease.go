@@ -18,7 +18,11 @@ type lease struct {
 }
 
 // RequestLease asks for a lease, under an ID that no job has. ActionLease or ActionRefuse follows.
-type RequestLease struct{ Lease scheduler.JobID }
+type RequestLease struct {
+	Lease scheduler.JobID
+	// Source is the scheduler.Job.Source of the job that will use it.
+	Source string
+}
 
 // ReturnLease ends an unused lease.
 type ReturnLease struct{ Lease scheduler.JobID }
@@ -39,13 +43,14 @@ func (cell *Cell) GetLeaseLimit() int {
 }
 
 func (input RequestLease) applyTo(cell *Cell) {
-	cell.leaseRequests = append(cell.leaseRequests, input.Lease)
+	cell.leaseRequests = append(cell.leaseRequests, input)
 }
 
 // decideLeases runs after the admissions of the step, so that it takes no slot from them.
 func (cell *Cell) decideLeases() {
-	for _, id := range cell.leaseRequests {
-		url, maxTokenCount := cell.scheduler.FindSpareServer()
+	for _, request := range cell.leaseRequests {
+		id := request.Lease
+		url, maxTokenCount := cell.scheduler.TakeSpareServer(request.Source)
 		server := cell.serversByURL[url]
 		if server == nil || !server.canLease() || len(cell.leases) >= cell.GetLeaseLimit() {
 			cell.addDecision(Decision{Job: id, Action: ActionRefuse, Refusal: &scheduler.Refusal{}})
@@ -79,7 +84,7 @@ func (cell *Cell) revokeLeases() {
 }
 
 func (input ReturnLease) applyTo(cell *Cell) {
-	cell.leaseRequests = slices.DeleteFunc(cell.leaseRequests, func(id scheduler.JobID) bool { return id == input.Lease })
+	cell.leaseRequests = slices.DeleteFunc(cell.leaseRequests, func(request RequestLease) bool { return request.Lease == input.Lease })
 	cell.endLease(input.Lease)
 }
 

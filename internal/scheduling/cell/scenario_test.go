@@ -111,7 +111,7 @@ func (run *scenario) applyJobCommand(command string, id scheduler.JobID, argumen
 	case "adopt": // adopt JOBS SERVER
 		run.step(Adopt{job, scheduler.History{RunningOn: arguments[0]}})
 	case "lease": // lease LEASES
-		run.step(RequestLease{id})
+		run.step(RequestLease{Lease: id})
 	case "return": // return LEASES
 		run.step(ReturnLease{id})
 	case "use": // use JOBS LEASE

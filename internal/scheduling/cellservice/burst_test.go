@@ -92,7 +92,7 @@ func TestSessionsAvoidCellHostThatStallsRepeatedly(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		stalls.Wait()
-		cluster.expectAllStarted(answerTimeout + roundTrip)
+		cluster.expectAllStarted(minAnswerTimeout + roundTrip)
 		expectRange(t, "delayed requests", 0, 6, cluster.countRequests(func(live *testRequest) bool { return live.startDelay > roundTrip }))
 	})
 }

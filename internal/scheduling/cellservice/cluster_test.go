@@ -34,6 +34,8 @@ type clusterOptions struct {
 	hasPrefixCache bool
 	// isVersion1 removes the fields of cluster version 2 from every message.
 	isVersion1 bool
+	// chunkTokenCount is the number of tokens that a server sends at once, by default 4.
+	chunkTokenCount int64
 }
 
 // testCluster runs real Services and transports. The test takes the role of Raft and assigns leadership.
@@ -56,6 +58,7 @@ type testCluster struct {
 	cutOffReplica string
 	// overflowCount counts attempts that found their server full.
 	overflowCount int
+	dialCount     int
 }
 
 type testReplica struct {
@@ -164,7 +167,7 @@ func (cluster *testCluster) startReplica(index int) {
 		CheckServer: func(ctx context.Context, _ string, check cell.Check) cell.CheckResult {
 			return cell.CheckResult{Server: check.Server, Status: cluster.checkHealth(ctx, name, check.Server)}
 		},
-		WarmConnection: func(string, string) {},
+		WarmConnection: func(_, url string) { go cluster.warmConnection(index, url) },
 		IsReachable: func(ctx context.Context, _, url string) bool {
 			return cluster.checkHealth(ctx, name, url) == capacity.CheckPassed
 		},

@@ -16,6 +16,8 @@ import (
 const (
 	testTokenInterval = 30 * time.Millisecond
 	reserveTimeout    = 4 * time.Second
+	// testIdleTimeout is the time in which a leader at ten times the peak fills a pool of 1,250 idle connections.
+	testIdleTimeout = 3 * time.Second
 )
 
 type engineFault int
@@ -37,13 +39,35 @@ type testEngine struct {
 	// died is closed and replaced when the process dies, which resets its connections at once.
 	died       chan struct{}
 	cachedKeys map[uint64]bool
+	// idleTimes holds, for each replica index, the times since which its connections have been idle, oldest first.
+	idleTimes map[int][]time.Time
 }
 
 func (cluster *testCluster) getEngineLocked(url string) *testEngine {
 	if cluster.engines[url] == nil {
-		cluster.engines[url] = &testEngine{died: make(chan struct{}), cachedKeys: map[uint64]bool{}}
+		cluster.engines[url] = &testEngine{died: make(chan struct{}), cachedKeys: map[uint64]bool{}, idleTimes: map[int][]time.Time{}}
 	}
 	return cluster.engines[url]
+}
+
+// takeConnectionLocked takes the newest idle connection of a replica, or counts a dial. It returns the time since which that is idle.
+func (cluster *testCluster) takeConnectionLocked(engine *testEngine, replicaIndex int) time.Time {
+	idleTimes := engine.idleTimes[replicaIndex]
+	if last := len(idleTimes) - 1; last >= 0 && time.Since(idleTimes[last]) < testIdleTimeout {
+		engine.idleTimes[replicaIndex] = idleTimes[:last]
+		return idleTimes[last]
+	}
+	cluster.dialCount++
+	delete(engine.idleTimes, replicaIndex)
+	return time.Now()
+}
+
+func (cluster *testCluster) warmConnection(replicaIndex int, url string) {
+	cluster.runLocked(func() {
+		engine := cluster.getEngineLocked(url)
+		idleTime := cluster.takeConnectionLocked(engine, replicaIndex)
+		engine.idleTimes[replicaIndex] = append(engine.idleTimes[replicaIndex], idleTime)
+	})
 }
 
 // setFault applies fault to the first serverCount servers and resets their attempt counts.
@@ -231,7 +255,8 @@ func (leader *testLeader) runAttempt(live *testRequest, reservation *SlotReserva
 	}
 	engine.activeCount++
 	defer func() { engine.activeCount-- }()
-	const stepTokenCount = 4
+	cluster.takeConnectionLocked(engine, leader.replicaIndex)
+	stepTokenCount := cmp.Or(cluster.chunkTokenCount, 4)
 	if cluster.prefillTime > 0 && !engine.cachedKeys[live.affinityKey] {
 		engine.cachedKeys[live.affinityKey] = cluster.hasPrefixCache
 		leader.sleepUnlocked(engine.died, cluster.prefillTime)
@@ -252,12 +277,13 @@ func (leader *testLeader) runAttempt(live *testRequest, reservation *SlotReserva
 			leader.sleepUnlocked(engine.died, 2*time.Second)
 			return cell.EndFailed
 		case live.tokenCount.Load() >= live.length:
+			engine.idleTimes[leader.replicaIndex] = append(engine.idleTimes[leader.replicaIndex], time.Now())
 			return cell.EndCompleted
 		case engine.fault == faultSlow:
 			leader.sleepUnlocked(engine.died, 10*testTokenInterval)
 			live.tokenCount.Add(1)
 		default:
-			leader.sleepUnlocked(cmp.Or(live.preemptions, engine.died), stepTokenCount*testTokenInterval)
+			leader.sleepUnlocked(cmp.Or(live.preemptions, engine.died), time.Duration(stepTokenCount)*testTokenInterval)
 			live.tokenCount.Add(stepTokenCount)
 		}
 	}

@@ -49,7 +49,7 @@ func (host *host) applyReservationState(link *sessionLink, state *ReservationSta
 	added := &hostedJob{id: host.lastJobID, link: link, serial: state.Serial, server: state.Server}
 	host.jobs[added.id], link.jobs[added.serial] = added, added
 	job := scheduler.Job{
-		ID: added.id, PromptTokenCount: int(state.PromptTokenCount), MaxTokenCount: int(state.MaxTokenCount),
+		ID: added.id, Source: link.replica, PromptTokenCount: int(state.PromptTokenCount), MaxTokenCount: int(state.MaxTokenCount),
 		AffinityKey: state.AffinityKey, Continuable: state.Continuable, MayPin: state.OffersTools, LowPriority: state.LowPriority,
 	}
 	copy(job.Distribution[:], state.Survival)

@@ -19,7 +19,7 @@ type heldLease struct {
 
 // recordRoundTrip smooths as TCP does.
 func (pool *sessionPool) recordRoundTrip(elapsed time.Duration) {
-	pool.roundTrip += (min(elapsed, answerTimeout) - pool.roundTrip) / 8
+	pool.roundTrip += (min(elapsed, pool.getAnswerTimeout()) - pool.roundTrip) / 8
 }
 
 // prefersLease excludes the requests that gain more from a cached prefix than a round trip
@@ -57,6 +57,14 @@ func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
 	return false
 }
 
+func (pool *sessionPool) countLeases() (count int) {
+	for _, link := range pool.links {
+		count += len(link.leases)
+	}
+	return count
+}
+
+// takeLease asks for the replacement at once only if the next request may otherwise find no lease in any cell that suits it.
 func (reservation *SlotReservation) takeLease(link *cellLink) bool {
 	now := time.Now()
 	if link.isSlow(now) {
@@ -73,7 +81,8 @@ func (reservation *SlotReservation) takeLease(link *cellLink) bool {
 		state := reservation.encodeState()
 		state.LeaseId = lease.Id
 		link.pool.session.service.leasedStartCount.Add(1)
-		message := &SessionMessage{Reservations: []*ReservationState{state}, RequestsLease: true, HasNoLease: len(link.leases) == 0}
+		isLast := len(link.leases) == 0 && (!reservation.isAffinityNegligible(link) || link.pool.countLeases() < len(link.pool.links))
+		message := &SessionMessage{Reservations: []*ReservationState{state}, RequestsLease: true, HasNoLease: isLast}
 		link.send(message, urgency(message.HasNoLease))
 		return true
 	}
@@ -122,7 +131,7 @@ func (host *host) applyLeaseChanges(link *sessionLink, message *SessionMessage) 
 		host.lastJobID++
 		link.leaseCount++
 		host.leases[host.lastJobID] = &hostedLease{link: link, urgency: urgency(message.HasNoLease)}
-		host.addInput(cell.RequestLease{Lease: host.lastJobID})
+		host.addInput(cell.RequestLease{Lease: host.lastJobID, Source: link.replica})
 	}
 }
 

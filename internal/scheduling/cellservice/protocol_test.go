@@ -98,7 +98,7 @@ func TestReserveAvoidsSilentCell(t *testing.T) {
 			cluster.submitRequest(cluster.getCellShard(2), &testRequest{length: 4})
 			time.Sleep(10 * time.Millisecond)
 		}
-		cluster.expectAllStarted(answerTimeout + roundTrip)
+		cluster.expectAllStarted(minAnswerTimeout + roundTrip)
 		expectRange(t, "delayed requests", 1, 6, cluster.countRequests(func(live *testRequest) bool { return live.startDelay > roundTrip }))
 	})
 }

@@ -10,8 +10,14 @@ import (
 	"lengthwise/internal/scheduling/cell"
 )
 
-// answerTimeout is the wait for a cell's answer before a reservation moves. Reserve doubles it with each move.
-const answerTimeout = 50 * time.Millisecond
+// minAnswerTimeout is half of the wait that a short request may have while a replica fails.
+const minAnswerTimeout = 50 * time.Millisecond
+
+// getAnswerTimeout returns the wait for a cell's answer before a reservation moves. Reserve doubles it with each move.
+// Like TCP's first timeout it is three round trips, so that a slow network does not make every cell look late.
+func (pool *sessionPool) getAnswerTimeout() time.Duration {
+	return max(minAnswerTimeout, 3*pool.roundTrip)
+}
 
 // Reserve asks a cell to admit job, and a second cell if the first refuses. If a slot is free, the reservation already holds
 // its Grant. The error is a *request.RefusedError, or wraps request.ErrUnavailable if no cell answers before ctx ends.
@@ -29,9 +35,9 @@ func (session *Session) Reserve(ctx context.Context, job Job, runner Runner) (*S
 		return reservation, nil
 	}
 	reservation.moveTo(link)
+	timeout := reservation.pool.getAnswerTimeout()
 	session.mutex.Unlock()
 
-	timeout := answerTimeout
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	for ; ctx.Err() == nil && session.ctx.Err() == nil; timer.Reset(timeout) {
@@ -129,7 +135,7 @@ func (link *cellLink) rebalanceReservations() {
 }
 
 func (link *cellLink) shouldMove(reservation *SlotReservation, destination *cellLink) bool {
-	isSettled := time.Since(reservation.attachTime) >= 2*answerTimeout
+	isSettled := time.Since(reservation.attachTime) >= 2*link.pool.getAnswerTimeout()
 	switch {
 	case link.isUsable():
 		return isSettled && link.load.ShouldMoveTo(destination.load)

@@ -101,9 +101,11 @@ func (server *serverRecord) canHoldBeside(minTier tier, footprint int) bool {
 }
 
 // selectServer returns the first of these that is free for job: a server under probe, the server that holds the job's prefix,
-// and the least-loaded one. Otherwise it scans for the best fitness.
+// one to which its source has an idle connection, and the least-loaded one. Otherwise it scans for the best fitness.
 func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness) {
-	candidates := [...]*serverRecord{scheduler.probeServers.getFirst(), nil, nil, scheduler.availableServers.getFirst()}
+	candidates := [...]*serverRecord{
+		scheduler.probeServers.getFirst(), nil, nil, scheduler.findConnectedServer(job.Source), scheduler.availableServers.getFirst(),
+	}
 	if !scheduler.options.DisableAffinity {
 		candidates[1] = scheduler.servers[job.previousServer]
 		candidates[2] = scheduler.servers[scheduler.affinity.findValue(job.AffinityKey)]
@@ -129,6 +131,7 @@ func (scheduler *Scheduler) placeJob(job *jobRecord) bool {
 	server, fitness := scheduler.selectServer(job)
 	switch {
 	case fitness <= fitnessRisky, fitness == fitnessDistrusted && job.backoffEndTime <= scheduler.now:
+		scheduler.takeIdleConnection(job.Source, server)
 		scheduler.occupySlot(job, server, stateRunning)
 		scheduler.decisions.Grants = append(scheduler.decisions.Grants, Grant{Job: job.ID, Server: server.name})
 	case job.deadlineQueue == nil:
