@@ -21,6 +21,7 @@ var (
 	followerScale   = flag.Int("scale", 1, "BenchmarkFollower: multiple of the reference load")
 	followerSeconds = flag.Int("seconds", 300, "BenchmarkFollower: duration of the log")
 	fragmentTokens  = flag.Int("fragment-tokens", 1, "BenchmarkFollower: tokens per fragment")
+	retention       = flag.Duration("retention", time.Hour, "BenchmarkFollower: retention of results; keys are kept 24 times as long")
 )
 
 const (
@@ -92,7 +93,7 @@ func (generator *loadGenerator) buildEntry(step int) (data []byte, tokenCount in
 		if stream.remainingTokenCount -= *fragmentTokens; stream.remainingTokenCount <= 0 {
 			finishes = append(finishes, &request.Record{Operation: &request.Record_Finish{Finish: &request.Finish{
 				Serial: stream.serial, Attempt: 1, Result: &request.Result{FinishReason: "stop"},
-				ResultRetention: time.Hour.Microseconds(), KeyRetention: 24 * time.Hour.Microseconds(),
+				ResultRetention: retention.Microseconds(), KeyRetention: 24 * retention.Microseconds(),
 			}}})
 		}
 	}
@@ -118,19 +119,23 @@ func readCPUTime(clockID int32) time.Duration {
 	return time.Duration(value.Nano())
 }
 
-// BenchmarkFollower applies and checkpoints the log of a replica without readers, on a real disk.
-// "other" is all CPU time but that of Apply and of the generator: checkpoints, compactions and garbage collection.
-func BenchmarkFollower(b *testing.B) {
-	opened, err := Open(Options{
-		Directory: b.TempDir(), ShardCount: benchmarkShardCount, CheckpointInterval: time.Hour, MemoryBytes: 256 << 20,
-		Logger: slog.New(slog.DiscardHandler), GetClusterVersion: func() int { return 2 },
-	})
+func openFollower(b *testing.B, options Options) (*Store, []loadGenerator) {
+	options.Directory, options.ShardCount, options.Logger = b.TempDir(), benchmarkShardCount, slog.New(slog.DiscardHandler)
+	options.GetClusterVersion = func() int { return packFormat }
+	opened, err := Open(options)
 	testutil.RequireNoError(b, err)
-	defer opened.Close()
+	b.Cleanup(func() { _ = opened.Close() })
 	generators, text := make([]loadGenerator, benchmarkShardCount), generateProse()
 	for shard := range generators {
 		generators[shard] = loadGenerator{shard: shard, random: rand.New(rand.NewPCG(uint64(shard), 1)), text: text}
 	}
+	return opened, generators
+}
+
+// BenchmarkFollower applies and checkpoints the log of a replica without readers, on a real disk.
+// "other" is all CPU time but that of Apply and of the generator: checkpoints, compactions and garbage collection.
+func BenchmarkFollower(b *testing.B) {
+	opened, generators := openFollower(b, Options{CheckpointInterval: time.Hour, MemoryBytes: 256 << 20})
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var generateTime, applyTime time.Duration
