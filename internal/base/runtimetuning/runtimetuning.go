@@ -8,8 +8,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
 	"syscall"
 	"time"
 
@@ -24,8 +22,6 @@ const (
 	minProcessorCount = 2
 	// maxUtilization is the share of the processors in use above which goroutines begin to queue.
 	maxUtilization = 0.6
-	// minHeapGrowth is the least allocation between two collections.
-	minHeapGrowth = 96 << 20
 )
 
 // Run adjusts the processor count and the collector until ctx ends. It leaves alone what GOMAXPROCS or GOGC sets.
@@ -33,18 +29,16 @@ func Run(ctx context.Context) {
 	tunesProcessors, tunesCollector := os.Getenv("GOMAXPROCS") == "", os.Getenv("GOGC") == ""
 	limit := runtime.GOMAXPROCS(0)
 	processors := processorController{limit: limit, count: limit}
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	lastCPUTime, lastTime, percent := readCPUTime(), time.Now(), 100
+	collector := newCollectorController()
+	lastCPUTime, lastTime := readCPUTime(), time.Now()
 	timing.RunPeriodically(ctx, sampleInterval, func() {
 		cpuTime, now := readCPUTime(), time.Now()
 		if tunesProcessors && processors.addSample(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime))) {
 			runtime.GOMAXPROCS(processors.count)
 		}
 		lastCPUTime, lastTime = cpuTime, now
-		metrics.Read(liveHeap)
-		if next := computeGCPercent(liveHeap[0].Value.Uint64()); tunesCollector && next != percent {
-			percent = next
-			debug.SetGCPercent(percent)
+		if tunesCollector {
+			collector.update()
 		}
 	})
 }
@@ -53,12 +47,6 @@ func readCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// computeGCPercent rounds down to a multiple of 100, because each change stops the world.
-func computeGCPercent(liveBytes uint64) int {
-	const maxMultiple = 8
-	return 100 * int(max(1, min(maxMultiple, minHeapGrowth/max(liveBytes, 1))))
 }
 
 // processorController takes every processor at the first sign of need, and returns them slowly.
