@@ -78,7 +78,9 @@ type pollGroup struct {
 	mutex      sync.Mutex
 	loops      []*pollLoop
 	addedCount int
-	isClosed   bool
+	// retainCount is the number of streams that keep one loop running without being polled.
+	retainCount int
+	isClosed    bool
 }
 
 // pollUntilError calls poll, which must not block, in each cycle after the delay
@@ -105,13 +107,33 @@ func (group *pollGroup) addPoller(added *poller) {
 	} else if len(group.loops) >= max(1, runtime.GOMAXPROCS(0)/2) {
 		selected = slices.MinFunc(group.loops, func(left, right *pollLoop) int { return left.streamCount - right.streamCount })
 	} else {
-		selected = &pollLoop{done: make(chan struct{})}
-		group.loops = append(group.loops, selected)
-		go group.runLoop(selected)
+		selected = group.startLoopLocked()
 	}
 	selected.added = append(selected.added, scheduledPoller{poller: added, phase: group.addedCount})
 	group.addedCount++
 	selected.streamCount++
+}
+
+func (group *pollGroup) startLoopLocked() *pollLoop {
+	started := &pollLoop{done: make(chan struct{})}
+	group.loops = append(group.loops, started)
+	go group.runLoop(started)
+	return started
+}
+
+// retainLoop keeps the cycles running until releaseLoop, so that the output of a stream that is not polled joins their batches.
+func (group *pollGroup) retainLoop() {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	if group.retainCount++; len(group.loops) == 0 && !group.isClosed {
+		group.startLoopLocked()
+	}
+}
+
+func (group *pollGroup) releaseLoop() {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	group.retainCount--
 }
 
 func (group *pollGroup) runLoop(running *pollLoop) {
@@ -119,18 +141,20 @@ func (group *pollGroup) runLoop(running *pollLoop) {
 	var pollers []scheduledPoller
 	ticks := time.Tick(PollInterval)
 	for cycleNumber := 0; ; cycleNumber++ {
-		if pollers = group.collectPollers(running, pollers); len(pollers) == 0 {
+		var isRetired bool
+		if pollers, isRetired = group.collectPollers(running, pollers); isRetired {
 			return
 		}
+		hadPollers := len(pollers) > 0
 		group.runCycle(func() { pollers = pollDue(pollers, cycleNumber) })
-		if len(pollers) > 0 {
+		if len(pollers) > 0 || !hadPollers {
 			<-ticks
 		}
 	}
 }
 
-// collectPollers appends the loop's new pollers, and retires the loop if it has none at all.
-func (group *pollGroup) collectPollers(running *pollLoop, pollers []scheduledPoller) []scheduledPoller {
+// collectPollers appends the loop's new pollers, and retires the loop if nothing needs it.
+func (group *pollGroup) collectPollers(running *pollLoop, pollers []scheduledPoller) (all []scheduledPoller, isRetired bool) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	pollers = append(pollers, running.added...)
@@ -141,10 +165,11 @@ func (group *pollGroup) collectPollers(running *pollLoop, pollers []scheduledPol
 		pollers = nil
 	}
 	running.added, running.streamCount = nil, len(pollers)
-	if len(pollers) == 0 {
+	isRetained := group.retainCount > 0 && len(group.loops) == 1 && !group.isClosed
+	if isRetired = len(pollers) == 0 && !isRetained; isRetired {
 		group.loops = slices.DeleteFunc(group.loops, func(other *pollLoop) bool { return other == running })
 	}
-	return pollers
+	return pollers, isRetired
 }
 
 // pollDue runs the pollers that are due and returns those that remain registered.

@@ -15,10 +15,16 @@ const (
 	minPolledStreamCount = 16
 	// maxReadsPerPoll keeps one fast stream from delaying the others.
 	maxReadsPerPoll = 64
+	// maxEmptyPollCount is the number of consecutive empty reads that cost more than waking the stream's goroutine.
+	maxEmptyPollCount = 8
 )
 
-// errPollingEnded returns a stream that is still running to its own goroutine.
-var errPollingEnded = errors.New("polling ended")
+var (
+	// errPollingEnded returns a stream that is still running to its own goroutine.
+	errPollingEnded = errors.New("polling ended")
+	// errStreamSparse does so until its data arrives more often again.
+	errStreamSparse = errors.New("too many empty polls")
+)
 
 // Pace tells when a response should be read next.
 type Pace struct {
@@ -52,7 +58,11 @@ func (response *Response) Relay(ctx context.Context, consumer Consumer) (err err
 				return context.Cause(ctx)
 			}
 		case mayPoll && !pace.IsUrgent && (pace.Interval > 0 || client.streamCount.Load() >= minPolledStreamCount):
-			err, mayPoll = response.relayByPolling(ctx, consumer), false
+			if err = response.relayByPolling(ctx, consumer); errors.Is(err, errStreamSparse) {
+				err = response.relayWhileSparse(consumer)
+			} else {
+				mayPoll = false
+			}
 		default:
 			err = response.relayRead(consumer)
 		}
@@ -101,12 +111,31 @@ func (response *Response) relayByPolling(ctx context.Context, consumer Consumer)
 		err := response.relayAvailable(consumer)
 		interval := consumer.GetPace().Interval
 		isUncoalesced = interval == 0
+		if err == nil && socket.emptyReadCount >= maxEmptyPollCount {
+			return 0, errStreamSparse
+		}
 		return interval, err
 	})
 	if errors.Is(err, errPollingEnded) {
 		return nil
 	}
 	return err
+}
+
+// relayWhileSparse blocks in each read. It returns nil once a read has waited so briefly that polling is cheaper.
+func (response *Response) relayWhileSparse(consumer Consumer) error {
+	response.client.pollers.retainLoop()
+	defer response.client.pollers.releaseLoop()
+	for isFirstRead := true; ; isFirstRead = false { // The first read waits for only a part of its gap.
+		startTime := time.Now()
+		if err := response.relayRead(consumer); err != nil {
+			return err
+		}
+		pace := consumer.GetPace()
+		if pace.IsSuspended || !isFirstRead && time.Since(startTime) < max(pace.Interval, PollInterval)*maxEmptyPollCount/2 {
+			return nil
+		}
+	}
 }
 
 // drain relays what an interrupted response has received, so that it need not be generated again.

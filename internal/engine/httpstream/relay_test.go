@@ -92,3 +92,26 @@ func TestSuspendedResponseIsNotRead(t *testing.T) {
 		testutil.ExpectEqual(t, "error is context.Canceled", true, errors.Is(stop(), context.Canceled))
 	})
 }
+
+func TestOnlyFrequentDataIsPolled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var consumer recordingConsumer
+		server, stop := startRelay(t, &consumer)
+		isReadAtOnce := func(gap time.Duration) bool {
+			time.Sleep(gap)
+			previousCount := consumer.byteCount.Load()
+			writeText(t, server, "b")
+			isRead := consumer.byteCount.Load() > previousCount
+			time.Sleep(time.Second - 5*PollInterval)
+			return isRead
+		}
+		testutil.ExpectEqual(t, "frequent data is read at once", false, isReadAtOnce(0))
+		for range 3 {
+			testutil.ExpectEqual(t, "sparse data is read at once", true, isReadAtOnce((maxEmptyPollCount+1)*time.Second))
+		}
+		isReadAtOnce(0)
+		testutil.ExpectEqual(t, "data that is frequent again is read at once", false, isReadAtOnce(0))
+		testutil.ExpectEqual(t, "error is context.Canceled", true, errors.Is(stop(), context.Canceled))
+		testutil.ExpectEqual(t, "bytes", 7, consumer.byteCount.Load())
+	})
+}

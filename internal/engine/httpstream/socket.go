@@ -41,7 +41,7 @@ func (socket *socket) Read(buffer []byte) (int, error) {
 }
 
 func (socket *socket) setPolled(isPolled bool) {
-	socket.isPolled = isPolled
+	socket.isPolled, socket.emptyReadCount = isPolled, 0
 	nonblocking.SuppressWakeups(socket.nonblockingConn, isPolled)
 }
 
