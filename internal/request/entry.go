@@ -2,8 +2,10 @@ package request
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 const (
@@ -12,6 +14,13 @@ const (
 	// would delay the shard's other requests. See journal/scale.md.
 	minCompressedBytes = 8 << 10
 	maxCompressedBytes = 256 << 10
+)
+
+// Field numbers of record.proto.
+const (
+	entryRecordsField    = 4
+	entryCompressedField = 5
+	recordOutputsField   = 3
 )
 
 // EntryCodec converts between entries and log data. Its zero value is ready for use by one goroutine at a time.
@@ -23,9 +32,14 @@ type EntryCodec struct {
 
 // Encode returns the log data of entry.
 func (codec *EntryCodec) Encode(entry *Entry) ([]byte, error) {
-	data, err := entry.MarshalVT()
-	if err != nil || len(data) < minCompressedBytes || len(data) > maxCompressedBytes {
-		return data, err
+	size := entry.SizeVT()
+	if size < minCompressedBytes || size > maxCompressedBytes {
+		return entry.MarshalVT()
+	}
+	codec.buffer = slices.Grow(codec.buffer[:0], 2*size)[:size]
+	_, err := entry.MarshalToSizedBufferVT(codec.buffer)
+	if err != nil {
+		return nil, err
 	}
 	if codec.encoder == nil {
 		codec.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
@@ -34,14 +48,14 @@ func (codec *EntryCodec) Encode(entry *Entry) ([]byte, error) {
 			return nil, err
 		}
 	}
-	codec.buffer = codec.encoder.EncodeAll(data, codec.buffer[:0])
-	return (&Entry{Compressed: codec.buffer}).MarshalVT()
+	return (&Entry{Compressed: codec.encoder.EncodeAll(codec.buffer, codec.buffer[size:])}).MarshalVT()
 }
 
-// Decode returns the entry in data, which shares no memory with it.
+// Decode returns the entry in data. The fragments of its Outputs records are
+// valid until data changes or the codec is used again. The other records are copies.
 func (codec *EntryCodec) Decode(data []byte) (entry *Entry, err error) {
 	entry = &Entry{}
-	if err = entry.UnmarshalVT(data); err != nil || len(entry.Compressed) == 0 {
+	if err = entry.mergeFields(data); err != nil || len(entry.Compressed) == 0 {
 		return entry, err
 	}
 	if codec.decoder == nil {
@@ -53,5 +67,35 @@ func (codec *EntryCodec) Decode(data []byte) (entry *Entry, err error) {
 		return nil, fmt.Errorf("decompress entry of %d bytes: %w", len(data), err)
 	}
 	entry.Reset()
-	return entry, entry.UnmarshalVT(codec.buffer)
+	return entry, entry.mergeFields(codec.buffer)
+}
+
+// mergeFields is UnmarshalVT without a copy of the fields that no state machine retains, which are two thirds of the bytes.
+func (entry *Entry) mergeFields(data []byte) error {
+	for len(data) > 0 {
+		_, _, size := protowire.ConsumeField(data)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		unmarshal := entry.UnmarshalVT
+		if isTransientField(data[:size]) {
+			unmarshal = entry.UnmarshalVTUnsafe
+		}
+		if err := unmarshal(data[:size]); err != nil {
+			return err
+		}
+		data = data[size:]
+	}
+	return nil
+}
+
+// isTransientField reports whether an encoded field of Entry is Compressed or an Outputs record.
+func isTransientField(field []byte) bool {
+	number, _, tagSize := protowire.ConsumeTag(field)
+	if number != entryRecordsField {
+		return number == entryCompressedField
+	}
+	record, _ := protowire.ConsumeBytes(field[tagSize:])
+	operation, _, _ := protowire.ConsumeTag(record)
+	return operation == recordOutputsField
 }

@@ -40,3 +40,22 @@ func TestOnlySmallHeapsGrowFurther(t *testing.T) {
 		testutil.ExpectEqual(t, fmt.Sprint("percent for live bytes ", liveBytes), expected, computeGCPercent(liveBytes))
 	}
 }
+
+func TestCollectionIsDueAfterTheGrowthSinceTheLastOne(t *testing.T) {
+	var controller collectorController
+	for _, step := range []struct {
+		name                              string
+		liveMiB, allocatedMiB, cycleCount uint64
+		isDue                             bool
+	}{
+		{"before the first collection", 0, 3, 0, false},
+		{"a small heap", 24, 100, 1, false},
+		{"that heap has doubled", 24, 124, 1, false},
+		{"it has grown by the minimum", 24, 196, 1, true},
+		{"a large heap", 800, 5000, 2, false},
+		{"that heap has nearly doubled", 800, 5799, 2, false},
+		{"it has doubled", 800, 5800, 2, true},
+	} {
+		testutil.ExpectEqual(t, step.name, step.isDue, controller.addSample(step.liveMiB<<20, step.allocatedMiB<<20, step.cycleCount))
+	}
+}

@@ -137,14 +137,14 @@ func (shard *Shard) isKeyKnown(accept *request.Accept) (bool, error) {
 	return record != nil && !hasExpired(record.ExpiryClock, shard.clock), nil
 }
 
-// applyUnbuffered applies fragment, and buffers the attempt's following ones unless the request has a subscriber.
+// applyUnbuffered applies fragment, and buffers the attempt's following ones unless they are large or have a subscriber.
 func (shard *Shard) applyUnbuffered(entry *request.Entry, fragment request.Fragment) {
 	if shard.buffers.isFull() {
 		shard.flushAllBuffers()
 	}
 	shard.updateLive(fragment.Serial, func(state *requestState) bool {
 		isApplied := shard.applyFragment(entry, fragment, state)
-		if isApplied && len(state.subscribers) == 0 {
+		if isApplied && len(state.subscribers) == 0 && len(fragment.Events) <= maxBufferedBytes {
 			shard.buffers.open(fragment.Serial, fragment.Attempt)
 		}
 		return isApplied
@@ -161,7 +161,12 @@ func (shard *Shard) flushBuffer(state *requestState) {
 
 // flushAllBuffers brings every request up to date. The caller holds mutex.
 func (shard *Shard) flushAllBuffers() {
-	shard.visitLive(shard.flushBuffer)
+	for serial := range shard.buffers.listFilled {
+		state := shard.live[serial]
+		state.mutex.Lock()
+		shard.flushBuffer(state)
+		state.mutex.Unlock()
+	}
 	shard.buffers.reset(len(shard.live))
 }
 

@@ -7,7 +7,11 @@ import (
 	"lengthwise/internal/request"
 )
 
-const minBufferCount = 64
+const (
+	minBufferCount = 64
+	// maxBufferedBytes is the capacity of an outputBuffer.
+	maxBufferedBytes = 112
+)
 
 // outputBuffer combines consecutive fragments of one attempt. It fills two cache lines.
 type outputBuffer struct {
@@ -16,7 +20,7 @@ type outputBuffer struct {
 	attempt    uint32
 	tokenCount uint16
 	length     uint16
-	events     [112]byte
+	events     [maxBufferedBytes]byte
 }
 
 // bufferTable holds the output buffers of the requests that nobody reads on this
@@ -92,6 +96,16 @@ func (table *bufferTable) close(serial uint64) (request.Fragment, bool) {
 	fragment := request.Fragment{Serial: serial, Attempt: buffer.attempt, TokenCount: int(buffer.tokenCount), Events: buffer.events[:buffer.length]}
 	buffer.attempt = 0
 	return fragment, fragment.Attempt != 0
+}
+
+// listFilled iterates over the serials of the open buffers that hold output.
+func (table *bufferTable) listFilled(yield func(serial uint64) bool) {
+	for index := range table.buffers {
+		buffer := &table.buffers[index]
+		if buffer.attempt != 0 && (buffer.length > 0 || buffer.tokenCount > 0) && !yield(buffer.serial) {
+			return
+		}
+	}
 }
 
 func (table *bufferTable) isFull() bool { return 3*table.usedCount >= 2*len(table.buffers) }

@@ -23,6 +23,7 @@ type capture struct {
 
 // requestChange is the next segment of one request.
 type requestChange struct {
+	id           request.ID
 	state        *requestState
 	view         request.View // Output holds only the bytes that are not stored yet.
 	keptBody     []byte
@@ -87,8 +88,8 @@ func (shard *Shard) captureChanges() (*capture, uint64, error) {
 		keys:    map[request.KeyDigest]*KeyRecord{},
 	}
 	shard.unwrittenByteCount = 0
-	for _, state := range shard.requests {
-		captured.addRequest(state)
+	for id, state := range shard.requests {
+		captured.addRequest(id, state)
 	}
 	for digest, record := range shard.keys {
 		if record.ExpiryClock != 0 {
@@ -98,7 +99,7 @@ func (shard *Shard) captureChanges() (*capture, uint64, error) {
 	return captured, shard.appliedIndex, nil
 }
 
-func (captured *capture) addRequest(state *requestState) {
+func (captured *capture) addRequest(id request.ID, state *requestState) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if state.expiryClock == 0 {
@@ -112,14 +113,14 @@ func (captured *capture) addRequest(state *requestState) {
 	view := state.view
 	view.Output = state.getUnstoredOutput()
 	captured.changes = append(captured.changes, requestChange{
-		state: state, view: view, keptBody: state.keptBody, segmentIndex: state.segmentCount,
+		id: id, state: state, view: view, keptBody: state.keptBody, segmentIndex: state.segmentCount,
 		expiryClock: state.expiryClock, isDeleted: state.isDeleted,
 	})
 }
 
 func (captured *capture) writeRequests(writer *writeBatch) {
 	// The memtable inserts sorted keys faster.
-	slices.SortFunc(captured.changes, func(left, right requestChange) int { return bytes.Compare(left.view.Id, right.view.Id) })
+	slices.SortFunc(captured.changes, func(left, right requestChange) int { return bytes.Compare(left.id[:], right.id[:]) })
 	var results, transientResults expiryGroup
 	for index := range captured.changes {
 		change := &captured.changes[index]
@@ -137,7 +138,7 @@ func (captured *capture) writeRequests(writer *writeBatch) {
 }
 
 func (captured *capture) writeChange(writer *writeBatch, change *requestChange) {
-	id, files := request.ID(change.view.Id), &change.state.files
+	id, files := change.id, &change.state.files
 	isFirst, isLive := change.segmentIndex == 0, change.expiryClock == 0
 	switch {
 	case change.isDeleted:
@@ -188,7 +189,7 @@ func (captured *capture) addResult(writer *writeBatch, group *expiryGroup, chang
 	group.expiryClock = max(group.expiryClock, change.expiryClock)
 	group.firstFile = selectEarlierFile(group.firstFile, change.state.files.firstResultFile)
 	if chunks := change.view.Spec.BodyChunks; len(chunks) > 0 {
-		writer.setBytes(captured.space.buildKeptBodyKey(request.ID(change.view.Id)), chunks)
+		writer.setBytes(captured.space.buildKeptBodyKey(change.id), chunks)
 		group.list.KeptBodyIds = append(group.list.KeptBodyIds, change.view.Id)
 	}
 }
@@ -229,9 +230,9 @@ func (shard *Shard) releaseCaptured(captured *capture) {
 	shard.writtenKeys, shard.evictedKeyIndex = captured.keys, shard.writtenIndex
 	shard.writtenIndex = captured.checkpoint.AppliedIndex
 	for _, change := range captured.changes {
-		if id := request.ID(change.view.Id); change.expiryClock != 0 && shard.requests[id] == change.state {
-			delete(shard.requests, id)
-			delete(shard.bodyChunks, id)
+		if change.expiryClock != 0 && shard.requests[change.id] == change.state {
+			delete(shard.requests, change.id)
+			delete(shard.bodyChunks, change.id)
 		}
 	}
 	for digest, record := range captured.keys {

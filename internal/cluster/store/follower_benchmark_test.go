@@ -37,6 +37,8 @@ type loadGenerator struct {
 	codec      request.EntryCodec
 	streams    []generatedStream
 	lastSerial uint64
+	// fragments is reused, so that the generator's garbage is about that of a replica's peer connections.
+	fragments []byte
 	// arrivalCredit is the fraction of an arrival that earlier entries left over.
 	arrivalCredit float64
 }
@@ -75,10 +77,8 @@ func (generator *loadGenerator) buildEntry(step int) (data []byte, tokenCount in
 		}
 		records = append(records, generator.buildAccept(clock, length))
 	}
-	var (
-		outputs request.Outputs
-		events  request.Output
-	)
+	outputs := request.Outputs{Fragments: generator.fragments[:0]}
+	var events request.Output
 	for index := range generator.streams {
 		stream := &generator.streams[index]
 		if (int(stream.serial)+step)%*fragmentTokens != 0 {
@@ -97,6 +97,7 @@ func (generator *loadGenerator) buildEntry(step int) (data []byte, tokenCount in
 			}}})
 		}
 	}
+	generator.fragments = outputs.Fragments
 	generator.streams = slices.DeleteFunc(generator.streams, func(stream generatedStream) bool { return stream.remainingTokenCount <= 0 })
 	records = append(append(records, &request.Record{Operation: &request.Record_Outputs{Outputs: &outputs}}), finishes...)
 	data, _ = generator.codec.Encode(&request.Entry{Sequence: 1, WallTime: clock.Microseconds() + 1, Clock: clock.Microseconds(), Records: records})

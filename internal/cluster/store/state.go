@@ -19,7 +19,9 @@ type requestState struct {
 	// isDeleted marks a tombstone.
 	isDeleted bool
 	// isReplaced reports that a snapshot replaced the shard's state, so view no longer advances.
-	isReplaced          bool
+	isReplaced bool
+	// isOutputShared reports that a subscriber may have a View of the array of view.Output.
+	isOutputShared      bool
 	segmentCount        uint32
 	evictedSegmentCount uint32
 	// storedByteCount is the size of the prefix of view.Output that segments hold.
@@ -51,14 +53,13 @@ func (state *requestState) evict() {
 	if len(state.subscribers) > 0 {
 		return
 	}
-	var capacity int
-	if state.evictedSegmentCount == 0 {
+	var emptied request.Output
+	if output := state.view.Output; state.evictedSegmentCount == 0 {
 		state.view.Summary = state.view.WithSpec(state.view.Spec.WithBody(nil))
-	} else if state.view.Status == request.Status_RUNNING {
-		// A long reply adds about as much in each checkpoint interval.
-		capacity = len(state.view.Output) * 9 / 8
+	} else if state.view.Status == request.Status_RUNNING && !state.isOutputShared && cap(output) <= 3*len(output) {
+		emptied = output[:0] // A long reply adds about as much in each checkpoint interval.
 	}
-	state.view.Output = append(make(request.Output, 0, capacity), state.getUnstoredOutput()...)
+	state.view.Output, state.isOutputShared = append(emptied, state.getUnstoredOutput()...), false
 	state.evictedSegmentCount, state.storedByteCount = state.segmentCount, 0
 }
 

@@ -79,7 +79,7 @@ func (shard *Shard) attach(subscription *Subscription, caller string) (evictedSe
 	if shard.live[state.view.Serial] == state {
 		shard.flushBuffer(state)
 	}
-	state.subscribers = append(state.subscribers, subscription)
+	state.subscribers, state.isOutputShared = append(state.subscribers, subscription), true
 	return state.evictedSegmentCount, nil
 }
 
