@@ -161,6 +161,7 @@ func BenchmarkFollower(b *testing.B) {
 	reportPerToken(float64(applyTime), "apply-ns")
 	reportPerToken(float64(readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-startTime-applyTime-generateTime), "other-ns")
 	reportPerToken(float64(opened.GetDiskBytes()), "stored-B")
+	b.ReportMetric(float64(opened.database.Metrics().DiskSpaceUsage())/1e6, "index-MB")
 	if process, err := procfs.Self(); err == nil {
 		counters, _ := process.IO() // Zero where the kernel does not count.
 		reportPerToken(float64(counters.WChar), "written-B")
