@@ -16,11 +16,16 @@ const (
 
 	// maxUnappliedBytes bounds one shard's uncommitted proposals. Past it, the shard's attempts stop reading.
 	maxUnappliedBytes = 32 << 20
-	// With over backlogBytes uncommitted, and over backlogProposalCount proposals older than backlogAge,
-	// the gateways themselves are overloaded. More requests would make accepted ones miss max_wait.
+	// Commits are late with over backlogBytes uncommitted, and over backlogProposalCount proposals older than backlogAge.
 	backlogBytes         = 512 << 10
 	backlogProposalCount = 4
 	backlogAge           = 150 * time.Millisecond
+	// A pause of a process or a disk delays commits too, but ends. The gateways themselves are overloaded, so that more requests
+	// would make accepted ones miss max_wait, once commits have been late for a part of it, at most maxLateDuration.
+	maxWaitPerLateDuration = 10
+	maxLateDuration        = time.Second
+	// lateDecayDivisor makes timely commits count less than late ones, because the refusals themselves cause them.
+	lateDecayDivisor = 4
 )
 
 // urgency tells who waits for a record.
@@ -52,6 +57,9 @@ type proposer struct {
 	// unapplied lists the proposed batches, oldest first.
 	unapplied          []proposal
 	unappliedByteCount int
+	// lateDuration, as of the shard clock lateClock, rises while commits are late, and otherwise falls.
+	lateDuration time.Duration
+	lateClock    int64
 	// fragmentBuffer is reused for the first Outputs record of each batch.
 	fragmentBuffer []byte
 }
@@ -120,7 +128,10 @@ func (proposer *proposer) expedite(reader string) {
 func (proposer *proposer) requestFlush(reader string, urgency urgency, awaitsCycle bool) {
 	batch, pacer := &proposer.batch, proposer.pacer
 	interval := deferredInterval
-	if urgency == urgent || !pacer.isBusy.Load() {
+	if urgency == urgent {
+		pacer.urgentRecordCount.Add(1)
+	}
+	if urgency == urgent || !pacer.isBusy.Load() && !pacer.isPaced.Load() {
 		interval, batch.delivery.IsUrgent = batchInterval, true
 		if reader != "" && !slices.Contains(batch.delivery.Readers, reader) {
 			batch.delivery.Readers = append(batch.delivery.Readers, reader)
@@ -190,6 +201,7 @@ func (proposer *proposer) measureSince(clock int64) time.Duration {
 func (proposer *proposer) markApplied(sequence uint64) {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
+	proposer.updateLateDuration()
 	for len(proposer.unapplied) > 0 && proposer.unapplied[0].sequence <= sequence {
 		oldest := proposer.unapplied[0]
 		proposer.unapplied = proposer.unapplied[1:]
@@ -202,12 +214,27 @@ func (proposer *proposer) markApplied(sequence uint64) {
 	proposer.isFull.Store(proposer.unappliedByteCount > maxUnappliedBytes)
 }
 
-// isBacklogged reports whether replication is too far behind for new requests. A slow
-// commit alone, or one large prompt, is no backlog: many proposals must be waiting.
-func (proposer *proposer) isBacklogged() bool {
+// isBacklogged reports whether replication is too far behind for a new request that must start within maxWait.
+func (proposer *proposer) isBacklogged(maxWait time.Duration) bool {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
+	proposer.updateLateDuration()
 	return proposer.isFull.Load() ||
-		proposer.unappliedByteCount > backlogBytes && len(proposer.unapplied) > backlogProposalCount &&
-			proposer.measureSince(proposer.unapplied[backlogProposalCount].clock) > backlogAge
+		proposer.measureLateness() > 0 && proposer.lateDuration >= min(maxLateDuration, maxWait/maxWaitPerLateDuration)
+}
+
+// measureLateness is 0 for a slow commit alone, or one large prompt: many proposals must be waiting.
+func (proposer *proposer) measureLateness() time.Duration {
+	if proposer.unappliedByteCount <= backlogBytes || len(proposer.unapplied) <= backlogProposalCount {
+		return 0
+	}
+	return max(proposer.measureSince(proposer.unapplied[backlogProposalCount].clock)-backlogAge, 0)
+}
+
+// updateLateDuration must precede each removal from unapplied.
+func (proposer *proposer) updateLateDuration() {
+	elapsed := proposer.measureSince(proposer.lateClock)
+	late := min(proposer.measureLateness(), elapsed)
+	proposer.lateClock += elapsed.Microseconds()
+	proposer.lateDuration = min(max(proposer.lateDuration-(elapsed-late)/lateDecayDivisor, 0)+late, maxLateDuration)
 }

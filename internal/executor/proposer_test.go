@@ -21,7 +21,7 @@ type recordingProposer struct {
 
 func newRecordingProposer(t *testing.T) *recordingProposer {
 	recorder := &recordingProposer{proposer: &proposer{clockOrigin: time.Now()}}
-	recorder.pacer = newPacer(recorder.flush)
+	recorder.pacer = newPacer(func(bool) { recorder.flush() })
 	recorder.pacer.updateLoad(20)
 	recorder.propose = func(data []byte, delivery replication.Delivery) {
 		recorder.deliveries = append(recorder.deliveries, delivery)
@@ -120,11 +120,14 @@ func TestOnlySlowCommitsUnderLoadAreABacklog(t *testing.T) {
 		name          string
 		fragmentBytes int
 		commitDelay   time.Duration
+		maxWait       time.Duration
 		expected      bool
 	}{
-		{"slow commits at low load", 10, 2 * time.Second, false},
-		{"fast commits at high load", 100_000, backlogAge, false},
-		{"slow commits at high load", 100_000, 2 * backlogAge, true},
+		{"slow commits at low load", 10, 2 * time.Second, time.Second, false},
+		{"fast commits at high load", 100_000, backlogAge, time.Second, false},
+		{"slow commits at high load", 100_000, 2 * backlogAge, time.Second, true},
+		{"a pause that leaves time to start", 100_000, time.Second, 10 * time.Second, false},
+		{"a longer pause", 100_000, 1300 * time.Millisecond, time.Hour, true},
 	}
 	for _, testCase := range testCases {
 		synctest.Test(t, func(t *testing.T) {
@@ -134,14 +137,62 @@ func TestOnlySlowCommitsUnderLoadAreABacklog(t *testing.T) {
 				time.Sleep(batchInterval)
 			}
 			proposalCount := len(recorder.listEntries())
-			if actual := recorder.isBacklogged(); actual != testCase.expected {
+			if actual := recorder.isBacklogged(testCase.maxWait); actual != testCase.expected {
 				t.Errorf("%s: expected isBacklogged=%t, actual %t", testCase.name, testCase.expected, actual)
 			}
-			if recorder.markApplied(uint64(proposalCount)); recorder.isBacklogged() {
+			if recorder.markApplied(uint64(proposalCount)); recorder.isBacklogged(testCase.maxWait) {
 				t.Errorf("%s: expected no backlog after the commit", testCase.name)
 			}
 		})
 	}
+}
+
+// Replication commits half of the offered bytes, so only refusals bound the delay.
+func TestSustainedOverloadKeepsCommitDelayBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := newRecordingProposer(t)
+		recorder.propose = func([]byte, replication.Delivery) {}
+		var appliedSequence uint64
+		for step := range 1000 {
+			if !recorder.isBacklogged(10 * time.Second) {
+				recorder.addFragment(request.Fragment{Events: make([]byte, 100_000)}, "", urgent)
+			}
+			if time.Sleep(batchInterval); step%2 == 1 {
+				appliedSequence++
+				recorder.markApplied(appliedSequence)
+			}
+			limit := 2 * maxLateDuration
+			if step > 500 {
+				limit = 3 * backlogAge
+			}
+			if delay := recorder.measureSince(recorder.unapplied[0].clock); delay > limit {
+				t.Fatalf("step %d: expected a commit delay of at most %s, actual %s", step, limit, delay)
+			}
+		}
+	})
+}
+
+func TestSustainedUrgentRecordsArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := newRecordingProposer(t)
+		// countProposals offers urgent records, each in a poll cycle of its own, for one second.
+		countProposals := func(recordInterval time.Duration) int {
+			initialCount := len(recorder.listEntries())
+			for range time.Second / monitorInterval {
+				for range monitorInterval / recordInterval {
+					recorder.pacer.flushAfter(func() { recorder.addFragment(request.Fragment{Serial: 1}, "gw1", urgent) })
+					time.Sleep(recordInterval)
+				}
+				recorder.pacer.updateLoad(20)
+			}
+			return len(recorder.listEntries()) - initialCount
+		}
+		testutil.ExpectEqual(t, "proposals at twice the share", 200, countProposals(5*time.Millisecond))
+		testutil.ExpectEqual(t, "proposals in the first second at five times the share", 500, countProposals(2*time.Millisecond))
+		testutil.ExpectInRange(t, "proposals in the next second", 99, 101, countProposals(2*time.Millisecond))
+		countProposals(5 * time.Millisecond)
+		testutil.ExpectInRange(t, "proposals after the overload", 200, 201, countProposals(5*time.Millisecond))
+	})
 }
 
 func TestClosedReaderIsReportedOnce(t *testing.T) {

@@ -107,9 +107,12 @@ func New(options Options) *Service {
 		leaders:  make([]atomic.Pointer[leader], len(shards)),
 	}
 	service.disks.reportTimes = map[string]time.Time{}
-	service.pacer = newPacer(func() {
+	service.pacer = newPacer(func(isPaced bool) {
 		for leader := range service.listLeaders {
 			leader.proposer.flush()
+		}
+		if isPaced {
+			options.Node.FlushPaced()
 		}
 	})
 	options.Transport.HandleCall(kindCommand, service.handleCommand)

@@ -47,6 +47,8 @@ type testReplica struct {
 	name      string
 	disk      testDisk
 	syncDelay atomic.Int64
+	// isPacing makes each round of proposals end with FlushPaced.
+	isPacing atomic.Bool
 	// isFirstRelease makes the next start support only cluster version 1.
 	isFirstRelease bool
 	node           *Node // nil while stopped
@@ -230,6 +232,9 @@ func (r *testReplica) proposeUntilClosed() {
 			if !r.cluster.idle.Load() {
 				r.proposeIfLeader(shard, Delivery{IsUrgent: (round+shard)%3 == 0, Readers: []string{r.selectReader(round)}})
 			}
+		}
+		if r.isPacing.Load() {
+			r.node.FlushPaced()
 		}
 	}
 }

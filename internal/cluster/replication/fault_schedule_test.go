@@ -122,15 +122,20 @@ func (f *faultSchedule) drawDuration(limit time.Duration) time.Duration {
 
 // The harness checks throughout that replicas agree, that a term has one leader,
 // that committed proposals form a prefix and that reads are linearizable.
-func TestFaultSchedules(t *testing.T) {
-	for seed := range uint64(*scheduleCount) {
+func TestFaultSchedules(t *testing.T) { runFaultSchedules(t, *scheduleCount, 0) }
+
+func TestFaultSchedulesWithPacingLeaders(t *testing.T) { runFaultSchedules(t, *scheduleCount/2, 3) }
+
+func runFaultSchedules(t *testing.T, seedCount, pacingReplicaCount int) {
+	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			options := clusterOptions{replicaCount: 3 + int(seed%3), shardCount: 3, seed: seed, retentionBytes: 8 << 10 << (seed % 7)}
 			runWithCluster(t, options, func(c *testCluster) {
 				f := &faultSchedule{testCluster: c, random: rand.New(rand.NewPCG(seed, 0)), backups: make(map[*testReplica]testDisk)}
-				for _, r := range c.replicas {
+				for index, r := range c.replicas {
 					f.backups[r] = r.disk.cloneSynced()
+					r.isPacing.Store(index < pacingReplicaCount)
 				}
 				for range faultsPerSchedule {
 					f.injectFault()

@@ -31,6 +31,9 @@ type flushState struct {
 
 // requestFlush ensures a flush at most interval after the previous one.
 func (n *Node) requestFlush(interval time.Duration) {
+	if n.isAnyLeaderPacing() {
+		interval = pacedFlushInterval
+	}
 	n.flush.dueTime = min(n.flush.dueTime, n.flush.lastTime+interval)
 }
 
@@ -54,6 +57,12 @@ func (n *Node) flushIfDue() {
 	}
 	f.dueTime = never
 	needsSync := !n.pendingWrite.isEmpty()
+	if n.isAnyLeaderPacing() { // Clients wait for these packets, so they do not wait for the sync.
+		n.pendingWrite.isUrgent = n.pendingWrite.isUrgent || needsSync
+		n.sendDeferredBatches()
+		f.lastTime = n.now
+		return
+	}
 	if !needsSync || f.isSyncing || n.diskMonitor.getLastDuration() > maxAwaitedSyncDuration {
 		n.sendDeferredBatches()
 	}

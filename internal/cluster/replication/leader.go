@@ -200,7 +200,7 @@ func (n *Node) loadMessages(loads []messageLoad) {
 
 // notifyReaders sends a batch, and with it a commit notice, to the followers that wait for one.
 func (s *shard) notifyReaders() {
-	if s.leadership == nil {
+	if s.leadership == nil || s.node.isPacing() {
 		return
 	}
 	for _, f := range s.leadership.followers {

@@ -64,6 +64,7 @@ type Node struct {
 	heartbeatTime  time.Duration
 	heartbeatCount uint64
 	flush          flushState
+	pacing         pacingState
 	identity       *schema.Identity // nil until the cluster is founded or joined
 	flags          uint64
 	peers          map[uint64]*peer

@@ -106,6 +106,9 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 		if header.flags&flagUrgent != 0 || header.getSupportedVersion() == 1 {
 			n.pendingWrite.addWaitingPeer(p)
 		}
+		if header.flags&flagPaced != 0 {
+			n.expectPacedBatch()
+		}
 		return n.handleBatch(p, &input)
 	}
 	return nil
@@ -186,6 +189,8 @@ func (n *Node) queueMessage(p *peer, item shardMessage) {
 	case message.GetType() == raftpb.MsgHeartbeatResp: // This replica's next heartbeat carries it.
 	case message.GetType() == raftpb.MsgApp, message.GetType() == raftpb.MsgAppResp, message.GetType() == raftpb.MsgHeartbeat:
 		n.deferBatch(p)
+	case (message.GetType() == messageReaderRequest || message.GetType() == messageReaderAcknowledgement) && item.shard.isPaced():
+		n.deferBatch(p)
 	default:
 		n.scheduleBatch(p)
 	}
@@ -237,6 +242,9 @@ func (n *Node) encodeEnvelope(p *peer, bodySize int) []byte {
 		encodeDuration(n.placement.latency.latency, latencyShift) | encodeDuration(max(n.now-p.receiveTime, 1), echoDelayShift)
 	if p.isBatchUrgent {
 		flags |= flagUrgent
+	}
+	if n.isPacing() {
+		flags |= flagPaced
 	}
 	return appendEnvelope(make([]byte, 0, maxEnvelopeSize+bodySize), envelope{
 		clusterVersion: n.clusterVersion.Load(), flags: flags,

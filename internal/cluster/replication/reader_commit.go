@@ -10,8 +10,8 @@ import (
 // applies the leader's commit rule itself, one network delay before the leader's commit notice could arrive.
 // A follower can thus be ahead of the leader's commit index, so the leader holds reads until it has caught up.
 
-// maxCommittingReaders bounds the readers of one batch that get acknowledgements, each of which is a packet.
-// The others wait for the commit notice.
+// maxCommittingReaders bounds the readers of one batch that get acknowledgements, each of which is a packet
+// unless the leader paces. The others wait for the commit notice.
 const maxCommittingReaders = 1
 
 // readerState holds the indexes that voters, this replica included, have acknowledged to this follower in the current term.
@@ -25,22 +25,23 @@ type heldRead struct {
 
 // requestReaderCommits follows replicateUrgently.
 func (s *shard) requestReaderCommits(readers []string) {
-	l, index, count := s.leadership, s.log.getLastIndex(), 0
+	l, index, count, isPaced := s.leadership, s.log.getLastIndex(), 0, s.isPaced()
 	for _, name := range readers {
 		reader := l.getFollower(computeRaftID(name))
 		if reader == nil || reader.noticeIndex == index {
 			continue
 		}
 		reader.noticeIndex = index
-		if count++; count > maxCommittingReaders || s.node.clusterVersion.Load() == 1 {
+		if count++; count > maxCommittingReaders && !isPaced || s.node.clusterVersion.Load() == 1 {
 			continue
 		}
-		l.readerCommitIndex = index
-		s.requestAcknowledgement(reader)
+		if l.readerCommitIndex = index; !isPaced {
+			s.requestAcknowledgement(reader)
+		}
 		request := &raftpb.Message{Type: messageReaderRequest.Enum(), Term: &l.term, Index: &index, RejectHint: &reader.peer.id}
 		s.acknowledgeToReader(request)
 		for _, f := range l.followers {
-			if f.urgentIndex == index {
+			if f.urgentIndex == index || isPaced {
 				s.node.queueMessage(f.peer, shardMessage{s, request})
 			}
 		}

@@ -48,6 +48,9 @@ func (f *follower) recordAcknowledgement(index uint64, now time.Duration) {
 func (s *shard) replicateUrgently() {
 	n, l := s.node, s.leadership
 	n.pendingWrite.isUrgent, s.awaitedIndex = true, s.log.getLastIndex()
+	if n.isPacing() { // The next flush reaches every follower.
+		return
+	}
 	slices.SortStableFunc(l.voters, func(left, right *follower) int {
 		return cmp.Compare(left.estimateLatency(n.now), right.estimateLatency(n.now))
 	})

@@ -44,6 +44,7 @@ const (
 	flagSlow                        // the sender's round trips are far longer than the others'
 	flagReadyForRemoval             // the sender's removal would end no reply
 	flagHolding                     // the sender has shed a shard because it was slow, and takes none
+	flagPaced                       // the sender paces: the recipient syncs at once, and acknowledges with its next flush
 )
 
 // The higher bits of envelope.flags hold numbers, which are 0 from the first release.

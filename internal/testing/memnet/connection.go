@@ -114,6 +114,7 @@ func (c *connection) write(data []byte, mayWait bool) (int, error) {
 		if size := min(len(data)-total, windowSize-c.peer.inboundSize); size > 0 {
 			c.peer.inbound = append(c.peer.inbound, segment{bytes.Clone(data[total : total+size]), c.drawArrivalTimeLocked()})
 			c.peer.inboundSize += size
+			c.network.writeCounts[route{c.address.host, c.peer.address.host}]++
 			c.peer.changed.Broadcast()
 			total += size
 		}

@@ -32,6 +32,7 @@ type Network struct {
 	blocked     map[route]bool
 	silentHosts map[string]bool
 	hostDelays  map[string]time.Duration
+	writeCounts map[route]int
 	// routesChanged is closed and replaced when a route may have opened.
 	routesChanged chan struct{}
 }
@@ -47,8 +48,21 @@ func New(options Options) *Network {
 		blocked:       map[route]bool{},
 		silentHosts:   map[string]bool{},
 		hostDelays:    map[string]time.Duration{},
+		writeCounts:   map[route]int{},
 		routesChanged: make(chan struct{}),
 	}
+}
+
+// CountWrites returns the number of writes so far from any of hosts to any other of them.
+func (n *Network) CountWrites(hosts []string) (count int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, from := range hosts {
+		for _, to := range hosts {
+			count += n.writeCounts[route{from, to}]
+		}
+	}
+	return count
 }
 
 // SetLatency changes the one-way delay of later writes and dials.
