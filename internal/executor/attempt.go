@@ -95,6 +95,7 @@ func (job *job) generate() engine.Outcome {
 		Spec:               view.Spec,
 		Output:             view.Output,
 		TokenCount:         view.TokenCount,
+		MaxAttemptCount:    job.pool.MaxAttempts,
 		IsLast:             int(view.FailureCount)+1 >= job.pool.MaxAttempts,
 		MisconfiguredCount: job.misconfiguredCount,
 		RemainingWait:      remainingWait,

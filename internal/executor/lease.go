@@ -9,8 +9,8 @@ import (
 )
 
 // A leader holds a lease for leaseDuration from the proposal of each entry that it has seen committed.
-// A successor has that entry, so it was elected after the proposal, and it takes no new request for
-// successorDelay. Two leaders therefore never start uncommitted requests at the same time.
+// A successor has that entry, so it was elected after the proposal, and it takes no keyed or repeated request for
+// successorDelay. Only such a request can have reached the earlier leader too, so two leaders never start the same one.
 const (
 	leaseDuration = 200 * time.Millisecond
 	// successorDelay allows for monotonic clocks whose rates differ by 25%.
