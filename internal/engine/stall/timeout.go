@@ -15,8 +15,6 @@ const (
 	evidenceDelay = minTimeout / 4
 	// backoffFactor multiplies a timeout for each reason to doubt an abort. A healthy prefill should be repeated at most once.
 	backoffFactor = 10
-	// maxTimeout bounds every timeout. It is minTimeout for a stream with both reasons, on a server that progresses.
-	maxTimeout = minTimeout * backoffFactor * backoffFactor * backoffFactor
 	// cacheMissPerToken is the prefill time allowed per prompt token, because every sample may have been a prefix cache hit.
 	cacheMissPerToken = time.Millisecond
 )
@@ -67,9 +65,7 @@ func (detector *Detector) assessSilence(stream *Stream) assessment {
 	case result.isSuspected:
 		result.expected = prefill.Mean
 	default:
-		if model.HasPrefillSample() {
-			result.expected = prefill.Upper
-		}
+		result.expected = prefill.Upper
 		floor = max(time.Duration(attempt.PromptTokenCount)*cacheMissPerToken, stream.releaseWait+result.expected)
 	}
 	result.baseTimeout = max(addMargin(result.expected), floor)
@@ -87,10 +83,10 @@ func (detector *Detector) assessSilence(stream *Stream) assessment {
 func (detector *Detector) computeTimeout(stream *Stream, assessment *assessment) time.Duration {
 	isFinal := stream.isFinal()
 	level := countTrue(assessment.mayBeSlow || isFinal, assessment.mayBeHidden || isFinal) - countTrue(assessment.isSuspected)
-	timeout := applyBackoff(assessment.baseTimeout, max(0, level))
+	timeout := applyBackoff(assessment.baseTimeout, max(0, level), assessment.mayBeSlow || isFinal)
 	if isFinal || stream.isStartingOnOnlyServer() || !detector.model.HasPrefillSample() {
 		// A wrong abort fails the request, or the engine's speed is unknown. Allow for an engine on a CPU.
-		timeout = max(timeout, applyBackoff(time.Duration(stream.server.largestPromptTokenCount)*cacheMissPerToken, 1))
+		timeout = max(timeout, time.Duration(stream.server.largestPromptTokenCount)*cacheMissPerToken*backoffFactor)
 	}
 	if stream.isStartingOnOnlyServer() {
 		timeout = max(timeout, stream.attempt.RemainingWait)
@@ -101,11 +97,11 @@ func (detector *Detector) computeTimeout(stream *Stream, assessment *assessment)
 // computeStreamLimit returns the longest silence of the stream while its server progresses.
 func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Duration) time.Duration {
 	attempt := &stream.attempt
-	explained := applyBackoff(assessment.baseTimeout, countTrue(assessment.mayBeSlow))
-	limit := max(timeout, applyBackoff(explained, 1+countTrue(attempt.MayBuffer)))
+	explained := applyBackoff(assessment.baseTimeout, countTrue(assessment.mayBeSlow), assessment.mayBeSlow)
+	limit := max(timeout, applyBackoff(assessment.baseTimeout, 1+countTrue(assessment.mayBeSlow, attempt.MayBuffer), true))
 	switch latestMove := attempt.RemainingWait - evidenceDelay; {
 	case stream.isIrreversible() || stream.isStartingOnOnlyServer():
-		return maxTimeout
+		return max(timeout, applyBackoff(assessment.baseTimeout, 3, true)) // Both reasons, and the server's progress.
 	case stream.isTokenDue() && attempt.AlternativeCount > 0: // The engine has suspended it, and another server can continue it now.
 		return explained
 	case stream.hasOutput() || stream.hasSlot():
@@ -123,8 +119,14 @@ func addMargin(expected time.Duration) time.Duration {
 	return max(minTimeout, expected+min(expected, minTimeout))
 }
 
-func applyBackoff(timeout time.Duration, level int) time.Duration {
-	return time.Duration(min(float64(timeout)*math.Pow(backoffFactor, float64(level)), float64(maxTimeout)))
+// applyBackoff multiplies the minTimeout within baseTimeout by backoffFactor per level. The rest is prefill
+// time. Hidden output does not lengthen that, and a slow engine does so once.
+func applyBackoff(baseTimeout time.Duration, level int, mayBeSlow bool) time.Duration {
+	timeout := baseTimeout - minTimeout + minTimeout*time.Duration(math.Pow(backoffFactor, float64(level)))
+	if mayBeSlow && level > 0 {
+		return max(timeout, baseTimeout*backoffFactor)
+	}
+	return timeout
 }
 
 func countTrue(conditions ...bool) (count int) {
@@ -172,12 +174,12 @@ func (server *serverRecord) isProgressing() bool {
 }
 
 // isPoolUnresponsive reports whether a request without output is past its start deadline, and has stalled on every server or on
-// MaxAttemptCount of them. A request that is placed on the same hung server again and again gets the longest timeout in total.
+// MaxAttemptCount of them. A request that is placed on the same hung server again and again gets the timeout for both reasons in total.
 func (stream *Stream) isPoolUnresponsive() bool {
 	attempt := &stream.attempt
 	overdueDuration := stream.idleDuration - attempt.RemainingWait
 	serverLimit := min(attempt.AlternativeCount+1, cmp.Or(attempt.MaxAttemptCount, math.MaxInt))
-	return overdueDuration >= maxTimeout/backoffFactor ||
+	return overdueDuration >= minTimeout*backoffFactor*backoffFactor ||
 		overdueDuration >= 0 && attempt.History.countOtherServers(attempt.Server)+1 >= serverLimit
 }
 

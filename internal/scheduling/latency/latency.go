@@ -16,8 +16,6 @@ const (
 
 	// priorTokenInterval is the mean token interval before the first sample.
 	priorTokenInterval = 30 * time.Millisecond
-	// priorPrefillBound is the upper bound of the prefill time before the first sample.
-	priorPrefillBound = 15 * time.Second
 	// disconnectLatency is the time that a server needs to detect a closed connection.
 	disconnectLatency = 30 * time.Millisecond
 	// MaxReleaseTime is the longest time after a disconnect at which a refusal is attributed to that disconnect.
@@ -81,6 +79,7 @@ func (model *Model) EstimateTokenInterval(server *Server) Estimate {
 
 // EstimatePrefill returns the time to the first token of a prompt. Mean averages prefix cache hits and misses.
 // Upper is the slowest recent prefill of at most about that size, so it describes a miss once one has been observed.
+// Without a sample both are one token interval, and Upper is no bound.
 func (model *Model) EstimatePrefill(promptTokenCount int) Estimate {
 	return model.prefill.computeEstimate(max(1, promptTokenCount))
 }

@@ -27,7 +27,7 @@ func TestEstimatePrefill(t *testing.T) {
 		size        int
 		mean, upper bounds
 	}{
-		{"prior is wide", nil, 100, bounds{1, time.Second}, bounds{11 * time.Second, 20 * time.Second}},
+		{"no sample", nil, 100, bounds{1, time.Second}, bounds{1, time.Second}},
 		{"one sample leaves a wide bound", []samples{{1, 100, time.Second}}, 100,
 			bounds{time.Second, time.Second}, bounds{2 * time.Second, 4 * time.Second}},
 		{"mean is linear in size", []samples{{100, 1000, 150 * millisecond}, {100, 9000, 550 * millisecond}}, 5000,

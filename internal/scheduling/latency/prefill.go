@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// sizeClassCount covers prompts of up to 2^23 tokens with one class per power of two. Larger ones share the last.
-const sizeClassCount = 24
-
 // prefillPeak is the longest prefill of a size class, with its prompt size. size is 0 without a sample.
 type prefillPeak struct {
 	duration time.Duration
@@ -26,13 +23,12 @@ func selectLongerPeak(left, right prefillPeak) prefillPeak {
 type prefillEstimator struct {
 	size, duration, sizeSquared, product movingAverage
 	// currentPeaks covers the last currentSampleCount samples, and previousPeaks the poolSampleWindow samples before those.
-	currentPeaks, previousPeaks [sizeClassCount]prefillPeak
+	currentPeaks, previousPeaks [bits.UintSize]prefillPeak
 	currentSampleCount          int
 }
 
-func getSizeClass(promptTokenCount int) int {
-	return min(bits.Len(uint(promptTokenCount))-1, sizeClassCount-1)
-}
+// getSizeClass returns one class per power of two.
+func getSizeClass(promptTokenCount int) int { return bits.Len(uint(promptTokenCount)) - 1 }
 
 func (estimator *prefillEstimator) addSample(promptTokenCount int, elapsed time.Duration) {
 	size := float64(promptTokenCount)
@@ -53,7 +49,7 @@ func (estimator *prefillEstimator) addSample(promptTokenCount int, elapsed time.
 func (estimator *prefillEstimator) computeEstimate(promptTokenCount int) Estimate {
 	sampleCount := float64(estimator.duration.sampleCount)
 	if sampleCount == 0 {
-		return Estimate{Mean: priorTokenInterval, Upper: priorPrefillBound}
+		return Estimate{Mean: priorTokenInterval, Upper: priorTokenInterval}
 	}
 	size, meanSize, meanDuration := float64(promptTokenCount), estimator.size.value, estimator.duration.value
 	// The ridge term keeps the slope near 0 while all prompts have about the same size.
