@@ -249,8 +249,10 @@ type SessionMessage struct {
 	RequestsLease    bool     `protobuf:"varint,9,opt,name=requests_lease,json=requestsLease,proto3" json:"requests_lease,omitempty"`
 	HasNoLease       bool     `protobuf:"varint,10,opt,name=has_no_lease,json=hasNoLease,proto3" json:"has_no_lease,omitempty"`
 	ReturnedLeaseIds []uint64 `protobuf:"varint,11,rep,packed,name=returned_lease_ids,json=returnedLeaseIds,proto3" json:"returned_lease_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// v2. With closed: attempts are still running, and the successor's snapshot lists them.
+	KeepsSlots    bool `protobuf:"varint,20,opt,name=keeps_slots,json=keepsSlots,proto3" json:"keeps_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionMessage) Reset() {
@@ -358,6 +360,13 @@ func (x *SessionMessage) GetReturnedLeaseIds() []uint64 {
 		return x.ReturnedLeaseIds
 	}
 	return nil
+}
+
+func (x *SessionMessage) GetKeepsSlots() bool {
+	if x != nil {
+		return x.KeepsSlots
+	}
+	return false
 }
 
 // Snapshot holds the part of a session's state that is not a reservation.
@@ -1301,7 +1310,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\"\xa3\x04\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\"\xc4\x04\n" +
 	"\x0eSessionMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x125\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x19.lengthwise.cell.SnapshotR\bsnapshot\x12E\n" +
@@ -1315,7 +1324,9 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\fhas_no_lease\x18\n" +
 	" \x01(\bR\n" +
 	"hasNoLease\x12,\n" +
-	"\x12returned_lease_ids\x18\v \x03(\x04R\x10returnedLeaseIds\"\xed\x01\n" +
+	"\x12returned_lease_ids\x18\v \x03(\x04R\x10returnedLeaseIds\x12\x1f\n" +
+	"\vkeeps_slots\x18\x14 \x01(\bR\n" +
+	"keepsSlots\"\xed\x01\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\rR\tcellCount\x12/\n" +

@@ -24,6 +24,8 @@ type Job struct {
 	// PreviousServer ran the last attempt. PreviousAttemptOpen is set if an earlier leader did not close that attempt.
 	PreviousServer      string
 	PreviousAttemptOpen bool
+	// IsRunning is set if the last attempt goes on in this session, and so keeps its slot of PreviousServer.
+	IsRunning bool
 }
 
 // Runner runs a reservation's attempts. Its methods are called under the session's

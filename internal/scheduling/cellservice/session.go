@@ -27,6 +27,7 @@ type Session struct {
 	recoveryTime               time.Time
 	lastSerial, lastGeneration uint64
 	tickCount                  int
+	keepsSlots                 bool
 }
 
 // sessionPool is a session's view of one pool.
@@ -58,6 +59,9 @@ func (session *Session) Enqueue(job Job, runner Runner) *SlotReservation {
 	if job.PreviousAttemptOpen {
 		pool.predecessorServers = append(pool.predecessorServers, job.PreviousServer)
 	}
+	if job.IsRunning {
+		reservation.state, reservation.server = stateRunning, job.PreviousServer
+	}
 	if job.PreviousServer != "" {
 		reservation.moveTo(pool.links[cell.FindServerCell(job.PreviousServer, len(pool.links))])
 	} else {
@@ -74,12 +78,20 @@ func (session *Session) MarkRecovered() {
 	session.refreshLinks()
 }
 
-// Close frees the session's slots and stops the cells that it hosts. The caller has closed its connections to the servers.
+// KeepSlots makes Close leave all slots to the successor, which adopts the attempts that are still running.
+func (session *Session) KeepSlots() {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	session.keepsSlots = true
+}
+
+// Close frees the session's slots and stops the cells that it hosts. The caller has closed
+// its connections to the servers, or called KeepSlots.
 func (session *Session) Close() {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	for link := range session.iterateLinks() {
-		link.send(&SessionMessage{Closed: true}, urgent)
+		link.send(&SessionMessage{Closed: true, KeepsSlots: session.keepsSlots}, urgent)
 	}
 	session.cancel()
 	session.service.mutex.Lock()

@@ -50,7 +50,7 @@ func (host *host) handleMessage(from string, message *SessionMessage) {
 	isNewGeneration := key.term > link.key.term || header.Generation > link.generation
 	switch {
 	case message.Closed:
-		host.closeSession(key)
+		host.closeSession(key, message.KeepsSlots)
 	case key.term < link.key.term:
 	case isNewGeneration && message.Snapshot != nil:
 		host.applySnapshot(from, message)
@@ -112,10 +112,11 @@ func (host *host) suspendLink(link *sessionLink) {
 
 // closeSession frees the slots of a session that is known to hold no connection. They are kept for its successor,
 // unless they are most of the cell: paused jobs would take them, and the inherited requests would have to preempt those.
-func (host *host) closeSession(key sessionKey) {
+// With keepsSlots some are still in use, so all are kept.
+func (host *host) closeSession(key sessionKey, keepsSlots bool) {
 	if link := host.links[key.shard]; link.key == key && link.state != linkClosed {
 		link.state, link.silentTickCount = linkClosed, 0
-		if serverURLs := host.vacateLink(link); 2*len(serverURLs) < host.cell.GetLoad().SlotCount {
+		if serverURLs := host.vacateLink(link); keepsSlots || 2*len(serverURLs) < host.cell.GetLoad().SlotCount {
 			link.awaitsSuccessor = true
 			host.addInput(cell.HoldSlots{Holder: key.getSuccessorHolder(), Servers: serverURLs})
 		}
@@ -134,7 +135,7 @@ func (host *host) endHandover(link *sessionLink) {
 func (host *host) closeCrashedSessions() {
 	for _, link := range host.links {
 		if link.state != linkClosed && host.service.isPeerDown(link.replica) {
-			host.closeSession(link.key)
+			host.closeSession(link.key, false)
 		}
 	}
 	for key, replica := range host.deposedReplicas {
