@@ -124,7 +124,7 @@ func (scheduler *Scheduler) hasOpenSlot() bool {
 // countRotatingSlots returns the number of slots that a queue can count on within max_wait.
 func (scheduler *Scheduler) countRotatingSlots() float64 {
 	demand := &scheduler.demand
-	return float64(scheduler.capacity-scheduler.countSharedSlots()) - demand.blockedSlotCount -
+	return float64(scheduler.capacity-scheduler.countSharedSlots()) - float64(demand.blockedTime)/float64(scheduler.options.MaxWait) -
 		math.Round(scheduler.pinProbability*float64(demand.unprovenCount))
 }
 
@@ -135,7 +135,7 @@ func (scheduler *Scheduler) canMeetMaxWait() bool {
 	demand := &scheduler.demand
 	turnCount := max(1, demand.turnCount)
 	prefill := scheduler.latency.EstimatePrefill(demand.prefillTokenCount / max(1, demand.prefillCount))
-	if scheduler.evidence.isFirstTokenPending {
+	if scheduler.evidence.isFirstTokenPending || !scheduler.latency.HasPrefillSample() {
 		// Nothing bounds this prefill yet, so only a max_wait above its default lets a job queue behind it.
 		prefill.Upper = max(prefill.Upper, DefaultMaxWait)
 		prefill.Mean = prefill.Upper

@@ -5,13 +5,6 @@ import (
 	"time"
 )
 
-const (
-	// loadWindowQuantumCount is the time constant of the offered load, in durations of a quantum.
-	loadWindowQuantumCount = 2
-	// sampleWindow is the approximate number of recent jobs that a learned probability or mean covers.
-	sampleWindow = 1000
-)
-
 // demand is one job's claim on the slots, or the sum over all jobs. A turn is a use of a slot that an arrival cannot preempt.
 type demand struct {
 	// turnCount counts the preemptible jobs that are in a turn, or get one before an arrival does.
@@ -21,10 +14,10 @@ type demand struct {
 	prefillCount, prefillTokenCount int
 	// unprovenCount counts those of them that have no token, and so have not shown that they stay continuable.
 	unprovenCount int
-	// blockingCount counts the jobs that cannot be preempted, or may pin in their turn. blockedSlotCount
-	// weights each by the fraction of max_wait for which it can hold its slot at worst.
-	blockingCount    int
-	blockedSlotCount float64
+	// blockingCount counts the jobs that cannot be preempted, or may pin in their turn.
+	// blockedTime sums the parts of max_wait for which they can hold their slots at worst.
+	blockingCount int
+	blockedTime   time.Duration
 	// pinnedCount counts the jobs that cannot be preempted, and yieldingCount the others that have low priority.
 	pinnedCount, yieldingCount int
 	// resumedCount counts the running jobs within the quantum that follows stateDue.
@@ -33,8 +26,8 @@ type demand struct {
 	longCount, pinnedLongCount float64
 	// longTokenCount is the expected number of tokens that remain after the first quantum.
 	longTokenCount float64
-	// longOutputCount and longAcceptTime sum the tokens and the acceptance times, in seconds, with the weights of longCount.
-	longOutputCount, longAcceptTime float64
+	// longPromptCount, longOutputCount and longAcceptTime sum the tokens and the acceptance times, in seconds, with the weights of longCount.
+	longPromptCount, longOutputCount, longAcceptTime float64
 }
 
 func (total *demand) addScaled(term *demand, factor int) {
@@ -44,13 +37,14 @@ func (total *demand) addScaled(term *demand, factor int) {
 	total.prefillTokenCount += factor * term.prefillTokenCount
 	total.unprovenCount += factor * term.unprovenCount
 	total.blockingCount += factor * term.blockingCount
-	total.blockedSlotCount += float64(factor) * term.blockedSlotCount
+	total.blockedTime += time.Duration(factor) * term.blockedTime
 	total.pinnedCount += factor * term.pinnedCount
 	total.yieldingCount += factor * term.yieldingCount
 	total.resumedCount += factor * term.resumedCount
 	total.longCount += float64(factor) * term.longCount
 	total.pinnedLongCount += float64(factor) * term.pinnedLongCount
 	total.longTokenCount += float64(factor) * term.longTokenCount
+	total.longPromptCount += float64(factor) * term.longPromptCount
 	total.longOutputCount += float64(factor) * term.longOutputCount
 	total.longAcceptTime += float64(factor) * term.longAcceptTime
 }
@@ -70,6 +64,7 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 		result = demand{yieldingCount: 1}
 	default:
 		result.longCount = job.forecast.longProbability
+		result.longPromptCount = result.longCount * float64(job.PromptTokenCount)
 		result.longOutputCount, result.longAcceptTime = result.longCount*float64(job.tokenCount), result.longCount*job.acceptTime.Seconds()
 	}
 	hasTurn := job.state <= stateInterrupted || job.state == stateReserved || job.isProtected()
@@ -81,10 +76,8 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 			duration += scheduler.latency.EstimatePrefill(job.getInputTokenCount()).Mean
 		}
 		horizon := max(1, scheduler.options.MaxWait-scheduler.computeMargin(scheduler.options.MaxWait))
-		// Rounding to a binary fraction keeps the sum exact, so that full slots never appear partly free.
-		const resolution = 1 << 20
 		result.blockingCount = 1
-		result.blockedSlotCount = math.Ceil(min(1, safetyFactor*float64(duration)/float64(horizon))*resolution) / resolution
+		result.blockedTime = scaleDuration(scheduler.options.MaxWait, min(1, safetyFactor*float64(duration)/float64(horizon)))
 	case hasTurn:
 		result.turnCount = 1
 		result.turnTokenCount = min(remainingCount, max(1, scheduler.options.QuantumTokenCount-job.tokenCount))
@@ -99,60 +92,6 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 		result.resumedCount = 1
 	}
 	return result
-}
-
-// offeredLoad holds exponentially weighted rates of arrivals, refused ones included.
-type offeredLoad struct {
-	// arrivalRate is per second.
-	arrivalRate float64
-	// shortSlotCount is the mean number of slots needed by the jobs that end within their first quantum.
-	// continuableSlotCount is the part of that for preemptible jobs.
-	shortSlotCount, continuableSlotCount float64
-	// longCount is the expected number of arrivals in one time constant that outlast their first quantum.
-	// longSlotCount is the mean number of slots that they need.
-	longCount, longSlotCount float64
-}
-
-func (load *offeredLoad) decay(elapsed, window time.Duration) {
-	factor := math.Exp(-float64(elapsed) / float64(window))
-	load.arrivalRate *= factor
-	load.shortSlotCount *= factor
-	load.longCount *= factor
-	load.longSlotCount *= factor
-	load.continuableSlotCount *= factor
-}
-
-func (scheduler *Scheduler) getLoadWindowTokenCount() int {
-	return loadWindowQuantumCount * scheduler.options.QuantumTokenCount
-}
-
-func (scheduler *Scheduler) computeLoadWindow() time.Duration {
-	return max(reportLatency, scheduler.computeDecodingTime(float64(scheduler.getLoadWindowTokenCount())))
-}
-
-// recordLongDemand is all that is recorded of a job that max_slowdown refuses. Such a job is offered to a second
-// cell, and counting its short demand twice would shrink the long jobs' slots and so cause more refusals.
-func (scheduler *Scheduler) recordLongDemand(job *jobRecord) {
-	scheduler.load.longCount += job.forecast.longProbability
-	scheduler.load.longSlotCount += job.forecast.longTokenCount / float64(scheduler.getLoadWindowTokenCount())
-}
-
-func (scheduler *Scheduler) recordArrival(job *jobRecord) {
-	footprint := float64(scheduler.computeFootprint(job, nil))
-	sampleCount := min(sampleWindow, 1+scheduler.admissionCount+scheduler.refusalCount)
-	scheduler.typicalFootprint += (footprint - scheduler.typicalFootprint) / float64(sampleCount)
-	if job.LowPriority {
-		return
-	}
-	scheduler.recordLongDemand(job)
-	window, load := scheduler.computeLoadWindow(), &scheduler.load
-	prefill := scaleDuration(scheduler.latency.EstimatePrefill(job.PromptTokenCount).Mean, 1-job.forecast.longProbability)
-	slotCount := float64(prefill+scheduler.computeDecodingTime(job.forecast.shortTokenCount)) / float64(window)
-	load.arrivalRate += 1 / window.Seconds()
-	load.shortSlotCount += slotCount
-	if job.isPreemptible() {
-		load.continuableSlotCount += slotCount
-	}
 }
 
 // queueEvidence holds what has been observed since the last arrival that found a slot at once. A queue is forecast

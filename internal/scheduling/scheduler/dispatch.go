@@ -5,14 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// deviationCount is the size of the headroom and of the short jobs' reserve, in standard deviations of the demand.
-	deviationCount = 3
-	// maxIdleFraction bounds the slots that are idle while paused jobs wait.
-	maxIdleFraction = 0.025
-	// minLongShare is the fraction of the slots that jobs past their first quantum keep under any load of arrivals.
-	minLongShare = 0.2
-)
+// minLongShare is the fraction of the slots that jobs past their first quantum keep under any load of arrivals.
+const minLongShare = 0.2
 
 // Grant assigns a slot of Server to Job.
 type Grant struct {
@@ -104,24 +98,6 @@ func (scheduler *Scheduler) computeUrgency() (critical urgency) {
 // canRotate reports whether any job can be preempted. Otherwise the queue has one order, and slack changes nothing.
 func (scheduler *Scheduler) canRotate() bool {
 	return scheduler.demand.pinnedCount < len(scheduler.jobs)
-}
-
-// computeHeadroom returns the number of slots to keep free for arrivals, and the number above that at which paused jobs
-// resume. While a preemption is in progress, arrivals less completions have a variance of twice the arrivals in that time.
-func (scheduler *Scheduler) computeHeadroom() (headroom, hysteresis int) {
-	if scheduler.options.HeadroomFraction < 0 || !scheduler.options.Policy.isPreemptive() {
-		return 0, 0
-	}
-	capacity := float64(scheduler.capacity)
-	// The slots that are being released count as headroom but are not idle.
-	preemptionTime := scheduler.computePoolReleaseDelay() + scheduler.latency.EstimateRelease(nil).Mean
-	releasingCount := scheduler.load.arrivalRate * preemptionTime.Seconds()
-	maxCount := maxIdleFraction*capacity + min(releasingCount, maxIdleFraction*capacity)
-	count := min(math.Ceil(deviationCount*math.Sqrt(2*releasingCount)), maxCount)
-	if fraction := scheduler.options.HeadroomFraction; fraction > 0 {
-		count = min(fraction, 1-minLongShare) * capacity
-	}
-	return int(count), int(max(0, min(count/2, maxCount-count)))
 }
 
 // computeLongShare returns the number of slots in which due jobs complete their quanta whatever arrives.

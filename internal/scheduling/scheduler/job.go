@@ -6,9 +6,6 @@ import (
 	"lengthwise/internal/scheduling/predictor"
 )
 
-// rankStepTokenCount is the progress after which an unprotected job is ranked again. It only saves CPU time.
-const rankStepTokenCount = 32
-
 // JobID identifies a job. The caller chooses it, and it must be unique among live jobs.
 type JobID uint64
 
@@ -131,7 +128,6 @@ type jobRecord struct {
 	// retryTime follows a repeated failure. Until then the job distrusts every server.
 	retryTime           time.Duration
 	lifeTable           *lifeTable
-	hazards             hazards
 	forecast            lengthForecast
 	demand              demand
 	rankNode, timerNode queueNode[jobRecord]
@@ -151,18 +147,14 @@ func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 		record.lifeTable = &lifeTable{}
 		scheduler.lifeTables[class] = record.lifeTable
 	}
-	observations := record.lifeTable
-	if scheduler.options.DisableCalibration {
-		observations = &lifeTable{}
-	}
-	record.hazards = observations.calibratePrediction(&job.Distribution)
 	scheduler.updateForecast(record)
 	return record
 }
 
 func (scheduler *Scheduler) updateForecast(job *jobRecord) {
 	job.rankedTokenCount = job.tokenCount
-	job.forecast = job.hazards.computeForecast(job.tokenCount, scheduler.options.QuantumTokenCount, job.getTokenLimit())
+	hazards := scheduler.calibratePrediction(job)
+	job.forecast = hazards.computeForecast(job.tokenCount, scheduler.options.QuantumTokenCount, job.getTokenLimit())
 }
 
 func (job *jobRecord) getInputTokenCount() int { return job.PromptTokenCount + job.tokenCount }

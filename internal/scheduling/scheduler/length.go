@@ -10,16 +10,13 @@ import (
 const (
 	// earlySurvival selects the quantile of length at which a job's slowdown is evaluated.
 	earlySurvival = 0.95
-	// maxHazard keeps a tail beyond every bucket, so that a job that outlives its prediction still has a rank.
-	maxHazard = 1 - 1.0/sampleWindow
-	// unknownHazard applies to buckets that the prediction considers unreachable.
-	unknownHazard = 0.25
-	// priorWeight is the number of observations that weigh as much as a job's own prediction.
-	priorWeight = 8
+	// weightExponent weights a completion by this negative power of its length. A small chance of
+	// ending soon then outranks a long reply's certain progress, so that medium replies are paused last.
+	weightExponent = 2
 )
 
 // hazards holds, for each bucket of predictor.Thresholds, the probability that a reply that reaches it ends in it.
-type hazards [predictor.ThresholdCount]float32
+type hazards [predictor.ThresholdCount]float64
 
 // lengthForecast describes the remainder of a reply, given its tokens so far.
 type lengthForecast struct {
@@ -39,6 +36,13 @@ func findBucket(tokenCount int) int {
 	return index
 }
 
+func getBucketBounds(index int) (lower, upper int) {
+	if index > 0 {
+		lower = predictor.Thresholds[index-1]
+	}
+	return lower, predictor.Thresholds[index]
+}
+
 // computeForecast conditions the distribution on tokenCount and truncates it at tokenLimit.
 // Lengths are uniform within a bucket.
 func (hazards *hazards) computeForecast(tokenCount, quantumTokenCount, tokenLimit int) lengthForecast {
@@ -50,11 +54,8 @@ func (hazards *hazards) computeForecast(tokenCount, quantumTokenCount, tokenLimi
 			end = min(end, quantumTokenCount)
 		}
 		if index < len(hazards) {
-			lower, upper := 0, predictor.Thresholds[index]
-			if index > 0 {
-				lower = predictor.Thresholds[index-1]
-			}
-			density := float64(hazards[index]) / float64(upper-lower)
+			lower, upper := getBucketBounds(index)
+			density := hazards[index] / float64(upper-lower)
 			if end = min(end, upper); end == upper {
 				index++
 			}
@@ -79,52 +80,11 @@ func (hazards *hazards) computeForecast(tokenCount, quantumTokenCount, tokenLimi
 	return forecast
 }
 
-// computeWeight returns the value of completing a reply of tokenCount tokens. With the inverse square, a small
-// chance of ending soon outranks a long reply's certain progress, so that medium replies are paused last.
-func computeWeight(tokenCount float64) float64 { return 1 / (tokenCount * tokenCount) }
-
-// predictionClass groups similar predictions.
-type predictionClass struct{ medianOctave, meanBucket int }
-
-func classifyPrediction(distribution *predictor.Distribution) predictionClass {
-	return predictionClass{findBucket(int(distribution.ComputeMedian())) / 2, findBucket(int(distribution.ComputeMean()))}
-}
-
-// lifeTable records the observed lengths of one predictionClass. Running jobs contribute
-// the buckets that they have passed, so long replies count before they finish.
-type lifeTable struct {
-	reachedCounts, endedCounts [predictor.ThresholdCount]float32
-}
-
-// calibratePrediction returns the observed hazards of the class, with distribution as the prior.
-func (table *lifeTable) calibratePrediction(distribution *predictor.Distribution) hazards {
-	var calibrated hazards
-	previousSurvival := float32(1)
-	for index, survival := range distribution {
-		prior := float32(unknownHazard)
-		if previousSurvival > 0 && survival >= 0 && survival <= min(1, previousSurvival) {
-			prior = 1 - survival/previousSurvival
-		}
-		calibrated[index] = min(maxHazard, (table.endedCounts[index]+priorWeight*prior)/(table.reachedCounts[index]+priorWeight))
-		previousSurvival = survival
+// computeWeight returns the value of completing a reply of tokenCount tokens.
+func computeWeight(tokenCount float64) float64 {
+	weight := 1.0
+	for range weightExponent {
+		weight /= tokenCount
 	}
-	return calibrated
-}
-
-func (table *lifeTable) recordProgress(fromTokenCount, toTokenCount int) {
-	for index := findBucket(fromTokenCount); index < predictor.ThresholdCount && predictor.Thresholds[index] < toTokenCount; index++ {
-		table.recordBucket(index, 0)
-	}
-}
-
-func (table *lifeTable) recordEnd(tokenCount int) {
-	if index := findBucket(tokenCount); index < predictor.ThresholdCount {
-		table.recordBucket(index, 1)
-	}
-}
-
-func (table *lifeTable) recordBucket(index int, endedCount float32) {
-	const retention = 1 - 1.0/sampleWindow
-	table.reachedCounts[index] = table.reachedCounts[index]*retention + 1
-	table.endedCounts[index] = table.endedCounts[index]*retention + endedCount
+	return weight
 }

@@ -31,21 +31,19 @@ func TestForecastIsConditionedOnTokensSoFar(t *testing.T) {
 }
 
 func TestCalibrationOverridesWrongPredictionBeforeAnyReplyEnds(t *testing.T) {
-	var table lifeTable
+	scheduler, job := New(Options{}, testEpoch), Job{Distribution: buildDistribution(100, 0)}
 	for range 200 {
-		table.recordProgress(0, 2000)
+		scheduler.newJobRecord(&job).lifeTable.recordProgress(0, 2000)
 	}
-	distribution := buildDistribution(100, 0)
-	calibrated := table.calibratePrediction(&distribution)
-	if actual := calibrated.computeForecast(0, DefaultQuantumTokenCount, testTokenLimit).longProbability; actual < 0.85 {
+	if actual := scheduler.newJobRecord(&job).forecast.longProbability; actual < 0.85 {
 		t.Errorf("expected a long probability of at least 0.85, actual %g", actual)
 	}
 }
 
 func TestMalformedDistributionHasFiniteRank(t *testing.T) {
 	distribution := predictor.Distribution{float32(math.NaN()), 2, -1, float32(math.Inf(1)), float32(math.Inf(1)), 0.2, 0.9}
-	calibrated := (&lifeTable{}).calibratePrediction(&distribution)
-	if rank := calibrated.computeForecast(0, DefaultQuantumTokenCount, testTokenLimit).rank; math.IsNaN(rank) || rank <= 0 || math.IsInf(rank, 0) {
+	job := New(Options{}, testEpoch).newJobRecord(&Job{Distribution: distribution})
+	if rank := job.forecast.rank; math.IsNaN(rank) || rank <= 0 || math.IsInf(rank, 0) {
 		t.Errorf("expected a finite positive rank, actual %g", rank)
 	}
 }

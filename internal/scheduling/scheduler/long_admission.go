@@ -2,15 +2,10 @@ package scheduler
 
 import "math"
 
-// likelyProbability is the probability from which a job is treated as long, or as one that will pin.
-const likelyProbability = 0.5
-
 // computeReserve returns the number of slots that short jobs with the given mean demand need. It covers one standard
 // deviation, and up to deviationCount as pinnedFraction, the part of the other slots that cannot be preempted, rises to 1.
 func (scheduler *Scheduler) computeReserve(meanCount, pinnedFraction float64) float64 {
-	capacity := float64(scheduler.capacity)
-	meanCount = min(meanCount, (1-minLongShare)*capacity)
-	return meanCount + min((1+pinnedFraction*(deviationCount-1))*math.Sqrt(meanCount), (capacity-meanCount)/2)
+	return min(meanCount+(1+pinnedFraction*(deviationCount-1))*math.Sqrt(meanCount), (1-minLongShare)*float64(scheduler.capacity))
 }
 
 // canPinSlot reports whether one more pinned job, of any predicted length, leaves the continuable short jobs their slots.
@@ -23,21 +18,22 @@ func (scheduler *Scheduler) canPinSlot() bool {
 // long ones share the other slots. Above that bound the admitted work falls continuously, so the longest predictions go first.
 func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
 	waitingCount := len(scheduler.jobs) - scheduler.runningCount - scheduler.yieldedJobs.Len()
-	canYield := job.isPreemptible() && scheduler.pinProbability < likelyProbability
-	if !job.wasPolicyPreemptive || canYield && scheduler.freeCount > waitingCount {
+	// A job that takes a free slot and yields it later delays no other.
+	yieldingCount := int(math.Round((1 - scheduler.pinProbability) * float64(scheduler.freeCount)))
+	if !job.wasPolicyPreemptive || job.isPreemptible() && yieldingCount > waitingCount {
 		return true
 	}
 	neededCount := scheduler.computeLongDemand()
 	headroom, _ := scheduler.computeHeadroom()
 	reserve := scheduler.computeReserve(scheduler.load.shortSlotCount, scheduler.demand.pinnedLongCount/max(1, neededCount))
 	slotCount := float64(scheduler.capacity-headroom) - reserve
-	// Refusing a job does not help a backlog that would drain even if every arrival were like it.
-	sustainedCount := scheduler.load.arrivalRate * scheduler.computeDecodingTime(job.forecast.longTokenCount).Seconds()
-	if neededCount <= slotCount || job.forecast.longProbability < likelyProbability && sustainedCount < slotCount {
+	// Refusing a job that is probably short does not help a backlog that would drain if only jobs with no more work were admitted.
+	sustainedCount := scheduler.load.sumLongSlots(int(job.forecast.longTokenCount)) + scheduler.computeLongLoad(job)
+	if neededCount <= slotCount || sustainedCount < (1-job.forecast.longProbability)*slotCount {
 		return true
 	}
-	// The excess is measured in standard deviations of a Poisson count.
-	excess := (neededCount - slotCount) / math.Sqrt(safetyFactor*max(1, slotCount))
+	// The admitted work falls by a factor of e over the random range of a Poisson count.
+	excess := (neededCount - slotCount) / (deviationCount * math.Sqrt(max(1, slotCount)))
 	if scheduler.retries.isDueRetry(job, scheduler.now) {
 		excess--
 	}
@@ -53,16 +49,12 @@ func (scheduler *Scheduler) computeLongDemand() float64 {
 	return demand.pinnedLongCount + (demand.longCount+scheduler.forecastLongGrowth()-slackCount)/slowdown
 }
 
-// forecastLongGrowth returns the number of long jobs that an overload adds in the near future. Without it, the
-// start of an overload would spend all slack on one cohort, which would miss max_slowdown minutes later.
+// forecastLongGrowth returns the number of long jobs that an overload adds in 1/max_slowdown of a long job's decoding time.
+// Without it, the start of an overload would spend all slack on one cohort, which would miss max_slowdown minutes later.
 func (scheduler *Scheduler) forecastLongGrowth() float64 {
 	load, capacity := &scheduler.load, float64(scheduler.capacity)
-	excessFraction := max(0, 1-(capacity-load.shortSlotCount)/max(1, load.longSlotCount))
-	// Only arrivals beyond one standard deviation are a trend, and they accumulate only for as long as they live.
-	recentCount := max(0, load.longCount-math.Sqrt(load.longCount))
-	windowCount := min(safetyFactor, scheduler.computeMeanLongTokenCount()/float64(scheduler.getLoadWindowTokenCount()))
-	growth := recentCount * windowCount * min(1, safetyFactor*excessFraction)
-	return min(growth, capacity/scheduler.options.MaxSlowdown) // A single batch must still fill most of the bound.
+	excessCount := load.shortSlotCount + load.sumLongSlots(math.MaxInt) - capacity
+	return min(max(0, excessCount), capacity) / scheduler.options.MaxSlowdown // A single batch must still fill most of the bound.
 }
 
 // computeMeanLongTokenCount returns the expected remainder of a job that outlasts its first quantum.

@@ -61,12 +61,13 @@ type Scheduler struct {
 	// hasTestedRelease is set once an attempt with isTestingRelease has produced a token.
 	hasTestedRelease bool
 	lifeTables       map[predictionClass]*lifeTable
+	cellLifeTable    lifeTable
 	load             offeredLoad
 	evidence         queueEvidence
 	// pinProbability is 1 after a job without Job.MayPin was pinned in its turn, and decays with each job that was not.
 	pinProbability float64
 	// typicalFootprint is the recent mean of the arrivals' KV cache tokens.
-	typicalFootprint float64
+	typicalFootprint sampleMean
 	retries          retrySchedule
 
 	admissionCount, refusalCount, preemptionCount uint64
@@ -148,8 +149,9 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 		job.attempt.hasProgressed, job.attempt.isUnresponsive = true, false
 	}
 	job.lifeTable.recordProgress(job.tokenCount, tokenCount)
+	scheduler.cellLifeTable.recordProgress(job.tokenCount, tokenCount)
 	job.tokenCount, job.hasStarted, job.backoff = tokenCount, true, 0
-	if job.attempt.tier == tierRanked && tokenCount < job.rankedTokenCount+rankStepTokenCount {
+	if job.attempt.tier == tierRanked && tokenCount < job.rankedTokenCount+scheduler.getRankStepTokenCount() {
 		return
 	}
 	scheduler.updateJob(job)
@@ -238,6 +240,7 @@ func (scheduler *Scheduler) Finish(id JobID, reason request.StopReason, now time
 	if job.attempt.server != nil {
 		if reason == request.StopReason_FINISHED && job.tokenCount > 0 {
 			job.lifeTable.recordEnd(job.tokenCount)
+			scheduler.cellLifeTable.recordEnd(job.tokenCount)
 			scheduler.addIdleConnection(job.Source, job.attempt.server)
 			if job.isProtected() {
 				scheduler.recordTurnEnd()

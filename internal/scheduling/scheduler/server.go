@@ -83,7 +83,7 @@ func (server *serverRecord) computeLoad() float64 {
 func (scheduler *Scheduler) indexServer(server *serverRecord) {
 	usedCount, usableCount := server.getUsedCount(), server.slotCount
 	if server.TokenBudget > 0 {
-		roomCount := int(float64(max(0, server.TokenBudget-server.tokenCount)) / max(1, scheduler.typicalFootprint))
+		roomCount := int(float64(max(0, server.TokenBudget-server.tokenCount)) / max(1, scheduler.typicalFootprint.value))
 		usableCount = min(usableCount, max(1, usedCount+roomCount))
 	}
 	freeCount := max(0, usableCount-usedCount)
@@ -142,7 +142,8 @@ func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason
 		if job.backoff > 0 {
 			job.retryTime = scheduler.now + retryDelay
 		}
-		job.backoff = min(max(reportLatency, 2*job.backoff), maxDeferral)
+		// The doubled backoffs sum to twice the last, so the limit leaves the job a part of max_wait.
+		job.backoff = min(max(reportLatency, 2*job.backoff), scheduler.options.MaxWait/(2*safetyFactor))
 		job.backoffEndTime = scheduler.now + job.backoff
 	}
 	if reason == request.StopReason_SERVER_BUSY && server.lastRelease != nil {
