@@ -89,14 +89,15 @@ func LoadSecrets(getenv func(string) string) (secrets Secrets, err error) {
 	return secrets, nil
 }
 
-// loadAPIKeys accepts caller:key pairs that are separated by commas or line ends, and comment lines that start with '#'.
+// loadAPIKeys accepts caller:key pairs that are separated by commas or line ends (LF, CRLF or CR),
+// and comment lines that start with '#'.
 func loadAPIKeys(getenv func(string) string) (map[string]string, error) {
 	text, err := ReadSecret(getenv, APIKeysVariable)
 	if err != nil {
 		return nil, err
 	}
 	callerByKey := map[string]string{}
-	for lineIndex, line := range strings.Split(text, "\n") {
+	for lineIndex, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
 		if strings.HasPrefix(strings.TrimSpace(line), "#") {
 			continue
 		}

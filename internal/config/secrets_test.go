@@ -104,3 +104,9 @@ func TestStartupErrorsNameTheCause(t *testing.T) {
 	_, err = config.Pools[0].LoadAPIKey(func(string) string { return "" })
 	testutil.ExpectErrorContains(t, err, "ENGINE_KEY is unset")
 }
+
+func TestKeyFileMayEndLinesWithCR(t *testing.T) {
+	secrets, err := LoadSecrets(buildGetenv(APIKeysVariable+"_FILE", writeTestFile(t, "keys", "# comment\rweb:k1\rbatch:k2\r")))
+	checkEqual(t, "error", nil, err)
+	checkEqual(t, "keys", map[string]string{"k1": "web", "k2": "batch"}, secrets.APIKeys)
+}
