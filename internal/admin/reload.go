@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"sync"
 	"time"
 
 	"lengthwise/internal/cluster/transport"
@@ -41,31 +40,14 @@ func (server *Server) reloadCluster(call *http.Request) (*ClusterReload, error) 
 	ctx, cancel := context.WithTimeout(call.Context(), reloadTimeout)
 	defer cancel()
 	defer server.statusCache.discardStatus()
-	members := server.options.Node.GetMembers()
-	results := make([]ReplicaReload, len(members))
-	var calls sync.WaitGroup
-	for index, member := range members {
-		calls.Go(func() {
-			result, err := server.reloadMember(ctx, member.Name)
-			if err != nil {
-				result.Error = "no result: " + err.Error()
-			}
-			results[index] = ReplicaReload{member.Name, result}
-		})
+	var results []ReplicaReload
+	for _, reply := range callMembers(ctx, server, kindReload, server.options.Replica.Reload) {
+		if reply.err != nil {
+			reply.value.Error = "no result: " + reply.err.Error()
+		}
+		results = append(results, ReplicaReload{reply.member.Name, reply.value})
 	}
-	calls.Wait()
 	return &ClusterReload{results}, nil
-}
-
-func (server *Server) reloadMember(ctx context.Context, name string) (result ReloadResult, err error) {
-	if name == server.name {
-		return server.options.Replica.Reload(ctx)
-	}
-	payload, err := server.options.Transport.Call(ctx, name, kindReload, nil)
-	if err == nil {
-		err = json.Unmarshal(payload, &result)
-	}
-	return result, err
 }
 
 func (server *Server) handleReloadCall(ctx context.Context, _ string, _ []byte) ([]byte, error) {

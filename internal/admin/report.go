@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"sync"
 	"time"
 
 	"lengthwise/internal/cluster/transport"
@@ -65,34 +64,18 @@ func (server *Server) handleReportCall(context.Context, string, []byte) ([]byte,
 func (server *Server) gatherReports() []memberReport {
 	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
 	defer cancel()
-	members := server.options.Node.GetMembers()
-	reports := make([]memberReport, len(members))
-	var calls sync.WaitGroup
-	for index, member := range members {
-		calls.Go(func() {
-			fetched, err := server.fetchReport(ctx, member.Name)
-			isDown := err != nil && server.options.Transport.GetPeerState(member.Name) == transport.Down
-			reports[index] = memberReport{report: fetched, member: Member(member), err: err, isDown: isDown}
-		})
+	var reports []memberReport
+	for _, reply := range callMembers(ctx, server, kindReport, func(context.Context) (report, error) { return server.buildReport(), nil }) {
+		gathered := memberReport{member: reply.member, err: reply.err}
+		switch {
+		case reply.err != nil:
+			gathered.isDown = server.options.Transport.GetPeerState(reply.member.Name) == transport.Down
+		case reply.value.Format != reportFormat:
+			gathered.err = fmt.Errorf("status report has format %d, expected %d", reply.value.Format, reportFormat)
+		default:
+			gathered.report = reply.value
+		}
+		reports = append(reports, gathered)
 	}
-	calls.Wait()
 	return reports
-}
-
-func (server *Server) fetchReport(ctx context.Context, name string) (report, error) {
-	if name == server.name {
-		return server.buildReport(), nil
-	}
-	payload, err := server.options.Transport.Call(ctx, name, kindReport, nil)
-	if err != nil {
-		return report{}, err
-	}
-	var fetched report
-	if err := json.Unmarshal(payload, &fetched); err != nil {
-		return report{}, fmt.Errorf("decode status report: %w", err)
-	}
-	if fetched.Format != reportFormat {
-		return report{}, fmt.Errorf("status report has format %d, expected %d", fetched.Format, reportFormat)
-	}
-	return fetched, nil
 }
