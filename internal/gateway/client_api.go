@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"lengthwise/internal/api"
+	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
 )
 
@@ -36,6 +37,9 @@ func (replica *replica) startClientAPI() error {
 		Observer: replica.recorder.RecordCall,
 		Logger:   replica.options.Logger,
 	})
+	if replica.config.Streams.Coalescing != config.CoalescingNever {
+		replica.clientAPI.SetWriteRate(clientWriteRate)
+	}
 	replica.addCloser("client API", replica.clientAPI.Close)
 	go func() { replica.serveErrors <- replica.clientAPI.Serve(listener) }()
 	return nil

@@ -23,7 +23,6 @@ func (replica *replica) updateCoalescing() {
 	if mode == config.CoalescingNever {
 		return
 	}
-	replica.clientAPI.SetWriteRate(clientWriteRate)
 	for _, pool := range replica.pools.listPools() {
 		interval := maxCoalescingInterval
 		if mode == config.CoalescingAuto {
