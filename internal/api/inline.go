@@ -10,34 +10,43 @@ import (
 // maxInlineBytes bounds the output that is rendered on the goroutine that applies the log.
 const maxInlineBytes = 1024
 
-// newInlineReader returns the function that writes an update, at once or through the server's writeQueue.
-func (stream *stream) newInlineReader(subscription request.Subscription) func() bool {
-	var isQueued atomic.Bool
-	var lastUpdateTime time.Time // stream.mutex guards it.
-	writeQueued := func() {
-		isQueued.Store(false)
-		if !stream.tryWriteUpdate(subscription, func() bool { return true }) {
+// inlineState belongs to a stream whose updates are written without its goroutine.
+type inlineState struct {
+	// writeQueued is the stream's entry in the server's writeQueue, and isQueued is set while that waits.
+	writeQueued func()
+	isQueued    atomic.Bool
+	// lastUpdateTime is guarded by stream.mutex.
+	lastUpdateTime time.Time
+}
+
+// setInlineReader has each update written at once or through the server's writeQueue.
+func (stream *stream) setInlineReader(subscription request.Subscription) {
+	stream.writeQueued = func() {
+		stream.isQueued.Store(false)
+		if !stream.tryWriteUpdate(subscription, true) {
 			stream.activity.signalIdle()
 		}
 	}
-	mayWriteNow := func() bool {
-		previousTime := lastUpdateTime
-		if lastUpdateTime = time.Now(); lastUpdateTime.Sub(previousTime) >= maxWriteDelay {
-			return true
-		}
-		if isQueued.Swap(true) || !stream.server.writeQueue.admitOrEnqueue(writeQueued) {
-			return false
-		}
-		isQueued.Store(false)
+	subscription.SetInlineReader(func() bool { return stream.tryWriteUpdate(subscription, false) })
+}
+
+// admitOrEnqueue returns true if an update may be written now. Otherwise writeQueued writes it later.
+func (stream *stream) admitOrEnqueue() bool {
+	previousTime := stream.lastUpdateTime
+	if stream.lastUpdateTime = time.Now(); stream.lastUpdateTime.Sub(previousTime) >= maxWriteDelay {
 		return true
 	}
-	return func() bool { return stream.tryWriteUpdate(subscription, mayWriteNow) }
+	if stream.isQueued.Swap(true) || !stream.server.writeQueue.admitOrEnqueue(stream.writeQueued) {
+		return false
+	}
+	stream.isQueued.Store(false)
+	return true
 }
 
 // tryWriteUpdate is the per-token path. It runs on the goroutine that applied
 // the tokens, which saves a wake-up, and never blocks. It returns false to leave
 // the update to the stream's goroutine: an ending, an error, a large batch or a slow client.
-func (stream *stream) tryWriteUpdate(subscription request.Subscription, mayWriteNow func() bool) bool {
+func (stream *stream) tryWriteUpdate(subscription request.Subscription, isAdmitted bool) bool {
 	if !stream.mutex.TryLock() {
 		return false
 	}
@@ -50,7 +59,7 @@ func (stream *stream) tryWriteUpdate(subscription request.Subscription, mayWrite
 	if len(view.Output) == 0 && stream.holdTimer != nil {
 		return false
 	}
-	if stream.renderedByteCount > 0 && !mayWriteNow() {
+	if stream.renderedByteCount > 0 && !isAdmitted && !stream.admitOrEnqueue() {
 		return true
 	}
 	stream.recordView(view)

@@ -19,6 +19,7 @@ type stream struct {
 	renderedByteCount int
 	// holdTimer is set while the headers wait for the server's answer.
 	holdTimer *time.Timer
+	inlineState
 	multiplexedState
 	// mutex is held by the stream's goroutine, except while it waits for an update.
 	mutex sync.Mutex
@@ -40,7 +41,7 @@ func (stream *stream) followSubscription(subscription request.Subscription) erro
 		return stream.followMultiplexed(subscription)
 	}
 	stream.connection.socket.StartDeferring()
-	subscription.SetInlineReader(stream.newInlineReader(subscription))
+	stream.setInlineReader(subscription)
 	err := stream.writeUntilEnd(subscription)
 	if err != nil && stream.observation.Status != 0 { // Otherwise an error response follows.
 		return err
