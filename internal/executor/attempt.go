@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/engine"
@@ -74,10 +76,16 @@ func classifyAttemptEnd(outcome engine.Outcome) cell.AttemptEnd {
 	}
 }
 
-func (job *job) generate() engine.Outcome {
+func (job *job) generate() (outcome engine.Outcome) {
 	ctx, stop := context.WithCancel(job.ctx)
 	defer stop()
 	job.startPreemptibleAttempt(stop)
+	sink := job.openSink()
+	defer func() { sink.close(outcome) }()
+	if adopted := job.adopted; adopted != nil {
+		job.adopted = nil
+		return adopted.relay(ctx, sink)
+	}
 	descriptors := job.leader.service.options.Descriptors
 	if descriptors.Acquire(ctx) != nil {
 		return engine.Outcome{Reason: request.StopReason_PREEMPTED, Unreached: true}
@@ -103,7 +111,7 @@ func (job *job) generate() engine.Outcome {
 		Evidence:           job.reservation,
 		PromptTokenCount:   job.promptTokenCount,
 		IsSinkFull:         &job.leader.proposer.isFull,
-	}, &attemptSink{job: job, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0, hasStarted: view.FirstTokenTime != 0})
+	}, sink)
 }
 
 // canResume reports whether another attempt can follow the committed output.
@@ -123,6 +131,30 @@ type attemptSink struct {
 	// isFirstOutput is set until the request has an event, and hasStarted once it has a FirstTokenTime.
 	isFirstOutput, hasStarted bool
 	hasReported               bool
+	// byteOffset and tokenOffset are the size of the request's output so far.
+	byteOffset, tokenOffset uint64
+
+	// isKept is set if the attempt outlives the term. outcome is valid once hasEnded is set.
+	isKept, hasEnded atomic.Bool
+	outcome          engine.Outcome
+}
+
+func (job *job) openSink() *attemptSink {
+	view := &job.view
+	sink := &attemptSink{
+		job: job, attempt: view.AttemptCount, isFirstOutput: len(view.Output) == 0, hasStarted: view.FirstTokenTime != 0,
+		byteOffset: uint64(len(view.Output)), tokenOffset: uint64(view.TokenCount),
+	}
+	job.sink.Store(sink)
+	return sink
+}
+
+func (sink *attemptSink) close(outcome engine.Outcome) {
+	sink.outcome = outcome
+	sink.hasEnded.Store(true)
+	if handover := sink.job.leader.handover.Load(); handover != nil {
+		handover.recordEnd(sink)
+	}
 }
 
 // Append implements engine.Sink.
@@ -132,8 +164,17 @@ func (sink *attemptSink) Append(events request.Output, tokenCount int, pinned bo
 		return false
 	}
 	fragment := request.Fragment{Attempt: sink.attempt, TokenCount: tokenCount, Pinned: pinned, Events: events}
-	job.proposeFragment(fragment, sink.isFirstOutput)
+	if !sink.isKept.Load() {
+		job.proposeFragment(fragment, sink.isFirstOutput)
+	}
 	job.tokenCount.Add(int64(tokenCount))
+	if handover := job.leader.handover.Load(); handover != nil {
+		handover.recordUpdate(sink, &AttemptUpdate{Events: slices.Clone(events), TokenCount: uint32(tokenCount), Pinned: pinned})
+		if sink.isKept.Load() && !job.isInFirstQuantum() && job.canPreempt() {
+			job.Preempt() // The successor runs the rest of a long reply.
+		}
+	}
+	sink.byteOffset, sink.tokenOffset = sink.byteOffset+uint64(len(events)), sink.tokenOffset+uint64(tokenCount)
 	sink.isFirstOutput, sink.hasStarted = false, true
 	sink.reportFirstToken()
 	return true
@@ -152,6 +193,9 @@ func (sink *attemptSink) SetWithheldTokenCount(tokenCount int) {
 	if !sink.hasStarted {
 		sink.job.proposeFragment(request.Fragment{Attempt: sink.attempt}, false)
 		sink.hasStarted = true
+	}
+	if handover := sink.job.leader.handover.Load(); handover != nil {
+		handover.recordUpdate(sink, &AttemptUpdate{WithheldTokenCount: new(uint32(tokenCount))})
 	}
 	sink.reportFirstToken()
 }

@@ -32,7 +32,9 @@ type job struct {
 	isPinned atomic.Bool
 	// isRecovering is set from a start that no preemption caused until its first output.
 	isRecovering atomic.Bool
-	// ctx ends with the term, or with an abortError.
+	// sink belongs to the latest attempt of this term.
+	sink atomic.Pointer[attemptSink]
+	// ctx ends with an abortError, or with the term unless the attempt is kept.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	done   chan struct{}
@@ -40,6 +42,8 @@ type job struct {
 	// view is the committed state as of the job's last record. Only the job's goroutine uses these fields.
 	view         request.View
 	subscription *store.Subscription
+	// adopted is the open attempt, from its inheritance until it runs.
+	adopted *adoptedAttempt
 	// body is the request's body, which the committed state lacks if it is in the body store.
 	body []byte
 	// attemptError explains why the last attempt ended.
@@ -70,7 +74,7 @@ func (leader *leader) newJob(view request.View, pool *Pool, reader string) *job 
 	created.readers.initialize(view.Summary)
 	created.tokenCount.Store(int64(view.TokenCount))
 	created.isPinned.Store(view.Pinned)
-	created.ctx, created.cancel = context.WithCancelCause(leader.ctx)
+	created.ctx, created.cancel = context.WithCancelCause(context.Background())
 	return created
 }
 
@@ -87,9 +91,12 @@ func (job *job) describe(view request.View) cellservice.Job {
 		PreviousServer:      view.GetLastAttempt().GetServer(),
 		PreviousAttemptOpen: view.Status == request.Status_RUNNING,
 	}
-	if !description.Started { // A committed attempt without output may never have reached a server.
+	switch {
+	case job.adopted != nil:
+		description.PreviousAttemptOpen, description.IsRunning = false, true
+	case !description.Started: // A committed attempt without output may never have reached a server.
 		description.Waited = description.Age
-	} else if !description.PreviousAttemptOpen {
+	case !description.PreviousAttemptOpen:
 		description.Waited = job.leader.proposer.measureSince(view.WaitClock)
 	}
 	return description
@@ -98,14 +105,17 @@ func (job *job) describe(view request.View) cellservice.Job {
 // abort makes failure the request's result, unless it ends otherwise first.
 func (job *job) abort(failure *request.Failure) { job.cancel(&abortError{failure}) }
 
-// resumeAndRun closes the attempt that an earlier leader left open.
+// resumeAndRun closes the attempt that an earlier leader left open, unless it is adopted.
 func (job *job) resumeAndRun() error {
 	defer job.unsubscribe()
+	if job.adopted != nil {
+		defer job.adopted.stop() // The job may end before it relays.
+	}
 	err := job.subscribe()
 	if err == nil {
 		err = job.refreshView()
 	}
-	if err == nil && job.view.Status == request.Status_RUNNING {
+	if err == nil && job.view.Status == request.Status_RUNNING && job.adopted == nil {
 		err = job.commitStop(request.StopReason_LEADER_CHANGED, false)
 	}
 	if err != nil {

@@ -27,19 +27,20 @@ type leader struct {
 	proposer     *proposer
 	session      *cellservice.Session
 	early        earlyDispatches
+	// handover is set from just before a planned transfer until its kept attempts have ended.
+	handover atomic.Pointer[handover]
 	// ctx ends with the term.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// isRecovered is set once every live request of earlier terms has a job.
 	isRecovered atomic.Bool
-	// done is closed once every job has ended and the session is closed.
+	// done is closed once every job without a kept attempt has ended and the session is closed.
 	done chan struct{}
 
 	mutex sync.Mutex
 	jobs  map[request.ID]*job
 	// claims maps each key or ID that is being submitted to a channel that is closed afterwards.
-	claims  map[string]chan struct{}
-	workers sync.WaitGroup
+	claims map[string]chan struct{}
 }
 
 func newLeader(service *Service, shard int, term uint64) *leader {
@@ -69,39 +70,79 @@ func (leader *leader) run() {
 	defer close(leader.done)
 	leader.session = leader.service.options.Cells.OpenSession(leader.shard, leader.term)
 	defer leader.session.Close()
+	adopted := leader.adoptAttempts()
 	for _, view := range leader.state.ListLive() {
-		leader.inherit(view)
+		id := request.ID(view.Id)
+		if attempt := adopted[id]; attempt != nil && view.Status == request.Status_RUNNING && view.AttemptCount == attempt.Number {
+			delete(adopted, id)
+			leader.inherit(view, attempt)
+		} else {
+			leader.inherit(view, nil)
+		}
+	}
+	for _, attempt := range adopted {
+		attempt.stop()
 	}
 	leader.session.MarkRecovered()
 	leader.isRecovered.Store(true)
 
 	<-leader.ctx.Done()
-	// Taking the mutex orders every successful startJob before the wait.
-	leader.visitJobs(func(job *job) { job.cancel(errLeadershipLost) })
-	leader.workers.Wait()
+	// Taking the mutex orders depose and every successful startJob before the visit.
+	var ending []*job
+	hasKeptAttempts := false
+	leader.visitJobs(func(job *job) {
+		if sink := job.sink.Load(); sink != nil && sink.isKept.Load() {
+			hasKeptAttempts = true
+		} else {
+			job.cancel(errLeadershipLost)
+			ending = append(ending, job)
+		}
+	})
+	for _, job := range ending {
+		<-job.done
+	}
+	if hasKeptAttempts {
+		leader.session.KeepSlots()
+	}
 }
 
-func (leader *leader) inherit(view request.View) {
+// depose ends the term.
+func (leader *leader) depose() {
+	leader.mutex.Lock() // No job can leave until the kept attempts are selected.
+	defer leader.mutex.Unlock()
+	leader.cancel(errLeadershipLost)
+	if handover := leader.handover.Load(); handover != nil {
+		handover.keepAttempts()
+	}
+}
+
+// inherit starts the job of an earlier term's request. adopted may be nil.
+func (leader *leader) inherit(view request.View, adopted *adoptedAttempt) {
 	pool := leader.service.options.GetPool(view.Spec.Model)
 	job := leader.newJob(view, pool, "")
+	if job.adopted = adopted; adopted != nil {
+		job.reader = adopted.Reader
+	}
 	job.acceptance.complete(view.Serial)
 	if pool == nil {
 		job.abort(newUnknownModelFailure(view.Spec.Model))
 	} else {
 		job.reservation = leader.session.Enqueue(job.describe(view), job)
 	}
-	leader.startJob(job, job.resumeAndRun)
+	if !leader.startJob(job, job.resumeAndRun) && adopted != nil {
+		adopted.stop()
+	}
 }
 
-// startJob calls run on the job's own goroutine, unless the term has ended.
-func (leader *leader) startJob(job *job, run func() error) {
+// startJob calls run on the job's own goroutine, or returns false if the term has ended.
+func (leader *leader) startJob(job *job, run func() error) bool {
 	leader.mutex.Lock()
 	defer leader.mutex.Unlock()
 	if leader.ctx.Err() != nil {
-		return
+		return false
 	}
 	leader.jobs[job.id] = job
-	leader.workers.Go(func() {
+	leader.service.workers.Go(func() {
 		err := run()
 		if err != nil && leader.ctx.Err() == nil {
 			// A Raft leader without an executor would block its shard for good.
@@ -116,6 +157,7 @@ func (leader *leader) startJob(job *job, run func() error) {
 		leader.mutex.Unlock()
 		close(job.done)
 	})
+	return true
 }
 
 func (leader *leader) findJob(id request.ID) *job {

@@ -46,14 +46,18 @@ func (leader *leader) beginEarlyDispatch() bool {
 func (leader *leader) endEarlyDispatch() { leader.early.pendingCount.Add(-1) }
 
 // PrepareTransfer suspends the shard's early dispatches. It returns true once a transfer of its leadership would
-// abandon none, or waiting is pointless because the leader commits nothing. It does not block.
+// abandon none, or waiting is pointless because the leader commits nothing. The transfer must then follow. It does not block.
 func (service *Service) PrepareTransfer(shard int) bool {
 	leader := service.getLeader(shard)
 	if leader == nil {
 		return true
 	}
 	leader.early.resumeClock.Store(leader.proposer.readClock() + operationTimeout.Microseconds())
-	return leader.early.pendingCount.Load() == 0 || !leader.proposer.holdsLease()
+	if leader.early.pendingCount.Load() > 0 && leader.proposer.holdsLease() {
+		return false
+	}
+	leader.prepareHandover()
+	return true
 }
 
 // waitForEarlierLeases blocks until no earlier leader of the shard can hold a lease.

@@ -5,7 +5,7 @@
 //
 // Nothing is delivered before its record is committed, and only a leader with a
 // lease dispatches a request before then.
-// Preemption, server failure and leader change share one path: close the
+// Preemption, server failure and the loss of a leader share one path: close the
 // attempt, wait for a slot, and continue from the committed output.
 package executor
 
@@ -40,6 +40,8 @@ const (
 	kindCommand transport.Kind = 64 + iota
 	kindReaderReport
 	kindDiskFull
+	kindHandoverNotice
+	kindHandoverFetch
 )
 
 // monitorInterval bounds the time that a stream outlives its replica's contact with the shard.
@@ -55,6 +57,8 @@ type Pool struct {
 	MaxWait time.Duration
 	// MaxAttempts bounds the attempts that end in a server failure.
 	MaxAttempts int
+	// QuantumTokenCount is the length up to which a planned transfer does not interrupt a reply.
+	QuantumTokenCount int
 }
 
 // Options configures a Service. All fields but Logger are required.
@@ -89,8 +93,12 @@ type Service struct {
 	disks   diskTracker
 	// bulkPermits maps a peer to the *semaphore.Weighted of the large submissions that are forwarded to it.
 	bulkPermits sync.Map
-	stop        context.CancelFunc
-	workers     sync.WaitGroup
+	// handovers maps a shardTerm to its open *handover.
+	handovers       sync.Map
+	handoverNotices []atomic.Pointer[handoverNotice]
+	ctx             context.Context
+	stop            context.CancelFunc
+	workers         sync.WaitGroup
 
 	failures chan error
 }
@@ -105,6 +113,8 @@ func New(options Options) *Service {
 		shards:   shards,
 		failures: make(chan error, 1),
 		leaders:  make([]atomic.Pointer[leader], len(shards)),
+
+		handoverNotices: make([]atomic.Pointer[handoverNotice], len(shards)),
 	}
 	service.disks.reportTimes = map[string]time.Time{}
 	service.pacer = newPacer(func(isPaced bool) {
@@ -117,9 +127,11 @@ func New(options Options) *Service {
 	})
 	options.Transport.HandleCall(kindCommand, service.handleCommand)
 	options.Transport.HandleMessage(kindDiskFull, service.disks.handleReport)
+	options.Transport.HandleMessage(kindHandoverNotice, service.handleHandoverNotice)
+	options.Transport.HandleCall(kindHandoverFetch, service.handleHandoverFetch)
 
 	ctx, stop := context.WithCancel(context.Background())
-	service.stop = stop
+	service.ctx, service.stop = ctx, stop
 	service.startReaderTracking(ctx)
 	service.startRetryTracking(ctx)
 	service.workers.Go(func() { service.runMonitor(ctx) })
@@ -150,7 +162,7 @@ func (service *Service) OnLeadershipAcquired(shard int, term uint64) {
 
 // OnLeadershipLost implements replication.LeadershipObserver.
 func (service *Service) OnLeadershipLost(shard int, _ uint64) {
-	service.leaders[shard].Load().cancel(errLeadershipLost)
+	service.leaders[shard].Load().depose()
 }
 
 // OnApply is the store's Options.OnApply.
@@ -235,6 +247,9 @@ func (service *Service) abortStaleStreams() {
 // Close waits until every attempt has ended. The replication node must be closed first, which deposes the leaders.
 func (service *Service) Close() {
 	service.stop()
+	for handover := range service.listHandovers {
+		handover.close()
+	}
 	service.workers.Wait()
 	service.pacer.timer.Stop()
 }

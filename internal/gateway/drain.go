@@ -36,6 +36,7 @@ func (replica *replica) drain() {
 	var steps sync.WaitGroup
 	steps.Go(func() {
 		replica.transferLeadership(computeDeadline(generationDeadline), computeDeadline(transferDeadline))
+		waitUntil(computeDeadline(replyDeadline), func() bool { return replica.executor.CountHandovers() == 0 })
 	})
 	listenerTime := start.Add(min(computeDeadline(listenerDeadline).Sub(start), maxListenerDelay))
 	steps.Go(func() { replica.drainClients(listenerTime, computeDeadline(replyDeadline)) })

@@ -59,7 +59,7 @@ func (replica *replica) monitorHealth(ctx context.Context) {
 		if !replica.isDraining.Load() {
 			replica.node.SetLeadershipEligible(!isDiskFull && !replica.cells.IsIsolated())
 		}
-		replica.node.SetClientLoad(replica.executor.GetReaderCount())
+		replica.node.SetClientLoad(replica.executor.GetReaderCount() + replica.executor.CountHandovers())
 		replica.updateCoalescing()
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"lengthwise/internal/config/settings"
 	"lengthwise/internal/executor"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/scheduler"
 )
 
 const (
@@ -20,8 +21,9 @@ const (
 	discoveryTimeout  = 5 * time.Second
 	settingsInterval  = 100 * time.Millisecond
 	// propagationTimeout is the time after which every serving replica has applied a change of the settings.
-	propagationTimeout = 4 * time.Second
-	defaultMaxAttempts = 5
+	propagationTimeout       = 4 * time.Second
+	defaultMaxAttempts       = 5
+	defaultQuantumTokenCount = scheduler.DefaultQuantumTokenCount
 )
 
 // topologyState combines the configuration file, discovery and the live settings.
@@ -175,7 +177,10 @@ func (replica *replica) configurePool(state *topologyState, source settings.Pool
 		maxWait = max(maxWait, previous.MaxWait) // A cell on another replica may still admit by the previous bound.
 	}
 	maxAttempts := cmp.Or(pool.config.Load().MaxAttempts, defaultMaxAttempts)
-	pool.executorPool.Store(&executor.Pool{EnginePool: pool.enginePool, MaxWait: maxWait, MaxAttempts: maxAttempts})
+	pool.executorPool.Store(&executor.Pool{
+		EnginePool: pool.enginePool, MaxWait: maxWait, MaxAttempts: maxAttempts,
+		QuantumTokenCount: cmp.Or(scheduler.QuantumTokenCount, defaultQuantumTokenCount),
+	})
 	return cell.Pool{Model: source.Model, Servers: cellServers, Scheduler: scheduler.BuildOptions()}
 }
 

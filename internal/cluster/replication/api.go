@@ -110,7 +110,7 @@ type Options struct {
 	// runs on the event loop and must not block.
 	IsTransferSafe func(shard int) bool
 	// PrepareTransfer, if set, is called at each heartbeat until it returns true, and only then
-	// does a transfer start. It runs on the event loop and must not block.
+	// does a transfer start, which includes every proposal made until then. It runs on the event loop and must not block.
 	PrepareTransfer func(shard int) bool
 
 	// HasDiscardedData means that this replica once had data that was moved aside. It may

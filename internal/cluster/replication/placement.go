@@ -8,7 +8,7 @@ import (
 )
 
 // This file decides which replica should lead. A transfer interrupts the shard's
-// generations, so one that only improves the balance is delayed and spaced.
+// long replies, so one that only improves the balance is delayed and spaced.
 
 type placementState struct {
 	pauses  pauseMonitor
@@ -133,9 +133,13 @@ func (s *shard) transferLeadership(id uint64) bool {
 		return false
 	}
 	l.nextTransferTime = n.now + electionTimeout + rebalanceInterval
-	s.submitProposals()
-	s.raft.TransferLeader(id)
-	n.scheduleUrgentBatch(n.peers[id])
-	s.markPending()
+	n.postFunction(func() { // This follows the proposals that PrepareTransfer has made.
+		if s.leadership == l {
+			s.submitProposals()
+			s.raft.TransferLeader(id)
+			n.scheduleUrgentBatch(n.peers[id])
+			s.markPending()
+		}
+	})
 	return true
 }

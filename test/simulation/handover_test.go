@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/checker"
+)
+
+// runUnderShortReplies calls script while keyed requests keep about 60 replies of up to 200 tokens running.
+func runUnderShortReplies(t *testing.T, seed uint64, shardCount int, script func(c *cluster)) (result *checker.Result) {
+	runConfiguredScript(t, 8, func(c *cluster) {
+		c.Seed, c.SyncLatency = seed, time.Millisecond
+		c.resize(5, shardCount, 16)
+	}, func(c *cluster) {
+		c.network.SetLatency(2*time.Millisecond, 4*time.Millisecond)
+		time.Sleep(10 * time.Second) // The leaders spread.
+		finish := c.startSteadyLoad(steadyLoad{requestRate: 18, duration: 20 * time.Second, minTokenCount: 20, maxTokenCount: 200})
+		time.Sleep(5 * time.Second)
+		script(c)
+		result = finish(true)
+	})
+	return result
+}
+
+func (c *cluster) findLeader() *replica { return c.findTarget(shardLeader, newRandom(1)) }
+
+// waitForTransfer returns the successor of previous as the leader of the only shard.
+func (c *cluster) waitForTransfer(previous *replica) (successor *replica) {
+	c.requireNoError(waitUntilSuccess(func() error {
+		if successor = c.findLeader(); successor == nil || successor == previous {
+			return fmt.Errorf("%s has no successor", previous.Name)
+		}
+		return nil
+	}))
+	return successor
+}
+
+func TestPlannedTransfersInterruptNoShortReply(t *testing.T) {
+	testCases := []struct {
+		name       string
+		shardCount int
+		script     func(c *cluster)
+	}{
+		{"restart and rebalancing", 1, func(c *cluster) { c.findLeader().terminateProcess(nil)() }},
+		{"restart among several shards", 7, func(c *cluster) { c.findLeader().terminateProcess(nil)() }},
+		{"slow network", 1, func(c *cluster) {
+			leader := c.findLeader()
+			c.network.SetHostDelay(leader.Name, 40*time.Millisecond)
+			c.waitForTransfer(leader)
+		}},
+		{"two transfers in a row", 1, func(c *cluster) {
+			leader := c.findLeader()
+			leader.process.terminate()
+			c.waitForTransfer(leader).process.terminate()
+		}},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			result := runUnderShortReplies(t, *firstSeed, testCase.shardCount, testCase.script)
+			testutil.ExpectEqual(t, "attempts", result.RequestCount, result.AttemptCount)
+		})
+	}
+}
+
+// finish checks the text of every reply, so a lost or repeated update fails the test.
+func TestFaultDuringHandoverCostsOnlyNewAttempts(t *testing.T) {
+	faults := map[string]func(predecessor, successor *replica){
+		"predecessor crashes":    func(predecessor, _ *replica) { predecessor.killProcess(newRandom(1)) },
+		"predecessor is cut off": func(predecessor, _ *replica) { predecessor.disconnectFromPeers(nil) },
+		"successor crashes":      func(_, successor *replica) { successor.killProcess(newRandom(1)) },
+	}
+	for name, inject := range faults {
+		t.Run(name, func(t *testing.T) {
+			result := runUnderShortReplies(t, *firstSeed, 1, func(c *cluster) {
+				predecessor := c.findLeader()
+				predecessor.process.terminate()
+				inject(predecessor, c.waitForTransfer(predecessor))
+			})
+			testutil.ExpectInRange(t, "continuations", 1, 128, result.ContinuationCount)
+		})
+	}
+}
+
+func TestKeptAttemptEndsAfterItsQuantumOrWhenCancelled(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		c.useEntryReplica(follower)
+		longID, cancelledID := c.submitAndDisconnect("a", 1000, "a"), c.submitAndDisconnect("b", 200, "b")
+		leader.process.terminate()
+		time.Sleep(2 * time.Second)
+		c.requireStatus(httpCall{method: http.MethodPost, address: follower.Listen, path: requestsPath + cancelledID + "/cancel"}, http.StatusOK)
+		c.expectState(cancelledID, `["failed",1,"cancelled"]`)
+		c.expectState(longID, `["running",1]`)
+		startTime := time.Now()
+		<-leader.process.exited
+		testutil.ExpectInRange(t, "time until the old leader exits", 5*time.Second, 7*time.Second, time.Since(startTime))
+		time.Sleep(30 * time.Second)
+		c.expectState(longID, `["completed",2]`)
+	})
+}
