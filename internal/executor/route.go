@@ -40,6 +40,7 @@ func (service *Service) runCommand(ctx context.Context, command *Command) (*Repl
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout+computeUploadTime(command))
 	defer cancel()
 	shard := int(command.Shard)
+	service.waitForInitialCatchUp(ctx, shard)
 	var indeterminateTerm uint64
 	for service.options.Node.IsCurrent(shard) {
 		reply := service.sendCommand(ctx, command)
@@ -64,6 +65,16 @@ func (service *Service) runCommand(ctx context.Context, command *Command) (*Repl
 		}
 	}
 	return nil, errNotCurrent
+}
+
+// waitForInitialCatchUp blocks while the shard is not current, within operationTimeout of the service's start. A load balancer
+// without health checks sends requests that early, and cannot repeat a keyless one. Later, another replica is the faster way.
+func (service *Service) waitForInitialCatchUp(ctx context.Context, shard int) {
+	for !service.options.Node.IsCurrent(shard) && time.Since(service.startTime) < operationTimeout {
+		if !timing.Sleep(ctx, retryInterval) {
+			return
+		}
+	}
 }
 
 func (service *Service) sendCommand(ctx context.Context, command *Command) *Reply {

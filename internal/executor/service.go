@@ -82,9 +82,10 @@ type Options struct {
 
 // Service is one replica's executor. It implements api.Backend and replication.LeadershipObserver.
 type Service struct {
-	options Options
-	name    string
-	shards  []*store.Shard
+	options   Options
+	name      string
+	startTime time.Time
+	shards    []*store.Shard
 	// leaders holds each shard's most recent local leader, which may have been deposed.
 	leaders []atomic.Pointer[leader]
 	pacer   *pacer
@@ -108,11 +109,12 @@ func New(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	shards := options.Store.GetShards()
 	service := &Service{
-		options:  options,
-		name:     options.Transport.GetName(),
-		shards:   shards,
-		failures: make(chan error, 1),
-		leaders:  make([]atomic.Pointer[leader], len(shards)),
+		options:   options,
+		name:      options.Transport.GetName(),
+		startTime: time.Now(),
+		shards:    shards,
+		failures:  make(chan error, 1),
+		leaders:   make([]atomic.Pointer[leader], len(shards)),
 
 		handoverNotices: make([]atomic.Pointer[handoverNotice], len(shards)),
 	}
