@@ -19,9 +19,9 @@ type cellLink struct {
 	host                                      leadership
 	generation                                uint64
 	nextOutboundSequence, nextInboundSequence uint64
-	// lateTickCount counts the ticks for which the cell has owed an answer, or has been recovering.
-	lateTickCount int
-	isAnswerDue   bool
+	// lateness sums the ticks for which the cell has owed an answer, or has been recovering.
+	lateness    time.Duration
+	isAnswerDue bool
 	// isResponsive is cleared by a snapshot, a recovering cell or a late answer to Reserve.
 	isResponsive bool
 	// lateTime is the last time at which the host owed an answer for too long.
@@ -39,7 +39,7 @@ func (link *cellLink) hasReservations() bool { return len(link.reservations) > 0
 
 // isUsable reports whether the cell is expected to answer.
 func (link *cellLink) isUsable() bool {
-	return link.isResponsive && link.lateTickCount < silentTickCount && link.pool.session.service.isPeerConnected(link.host.replica)
+	return link.isResponsive && link.lateness < silenceTimeout && link.pool.session.service.isPeerConnected(link.host.replica)
 }
 
 // isSlow reports whether the cell has recently answered late. A host that stalls repeatedly stays slow between its stalls.
@@ -85,17 +85,17 @@ func (link *cellLink) sendSnapshot() {
 	link.send(message, urgent)
 }
 
-// runTick sends a heartbeat, on an idle link only at every second tick.
-func (link *cellLink) runTick() {
+// runTick sends a heartbeat, on an idle link only if isIdleTick.
+func (link *cellLink) runTick(isIdleTick bool) {
 	now := time.Now()
 	if link.isAnswerDue {
-		if link.lateTickCount++; link.isResponsive {
+		if link.lateness += cell.TickInterval; link.isResponsive {
 			link.lateTime = now
 		}
 	}
 	link.returnLeases(func(lease heldLease) bool { return now.After(lease.expireTime) }, deferred)
 	link.rebalanceReservations()
-	if link.hasReservations() || !link.isResponsive || link.isSlow(now) || link.pool.session.tickCount%2 == 0 {
+	if link.hasReservations() || !link.isResponsive || link.isSlow(now) || isIdleTick {
 		link.isAnswerDue = true
 		link.sendHeartbeat(deferred)
 	}
@@ -135,7 +135,7 @@ func (link *cellLink) handleMessage(message *CellMessage) {
 
 func (link *cellLink) applyMessage(message *CellMessage) {
 	if link.isResponsive = !message.Recovering; link.isResponsive {
-		link.lateTickCount, link.isAnswerDue = 0, false
+		link.lateness, link.isAnswerDue = 0, false
 	}
 	if message.Health != nil {
 		link.health = message.Health

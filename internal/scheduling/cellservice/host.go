@@ -12,9 +12,6 @@ import (
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-// recoveryTimeout bounds a new cell's wait for the snapshots of all shards.
-const recoveryTimeout = 500 * time.Millisecond
-
 // host runs one cell during one epoch. It turns the sessions' messages into inputs, and the cell's decisions into messages.
 type host struct {
 	cellInstance
@@ -32,7 +29,7 @@ type host struct {
 	tickTime time.Time
 	// recoveryDeadline is zero once the cell grants slots.
 	recoveryDeadline time.Time
-	idleTickCount    int
+	idleDuration     time.Duration
 
 	// links holds the link to the latest known session of each shard.
 	links []*sessionLink
@@ -59,7 +56,7 @@ func newHost(ctx context.Context, service *Service, instance cellInstance, layou
 		inbox:            make(chan func(), queueSize),
 		statusRequests:   make(chan chan cell.CellStatus),
 		tickTime:         cell.ComputeTickTime(now),
-		recoveryDeadline: now.Add(recoveryTimeout),
+		recoveryDeadline: now.Add(silenceTimeout),
 		deposedReplicas:  map[sessionKey]string{},
 		jobs:             map[scheduler.JobID]*hostedJob{},
 		leases:           map[scheduler.JobID]*hostedLease{},
@@ -160,7 +157,7 @@ func (host *host) runTick() {
 	}
 	host.refreshLayout()
 	host.refreshOwnership()
-	if host.idleTickCount++; host.idleTickCount >= 3*failoverTickCount {
+	if host.idleDuration += cell.TickInterval; host.idleDuration >= 3*failoverTimeout {
 		host.cancel()
 	}
 }
@@ -194,7 +191,7 @@ func (host *host) refreshHealthReport() {
 
 func (host *host) startCheck(check cell.Check) {
 	host.service.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(host.ctx, cell.CheckTimeout)
+		ctx, cancel := context.WithTimeout(host.ctx, cell.CheckInterval)
 		defer cancel()
 		result := host.service.options.CheckServer(ctx, host.model, check)
 		select {

@@ -24,7 +24,7 @@ var wireActions = [...]Decision_Action{
 }
 
 func (host *host) applyChanges(link *sessionLink, message *SessionMessage) {
-	link.silentTickCount = 0
+	link.silence = 0
 	for _, state := range message.Reservations {
 		host.applyReservationState(link, state)
 	}

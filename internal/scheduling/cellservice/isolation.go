@@ -13,23 +13,22 @@ import (
 	"lengthwise/internal/scheduling/cell"
 )
 
-const (
-	sampleInterval = 2 * cell.TickInterval
-	sampleTimeout  = silentTickCount * cell.TickInterval
-	sampleSize     = 16
-)
+// sampleSize makes most of a sample fail less than once in 100 times while a quarter of the servers is unreachable.
+const sampleSize = 16
 
 // isolationState holds the evidence that this replica, unlike its peers, is cut off.
 type isolationState struct {
 	silentHostTickCount atomic.Int64
 	isCutOffFromServers atomic.Bool
+	sampleRequests      chan struct{}
 }
 
 // IsIsolated reports whether this replica is cut off from most cells, or from most
 // of the servers that a peer can reach. Servers that are down isolate no replica.
 func (service *Service) IsIsolated() bool {
 	// Half of a failover outlasts the election that replaces a host that is silent for every replica.
-	return service.isolation.silentHostTickCount.Load() >= failoverTickCount/2 || service.isolation.isCutOffFromServers.Load()
+	silence := time.Duration(service.isolation.silentHostTickCount.Load()) * cell.TickInterval
+	return silence >= (failoverTimeout/2).Truncate(cell.TickInterval) || service.isolation.isCutOffFromServers.Load()
 }
 
 // checkCellReachability counts the consecutive ticks in which most hosts of some pool's cells are Silent.
@@ -64,6 +63,18 @@ func (service *Service) isHostSilent(key cellKey) bool {
 	})
 }
 
+// runSampler keeps the checks, which block, out of the tick.
+func (service *Service) runSampler() {
+	for {
+		select {
+		case <-service.isolation.sampleRequests:
+			service.sampleServers()
+		case <-service.ctx.Done():
+			return
+		}
+	}
+}
+
 // sampleServers checks one server, after a failure or a late answer a whole sample, and asks a peer if most of that fails.
 func (service *Service) sampleServers() {
 	targets := service.drawServerSample()
@@ -71,7 +82,7 @@ func (service *Service) sampleServers() {
 	if !wasCutOff && len(service.findFailingServers(service.ctx, cell.TickInterval, targets[:min(1, len(targets))])) == 0 {
 		return
 	}
-	failing := service.findFailingServers(service.ctx, sampleTimeout, targets)
+	failing := service.findFailingServers(service.ctx, silenceTimeout, targets)
 	reachedCount := len(targets) - len(failing)
 	isCutOff := len(failing) > reachedCount && service.countServersReachedByPeer(failing) > reachedCount
 	if isCutOff && !wasCutOff {
@@ -139,7 +150,7 @@ func (service *Service) countServersReachedByPeer(targets []*ServerSample_Target
 	if err != nil || len(peers) == 0 {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(service.ctx, 2*sampleTimeout)
+	ctx, cancel := context.WithTimeout(service.ctx, 2*silenceTimeout)
 	defer cancel()
 	var failing ServerSample
 	payload, err = service.options.Transport.Call(ctx, peers[rand.IntN(len(peers))].Name, kindServerSample, payload)
@@ -154,5 +165,5 @@ func (service *Service) handleServerSample(ctx context.Context, _ string, payloa
 	if err := sample.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("decode server sample: %w", err)
 	}
-	return (&ServerSample{Targets: service.findFailingServers(ctx, sampleTimeout, sample.Targets)}).MarshalVT()
+	return (&ServerSample{Targets: service.findFailingServers(ctx, silenceTimeout, sample.Targets)}).MarshalVT()
 }

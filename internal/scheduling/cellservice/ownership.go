@@ -22,7 +22,7 @@ func (host *host) refreshLayout() {
 
 // refreshOwnership limits the cell to the servers that every live session assigns to it.
 // While sessions use different cell counts, a moving server has no owner instead of two.
-// A shard without a current report delays the gain of servers by recoveryTimeout, as it delays a new cell.
+// A shard without a current report delays the gain of servers by silenceTimeout, as it delays a new cell.
 func (host *host) refreshOwnership() {
 	var cellCounts []int
 	isIncomplete, now := false, time.Now()
@@ -31,10 +31,10 @@ func (host *host) refreshOwnership() {
 		if isLive {
 			cellCounts = append(cellCounts, link.cellCount)
 		}
-		isIncomplete = isIncomplete || !isLive || link.state != linkSynchronized || link.silentTickCount > 1
+		isIncomplete = isIncomplete || !isLive || link.state != linkSynchronized || link.silence > cell.TickInterval
 	}
 	if cellCounts = buildSortedSet(cellCounts); !slices.Equal(cellCounts, host.liveCellCounts) {
-		host.liveCellCounts, host.moveDeadline = cellCounts, now.Add(recoveryTimeout)
+		host.liveCellCounts, host.moveDeadline = cellCounts, now.Add(silenceTimeout)
 	}
 	if isIncomplete && !host.isRecovering() && now.Before(host.moveDeadline) {
 		cellCounts = buildSortedSet(slices.Concat(cellCounts, host.cellCounts))

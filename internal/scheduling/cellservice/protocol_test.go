@@ -87,7 +87,7 @@ func TestRecoveryDoesNotWaitForLeaderlessShard(t *testing.T) {
 		cluster.transferLeadership(cluster.getCellShard(0), cluster.getCellShard(1))
 		cluster.submitRequest(cluster.getCellShard(0), &testRequest{length: 20})
 		cluster.expectQuiescence()
-		cluster.expectAllStarted(recoveryTimeout + roundTrip)
+		cluster.expectAllStarted(silenceTimeout + roundTrip)
 	})
 }
 
@@ -236,7 +236,7 @@ func TestRandomFaultsNeitherLeakNorDuplicateSlots(t *testing.T) {
 }
 
 // injectRandomFault corrupts messages for a while and then changes the cluster, with delayed messages still in flight.
-// New messages are then delivered, because exclusivity after a failover requires snapshots within recoveryTimeout.
+// New messages are then delivered, because exclusivity after a failover requires snapshots within silenceTimeout.
 func (cluster *testCluster) injectRandomFault(random *rand.Rand) {
 	cluster.runLocked(func() { cluster.faultProbability = 0.3 * random.Float64() })
 	time.Sleep(time.Duration(random.IntN(2500)) * time.Millisecond)
@@ -256,5 +256,5 @@ func (cluster *testCluster) injectRandomFault(random *rand.Rand) {
 		}
 		cluster.startReplica(index)
 	}
-	time.Sleep(recoveryTimeout)
+	time.Sleep(silenceTimeout)
 }

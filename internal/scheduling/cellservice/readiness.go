@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// readinessInterval is the age at which an answer is renewed. It stays valid through the failover of its cell.
-const readinessInterval = failoverTimeout / 4
-
 var (
 	errNoCapacity = errors.New("no reachable cell has a healthy generation server")
 	errIsolated   = errors.New("this replica is cut off from the cells or the generation servers")
@@ -34,19 +31,17 @@ func (service *Service) CheckReady() error {
 	if service.IsIsolated() {
 		return errIsolated
 	}
-	if _, age := service.readiness.getLastAnswer(); age > readinessInterval+failoverTimeout {
+	if _, age := service.readiness.getLastAnswer(); age > silenceTimeout+failoverTimeout { // It outlasts the failover of its cell.
 		return errNoCapacity
 	}
 	return nil
 }
 
-// queryReadiness asks the replica that answered last and, if its answer is overdue, the host of a random cell of each pool.
+// queryReadiness asks the replica that answered last and, if it is silent, the host of a random cell of each pool.
 func (service *Service) queryReadiness() {
 	replica, age := service.readiness.getLastAnswer()
-	if age >= readinessInterval {
-		service.send(replica, kindReadinessQuery, &ReadinessQuery{}, deferred)
-	}
-	if age >= 2*readinessInterval {
+	service.send(replica, kindReadinessQuery, &ReadinessQuery{}, deferred)
+	if age >= silenceTimeout {
 		for model, layout := range service.getPools() {
 			leader := service.getCellLeader(cellKey{model, rand.IntN(layout.cellCount)})
 			service.send(leader.replica, kindReadinessQuery, &ReadinessQuery{}, deferred)

@@ -140,10 +140,10 @@ func (link *cellLink) shouldMove(reservation *SlotReservation, destination *cell
 	case link.isUsable():
 		return isSettled && link.load.ShouldMoveTo(destination.load)
 	case reservation.hasStarted && !reservation.isInterrupted:
-		return link.lateTickCount >= failoverTickCount
+		return link.lateness >= failoverTimeout
 	default:
 		// One late answer is no reason to bypass another cell's admission; a crash or a missed heartbeat is.
-		return link.pool.session.service.isPeerDown(link.host.replica) || isSettled && link.lateTickCount > 0
+		return link.pool.session.service.isPeerDown(link.host.replica) || isSettled && link.lateness > 0
 	}
 }
 

@@ -19,17 +19,18 @@ import (
 	"time"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/scheduling/cell"
 )
 
 // Silence is counted in executed ticks, so a pause of the local process is not attributed to a peer.
 const (
-	// silentTickCount is the silence after which either end stops relying on a link.
-	silentTickCount = 4
-	// failoverTickCount outlasts the detection of a silent replica, an election and the recovery of its cells.
-	failoverTickCount = 15
-	failoverTimeout   = failoverTickCount * cell.TickInterval
+	// silenceTimeout ends the wait for any answer: on a link, from a shard to a new cell, or from a sampled server.
+	// It allows for one lost heartbeat of an idle link.
+	silenceTimeout = 4 * cell.TickInterval
+	// failoverTimeout outlasts the detection of a silent replica, an election and the recovery of its cells.
+	failoverTimeout = 15 * cell.TickInterval
 )
 
 // queueSize bounds a cell's inbox and the queue of log records.
@@ -86,6 +87,8 @@ type Service struct {
 	logQueue   chan func()
 	isolation  isolationState
 	readiness  readinessState
+	// isIdleTick is set in every second tick, the only ones in which an idle replica sends anything. Only runTick uses it.
+	isIdleTick bool
 
 	refusalCount, moveCount, snapshotCount, leasedStartCount atomic.Uint64
 
@@ -108,6 +111,7 @@ func New(options Options) *Service {
 		sessions: map[sessionKey]*Session{},
 		hosts:    map[cellInstance]*host{},
 	}
+	service.isolation.sampleRequests = make(chan struct{}, 1)
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	registerHandler(service, kindSessionMessage, service.routeSessionMessage)
 	registerHandler(service, kindCellMessage, service.routeCellMessage)
@@ -135,7 +139,7 @@ func (service *Service) Configure(topology cell.Topology) {
 	if service.pools == nil && service.ctx.Err() == nil {
 		service.goroutines.Go(service.writeLog)
 		service.goroutines.Go(func() { timing.RunPeriodically(service.ctx, cell.TickInterval, service.runTick) })
-		service.goroutines.Go(func() { timing.RunPeriodically(service.ctx, sampleInterval, service.sampleServers) })
+		service.goroutines.Go(service.runSampler)
 	}
 	service.pools = pools
 	service.mutex.Unlock()
@@ -216,12 +220,16 @@ func (service *Service) runTick() {
 			service.observeLeader(shard, leadership{replica, term})
 		}
 	}
+	service.isIdleTick = !service.isIdleTick
 	for _, session := range service.listSessions() {
 		session.refreshLinks()
-		session.runTick()
+		session.runTick(service.isIdleTick)
 	}
 	service.checkCellReachability()
-	service.queryReadiness()
+	if service.isIdleTick {
+		service.queryReadiness()
+		wakeup.Send(service.isolation.sampleRequests)
+	}
 }
 
 // handlePeerState reacts to a crash at once, not at the next tick.

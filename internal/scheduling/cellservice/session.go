@@ -26,7 +26,6 @@ type Session struct {
 	// recoveryTime is zero before MarkRecovered. Nothing is sent until then.
 	recoveryTime               time.Time
 	lastSerial, lastGeneration uint64
-	tickCount                  int
 	keepsSlots                 bool
 }
 
@@ -154,12 +153,11 @@ func (session *Session) probeLinks(shard int) {
 	}
 }
 
-func (session *Session) runTick() {
+func (session *Session) runTick(isIdleTick bool) {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	session.tickCount++
 	for link := range session.iterateLinks() {
-		link.runTick()
+		link.runTick(isIdleTick)
 	}
 }
 

@@ -1,6 +1,10 @@
 package cellservice
 
-import "lengthwise/internal/scheduling/cell"
+import (
+	"time"
+
+	"lengthwise/internal/scheduling/cell"
+)
 
 type linkState uint8
 
@@ -28,7 +32,7 @@ type sessionLink struct {
 
 	generation                                uint64
 	nextOutboundSequence, nextInboundSequence uint64
-	silentTickCount                           int
+	silence                                   time.Duration
 	// outbound is the message that the current step sends, or nil.
 	outbound *CellMessage
 	urgency  urgency
@@ -58,13 +62,13 @@ func (host *host) handleMessage(from string, message *SessionMessage) {
 		// A late or duplicated message.
 	case isNewGeneration, header.Sequence > link.nextInboundSequence, link.state != linkSynchronized:
 		if key == link.key {
-			link.silentTickCount = 0
+			link.silence = 0
 		}
 		host.suspendLink(link)
 		host.requestSnapshot(from, key, header.Generation, urgent)
 	default:
 		link.nextInboundSequence++
-		host.idleTickCount = 0
+		host.idleDuration = 0
 		host.applyChanges(link, message)
 	}
 }
@@ -115,7 +119,7 @@ func (host *host) suspendLink(link *sessionLink) {
 // With keepsSlots some are still in use, so all are kept.
 func (host *host) closeSession(key sessionKey, keepsSlots bool) {
 	if link := host.links[key.shard]; link.key == key && link.state != linkClosed {
-		link.state, link.silentTickCount = linkClosed, 0
+		link.state, link.silence = linkClosed, 0
 		if serverURLs := host.vacateLink(link); keepsSlots || 2*len(serverURLs) < host.cell.GetLoad().SlotCount {
 			link.awaitsSuccessor = true
 			host.addInput(cell.HoldSlots{Holder: key.getSuccessorHolder(), Servers: serverURLs})
@@ -146,15 +150,15 @@ func (host *host) closeCrashedSessions() {
 }
 
 func (host *host) checkSilence(link *sessionLink) {
-	link.silentTickCount++
+	link.silence += cell.TickInterval
 	switch {
 	case link.state == linkClosed:
-		if link.silentTickCount >= silentTickCount {
+		if link.silence >= silenceTimeout {
 			host.endHandover(link)
 		}
-	case link.silentTickCount == failoverTickCount:
+	case link.silence == failoverTimeout:
 		host.holdSlotsOfLink(link)
-	case link.silentTickCount%silentTickCount == 0:
+	case link.silence%silenceTimeout == 0:
 		host.suspendLink(link)
 		host.requestSnapshot(link.replica, link.key, link.generation, urgent)
 	}
