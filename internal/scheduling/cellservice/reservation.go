@@ -24,6 +24,8 @@ type Job struct {
 	// PreviousServer ran the last attempt. PreviousAttemptOpen is set if an earlier leader did not close that attempt.
 	PreviousServer      string
 	PreviousAttemptOpen bool
+	// PreviousStopReason ended that attempt, if it is closed.
+	PreviousStopReason request.StopReason
 	// IsRunning is set if the last attempt goes on in this session, and so keeps its slot of PreviousServer.
 	IsRunning bool
 }
@@ -87,12 +89,17 @@ type SlotReservation struct {
 }
 
 func newReservation(pool *sessionPool, job Job, runner Runner, state reservationState) *SlotReservation {
-	now := time.Now()
+	now, stopReason := time.Now(), job.PreviousStopReason
+	// A request that lost its slot to a fault precedes the paused ones, however often its leader changes before it gets another.
+	isInterrupted := job.PreviousAttemptOpen || stopReason != request.StopReason_NOT_STOPPED && stopReason != request.StopReason_PREEMPTED
+	if stopReason == request.StopReason_SERVER_FAILED || stopReason == request.StopReason_SERVER_BUSY {
+		job.PreviousServer = "" // The cell would prefer that server.
+	}
 	return &SlotReservation{
 		pool: pool, runner: runner, grants: make(chan Grant, 1), answered: make(chan struct{}, 1),
 		spec: job.Spec, state: state, previousServer: job.PreviousServer,
 		acceptTime: now.Add(-job.Age), waitStartTime: now.Add(-job.Waited),
-		isContinuable: job.Continuable, isLowPriority: job.LowPriority, hasStarted: job.Started, isInterrupted: job.PreviousAttemptOpen,
+		isContinuable: job.Continuable, isLowPriority: job.LowPriority, hasStarted: job.Started, isInterrupted: isInterrupted,
 	}
 }
 
