@@ -90,6 +90,7 @@ func (job *job) describe(view request.View) cellservice.Job {
 		Age:                 job.leader.proposer.measureSince(view.AcceptClock),
 		PreviousServer:      view.GetLastAttempt().GetServer(),
 		PreviousAttemptOpen: view.Status == request.Status_RUNNING,
+		PreviousStopReason:  view.GetLastAttempt().GetStopReason(),
 	}
 	switch {
 	case job.adopted != nil:
