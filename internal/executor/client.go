@@ -155,7 +155,21 @@ func (service *Service) readView(ctx context.Context, caller string, id request.
 func (service *Service) waitForBarrier(ctx context.Context, shard int) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
+	if service.options.Node.IsCurrent(shard) {
+		defer service.cancelWhenStale(ctx, shard, cancel).Stop()
+	}
 	return wrapUnavailable(service.options.Node.ReadBarrier(ctx, shard))
+}
+
+// cancelWhenStale calls cancel once this replica no longer follows the shard, so that the client can try another.
+func (service *Service) cancelWhenStale(ctx context.Context, shard int, cancel context.CancelFunc) *time.Timer {
+	return time.AfterFunc(monitorInterval, func() {
+		if !service.options.Node.IsCurrent(shard) {
+			cancel()
+		} else if ctx.Err() == nil {
+			service.cancelWhenStale(ctx, shard, cancel)
+		}
+	})
 }
 
 // IsKeyUnused returns true if nothing is stored or pending under caller's idempotency key, so that a refusal may claim it.

@@ -51,7 +51,16 @@ func (s *shard) isFollowingLeader() bool {
 		// A majority is reachable and is electing a leader.
 		timeout = lagTimeout
 	}
-	return !s.isInstalling() && now-f.contactTime <= timeout && now-f.targetTime <= lagTimeout
+	return !s.isInstalling() && now-f.contactTime <= timeout && now-f.targetTime <= lagTimeout && !s.isInMinority()
+}
+
+// isInMinority reports whether no majority hears this follower, and no leader vouches for one.
+// A leader in the same minority sends heartbeats until it steps down, so those alone prove nothing.
+func (s *shard) isInMinority() bool {
+	if leader := s.node.peers[s.leaderID]; s.leadership != nil || len(s.voters) == 0 || leader != nil && leader.hasFlags(flagCurrent) {
+		return false
+	}
+	return s.node.now-s.computeQuorumContactTime() > contactTimeout
 }
 
 func (s *shard) updateFreshness() {
