@@ -26,42 +26,58 @@ func (c *cluster) findBusiestServer() *server {
 	return busiest
 }
 
+// fillServer takes slotCount slots without the gateway's knowledge, as another client or a partitioned leader does.
+func (s *server) fillServer(slotCount int) {
+	body := fmt.Sprintf(`{"model":"sim","messages":[{"role":"user","content":"Hi"}],%s}`,
+		simtext.Reply{Nonce: 2, TokenCount: 1000}.AppendField(nil))
+	call := httpCall{method: http.MethodPost, address: s.getAddress(), path: chatPath, body: body}
+	for range slotCount {
+		s.cluster.clients.Go(func() { _, _ = s.cluster.sendCall(call, time.Minute) }) // The test's end cancels it.
+	}
+}
+
 func TestRequestThatEngineQueuesStartsWithinMaxWait(t *testing.T) {
 	const maxWait = 10 * time.Second
-	for _, fields := range []string{"", toolsField} {
-		// With 2 slots the cell counts none as free, so the server gets no one-token request.
-		for _, slotCount := range []int{2, 4} {
-			t.Run(fmt.Sprintf("tools=%t,slots=%d", fields != "", slotCount), func(t *testing.T) {
-				configure := func(c *cluster) { c.SlotCount = slotCount; c.config = c.buildConfig() }
-				runConfiguredScript(t, 2, configure, func(c *cluster) {
-					for index := range 8 {
-						c.submitReply(fmt.Sprint("warm", index), "", 4)
-						time.Sleep(time.Second)
-					}
+	// Where the requests take all slots that the cell counts, the server gets no one-token request.
+	testCases := []struct {
+		name, fields            string
+		slotCount, requestCount int
+		isHung                  bool
+	}{
+		{name: "plain text", slotCount: 2, requestCount: 3},
+		{name: "tools", fields: toolsField, slotCount: 2, requestCount: 3},
+		{name: "tools and a probe", fields: toolsField, slotCount: 4, requestCount: 3},
+		{name: "tools on a hung server", fields: toolsField, slotCount: 2, requestCount: 4, isHung: true},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			configure := func(c *cluster) { c.SlotCount = testCase.slotCount; c.config = c.buildConfig() }
+			runConfiguredScript(t, 2, configure, func(c *cluster) {
+				for index := range 8 {
+					c.submitReply(fmt.Sprint("warm", index), "", 4)
+					time.Sleep(time.Second)
+				}
+				if !testCase.isHung {
 					c.submitReply("neighbor", "", 1000)
 					time.Sleep(time.Second)
-					full := c.findBusiestServer()
-					for range slotCount - 1 {
-						body := fmt.Sprintf(`{"model":"sim","messages":[{"role":"user","content":"Hi"}],%s}`,
-							simtext.Reply{Nonce: 2, TokenCount: 1000}.AppendField(nil))
-						foreign := httpCall{method: http.MethodPost, address: full.getAddress(), path: chatPath, body: body}
-						c.clients.Go(func() { _, _ = c.sendCall(foreign, time.Minute) }) // The test's end cancels it.
-					}
-					time.Sleep(time.Second)
-					var ids []string
-					for index := range 3 {
-						ids = append(ids, c.submitReply(fmt.Sprint("queued", index), fields, 4))
-					}
-					if time.Sleep(100 * time.Millisecond); full.process.GetStatus().QueuedCount == 0 {
-						t.Fatal("expected a request in the full server's queue")
-					}
-					time.Sleep(maxWait - 100*time.Millisecond)
-					for _, id := range ids {
-						c.expectState(id, `["completed",1]`, `["completed",2]`)
-					}
-				})
+				}
+				full := c.findBusiestServer()
+				full.fillServer(testCase.slotCount - full.process.GetStatus().RunningCount)
+				time.Sleep(time.Second)
+				c.requireNoError(full.process.SetFaults(simserver.Faults{Hang: testCase.isHung}))
+				var ids []string
+				for index := range testCase.requestCount {
+					ids = append(ids, c.submitReply(fmt.Sprint("queued", index), testCase.fields, 4))
+				}
+				if time.Sleep(100 * time.Millisecond); full.process.GetStatus().QueuedCount == 0 {
+					t.Fatal("expected a request in the full server's queue")
+				}
+				time.Sleep(maxWait - time.Second) // A leader change may have taken the last second.
+				for _, id := range ids {
+					c.expectState(id, `["completed",1]`, `["completed",2]`)
+				}
 			})
-		}
+		})
 	}
 }
 

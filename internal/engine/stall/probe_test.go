@@ -53,17 +53,17 @@ func TestFullServerIsNotProbed(t *testing.T) {
 	hiddenReasoning := []timeline{{prefill: time.Minute}}
 	runScenarios(t, []scenario{
 		{name: "queued request with tools moves before max_wait", attempt: offersTools, attempts: []timeline{hangInPrefill},
-			neighbors: busyServer, expected: "relocated 9.6s, completed"},
+			neighbors: busyServer, expected: "relocated 8.1s, completed"},
 		{name: "opening event shows a slot", attempt: offersTools, attempts: hiddenReasoning, neighbors: busyServer,
 			sendsOpeningEvent: true, expected: "completed"},
 		{name: "without it the request moves once", attempt: offersTools, attempts: []timeline{hiddenReasoning[0], hiddenReasoning[0]},
-			neighbors: busyServer, expected: "relocated 9.6s, completed"},
+			neighbors: busyServer, expected: "relocated 8.1s, completed"},
 		{name: "opening event does not excuse plain text", attempts: []timeline{hangInPrefill}, sendsOpeningEvent: true,
 			expected: "relocated 2.1s, completed"},
 		{name: "only probes were observed, and prefills take 10 s", hasOnlyProbeSamples: true,
 			attempts: []timeline{{prefill: 10 * second}}, expected: "completed"},
 		{name: "only probes were observed, and a busy server queues the request", hasOnlyProbeSamples: true,
-			attempts: []timeline{hangInPrefill}, remoteProgressEnd: forever, expected: "relocated 9.6s, completed"},
+			attempts: []timeline{hangInPrefill}, remoteProgressEnd: forever, expected: "relocated 8.1s, completed"},
 		{name: "only probes were observed, and another one hangs", hasOnlyProbeSamples: true, attempt: Attempt{IsProbe: true},
 			attempts: []timeline{hangInPrefill}, expected: "relocated 2.1s, completed"},
 	})

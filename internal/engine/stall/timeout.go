@@ -99,7 +99,7 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 	attempt := &stream.attempt
 	explained := applyBackoff(assessment.baseTimeout, countTrue(assessment.mayBeSlow), assessment.mayBeSlow)
 	limit := max(timeout, applyBackoff(assessment.baseTimeout, 1+countTrue(assessment.mayBeSlow, attempt.MayBuffer), true))
-	switch latestMove := attempt.RemainingWait - evidenceDelay; {
+	switch {
 	case stream.isIrreversible() || stream.isStartingOnOnlyServer():
 		return max(timeout, applyBackoff(assessment.baseTimeout, 3, true)) // Both reasons, and the server's progress.
 	case stream.isTokenDue() && attempt.AlternativeCount > 0: // The engine has suspended it, and another server can continue it now.
@@ -108,8 +108,9 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 		return limit
 	case assessment.isProbeOverdue: // The engine queues requests although the cell counts a free slot.
 		return explained
-	case latestMove >= explained: // The engine may be queueing it, so it moves in time to start elsewhere.
-		return min(limit, latestMove)
+	case attempt.RemainingWait > explained:
+		// The engine may be queueing it, so it moves in time to start elsewhere. RemainingWait omits the time of a leader change.
+		return min(limit, max(explained, attempt.RemainingWait-minTimeout))
 	default:
 		return limit
 	}
