@@ -11,6 +11,10 @@ import (
 	"lengthwise/internal/request"
 )
 
+// maxAdoptedSilence ends a silent adopted attempt. The cell's evidence about its server no longer reaches
+// the replica that holds the connection, so only a new attempt can tell a hung server from a slow one.
+const maxAdoptedSilence = 2 * time.Second
+
 // handoverNotice names the last leader that announced a transfer of a shard.
 type handoverNotice struct {
 	replica string
@@ -131,7 +135,14 @@ func (attempt *adoptedAttempt) takeUpdates() []*AttemptUpdate {
 // relay is engine.Pool.Generate for an adopted attempt. It returns once the server's slot is no longer in use.
 func (attempt *adoptedAttempt) relay(ctx context.Context, sink *attemptSink) engine.Outcome {
 	defer context.AfterFunc(ctx, attempt.stop)()
+	silence := time.AfterFunc(maxAdoptedSilence, func() {
+		if sink.job.canRecover() {
+			attempt.stop()
+		}
+	})
+	defer silence.Stop()
 	for isRelaying := true; ; <-attempt.hasUpdates {
+		silence.Reset(maxAdoptedSilence)
 		for _, update := range attempt.takeUpdates() {
 			switch {
 			case update.Ended && update.Result != nil && isRelaying && sink.isAtOffsetOf(update):

@@ -161,6 +161,9 @@ func (service *Service) handleHandoverFetch(ctx context.Context, from string, pa
 	if !exists {
 		return nil, fmt.Errorf("no handover of shard=%d from term=%d", fetch.Shard, fetch.Term)
 	}
+	if service.options.Cells.IsIsolated() { // Its attempts may be cut off, and without a cell they get no evidence of that.
+		value.(*handover).close()
+	}
 	return value.(*handover).answerFetch(ctx, &fetch)
 }
 

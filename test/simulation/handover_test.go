@@ -8,6 +8,7 @@ import (
 
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/simserver"
 )
 
 // runUnderShortReplies calls script while keyed requests keep about 60 replies of up to 200 tokens running.
@@ -71,7 +72,12 @@ func TestFaultDuringHandoverCostsOnlyNewAttempts(t *testing.T) {
 	faults := map[string]func(predecessor, successor *replica){
 		"predecessor crashes":    func(predecessor, _ *replica) { predecessor.killProcess(newRandom(1)) },
 		"predecessor is cut off": func(predecessor, _ *replica) { predecessor.disconnectFromPeers(nil) },
-		"successor crashes":      func(_, successor *replica) { successor.killProcess(newRandom(1)) },
+		"predecessor loses the servers": func(predecessor, _ *replica) {
+			for _, s := range predecessor.cluster.servers {
+				predecessor.cluster.network.Partition([]string{predecessor.Name}, []string{s.name})
+			}
+		},
+		"successor crashes": func(_, successor *replica) { successor.killProcess(newRandom(1)) },
 	}
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -81,6 +87,7 @@ func TestFaultDuringHandoverCostsOnlyNewAttempts(t *testing.T) {
 				inject(predecessor, c.waitForTransfer(predecessor))
 			})
 			testutil.ExpectInRange(t, "continuations", 1, 128, result.ContinuationCount)
+			testutil.ExpectInRange(t, "longest stall", 0, 3*time.Second, result.LongestStall.Duration)
 		})
 	}
 }
@@ -99,5 +106,19 @@ func TestKeptAttemptEndsAfterItsQuantumOrWhenCancelled(t *testing.T) {
 		testutil.ExpectInRange(t, "time until the old leader exits", 5*time.Second, 7*time.Second, time.Since(startTime))
 		time.Sleep(30 * time.Second)
 		c.expectState(longID, `["completed",2]`)
+	})
+}
+
+func TestKeptAttemptOnHungServerMovesQuickly(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		c.useEntryReplica(follower)
+		id := c.submitAndDisconnect("a", 200, "a")
+		leader.process.terminate()
+		time.Sleep(time.Second)
+		for _, s := range c.servers {
+			c.requireNoError(s.process.SetFaults(simserver.Faults{Hang: true}))
+		}
+		time.Sleep(2500 * time.Millisecond)
+		c.expectState(id, `["running",2]`)
 	})
 }
