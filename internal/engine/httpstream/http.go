@@ -88,6 +88,8 @@ func (pool *connectionPool) exchangeHeaders(ctx context.Context, connection *con
 	_, writeError := connection.transport.Write(pool.encodeRequest(connection, request))
 	// A server may refuse a large body and close before the write ends, so its answer takes precedence.
 	if err := response.readHeader(); err != nil {
+		// A request that a partition has held up must not reach the server when the partition ends.
+		connection.socket.discardUnsentOnClose()
 		response.Close()
 		if writeError != nil {
 			return nil, fmt.Errorf("%w: %w", errWriteFailed, writeError)

@@ -45,6 +45,13 @@ func (socket *socket) setPolled(isPolled bool) {
 	nonblocking.SuppressWakeups(socket.nonblockingConn, isPolled)
 }
 
+// discardUnsentOnClose makes Close reset the connection. After an orderly close, the kernel goes on retransmitting what was written.
+func (socket *socket) discardUnsentOnClose() {
+	if conn, ok := socket.Conn.(interface{ SetLinger(seconds int) error }); ok {
+		_ = conn.SetLinger(0) // It fails only if the connection is already closed.
+	}
+}
+
 // isStale reports whether the server has closed or written to an idle socket. It may consume a byte.
 func (socket *socket) isStale() bool {
 	if socket.nonblockingConn == nil {

@@ -29,6 +29,7 @@ type connection struct {
 	inboundSize                 int
 	readDeadline, writeDeadline time.Time
 	closed, reset               bool
+	resetsOnClose               bool
 	// peerCloseTime is the time at which the peer's close arrives, or zero while the peer is open.
 	peerCloseTime time.Time
 }
@@ -166,7 +167,19 @@ func (c *connection) update(change func()) error {
 	return nil
 }
 
-func (c *connection) Close() error { return c.update(c.closeLocked) }
+// SetLinger with 0 seconds makes Close reset the connection, as net.TCPConn.SetLinger does.
+func (c *connection) SetLinger(seconds int) error {
+	return c.update(func() { c.resetsOnClose = seconds == 0 })
+}
+
+func (c *connection) Close() error {
+	return c.update(func() {
+		if c.resetsOnClose && !c.closed {
+			c.resetLocked()
+		}
+		c.closeLocked()
+	})
+}
 
 func (c *connection) closeLocked() {
 	if c.closed {
