@@ -22,10 +22,12 @@ func (request *observedRequest) separateAbandonedAttempts() {
 	}
 	acceptedHash, isRefused := request.findAcceptedIDHash(), request.isAlwaysRefused()
 	isRetried := request.Keyed && (len(request.Clients) > 1 || len(request.Clients[0].Exchanges) > 1)
-	acceptedFirstID := request.findAcceptedFirstAttempt(acceptedHash)
+	acceptedFirstID, hasAcceptedFirst := request.findAcceptedFirstAttempt(acceptedHash)
 	request.attempts = slices.DeleteFunc(request.attempts, func(candidate attempt) bool {
+		// A second first attempt that arrives late counts even if it is closed before its first token.
+		isLate := hasAcceptedFirst && candidate.started && request.countTokensDeliveredBy(candidate.arrivalTime) > 0
 		isAbandoned := candidate.isFirst() && (isRefused || candidate.requestIDHash != acceptedHash && isRetried ||
-			candidate.requestIDHash == acceptedHash && candidate.outputTokenCount > 0 && candidate.id != acceptedFirstID)
+			candidate.requestIDHash == acceptedHash && (candidate.outputTokenCount > 0 || isLate) && candidate.id != acceptedFirstID)
 		if isAbandoned {
 			request.abandoned = append(request.abandoned, candidate)
 		}
@@ -51,20 +53,19 @@ func (request *observedRequest) findAcceptedIDHash() uint64 {
 
 // findAcceptedFirstAttempt selects among the first attempts that generated tokens under the accepted ID: the
 // one whose text was delivered, or else the last one that arrived before any token was delivered.
-func (request *observedRequest) findAcceptedFirstAttempt(acceptedHash uint64) (attemptID uint64) {
-	isFound := false
+func (request *observedRequest) findAcceptedFirstAttempt(acceptedHash uint64) (attemptID uint64, isFound bool) {
 	for _, candidate := range request.attempts {
 		if !candidate.isFirst() || candidate.requestIDHash != acceptedHash || candidate.outputTokenCount == 0 {
 			continue
 		}
 		if request.hasDeliveredTextOf(candidate) {
-			return candidate.id
+			return candidate.id, true
 		}
 		if !isFound || request.countTokensDeliveredBy(candidate.arrivalTime) == 0 {
 			attemptID, isFound = candidate.id, true
 		}
 	}
-	return attemptID
+	return attemptID, isFound
 }
 
 // hasDeliveredTextOf reports whether a client completed with exactly the answer that source ended with.

@@ -23,6 +23,10 @@ func TestAbandonedAttemptIsPermittedOnlyWithFaults(t *testing.T) {
 		"client retry with another ID":   func(s *scenario) { s.addAbandonedAttempt("req_0", 0) },
 		"replica retry with the same ID": func(s *scenario) { s.addAbandonedAttempt("req_1", 0) },
 		"late arrival with the same ID":  func(s *scenario) { s.addAbandonedAttempt("req_1", 7) },
+		"late arrival that is closed before its first token": func(s *scenario) {
+			s.attempts = s.attempts[:1]
+			s.addAbandonedAttempt("req_1", 7).OutputTokenCount = 0
+		},
 		"refusal by the next leader": func(s *scenario) {
 			s.replaceClients(buildRefusedClient(1))
 			s.attempts = s.attempts[:1]
@@ -57,6 +61,10 @@ func TestFaultsExcuseNoOtherGeneration(t *testing.T) {
 		{"2 first attempts were abandoned", func(s *scenario) {
 			s.addAbandonedAttempt("req_0", 0)
 			s.addAbandonedAttempt("req_1", 1)
+		}},
+		{"2 first attempts were abandoned", func(s *scenario) {
+			s.addAbandonedAttempt("req_0", 0)
+			s.addAbandonedAttempt("req_1", 7).OutputTokenCount = 0
 		}},
 		{"under another ID", func(s *scenario) { s.addAbandonedAttempt("req_0", 0).AttemptNumber = 2 }},
 		{"under another ID", func(s *scenario) { s.addAbandonedAttempt("req_0", 0).PrefixTokenCount = 1 }},
