@@ -74,3 +74,13 @@ brace. Real llama.cpp accepts that prefix and ends with `stop` and no output, as
 
 One pass over 2,000 seeds had missed it, because a seed does not fix goroutine order. Repeating the same 200 seeds finds other failures than
 adding seeds does.
+
+## Two rare failures
+
+Seed 72010 broke promise 3. A leader wrote a request to a server at the moment its host fell silent, stepped down and closed the connection.
+An orderly close keeps retransmitting, so the request reached the server 5.6 s after another leader had completed the reply. A connection that is
+closed before the response header is now reset. A partition that ends before the leader steps down still delivers the request. `check` already
+permitted one such attempt if it generated tokens, but called it a second generation if it was closed before the first. It now counts both alike.
+
+Seed 1569 left a client unfinished after five minutes. Its schema reply of 469 tokens was pinned to a server that stayed 100 times slower, which
+takes 12 minutes, and the gateway is right not to abort it. The clients now wait that long, and the five minutes are checked for every other reply.

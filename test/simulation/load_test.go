@@ -9,8 +9,14 @@ import (
 	"lengthwise/internal/tools/workload"
 )
 
-// maxLoadedSlotCount bounds the CPU time of a scenario with many servers.
-const maxLoadedSlotCount = 32
+const (
+	// maxLoadedSlotCount bounds the CPU time of a scenario with many servers.
+	maxLoadedSlotCount = 32
+	// drainTimeout bounds the end of every reply that can leave a slow server, from the last arrival.
+	drainTimeout = 5 * time.Minute
+	// pinnedDrainTimeout also covers a pinned reply of 500 tokens on a server that is 100 times slower than the 30 ms a token of the others.
+	pinnedDrainTimeout = drainTimeout + 500*100*30*time.Millisecond
+)
 
 // generateTrace returns Poisson arrivals that offer from half to twice the capacity of the servers.
 func (c *cluster) generateTrace(seed uint64, duration time.Duration) (rows []workload.TraceRow) {
@@ -44,7 +50,7 @@ func (c *cluster) startTrace(seed uint64, rows []workload.TraceRow) *history.His
 		},
 		APIKey: apiKey, Dial: c.network.NewDialer(clientHost), Recorders: []history.Recorder{recorded},
 		KeylessShare: 0.25, DuplicateShare: 0.2, MaxDuplicateCount: 3, DisconnectShare: 0.2, StopReadingShare: 0.03, StatusReadShare: 0.5,
-		SilenceTimeout: 5 * time.Second, RetryTimeout: recoveryTimeout, DrainTimeout: 5 * time.Minute,
+		SilenceTimeout: 5 * time.Second, RetryTimeout: recoveryTimeout, DrainTimeout: pinnedDrainTimeout,
 	}
 	for _, r := range c.replicas {
 		options.URLs = append(options.URLs, "http://"+r.Listen)

@@ -25,6 +25,7 @@ func (c *cluster) checkAfterRepair() {
 		for _, request := range recorded.Requests {
 			c.clients.Go(func() { c.checkNoError(c.checkResult(recorded.Header, request)) })
 		}
+		c.checkNoError(c.checkDrained(recorded))
 	}
 	c.clients.Wait()
 	c.stopAll()
@@ -114,6 +115,26 @@ func (c *cluster) checkResult(header *history.Header, request *history.Request) 
 		}
 	}
 	return err
+}
+
+// checkDrained permits only a schema reply that had begun and cannot be continued to outlast drainTimeout.
+func (c *cluster) checkDrained(recorded *history.History) error {
+	var lastArrivalTime int64
+	for _, request := range recorded.Requests {
+		lastArrivalTime = max(lastArrivalTime, request.ScheduledTime)
+	}
+	deadline := lastArrivalTime + int64(drainTimeout)
+	for _, request := range recorded.Requests {
+		for _, client := range request.Clients {
+			isPinned := workload.Kind(request.Kind) == workload.KindSchema && c.Engine != simserver.EngineLlamaCpp &&
+				client.TokenCount > 0 && client.FirstTokenTime <= deadline
+			if client.EndTime > deadline && !isPinned {
+				return fmt.Errorf("request with nonce=%d ended %s after the last arrival, expected at most %s",
+					request.Nonce, time.Duration(client.EndTime-lastArrivalTime), drainTimeout)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *cluster) overlapsOutage(startTime, endTime time.Time) bool {
