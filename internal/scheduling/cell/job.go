@@ -169,7 +169,9 @@ func (cell *Cell) vacateSlot(job *job, end AttemptEnd) {
 // selectStopReason returns the reason under which the scheduler requeues the job.
 func (job *job) selectStopReason(end AttemptEnd) request.StopReason {
 	// These resume at once and elsewhere, and say nothing about the time that the server takes to free a slot.
-	if end == EndCannotContinue || job.isEvictionPending || end == EndBusy && job.server.capacity.MayBeQueued(&job.attempt) {
+	// The victims that make room after a crash include jobs on the crashed server, whose leaders have not noticed it yet.
+	isVictimOfCrash := end == EndDisconnected && (job.server.state == capacity.StateDown || job.server.capacity.IsSuspect())
+	if end == EndCannotContinue || job.isEvictionPending || isVictimOfCrash || end == EndBusy && job.server.capacity.MayBeQueued(&job.attempt) {
 		return request.StopReason_SERVER_FAILED
 	}
 	return end.GetStopReason()
