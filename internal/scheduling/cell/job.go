@@ -115,18 +115,23 @@ func (input SetLowPriority) applyTo(cell *Cell) {
 }
 
 // decideAdmissions admits or refuses jobs in arrival order, until the scheduler lacks the evidence for one.
+// A continuable job does not wait for one that is not, which may be deferred although slots are free.
 func (cell *Cell) decideAdmissions() {
-	decidedCount := 0
-	for _, job := range cell.undecidedJobs {
-		if cell.jobs[job.ID] == job {
-			if cell.scheduler.ShouldDefer(job.Job, job.acceptTime, cell.now) {
-				break
-			}
+	var blocker *job
+	cell.undecidedJobs = slices.DeleteFunc(cell.undecidedJobs, func(job *job) bool {
+		switch {
+		case blocker != nil && (blocker.Continuable || !job.Continuable):
+			return false
+		case cell.jobs[job.ID] != job:
+			return true
+		case cell.scheduler.ShouldDefer(job.Job, job.acceptTime, cell.now):
+			blocker = job
+			return false
+		default:
 			cell.admitJob(job)
+			return true
 		}
-		decidedCount++
-	}
-	cell.undecidedJobs = slices.Delete(cell.undecidedJobs, 0, decidedCount)
+	})
 	for _, job := range slices.Backward(cell.undecidedJobs) {
 		if job.isDeferralAnnounced {
 			break

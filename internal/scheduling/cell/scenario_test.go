@@ -105,8 +105,8 @@ func (run *scenario) applyCommand(command string, arguments []string) {
 func (run *scenario) applyJobCommand(command string, id scheduler.JobID, arguments []string) {
 	job := scheduler.Job{ID: id, Continuable: true, PromptTokenCount: 100}
 	switch command {
-	case "submit": // submit JOBS [low-priority]
-		job.LowPriority = slices.Contains(arguments, "low-priority")
+	case "submit": // submit JOBS [low-priority] [pinned]
+		job.LowPriority, job.Continuable = slices.Contains(arguments, "low-priority"), !slices.Contains(arguments, "pinned")
 		run.step(Submit{job})
 	case "adopt": // adopt JOBS SERVER
 		run.step(Adopt{job, scheduler.History{RunningOn: arguments[0]}})
