@@ -5,12 +5,8 @@ import (
 	"math/rand/v2"
 )
 
-const (
-	// loadMargin is the smallest difference of load, or loss of capacity, that is worth the loss of a cached prefix.
-	loadMargin = 0.1
-	// loadScale is the difference in jobs per slot that divides a cell's odds of selection by e.
-	loadScale = loadMargin / 2
-)
+// loadMargin is the smallest difference of load, or loss of capacity, that is worth the loss of a cached prefix.
+const loadMargin = 0.1
 
 // Load is a possibly stale view of one cell.
 type Load struct {
@@ -61,11 +57,17 @@ func SelectCell(loads []Load, affinityKey uint64, random *rand.Rand) int {
 	if affinityKey != 0 && loads[first].JobsPerSlot < 1-loadMargin && excessLoad < loadMargin {
 		return first
 	}
-	sizeRatio := float64(loads[first].SlotCount) / float64(loads[second].SlotCount)
-	if random.Float64() < 1/(1+sizeRatio*math.Exp(-excessLoad/loadScale)) {
+	if random.Float64() < 1/(1+loads[first].computeWeight()/loads[second].computeWeight()) {
 		return second
 	}
 	return first
+}
+
+// computeWeight falls by a factor of e for each loadMargin of the slots in use, and then only with each job's share of a slot.
+// The excess of a full cell is paused jobs, which delay no arrival. If they turned its short jobs away, it would
+// find room for more long ones, and the other cells would refuse the short ones (journal/slot-ownership.md).
+func (load Load) computeWeight() float64 {
+	return float64(load.SlotCount) * math.Exp(-min(1, load.JobsPerSlot)/loadMargin) / max(1, load.JobsPerSlot)
 }
 
 // IsOverloaded reports whether the cell has lost capacity that its jobs need.
