@@ -44,3 +44,18 @@ func BenchmarkGetStatus(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(encoded)), "json-bytes")
 }
+
+// BenchmarkInherit measures a new leader's session from its first inherited request to its last snapshot, at ten times the peak.
+func BenchmarkInherit(b *testing.B) {
+	cluster := startCluster(b, clusterOptions{serverCount: 8000, slotCount: 16}, 0)
+	live := &testRequest{submitTime: time.Now(), isStarted: true}
+	for b.Loop() {
+		session := newSession(cluster.replicas[0].service, sessionKey{}) // The cells ignore term 0.
+		for index := range 5000 {
+			live.lastServer, live.openServer = formatServerURL(index), formatServerURL(index)
+			session.Enqueue(live.buildJob(), live)
+		}
+		session.MarkRecovered()
+		session.cancel()
+	}
+}

@@ -14,6 +14,8 @@ type cellLink struct {
 	pool         *sessionPool
 	key          cellKey
 	reservations map[uint64]*SlotReservation
+	// predecessorServers lists the server of each attempt in the cell that the previous leader left open.
+	predecessorServers []string
 
 	// host is zero until the first snapshot is sent.
 	host                                      leadership
@@ -67,18 +69,13 @@ func (link *cellLink) sendSnapshot() {
 	session.service.snapshotCount.Add(1)
 	link.host, link.generation = session.service.getCellLeader(link.key), session.lastGeneration
 	link.nextOutboundSequence, link.nextInboundSequence, link.isResponsive, link.leases = 0, 0, false, nil
+	if time.Since(session.recoveryTime) > cell.EvidenceLifetime {
+		link.predecessorServers = nil
+	}
 	message := &SessionMessage{Snapshot: &Snapshot{
 		CellCount: uint32(len(pool.links)), PredecessorReplica: session.predecessor.replica, PredecessorTerm: session.predecessor.term,
-		Health: link.health,
+		PredecessorServers: link.predecessorServers, Health: link.health,
 	}}
-	if time.Since(session.recoveryTime) > cell.EvidenceLifetime {
-		pool.predecessorServers = nil
-	}
-	for _, server := range pool.predecessorServers {
-		if cell.FindServerCell(server, len(pool.links)) == link.key.index {
-			message.Snapshot.PredecessorServers = append(message.Snapshot.PredecessorServers, server)
-		}
-	}
 	for _, serial := range slices.Sorted(maps.Keys(link.reservations)) {
 		message.Reservations = append(message.Reservations, link.reservations[serial].encodeState())
 	}

@@ -39,8 +39,6 @@ type sessionPool struct {
 	roundTrip time.Duration
 	// loads is the buffer of selectLink.
 	loads []cell.Load
-	// predecessorServers lists the server of each attempt that the previous leader left open.
-	predecessorServers []string
 }
 
 func newSession(service *Service, key sessionKey) *Session {
@@ -56,17 +54,26 @@ func (session *Session) Enqueue(job Job, runner Runner) *SlotReservation {
 	pool := session.ensurePool(job.Spec.Model)
 	reservation := newReservation(pool, job, runner, stateWaiting)
 	if job.PreviousAttemptOpen {
-		pool.predecessorServers = append(pool.predecessorServers, job.PreviousServer)
+		pool.addPredecessorServer(job.PreviousServer)
 	}
 	if job.IsRunning {
 		reservation.state, reservation.server = stateRunning, job.PreviousServer
 	}
 	if job.PreviousServer != "" {
-		reservation.moveTo(pool.links[cell.FindServerCell(job.PreviousServer, len(pool.links))])
+		reservation.moveTo(pool.findServerLink(job.PreviousServer))
 	} else {
 		reservation.moveTo(pool.getAffineLink(reservation))
 	}
 	return reservation
+}
+
+func (pool *sessionPool) findServerLink(server string) *cellLink {
+	return pool.links[cell.FindServerCell(server, len(pool.links))]
+}
+
+func (pool *sessionPool) addPredecessorServer(server string) {
+	link := pool.findServerLink(server)
+	link.predecessorServers = append(link.predecessorServers, server)
 }
 
 // MarkRecovered reports that every inherited request has been enqueued, and sends the session's state to the cells.
@@ -198,10 +205,15 @@ func (pool *sessionPool) setCellCount(cellCount int) {
 	}
 	pool.links = slices.Clip(links[:cellCount])
 	for _, link := range links {
+		servers := link.predecessorServers
+		link.predecessorServers = nil
+		for _, server := range servers {
+			pool.addPredecessorServer(server)
+		}
 		for _, reservation := range slices.Collect(maps.Values(link.reservations)) {
 			destination := link
 			if reservation.state == stateRunning {
-				destination = links[cell.FindServerCell(reservation.server, cellCount)]
+				destination = pool.findServerLink(reservation.server)
 			} else if link.key.index >= cellCount {
 				destination = pool.getAffineLink(reservation)
 			}
