@@ -26,16 +26,19 @@ type electionState struct {
 
 // orderVoters returns a shard's order of preference for leadership. First
 // choices are spread evenly, and so are the second choices of the shards that
-// share a first choice.
-func orderVoters(voters []uint64, shard int) []uint64 {
+// share a first choice. Their third choices follow those second choices, so
+// that a failed replica's shards reach different replicas even if one loses.
+func orderVoters(voters []uint64, shard, shardCount int) []uint64 {
 	if len(voters) < 2 {
 		return voters
 	}
 	first := shard % len(voters)
-	others := slices.Concat(voters[first+1:], voters[:first])
-	second := shard / len(voters) % len(others)
-	return slices.Concat(voters[first:first+1], others[second:], others[:second])
+	others := rotateLeft(rotateLeft(voters, first)[1:], shard/len(voters)%(len(voters)-1))
+	siblingCount := min((shardCount-1)/len(voters), len(others)-1)
+	return slices.Concat(voters[first:first+1], others[:1], rotateLeft(others[1:], siblingCount))
 }
+
+func rotateLeft(ids []uint64, count int) []uint64 { return slices.Concat(ids[count:], ids[:count]) }
 
 // computeRank returns the number of reachable voters that campaign before this replica.
 func (s *shard) computeRank() int {

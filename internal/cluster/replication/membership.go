@@ -127,7 +127,7 @@ func (s *shard) applyMembership(membership *schema.Membership) {
 
 func (s *shard) setMembership(membership *schema.Membership) {
 	s.membership = membership
-	s.voters = orderVoters(buildConfState(membership).Voters, s.number)
+	s.voters = orderVoters(buildConfState(membership).Voters, s.number, len(s.node.shards))
 	if s.leadership != nil {
 		s.resetFollowers()
 	}
