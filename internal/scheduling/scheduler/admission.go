@@ -56,6 +56,7 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 // ShouldDefer reports whether the call of Admit for job should wait for evidence. It is true while a new queue
 // has seen no first token, or is too long for what it has seen so far. Ask again after every other call.
 // It is false at most two seconds after arrivalTime, and in a queue that is older than that.
+// A deferred job delays the decisions of later ones, but a job that is not continuable must not delay one that is.
 func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) bool {
 	scheduler.advanceClock(now)
 	startTime := arrivalTime.Sub(scheduler.epoch)
@@ -64,9 +65,11 @@ func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) boo
 		startTime = min(startTime, scheduler.evidence.startTime)
 	}
 	switch {
-	case scheduler.hasOpenSlot(), scheduler.capacity == 0, job.LowPriority:
+	case scheduler.capacity == 0, job.LowPriority, scheduler.now-startTime >= min(maxDeferral, scheduler.options.MaxWait/safetyFactor):
 		return false
-	case scheduler.now-startTime >= min(maxDeferral, scheduler.options.MaxWait/safetyFactor):
+	case !job.Continuable && scheduler.demand.pinnedCount == len(scheduler.jobs) && !scheduler.canPinSlot():
+		return true // Only past jobs claim the reserve, and another pinned job may end soon.
+	case scheduler.hasOpenSlot():
 		return false
 	case scheduler.evidence.isFirstTokenPending && scheduler.demand.unprovenCount > 0:
 		return true

@@ -129,13 +129,18 @@ func (pool *testPool) finishJob(job *testJob, reason request.StopReason) {
 }
 
 func (pool *testPool) runStep() {
-	for ; len(pool.arrivals) > 0; pool.arrivals = pool.arrivals[1:] {
-		job := pool.arrivals[0]
-		if job.arrivalTime.After(pool.now) || pool.scheduler.ShouldDefer(job.Job, job.arrivalTime, pool.now) {
-			break
+	var blocker *testJob
+	pool.arrivals = slices.DeleteFunc(pool.arrivals, func(job *testJob) bool {
+		if job.arrivalTime.After(pool.now) || blocker != nil && (blocker.Continuable || !job.Continuable) {
+			return false
+		}
+		if pool.scheduler.ShouldDefer(job.Job, job.arrivalTime, pool.now) {
+			blocker = job
+			return false
 		}
 		pool.decideAdmission(job)
-	}
+		return true
+	})
 	decisions := pool.scheduler.Schedule(pool.now)
 	pool.wakeTime = decisions.WakeTime
 	for _, grant := range decisions.Grants {

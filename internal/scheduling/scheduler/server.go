@@ -143,7 +143,7 @@ func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason
 			job.retryTime = scheduler.now + retryDelay
 		}
 		// The doubled backoffs sum to twice the last, so the limit leaves the job a part of max_wait.
-		job.backoff = min(max(reportLatency, 2*job.backoff), scheduler.options.MaxWait/(2*safetyFactor))
+		job.backoff = min(max(reportLatency, 2*job.backoff), scaleDuration(scheduler.options.MaxWait, maxMarginFraction))
 		job.backoffEndTime = scheduler.now + job.backoff
 	}
 	if reason == request.StopReason_SERVER_BUSY && server.lastRelease != nil {

@@ -12,6 +12,8 @@ const (
 	safetyFactor = 2
 	// reportLatency is the assumed time from an event on a server to the scheduler's reaction.
 	reportLatency = 250 * time.Millisecond
+	// maxMarginFraction bounds each margin that is taken from max_wait or max_pause, so that a small bound stays usable.
+	maxMarginFraction = 0.25
 	// never is later than any deadline.
 	never = time.Duration(math.MaxInt64)
 )
@@ -44,9 +46,9 @@ func (scheduler *Scheduler) computeMinTurn(prefill time.Duration) time.Duration 
 	return prefill + reportLatency + scheduler.computePoolReleaseDelay()
 }
 
-// computeMargin returns the part of a wait bound that is needed to preempt a job and deliver the grant.
+// computeMargin returns the part of a wait bound that is needed for two messages: a preemption and the grant.
 func (scheduler *Scheduler) computeMargin(bound time.Duration) time.Duration {
-	return min(bound/(2*safetyFactor), 2*safetyFactor*reportLatency) + scheduler.computePoolReleaseDelay()
+	return min(scaleDuration(bound, maxMarginFraction), 2*safetyFactor*reportLatency) + scheduler.computePoolReleaseDelay()
 }
 
 // computeStartMargin returns the time before max_wait at which a queued job has no slack. Until a
@@ -56,7 +58,7 @@ func (scheduler *Scheduler) computeStartMargin() time.Duration {
 	if scheduler.hasTestedRelease {
 		return scheduler.computeMargin(maxWait)
 	}
-	return scheduler.computeMargin(maxWait) + min(latency.MaxReleaseTime, maxWait/(2*safetyFactor))
+	return scheduler.computeMargin(maxWait) + min(latency.MaxReleaseTime, scaleDuration(maxWait, maxMarginFraction))
 }
 
 // learnLatency passes a running job's addedCount new tokens to the latency model.
