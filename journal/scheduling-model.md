@@ -92,18 +92,43 @@ to a second cell, so it counted twice as short demand, which shrank the long rep
 | refused long requests count only as long demand (chosen) | 3.1–4.9% | 92–96% |
 | the same with `--cells 1` | 1.98%, and 0.4% of the short-looking ones | 99.4% |
 
-The guard is still missed. Most of the rest arises between cells: slots are idle in one while replies are paused in another. A wider
-refusal ramp gained a tenth of it. We did not try moving paused replies between cells.
+The workload makes 2% of the short replies look long, and there is room for about one in nine of those that look long, so about
+1.8% must be refused in a lasting overload. The excess in one cell came from the test for probably short requests: it assumed that every arrival was like
+the one at hand. It now sums the offered work of the arrivals with no more expected work, and one cell refuses 1.65–1.69% (0.04–0.06%
+of the short-looking ones).
+
+Four cells then refused 7–10%. At 3,200 slots, not recording a request that another cell had refused lowered 3.6% to 3.1%, but left only 86%
+of the slots busy. The cause was the routing: jobs per slot are mostly paused reports, so it sent the short requests away from the fuller cell.
+Routing nearly by size alone gave 1.73%.
 
 ### Brief overloads
 
 32 slots at 160% load for 25 s, with 7% unpredictable 400-token replies: the previous scheduler refused 7%, by pausing 161 short
 replies for up to 35 s. Protecting the first quantum makes that 24%, and the limit on long replies 33%, with no pause above 7 s.
 
+We repeated that with the mix of the [black-box check](promise-check.md) at 156%, without its faults, on ten traces. v0.1.0 refuses none and
+preempts 11 to 24 short replies; this model refuses 4 to 17%, 11% at the median. A queue that knows every length and never cuts a first quantum refuses:
+
+| slots for first quanta | longest wait | refused, median |
+| --- | --: | --: |
+| 32 | 10 s | 0 |
+| 26, as due replies keep a fifth | 10 s | 10% |
+| 26 | 8.9 s, `max_wait` less its margin | 12% |
+| 26 | 4.5 s, with the safety factor | 25% |
+
+So the refusals are the price of the due replies' share and of the safety factor; the model does better than the last row because it reserves
+the share only once replies are due. A factor of 1.5 or 1 lowered the refusals of short requests from 7.6% to 4.9%, and with no limit on long
+replies too, to 2.1%. We kept both. A lower factor lengthens every wait of a lasting overload by up to 4 s for no more throughput, and cuts first quanta
+as soon as a server fails. Without the share, a 400-token reply waits for `max_pause`.
+
 ## Pinned replies
 
 At 145% load with every reply pinned, 1.2% of short requests are refused. With replies that pin at their first token it was 46%, because
 a free slot admitted any continuable request. That shortcut now ends while pins are recent: 1.2%.
+
+Two seconds after 16 short continuable requests, 16 idle slots accepted only 12 of 16 pinned ones. Nothing tells that batch from the first of a
+series, so the reserve must stay, and even a bound on the rate from the silence since then leaves four slots in it. The decision now waits
+instead, while no continuable request is live. All 16 are accepted if the first ones end within the 2 s; otherwise the rest are still refused.
 
 ## What prediction gains
 
@@ -121,15 +146,56 @@ Preemption makes the wait independent of prediction. Prediction matters where a 
 
 ## Small pools
 
-The guards were set for 12,800 slots. With 64, a burst has about 100 reports, so the p99 is nearly the maximum and their number varies
-by 10%. A headroom of two slots is all that the 97% guard allows, so the short p99 wait is one preemption, 80 ms. One
-slot and a second for hysteresis saved a fifth of the preemptions, but raised that wait. With 4 slots, one idle slot would be 25%,
-so 20-token replies have a slowdown of 1.1. The oracle misses that guard too, and refuses reports on the same seed.
+[small-pools.md](small-pools.md) has the bounds for 4 and 64 slots, and the changes that followed from them.
+
+## Constants
+
+The model left 28 named constants and several unnamed factors. "Derive the scheduler's thresholds, and meet more guards in small pools"
+removed these, each measured alone on 64 slots (20 seeds) and on 640 or 1,280 (two to seven):
+
+| removed | replaced by | effect |
+| --- | --- | --- |
+| Aging credit of 30 with exponent 4 | (used fraction × `max_slowdown`)² | At 1,280 slots mean 1.46 to 1.47, p99 2.00 to 1.98. A barrier at `max_slowdown` or a power of the slowdown left the p99 on 64 slots at 2.08–2.18, against 2.00. |
+| Due at 70% of `max_pause` | Two quanta before it, and at least half | Longest pause 43 s instead of 41; nothing else |
+| Ranking every 32 tokens | The half quantum that paused replies already used | None |
+| Prior weight of 8 | One observation | 9 instead of 7 seeds pass `burst` on 64 slots |
+| Hazard of 0.25 past a prediction | A survival of 1/length, which gives 0.25 to 0.33 | Not measured alone |
+| Highest hazard, retention | One running mean for life tables and footprints | Not measured alone |
+| "Likely" from a probability of 0.5 | The probability itself, as a factor | See below |
+| Load window of two quanta | One quantum | With the old growth term, `overload-all` on 64 slots reached a p99 of 3.9; with the new one 2.8 |
+| Growth term with four unnamed factors | Offered slots beyond the capacity, divided by `max_slowdown` | `overload-all` on 64 slots: p99 2.73–3.18 to 2.35–2.74. Subtracting a standard deviation undid that. |
+| Hysteresis of half the headroom | The width that minimizes idle slots plus prefill | [small-pools.md](small-pools.md) |
+| Half of the spare slots as the limit of the short replies' reserve | The long replies' share | `overload-all` on 64 slots: 0.33% of short-looking requests refused, then 0.18% |
+| Binary resolution of blocked slots | Integer durations | None |
+
+The 20 that remain:
+
+| constant | value | what fixes it |
+| --- | --: | --- |
+| `DefaultMaxWait`, `DefaultMaxPause`, `DefaultMaxSlowdown` | 10 s, 60 s, 3 | Documented defaults of the three bounds |
+| `DefaultQuantumTokenCount` | 256 | Above the longest short reply, 200 tokens |
+| `earlySurvival` | 0.95 | The first table of this entry |
+| `weightExponent` | 2 | The second table |
+| `agingExponent` | 2 | Mean and p99 of `burst` at 1,280 slots, guards 1.5 and 2.1: 1.46 and 2.04 with 1.5, 1.47 and 1.98 with 2, 1.49 and 1.95 with 3 |
+| `maxIdleFraction` | 0.029 | The guard of 97% busy slots |
+| `deviationCount` | 3 | A normal tail of 0.1%, for the p99.9 wait. A refusal ramp of one deviation refuses 0.18% of the short-looking requests on 64 slots, and of three 0.07%. |
+| `minLongShare` | 0.2 | Judgement: about the share that a quantum in each pause gives one reply |
+| `safetyFactor` | 2 | Judgement: deadlines hold if servers run at half the forecast speed |
+| `maxMarginFraction` | 0.25 | Judgement: two margins leave half of a small bound. It was an unnamed factor. |
+| `reportLatency` | 250 ms | A progress report every 200 ms, and its delivery |
+| `retryDelay` | 50 ms | Longer than a round trip between replicas, so that the reports of a correlated failure arrive first |
+| `maxDeferral` | 2 s | Judgement: the longest time for which a client should get no status |
+| `minRetryAfter`, `maxRetryAfter` | 1 s, 60 s | The header's resolution; the documented maximum |
+| `sampleWindow` | 1,000 | Resolves a probability of 0.1% |
+| `recentEntriesPerSlot` | 16 | Memory only: about four minutes of arrivals at the reference load |
+| `never` | | A sentinel, not tuned |
+
+The other literals are arithmetic (a variance of twice the arrivals, a midpoint) or doublings (the backoff, the jitter of `Retry-After`).
 
 ## Checking the rules
 
 Each of 131 edits that disable one rule changes the output of a script in `internal/scheduling/scheduler/testdata`. At first 17 of 118
-did not. Sixteen got a scenario, and one rule was deleted.
+did not. Sixteen got a scenario, and one rule was deleted. The same holds for 32 edits of the rules that were changed later.
 
 ## Failed attempts
 
