@@ -71,4 +71,4 @@ exceeds the window until its probe timer fires, so the window would have to trac
 ## What a leadership move costs
 
 A move closes the shard's attempts. In the whole `burst`, six moves stopped 377 short replies for some tens of milliseconds plus a new prefill, which
-fails two guards. Letting the old leader finish its short replies and forward their tokens would avoid that; it is not built.
+fails two guards. The old leader now finishes those replies: [handover.md](handover.md).

@@ -99,3 +99,19 @@ proposals that are made together travel together.
 
 **A varint encoding that aliases the receive buffer** encodes and decodes one 2.65 KB append in 1.0 µs with 3 allocations and 376 bytes. Raft's protobuf
 types take 5.6 µs, 13 allocations and 3,072 bytes (one run of a one-off benchmark). At 3,600 messages/s that is under 0.02 core.
+
+## An idle gateway
+
+The target is 1% of a core. The profile of a whole idle gateway is flat: 28% in the event loop and its writes, 23% in the Go scheduler, 12% in the other periodic loops,
+7% in the monitor thread and about 9% in health checks. Five replicas, with the variants running at once on a busy 32-vCPU VM, median replica of each run:
+
+| Variant | % of a core | The cell's host |
+| --- | --- | --- |
+| As built | 1.42, 1.34, 1.52, 1.28 | 2.0 to 2.5 |
+| Heartbeats and pings every 200 ms | 1.20, 1.07 | 1.8 to 2.1 |
+| Every periodic loop at 200 ms | 1.03, 1.01 | 1.8 |
+| One processor | 1.31, 1.14 | 1.9 to 2.0 |
+| The last two together | 0.92, 0.85 | 1.4 |
+
+Only the combination meets the target, and not on the cell's host. It would halve the heartbeats within the 700 ms that make a peer silent, and meet the first
+burst with one processor, to save 0.005 cores. We kept none of them.
