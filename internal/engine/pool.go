@@ -152,7 +152,7 @@ func NewPool(options Options) *Pool {
 	pool.prober = newProber(pool, stopProbe)
 	pool.stalls = stall.NewDetector(stall.Options{
 		FirstTokenTimeout: options.FirstTokenTimeout, StallTimeout: options.StallTimeout,
-		CheckHealth: pool.checkReachable, GenerateToken: pool.generateToken,
+		CheckHealth: pool.checkReachable, GenerateToken: pool.generateToken, FetchTokenCount: pool.checker.FetchGeneratedTokenCount,
 	})
 	pool.goroutines.Go(func() { pool.stalls.Run(ctx) })
 	pool.goroutines.Go(func() { timing.RunPeriodically(ctx, maintenanceInterval, pool.client.CloseExpired) })

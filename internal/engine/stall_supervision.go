@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
 )
@@ -14,7 +15,7 @@ import (
 const smallPromptTokenCount = 32
 
 // superviseAttempt starts stall detection. mayBuffer is set if the engine may generate without sending.
-func (pool *Pool) superviseAttempt(attempt *Attempt, mayBuffer bool, abort context.CancelCauseFunc) *stall.Stream {
+func (pool *Pool) superviseAttempt(attempt *Attempt, engine *adapter.Adapter, mayBuffer bool, abort context.CancelCauseFunc) *stall.Stream {
 	supervised := stall.Attempt{
 		Server:           attempt.Server,
 		PromptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
@@ -25,6 +26,7 @@ func (pool *Pool) superviseAttempt(attempt *Attempt, mayBuffer bool, abort conte
 		IsProbe:          attempt.isProbe(),
 		IsChat:           attempt.Spec.Endpoint == request.Endpoint_CHAT,
 		IsLast:           attempt.IsLast,
+		HasTokenCounter:  engine.HasTokenCounter,
 		MayBuffer:        mayBuffer,
 		History:          attempt.StallHistory,
 		Evidence:         attempt.Evidence,

@@ -122,3 +122,19 @@ func TestSlowPrefillsAfterFastProbeRunOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestLongBufferedCallOnIdleVLLMRunsOnce(t *testing.T) {
+	configure := func(c *cluster) {
+		var err error
+		c.quirks, err = simserver.GetEngineQuirks(simserver.EngineVLLM)
+		c.requireNoError(err)
+		c.quirks.BuffersToolCalls = true
+		enableProbe(c)
+	}
+	runConfiguredScript(t, 2, configure, func(c *cluster) {
+		reply := simtext.Reply{Nonce: 1, TokenCount: 1510, CallTokenCount: 1500} // The call takes 45 s.
+		id := c.submitFields("call", "Hi", toolsField+string(reply.AppendField(nil)))
+		time.Sleep(47 * time.Second)
+		c.expectState(id, `["completed",1]`)
+	})
+}

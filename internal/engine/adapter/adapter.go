@@ -36,6 +36,8 @@ type Adapter struct {
 	Encodings []Encoding
 	// CountsTokens is set if the engine's prompt_tokens is known to be exact.
 	CountsTokens bool
+	// HasTokenCounter is set if the engine's metrics count each token as it is generated.
+	HasTokenCounter bool
 	// MayTrimPrefix is set if a chat template can remove the continued text's trailing whitespace.
 	MayTrimPrefix bool
 	// CutsTokenAtStop is set if the engine sends the part of a token that precedes a stop string as an ordinary chunk.
@@ -62,7 +64,7 @@ type Adapter struct {
 var (
 	VLLM = &Adapter{
 		Name: "vllm", Encodings: []Encoding{EncodingField, EncodingMarkers, EncodingClosingMarker},
-		CountsTokens: true, MayTrimPrefix: true, ExactTraits: openai.TraitRepetitionPenalty,
+		CountsTokens: true, HasTokenCounter: true, MayTrimPrefix: true, ExactTraits: openai.TraitRepetitionPenalty,
 		defaultCompletionLimit: 16, lagsWithStop: true, closesReasoning: true,
 	}
 	SGLang = &Adapter{

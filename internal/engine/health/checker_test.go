@@ -113,3 +113,18 @@ vllm:cache_config_info{block_size="16",engine="1",kv_cache_size_tokens="1000",nu
 		})
 	}
 }
+
+func TestFetchGeneratedTokenCount(t *testing.T) {
+	for body, expected := range map[string]int64{
+		"# TYPE vllm:generation_tokens_total counter\nvllm:generation_tokens_total{engine=\"0\"} 1.2e+07\n" +
+			"vllm:generation_tokens_total{engine=\"1\"} 5.0\nvllm:generation_tokens_created{engine=\"0\"} 1.7e+09\n": 12_000_005,
+		"llamacpp:requests_processing 1\n": 0,
+		hangingBody:                        0,
+	} {
+		runWithServer(t, map[string]string{"/metrics": body}, func(ctx context.Context, checker *Checker, _ *memnet.Network) {
+			count, isKnown := checker.FetchGeneratedTokenCount(ctx, serverURL)
+			testutil.ExpectEqual(t, "count", expected, count)
+			testutil.ExpectEqual(t, "isKnown", expected > 0, isKnown)
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 
 	dto "github.com/prometheus/client_model/go"
@@ -57,18 +58,41 @@ func parseSGLangLoad(body []byte) (load Load) {
 	return load
 }
 
-func parseVLLMLoad(body []byte) Load {
-	const configName, usageName = "vllm:cache_config_info", "vllm:kv_cache_usage_perc"
+// FetchGeneratedTokenCount reads vLLM's count of all output tokens, which grows with each step. It returns false without one.
+func (checker *Checker) FetchGeneratedTokenCount(ctx context.Context, server string) (count int64, isKnown bool) {
+	const name = "vllm:generation_tokens_total"
+	status, body, err := checker.fetchPath(ctx, server, string(sourceVLLM))
+	if err != nil || status != http.StatusOK {
+		return 0, false
+	}
+	ranks := parseMetrics(body, name)[name].GetMetric()
+	for _, rank := range ranks {
+		count += int64(rank.GetUntyped().GetValue())
+	}
+	return count, len(ranks) > 0
+}
+
+// parseMetrics returns the named families as untyped, or none if one of their samples is malformed.
+func parseMetrics(body []byte, names ...string) map[string]*dto.MetricFamily {
 	var samples []byte // Parsing the hundreds of other lines would cost more than the request.
 	for line := range bytes.Lines(body) {
-		if bytes.HasPrefix(line, []byte(configName)) || bytes.HasPrefix(line, []byte(usageName)) {
+		if slices.ContainsFunc(names, func(name string) bool { return bytes.HasPrefix(line, []byte(name)) }) {
 			samples = append(samples, line...)
 		}
 	}
 	parser := expfmt.NewTextParser(model.LegacyValidation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(samples))
+	if err != nil {
+		return nil
+	}
+	return families
+}
+
+func parseVLLMLoad(body []byte) Load {
+	const configName, usageName = "vllm:cache_config_info", "vllm:kv_cache_usage_perc"
+	families := parseMetrics(body, configName, usageName)
 	configs, usages := families[configName].GetMetric(), families[usageName].GetMetric()
-	if err != nil || len(configs) == 0 || len(usages) == 0 {
+	if len(configs) == 0 || len(usages) == 0 {
 		return Load{}
 	}
 	// kv_cache_size_tokens is per rank and also right for hybrid models. Older versions have only the blocks of all ranks.

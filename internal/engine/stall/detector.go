@@ -1,6 +1,6 @@
 // Package stall aborts generations whose server has hung. Silence alone is no failure: a healthy engine sends nothing
 // while it prefills, buffers a tool call or has suspended a request. timeout.go holds the rule that tells the two apart,
-// and probe.go asks a server for evidence.
+// and probe.go and counter.go ask a server for evidence.
 //
 // One periodic scan reads each stream's token counter, so a token costs one atomic store and no timer reset.
 package stall
@@ -27,6 +27,8 @@ type Options struct {
 	CheckHealth func(ctx context.Context, server string) error
 	// GenerateToken is the probe. It returns nil once server has generated one token for a small prompt, and is required likewise.
 	GenerateToken func(ctx context.Context, server string, isChat bool) error
+	// FetchTokenCount returns the number of tokens that server has generated. It is required if any Attempt has HasTokenCounter.
+	FetchTokenCount func(ctx context.Context, server string) (count int64, isKnown bool)
 }
 
 // Status is a snapshot of a Detector's counters.
@@ -68,6 +70,7 @@ type serverRecord struct {
 	releaseWait    time.Duration
 	isCheckRunning bool
 	probe          serverProbe
+	counter        tokenCounter
 }
 
 // NewDetector returns a Detector. It detects nothing until Run is called.

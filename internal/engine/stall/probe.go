@@ -23,7 +23,8 @@ func (detector *Detector) startDueProbe(ctx context.Context, stream *Stream, ass
 		return
 	}
 	mayBeQueued := stream.isPrefilling() && !stream.hasSlot() && !stream.precedesProbe(probe.sendTime)
-	mayBeHung := server.idleDuration >= delay && (probe.sendTime == 0 || detector.now-probe.sendTime >= minTimeout)
+	hasCounter := stream.usesCounter() && server.counter.isCurrent(detector.now) // A probe's token would look like progress.
+	mayBeHung := !hasCounter && server.idleDuration >= delay && (probe.sendTime == 0 || detector.now-probe.sendTime >= minTimeout)
 	if !mayBeQueued && !mayBeHung || !stream.canProbe() {
 		return
 	}

@@ -69,7 +69,9 @@ type scenario struct {
 	// hasOnlyProbeSamples tells that the earlier prefills were the continuation probe's.
 	hasOnlyProbeSamples bool
 	// The cell reports a free slot until freeSlotEnd. The server answers probes that are sent before probeAnswerEnd.
-	freeSlotEnd, probeAnswerEnd      time.Duration
+	freeSlotEnd, probeAnswerEnd time.Duration
+	// The server's token counter grows until counterEnd, and with each answered probe.
+	counterEnd                       time.Duration
 	rejectsProbes, sendsOpeningEvent bool
 	probeCount                       int
 	expected                         string
@@ -184,6 +186,9 @@ func (run *scenarioRun) listOutcomes(ctx context.Context) (outcomes []string) {
 func (scenario scenario) run(t *testing.T) {
 	run := &scenarioRun{scenario: scenario, neighborStreams: make([]*Stream, len(scenario.neighbors))}
 	run.options.GenerateToken = run.generateToken
+	run.options.FetchTokenCount = func(context.Context, string) (int64, bool) {
+		return int64(min(run.now, run.counterEnd)/tokenInterval) + int64(run.sentProbeCount), run.counterEnd > 0
+	}
 	run.options.CheckHealth = func(context.Context, string) error {
 		if scenario.isUnreachable {
 			return context.DeadlineExceeded

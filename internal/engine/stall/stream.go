@@ -67,6 +67,8 @@ type Attempt struct {
 	IsChat  bool
 	// MayBuffer is set if the engine may generate without sending, as for a tool call or hidden reasoning.
 	MayBuffer bool
+	// HasTokenCounter is set if the engine exports a count that grows with every generated token.
+	HasTokenCounter bool
 	// FirstTokenTimeout, if positive, is the default of Options.FirstTokenTimeout for this attempt.
 	FirstTokenTimeout time.Duration
 	History           *History

@@ -44,6 +44,7 @@ func (detector *Detector) detectStall(ctx context.Context, stream *Stream) error
 	if min(stream.idleDuration, stream.server.idleDuration) > timeout || stream.idleDuration > computeStreamLimit(stream, &assessment, timeout) {
 		return buildStallError(stream)
 	}
+	detector.readDueCounter(ctx, stream)
 	detector.startDueProbe(ctx, stream, &assessment)
 	return nil
 }
@@ -73,9 +74,9 @@ func (detector *Detector) assessSilence(stream *Stream) assessment {
 	// Probes tell how fast a server answers probes. Clients' prompts may take longer for other reasons than their size.
 	isModelUntested := !detector.hasClientSample && !attempt.IsProbe && !result.isProbeOverdue && !stream.server.isProgressing()
 	result.mayBeSlow = stream.hasStalledBefore() || stream.isPrefilling() && (!model.HasPrefillSample() || isModelUntested)
-	// A buffered call silences neither other streams nor a probe.
+	// A buffered call stops neither other streams, nor a probe, nor the token counter.
 	result.mayBeHidden = (attempt.MayBuffer || stream.isPrefilling() && stream.hasSlot()) &&
-		!stream.server.hasStalledStream && !result.isProbeOverdue
+		!stream.server.hasStalledStream && !result.isProbeOverdue && !stream.isCounterStopped()
 	return result
 }
 
