@@ -17,8 +17,11 @@ type serverProbe struct {
 // startDueProbe sends a probe if its answer, or the lack of one, would change the stream's timeout.
 func (detector *Detector) startDueProbe(ctx context.Context, stream *Stream, assessment *assessment) {
 	attempt, server, probe := &stream.attempt, stream.server, &stream.server.probe
-	// The probe is sent as late as its result can arrive within baseTimeout.
+	// The probe is sent as late as its result can precede an abort.
 	delay := max(assessment.expected, assessment.baseTimeout-minTimeout+evidenceDelay)
+	if assessment.moveTime > 0 {
+		delay = min(delay, assessment.moveTime-minTimeout+evidenceDelay)
+	}
 	if probe.cancel != nil || stream.idleDuration < delay || stream.isTokenDue() || stream.isFinal() || !detector.model.HasPrefillSample() {
 		return
 	}

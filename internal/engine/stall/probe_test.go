@@ -33,6 +33,7 @@ func TestProbeTellsHangFromHealthySilence(t *testing.T) {
 		{name: "small prompt takes 10 s", attempts: slowPrefill, probeAnswerEnd: forever, probeCount: 5},
 		{name: "small prompt takes 10 s on a busy server", attempts: slowPrefill, neighbors: busyServer,
 			probeAnswerEnd: forever, probeCount: 1},
+		{name: "a second small prompt takes 10 s", outlierPrefill: 10 * second, attempts: slowPrefill, probeAnswerEnd: forever, probeCount: 1},
 		{name: "small prompt takes 1 minute on the only server", isOnlyServer: true, attempts: []timeline{{prefill: time.Minute}},
 			probeAnswerEnd: forever, probeCount: 1},
 		{name: "busy server has lost the request", attempts: []timeline{hangInPrefill}, neighbors: busyServer,
@@ -53,6 +54,8 @@ func TestFullServerIsNotProbed(t *testing.T) {
 	hiddenReasoning := []timeline{{prefill: time.Minute}}
 	runScenarios(t, []scenario{
 		{name: "queued request with tools moves before max_wait", attempt: offersTools, attempts: []timeline{hangInPrefill},
+			neighbors: busyServer, expected: "relocated 8.1s, completed"},
+		{name: "an earlier wait in an engine's queue explains no other", outlierPrefill: 9 * second, attempts: []timeline{hangInPrefill},
 			neighbors: busyServer, expected: "relocated 8.1s, completed"},
 		{name: "opening event shows a slot", attempt: offersTools, attempts: hiddenReasoning, neighbors: busyServer,
 			sendsOpeningEvent: true, expected: "completed"},

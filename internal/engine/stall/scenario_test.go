@@ -49,6 +49,8 @@ type scenario struct {
 	options Options
 	// samplePrefill is the duration of the 64 earlier prefills, which had the request's size. The default is fastPrefill.
 	samplePrefill time.Duration
+	// outlierPrefill, if positive, is the duration of one more.
+	outlierPrefill time.Duration
 	// sampleInterval, if positive, is the token interval of earlier replies.
 	sampleInterval time.Duration
 	// maxWait is the time from the first attempt's start to the start deadline. The default is 10 s.
@@ -203,6 +205,7 @@ func (scenario scenario) run(t *testing.T) {
 			run.detector.model.AddTokenSample(nil, scenario.sampleInterval, 1)
 		}
 	}
+	run.detector.AddPrefillSample(scenario.attempt.PromptTokenCount, scenario.outlierPrefill)
 	if actual := strings.Join(run.listOutcomes(t.Context()), ", "); actual != scenario.expected {
 		t.Errorf("attempts: expected %q, actual %q", scenario.expected, actual)
 	}

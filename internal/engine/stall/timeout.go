@@ -23,6 +23,8 @@ const (
 type assessment struct {
 	// expected is the silence that the latency model predicts, and baseTimeout adds the margin and a cache miss.
 	expected, baseTimeout time.Duration
+	// moveTime, if positive, is the silence at which a request that the engine may be queueing moves, to start elsewhere in time.
+	moveTime time.Duration
 	// mayBeSlow and mayBeHidden are the two reasons to doubt an abort: the model may underestimate
 	// this request, and the engine may work on it without sending.
 	mayBeSlow, mayBeHidden bool
@@ -59,17 +61,16 @@ func (detector *Detector) getFixedTimeout(stream *Stream) time.Duration {
 func (detector *Detector) assessSilence(stream *Stream) assessment {
 	model, attempt := &detector.model, &stream.attempt
 	result := assessment{isSuspected: stream.isServerSuspected(), isProbeOverdue: detector.isProbeOverdue(stream)}
-	var floor time.Duration
-	switch prefill := model.EstimatePrefill(attempt.PromptTokenCount); {
+	prefill := model.EstimatePrefill(attempt.PromptTokenCount)
+	switch {
 	case !stream.isPrefilling(): // Another request's prefill can suspend decoding.
 		result.expected = model.EstimateTokenInterval(nil).Upper + model.EstimateTypicalPrefill().Mean
+		result.baseTimeout = addMargin(result.expected)
 	case result.isSuspected:
-		result.expected = prefill.Mean
+		result.expected, result.baseTimeout = prefill.Mean, addMargin(prefill.Mean)
 	default:
-		result.expected = prefill.Upper
-		floor = max(time.Duration(attempt.PromptTokenCount)*cacheMissPerToken, stream.releaseWait+result.expected)
+		result.expected, result.baseTimeout = prefill.Upper, stream.computePrefillTimeout(prefill.Upper)
 	}
-	result.baseTimeout = max(addMargin(result.expected), floor)
 
 	// Probes tell how fast a server answers probes. Clients' prompts may take longer for other reasons than their size.
 	isModelUntested := !detector.hasClientSample && !attempt.IsProbe && !result.isProbeOverdue && !stream.server.isProgressing()
@@ -77,7 +78,17 @@ func (detector *Detector) assessSilence(stream *Stream) assessment {
 	// A buffered call stops neither other streams, nor a probe, nor the token counter.
 	result.mayBeHidden = (attempt.MayBuffer || stream.isPrefilling() && stream.hasSlot()) &&
 		!stream.server.hasStalledStream && !result.isProbeOverdue && !stream.isCounterStopped()
+
+	// The mean decides whether a prefill explains the silence, because other requests' waits in an engine's queue raise the bound.
+	usualTimeout := applyBackoff(stream.computePrefillTimeout(prefill.Mean), countTrue(result.mayBeSlow), result.mayBeSlow)
+	if !stream.hasOutput() && !stream.hasSlot() && attempt.AlternativeCount > 0 && attempt.RemainingWait > usualTimeout {
+		result.moveTime = max(usualTimeout, attempt.RemainingWait-minTimeout) // RemainingWait omits the time of a leader change.
+	}
 	return result
+}
+
+func (stream *Stream) computePrefillTimeout(expected time.Duration) time.Duration {
+	return max(addMargin(expected), time.Duration(stream.attempt.PromptTokenCount)*cacheMissPerToken, stream.releaseWait+expected)
 }
 
 // computeTimeout returns the longest silence of the server that the stream tolerates.
@@ -105,16 +116,10 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 		return max(timeout, applyBackoff(assessment.baseTimeout, 3, true)) // Both reasons, and the server's progress.
 	case stream.isTokenDue() && attempt.AlternativeCount > 0: // The engine has suspended it, and another server can continue it now.
 		return explained
-	case stream.hasOutput() || stream.hasSlot():
-		return limit
-	case assessment.isProbeOverdue: // The engine queues requests although the cell counts a free slot.
-		return explained
-	case attempt.RemainingWait > explained:
-		// The engine may be queueing it, so it moves in time to start elsewhere. RemainingWait omits the time of a leader change.
-		return min(limit, max(explained, attempt.RemainingWait-minTimeout))
-	default:
-		return limit
+	case !stream.hasOutput() && !stream.hasSlot() && assessment.isProbeOverdue: // It queues although the cell counts a free slot.
+		limit = explained
 	}
+	return min(limit, cmp.Or(assessment.moveTime, limit))
 }
 
 func addMargin(expected time.Duration) time.Duration {
