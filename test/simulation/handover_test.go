@@ -12,10 +12,10 @@ import (
 )
 
 // runUnderShortReplies calls script while keyed requests keep about 60 replies of up to 200 tokens running.
-func runUnderShortReplies(t *testing.T, seed uint64, shardCount int, script func(c *cluster)) (result *checker.Result) {
+func runUnderShortReplies(t *testing.T, shardCount, slotCount int, script func(c *cluster)) (result *checker.Result) {
 	runConfiguredScript(t, 8, func(c *cluster) {
-		c.Seed, c.SyncLatency = seed, time.Millisecond
-		c.resize(5, shardCount, 16)
+		c.Seed, c.SyncLatency = *firstSeed, time.Millisecond
+		c.resize(5, shardCount, slotCount)
 	}, func(c *cluster) {
 		c.network.SetLatency(2*time.Millisecond, 4*time.Millisecond)
 		time.Sleep(10 * time.Second) // The leaders spread.
@@ -61,7 +61,7 @@ func TestPlannedTransfersInterruptNoShortReply(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			result := runUnderShortReplies(t, *firstSeed, testCase.shardCount, testCase.script)
+			result := runUnderShortReplies(t, testCase.shardCount, 16, testCase.script)
 			testutil.ExpectEqual(t, "attempts", result.RequestCount, result.AttemptCount)
 		})
 	}
@@ -81,7 +81,11 @@ func TestFaultDuringHandoverCostsOnlyNewAttempts(t *testing.T) {
 	}
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
-			result := runUnderShortReplies(t, *firstSeed, 1, func(c *cluster) {
+			slotCount := 16
+			if name == "predecessor loses the servers" {
+				slotCount *= 2 // Its connections stay open on the servers, and no cell can know that.
+			}
+			result := runUnderShortReplies(t, 1, slotCount, func(c *cluster) {
 				predecessor := c.findLeader()
 				predecessor.process.terminate()
 				inject(predecessor, c.waitForTransfer(predecessor))
