@@ -33,10 +33,12 @@ Neither was run.
 | `silenceTimeout` | 800 ms | Two idle heartbeats | `LeaderlessShard`, `SilentCell` |
 | `failoverTimeout` | 3 s | The longest stall allowed for a silent failure | `UnreachableSession` |
 | `minAnswerTimeout` | 50 ms | Half of the 100 ms that a short request may wait during a failure | `StallsRepeatedly` |
-| `sampleSize` | 16 | Most of a sample fails with probability 0.007 when a quarter of the servers is down | `Isolation` |
+| `sampleSize` | 16 | Most of a sample fails with probability 0.007 when a quarter of the servers is down | `IsolationNeeds` |
 | `queueSize` | 4,096 | A memory bound: three seconds of a cell's messages | `BlockedLog` |
 | `ProbeInterval` | 1 s | The first backoff and the silence of a server; a third of the stall allowed for a silent failure | `breaker`, `limit` |
 | `backoffFactor`, `maxBackoff` | 3, 27 s | Each probe can delay a request: [5 instead of 26](server-health.md) | `breaker` |
 | `failureThreshold` | 2 | With one, a low error rate ejects much of the pool | `breaker` |
+
+Each of these but `TickInterval` and `maxBackoff` was set to an absurd value in turn, and its test failed. `sampleSize` needed a new test for that.
 
 Small factors without a name remain too: multiples of the tick and of these timeouts, the ±25% jitter of checks, and TCP's 1/8 and 3 for the round trip.

@@ -54,8 +54,9 @@ type testCluster struct {
 	requests []*testRequest
 	// faultProbability is the chance that a message is dropped, delayed or duplicated.
 	faultProbability float64
-	// cutOffReplica reaches no server.
-	cutOffReplica string
+	// cutOffReplica reaches no server, except for the health checks of reachableServers.
+	cutOffReplica    string
+	reachableServers []string
 	// overflowCount counts attempts that found their server full.
 	overflowCount int
 	dialCount     int

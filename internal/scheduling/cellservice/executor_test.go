@@ -3,6 +3,7 @@ package cellservice
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -97,7 +98,8 @@ func (cluster *testCluster) countAttempts(serverCount int) (total int) {
 func (cluster *testCluster) checkHealth(ctx context.Context, replica, url string) (status capacity.CheckStatus) {
 	isCutOff := false
 	cluster.runLocked(func() {
-		if isCutOff = cluster.cutOffReplica == replica; cluster.getEngineLocked(url).fault == faultDead {
+		isCutOff = cluster.cutOffReplica == replica && !slices.Contains(cluster.reachableServers, url)
+		if cluster.getEngineLocked(url).fault == faultDead {
 			status = capacity.CheckFailed
 		}
 	})

@@ -192,6 +192,22 @@ func TestIsolation(t *testing.T) {
 	}
 }
 
+func TestIsolationNeedsMostServersUnreachable(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 20, slotCount: 4}, func(t *testing.T, cluster *testCluster) {
+		affected := cluster.replicas[cluster.getCellShard(1)]
+		cluster.runLocked(func() {
+			cluster.cutOffReplica = affected.GetName()
+			for index := range 15 {
+				cluster.reachableServers = append(cluster.reachableServers, formatServerURL(index))
+			}
+		})
+		for range 100 {
+			time.Sleep(cell.TickInterval)
+			expectEqual(t, "IsIsolated", false, affected.service.IsIsolated())
+		}
+	})
+}
+
 func TestCutOffLeaderDoesNotEjectServersForOthers(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 20, slotCount: 16}, func(t *testing.T, cluster *testCluster) {
 		cluster.submitRequests(250, 10*time.Millisecond, 1000)

@@ -52,11 +52,12 @@ func (cluster *testCluster) measureTraffic(duration time.Duration, random *rand.
 	cluster.runLocked(func() {
 		var delays []time.Duration
 		for _, live := range submitted {
-			if live.isRejected() {
+			switch {
+			case live.isRejected():
 				sample.refusalCount++
-			} else if live.isStarted {
+			case live.isStarted:
 				delays = append(delays, live.startDelay)
-			} else {
+			default:
 				delays = append(delays, time.Since(live.submitTime))
 			}
 		}
@@ -115,11 +116,20 @@ func TestStartsReuseConnectionsAndKeepServersBalanced(t *testing.T) {
 	})
 }
 
+func TestLeasesAreReplacedLazilyWhileOtherCellsHaveSome(t *testing.T) {
+	options := clusterOptions{serverCount: 150, slotCount: 16, serversPerCell: 30, latency: 5 * time.Millisecond, chunkTokenCount: 32}
+	runCluster(t, options, func(t *testing.T, cluster *testCluster) {
+		random := rand.New(rand.NewPCG(1, 4))
+		cluster.measureTraffic(10*time.Second, random)
+		expectRange(t, "urgent messages per 100 requests", 0, 50, int(100*cluster.measureTraffic(5*time.Second, random).urgentRate))
+	})
+}
+
 func TestLeasesWorkWithRoundTripAboveMinAnswerTimeout(t *testing.T) {
 	options := clusterOptions{serverCount: 100, slotCount: 16, serversPerCell: 50, latency: minAnswerTimeout * 2 / 3, chunkTokenCount: 32}
 	runCluster(t, options, func(t *testing.T, cluster *testCluster) {
 		random := rand.New(rand.NewPCG(1, 4))
 		cluster.measureTraffic(10*time.Second, random)
-		expectRange(t, "leased starts per 100 requests", 70, 100, int(100*cluster.measureTraffic(5*time.Second, random).leasedRate))
+		expectRange(t, "leased starts per 100 requests", 85, 100, int(100*cluster.measureTraffic(5*time.Second, random).leasedRate))
 	})
 }

@@ -14,8 +14,8 @@ func (scheduler *Scheduler) addIdleConnection(source string, server *serverRecor
 	if scheduler.idleConnections == nil {
 		scheduler.idleConnections = idleConnections{}
 	}
-	servers := append(scheduler.idleConnections[source], server)
-	scheduler.idleConnections[source] = servers[max(0, len(servers)-len(scheduler.serverList)):]
+	servers := scheduler.idleConnections[source]
+	scheduler.idleConnections[source] = append(servers[max(0, len(servers)+1-len(scheduler.serverList)):], server)
 }
 
 // takeIdleConnection removes the newest entry of source for server, if it has one.
