@@ -84,3 +84,7 @@ permitted one such attempt if it generated tokens, but called it a second genera
 
 Seed 1569 left a client unfinished after five minutes. Its schema reply of 469 tokens was pinned to a server that stayed 100 times slower, which
 takes 12 minutes, and the gateway is right not to abort it. The clients now wait that long, and the five minutes are checked for every other reply.
+
+Seed 2445 ended a healthy reply in `attempts_exhausted`. Over 23 s in a pool of 12 slots it met three faulty servers and five failures, in 14 attempts
+of which seven were preempted. The limit exists to stop a prompt that crashes every server, so an attempt that adds output and ends without a
+failure now excuses the earlier ones. Counting only distinct servers, or no attempt with output, would let such a prompt crash a small pool for as long as it makes progress.

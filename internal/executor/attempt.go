@@ -104,7 +104,7 @@ func (job *job) generate() (outcome engine.Outcome) {
 		Output:             view.Output,
 		TokenCount:         view.TokenCount,
 		MaxAttemptCount:    job.pool.MaxAttempts,
-		IsLast:             int(view.FailureCount)+1 >= job.pool.MaxAttempts,
+		IsLast:             view.CountSuspectFailures()+1 >= job.pool.MaxAttempts,
 		MisconfiguredCount: job.misconfiguredCount,
 		RemainingWait:      remainingWait,
 		StallHistory:       &job.stallHistory,

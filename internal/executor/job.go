@@ -164,7 +164,7 @@ func (job *job) findFailure() *request.Failure {
 		return nil
 	case !job.canResume():
 		return newServerLostFailure(job.view.Summary, job.attemptError)
-	case int(job.view.FailureCount) >= job.pool.MaxAttempts:
+	case job.view.CountSuspectFailures() >= job.pool.MaxAttempts:
 		return newAttemptLimitFailure(job.view.Summary, job.attemptError)
 	default:
 		return nil

@@ -55,7 +55,7 @@ type Pool struct {
 	EnginePool *engine.Pool
 	// MaxWait bounds the time from acceptance to the start.
 	MaxWait time.Duration
-	// MaxAttempts bounds the attempts that end in a server failure.
+	// MaxAttempts bounds Summary.CountSuspectFailures.
 	MaxAttempts int
 	// QuantumTokenCount is the length up to which a planned transfer does not interrupt a reply.
 	QuantumTokenCount int

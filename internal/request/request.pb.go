@@ -753,9 +753,11 @@ type Summary struct {
 	// Shard clock (see Entry.clock) at acceptance.
 	AcceptClock int64 `protobuf:"varint,16,opt,name=accept_clock,json=acceptClock,proto3" json:"accept_clock,omitempty"`
 	// Shard clock at which the request last began to wait for a slot.
-	WaitClock     int64 `protobuf:"varint,17,opt,name=wait_clock,json=waitClock,proto3" json:"wait_clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitClock int64 `protobuf:"varint,17,opt,name=wait_clock,json=waitClock,proto3" json:"wait_clock,omitempty"`
+	// The value of failure_count when an attempt last added output and was then preempted or lost its leader.
+	ExcusedFailureCount uint32 `protobuf:"varint,18,opt,name=excused_failure_count,json=excusedFailureCount,proto3" json:"excused_failure_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -907,6 +909,13 @@ func (x *Summary) GetWaitClock() int64 {
 	return 0
 }
 
+func (x *Summary) GetExcusedFailureCount() uint32 {
+	if x != nil {
+		return x.ExcusedFailureCount
+	}
+	return 0
+}
+
 var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
@@ -968,7 +977,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\tstop_time\x18\x03 \x01(\x03R\bstopTime\x12?\n" +
 	"\vstop_reason\x18\x04 \x01(\x0e2\x1e.lengthwise.request.StopReasonR\n" +
 	"stopReason\x12,\n" +
-	"\x12prefix_token_count\x18\x05 \x01(\rR\x10prefixTokenCount\"\xf9\x04\n" +
+	"\x12prefix_token_count\x18\x05 \x01(\rR\x10prefixTokenCount\"\xad\x05\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x122\n" +
@@ -992,7 +1001,8 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"key_digest\x18\x0f \x01(\fR\tkeyDigest\x12!\n" +
 	"\faccept_clock\x18\x10 \x01(\x03R\vacceptClock\x12\x1d\n" +
 	"\n" +
-	"wait_clock\x18\x11 \x01(\x03R\twaitClock*%\n" +
+	"wait_clock\x18\x11 \x01(\x03R\twaitClock\x122\n" +
+	"\x15excused_failure_count\x18\x12 \x01(\rR\x13excusedFailureCount*%\n" +
 	"\bEndpoint\x12\b\n" +
 	"\x04CHAT\x10\x00\x12\x0f\n" +
 	"\vCOMPLETIONS\x10\x01*H\n" +

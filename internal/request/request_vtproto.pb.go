@@ -190,6 +190,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.Serial = m.Serial
 	r.AcceptClock = m.AcceptClock
 	r.WaitClock = m.WaitClock
+	r.ExcusedFailureCount = m.ExcusedFailureCount
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -728,6 +729,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExcusedFailureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcusedFailureCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.WaitClock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitClock))
 		i--
@@ -1100,6 +1108,9 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.WaitClock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitClock))
+	}
+	if m.ExcusedFailureCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcusedFailureCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2855,6 +2866,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcusedFailureCount", wireType)
+			}
+			m.ExcusedFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcusedFailureCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4647,6 +4677,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcusedFailureCount", wireType)
+			}
+			m.ExcusedFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcusedFailureCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -79,6 +79,10 @@ func (view *View) ApplyStop(entry *Entry, record *Stop) bool {
 	case StopReason_SERVER_FAILED:
 		view.FailureCount++
 	}
+	isHealthy := record.Reason == StopReason_PREEMPTED || record.Reason == StopReason_LEADER_CHANGED
+	if isHealthy && view.TokenCount > int(attempt.PrefixTokenCount) {
+		view.ExcusedFailureCount = view.FailureCount
+	}
 	return true
 }
 

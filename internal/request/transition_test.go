@@ -76,6 +76,36 @@ func TestStopCountsOnlyServedAttempts(t *testing.T) {
 	}
 }
 
+func TestHealthyAttemptWithOutputExcusesEarlierFailures(t *testing.T) {
+	view := newRunningView()
+	for index, step := range []struct {
+		reason               StopReason
+		hasOutput            bool
+		expectedSuspectCount int
+	}{
+		{StopReason_SERVER_FAILED, false, 1},
+		{StopReason_SERVER_FAILED, true, 2},
+		{StopReason_PREEMPTED, false, 2},
+		{StopReason_SERVER_BUSY, true, 2},
+		{StopReason_PREEMPTED, true, 0},
+		{StopReason_SERVER_FAILED, true, 1},
+		{StopReason_LEADER_CHANGED, false, 1},
+		{StopReason_LEADER_CHANGED, true, 0},
+	} {
+		if step.hasOutput {
+			view.ApplyFragment(testEntry, newTextFragment(view.AttemptCount))
+		}
+		view.ApplyStop(testEntry, &Stop{Attempt: view.AttemptCount, Reason: step.reason})
+		view.ApplyStart(testEntry, &Start{Attempt: view.AttemptCount + 1, Server: "a"})
+		if actual := view.CountSuspectFailures(); actual != step.expectedSuspectCount {
+			t.Errorf("suspect failures after step %d (%s): expected %d, actual %d", index, step.reason, step.expectedSuspectCount, actual)
+		}
+	}
+	if view.FailureCount != 3 {
+		t.Errorf("FailureCount: expected 3, actual %d", view.FailureCount)
+	}
+}
+
 func TestAttemptHistoryIsBounded(t *testing.T) {
 	view := newRunningView()
 	for attempt := uint32(1); attempt < 100; attempt++ {
