@@ -20,6 +20,8 @@ const (
 	windowSampleCount = 50
 	// minProcessorCount leaves a processor for the network while another runs a long task.
 	minProcessorCount = 2
+	// minHoldingUsage is the number of cores in use from which holding a processor saves more than it costs.
+	minHoldingUsage = 0.05
 	// maxUtilization is the share of the processors in use above which goroutines begin to queue.
 	maxUtilization = 0.6
 )
@@ -30,11 +32,19 @@ func Run(ctx context.Context) {
 	limit := runtime.GOMAXPROCS(0)
 	processors := processorController{limit: limit, count: limit}
 	collector := newCollectorController()
+	var holder processorHolder
+	defer holder.release()
 	lastCPUTime, lastTime := readCPUTime(), time.Now()
 	timing.RunPeriodically(ctx, sampleInterval, func() {
 		cpuTime, now := readCPUTime(), time.Now()
 		if tunesProcessors && processors.addSample(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime))) {
-			runtime.GOMAXPROCS(processors.count)
+			if processors.isHolding && canHoldProcessor {
+				runtime.GOMAXPROCS(processors.count + 1)
+				holder.hold()
+			} else {
+				holder.release()
+				runtime.GOMAXPROCS(processors.count)
+			}
 		}
 		lastCPUTime, lastTime = cpuTime, now
 		if tunesCollector {
@@ -52,23 +62,28 @@ func readCPUTime() time.Duration {
 // processorController takes every processor at the first sign of need, and returns them slowly.
 type processorController struct {
 	limit, count int
-	peakUsage    float64
-	sampleCount  int
+	// isHolding asks for a processorHolder.
+	isHolding             bool
+	peakUsage, totalUsage float64
+	sampleCount           int
 }
 
-// addSample takes the number of cores in use, and reports whether count has changed.
+// addSample takes the number of cores in use, and reports whether count or isHolding has changed.
 func (controller *processorController) addSample(usage float64) bool {
-	previousCount := controller.count
+	previous := *controller
 	controller.peakUsage = max(controller.peakUsage, usage)
+	controller.totalUsage += usage
 	controller.sampleCount++
 	switch {
 	case usage > maxUtilization*float64(controller.count):
-		controller.count = controller.limit
+		// Busy processors would not take over the held one's timers in time.
+		controller.count, controller.isHolding = controller.limit, false
 	case controller.sampleCount < windowSampleCount:
 		return false
 	default:
 		controller.count = min(controller.count, max(minProcessorCount, int(math.Ceil(controller.peakUsage/maxUtilization))))
+		controller.isHolding = controller.totalUsage/windowSampleCount >= minHoldingUsage
 	}
-	controller.peakUsage, controller.sampleCount = 0, 0
-	return controller.count != previousCount
+	controller.peakUsage, controller.totalUsage, controller.sampleCount = 0, 0, 0
+	return controller.count != previous.count || controller.isHolding != previous.isHolding
 }

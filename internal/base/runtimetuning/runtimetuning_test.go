@@ -2,7 +2,9 @@ package runtimetuning
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
+	"time"
 
 	"lengthwise/internal/testing/testutil"
 )
@@ -57,5 +59,46 @@ func TestCollectionIsDueAfterTheGrowthSinceTheLastOne(t *testing.T) {
 		{"it has doubled", 800, 5800, 2, true},
 	} {
 		testutil.ExpectEqual(t, step.name, step.isDue, controller.addSample(step.liveMiB<<20, step.allocatedMiB<<20, step.cycleCount))
+	}
+}
+
+func TestProcessorIsHeldOnlyUnderModerateLoad(t *testing.T) {
+	controller := processorController{limit: 8, count: 8}
+	for _, step := range []struct {
+		name        string
+		usage       float64
+		sampleCount int
+		isHolding   bool
+	}{
+		{"idle", 0.01, windowSampleCount, false},
+		{"a short task", 0.5, 1, false},
+		{"idle for the rest of that window", 0.01, windowSampleCount - 1, false},
+		{"moderate load", 0.3, windowSampleCount, true},
+		{"one busy sample", 1.5, 1, false},
+		{"moderate load again", 0.3, windowSampleCount, true},
+		{"idle again", 0.01, windowSampleCount, false},
+	} {
+		for range step.sampleCount {
+			controller.addSample(step.usage)
+		}
+		testutil.ExpectEqual(t, step.name, step.isHolding, controller.isHolding)
+	}
+}
+
+// With the only processor held, the test proceeds only if the holder is preempted. It hangs if a holder outlives release.
+func TestHeldProcessorBlocksNeitherTimersNorCollections(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var holder processorHolder
+	var before, after runtime.MemStats
+	goroutineCount := runtime.NumGoroutine()
+	runtime.ReadMemStats(&before)
+	holder.hold()
+	holder.hold()
+	time.Sleep(time.Millisecond)
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	testutil.ExpectEqual(t, "collections", before.NumForcedGC+1, after.NumForcedGC)
+	for holder.release(); runtime.NumGoroutine() > goroutineCount; {
+		time.Sleep(time.Millisecond)
 	}
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package runtimetuning
+
+const canHoldProcessor = false
+
+func sleepOnProcessor() {}
