@@ -26,7 +26,7 @@ func (stream *stream) writeBatch(batch []byte) error {
 	} else if len(batch) == chunkHeaderBytes {
 		return nil
 	}
-	stream.activity.hasWritten.Store(true)
+	stream.activity.recordWrite()
 	switch {
 	case stream.isMultiplexed():
 		stream.refreshWriteDeadline()

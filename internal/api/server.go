@@ -23,7 +23,7 @@ type Server struct {
 	results       *resultRenderer
 	cancelCalls   context.CancelFunc
 	goroutines    sync.WaitGroup
-	idleScanner   idleScanner
+	idleScanner   *idleScanner
 	writeQueue    writeQueue
 	batchBuffers  sync.Pool
 	uploadGate    *uploadGate
@@ -48,7 +48,8 @@ func NewServer(options Options) *Server {
 	server := &Server{options: options, results: newResultRenderer(), cancelCalls: cancel, uploadGate: newUploadGate()}
 	server.SetAPIKeys(options.APIKeys)
 	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
-	server.goroutines.Go(func() { server.idleScanner.run(ctx, options.KeepAliveInterval/2) })
+	server.idleScanner = newIdleScanner(options.KeepAliveInterval)
+	server.goroutines.Go(func() { server.idleScanner.run(ctx) })
 	server.mux = server.buildMux()
 	server.httpServer = &http.Server{
 		Handler:           http.HandlerFunc(server.routeRequest),

@@ -14,11 +14,13 @@ import (
 type stream struct {
 	*call
 	cursor   *eventstream.Cursor
-	activity activity
+	activity *activity
 	// renderedByteCount is the size of the output that the cursor has passed.
 	renderedByteCount int
 	// holdTimer is set while the headers wait for the server's answer.
 	holdTimer *time.Timer
+	// keepAliveBuffer saves an allocation, which during a collection costs a goroutine about 0.5 ms of marking.
+	keepAliveBuffer [32]byte
 	inlineState
 	multiplexedState
 	// mutex is held by the stream's goroutine, except while it waits for an update.
@@ -29,8 +31,6 @@ type stream struct {
 func (stream *stream) followSubscription(subscription request.Subscription) error {
 	stream.server.streamCount.Add(1)
 	defer stream.server.streamCount.Add(-1)
-	stream.server.idleScanner.add(&stream.activity)
-	defer stream.server.idleScanner.remove(&stream.activity)
 
 	stream.mutex.Lock() // It stays locked after the return, which ends inline writes.
 	if stream.observation.Status == 0 {
@@ -77,10 +77,10 @@ func (stream *stream) handleNextSignal(subscription request.Subscription) error 
 		stream.endHeaderHold()
 	}
 	// A keep-alive claims that this replica can still continue the stream, so it follows a read too.
-	if err := stream.writeUpdate(subscription); err != nil || !isIdle || stream.activity.hasWritten.Load() {
+	if err := stream.writeUpdate(subscription); err != nil || !isIdle || stream.activity.countRemainingScans() > 0 {
 		return err
 	}
-	if err := stream.writeBatch(append(make([]byte, chunkHeaderBytes, 32), eventstream.KeepAlive...)); err != nil {
+	if err := stream.writeBatch(append(stream.keepAliveBuffer[:chunkHeaderBytes], eventstream.KeepAlive...)); err != nil {
 		return err
 	}
 	return stream.flushBacklog()

@@ -38,7 +38,8 @@ func (call *call) streamStored(resumeAfter int, buildRenderer rendererBuilder) e
 	if err != nil {
 		return err
 	}
-	stream := &stream{call: call, cursor: eventstream.NewCursor(renderer, resumeAfter)}
+	stream := &stream{call: call, cursor: eventstream.NewCursor(renderer, resumeAfter), activity: call.server.idleScanner.addActivity()}
+	defer stream.activity.isClosed.Store(true)
 	if call.request.Method == http.MethodPost && resumeAfter == eventstream.FromStart {
 		return stream.followSubscription(subscription)
 	}
@@ -70,7 +71,6 @@ func (stream *stream) writeFirstBatch(view request.View, resumeAfter int) error 
 // beginHeaderHold delays the headers until the first output, with which they share
 // one write, so that a rejection by the server can still set the status.
 func (stream *stream) beginHeaderHold() {
-	stream.activity.hasWritten.Store(true)
 	stream.holdTimer = time.AfterFunc(maxHeaderHold, stream.activity.signalIdle)
 }
 
