@@ -30,7 +30,7 @@ const (
 func Run(ctx context.Context) {
 	tunesProcessors, tunesCollector := os.Getenv("GOMAXPROCS") == "", os.Getenv("GOGC") == ""
 	limit := runtime.GOMAXPROCS(0)
-	processors := processorController{limit: limit, count: limit}
+	processors := processorController{limit: limit, count: limit, mayHold: canHoldProcessor}
 	collector := newCollectorController()
 	var holder processorHolder
 	defer holder.release()
@@ -38,17 +38,20 @@ func Run(ctx context.Context) {
 	timing.RunPeriodically(ctx, sampleInterval, func() {
 		cpuTime, now := readCPUTime(), time.Now()
 		if tunesProcessors && processors.addSample(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime))) {
-			if processors.isHolding && canHoldProcessor {
-				runtime.GOMAXPROCS(processors.count + 1)
-				holder.hold()
-			} else {
-				holder.release()
-				runtime.GOMAXPROCS(processors.count)
+			count := processors.count
+			if processors.isHolding {
+				count++
 			}
+			runtime.GOMAXPROCS(count)
 		}
 		lastCPUTime, lastTime = cpuTime, now
 		if tunesCollector {
 			collector.update()
+		}
+		if processors.isHolding && !collector.isCollecting.Load() { // A collection can use the extra processor.
+			holder.hold()
+		} else {
+			holder.release()
 		}
 	})
 }
@@ -63,7 +66,7 @@ func readCPUTime() time.Duration {
 type processorController struct {
 	limit, count int
 	// isHolding asks for a processorHolder.
-	isHolding             bool
+	isHolding, mayHold    bool
 	peakUsage, totalUsage float64
 	sampleCount           int
 }
@@ -82,7 +85,7 @@ func (controller *processorController) addSample(usage float64) bool {
 		return false
 	default:
 		controller.count = min(controller.count, max(minProcessorCount, int(math.Ceil(controller.peakUsage/maxUtilization))))
-		controller.isHolding = controller.totalUsage/windowSampleCount >= minHoldingUsage
+		controller.isHolding = controller.mayHold && controller.totalUsage/windowSampleCount >= minHoldingUsage
 	}
 	controller.peakUsage, controller.totalUsage, controller.sampleCount = 0, 0, 0
 	return controller.count != previous.count || controller.isHolding != previous.isHolding

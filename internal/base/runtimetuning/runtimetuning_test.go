@@ -63,7 +63,7 @@ func TestCollectionIsDueAfterTheGrowthSinceTheLastOne(t *testing.T) {
 }
 
 func TestProcessorIsHeldOnlyUnderModerateLoad(t *testing.T) {
-	controller := processorController{limit: 8, count: 8}
+	controller := processorController{limit: 8, count: 8, mayHold: true}
 	for _, step := range []struct {
 		name        string
 		usage       float64
