@@ -6,7 +6,7 @@ In the burst on separate machines, killing a replica stalled a short reply for 0
 
 ## Breakdown
 
-The gateway's part is from virtual time: 10 replicas, a full pool of 1,600 slots, round trip 8 to 16 ms.
+The gateway's part is from virtual time, with no cost per packet: 10 replicas, a full pool of 1,600 slots, round trip 8 to 16 ms.
 
 | Step, ms | Replica killed | Servers killed |
 | --- | --: | --: |
@@ -34,6 +34,21 @@ connection, for a process that only touches memory and opens sockets, on a busy 
 
 That explains why the fault suite's small processes fail over in 70 to 180 ms. Go does not request huge pages, so it gets them only where the system's setting
 is `always`. The manual now recommends that.
+
+## The burst of resumptions
+
+At scale 10 a kill stalled short replies for 3.4 s, and new requests of that shard for up to 2.4 s. The successor had resumed 2,600 requests at once. Three quarters
+were long replies, each with a disk read and a prefix of about 25 KB to send, and the short ones queued among them.
+
+A replica now resumes its inherited requests in order of length, and only a few of those past their first quantum per commit. The commit latency sets the rate,
+so it falls when the replica's network is congested. In virtual time, with 530 inherited requests and a temporary model of the
+replicas' network that charged 20 µs per write and 20 ns per byte, one run each:
+
+| Long replies per commit | Longest stall of a short reply, ms | New requests' wait p90, ms | Median long reply reaches its server after, ms |
+| --- | --: | --: | --: |
+| All | 554 | 169 | 240 |
+| 64 | 409 | 95 | 259 |
+| 24, as built | 353 | 56 | 284 |
 
 ## Options that we dropped
 

@@ -12,6 +12,10 @@ import (
 	"lengthwise/internal/scheduling/cellservice"
 )
 
+// maxLongRecoveryCount bounds the inherited long replies that a replica resumes per commit. All at
+// once, their disk reads and prefixes would delay the short replies and the new requests by seconds.
+const maxLongRecoveryCount = 24
+
 // job is the leader's side of one live request. Its goroutine proposes the
 // request's records, and decides each step from the committed state.
 type job struct {
@@ -106,20 +110,29 @@ func (job *job) describe(view request.View) cellservice.Job {
 // abort makes failure the request's result, unless it ends otherwise first.
 func (job *job) abort(failure *request.Failure) { job.cancel(&abortError{failure}) }
 
-// resumeAndRun closes the attempt that an earlier leader left open, unless it is adopted.
+// recoverState loads an inherited request and closes the attempt that an earlier leader left open, unless it is adopted.
+func (job *job) recoverState() error {
+	if job.pool != nil && job.adopted == nil && !job.isInFirstQuantum() {
+		if permits := job.leader.service.recoveryPermits; permits.Acquire(job.ctx, 1) == nil {
+			defer permits.Release(1)
+		}
+	}
+	if err := job.subscribe(); err != nil {
+		return err
+	}
+	if err := job.refreshView(); err != nil || job.view.Status != request.Status_RUNNING || job.adopted != nil {
+		return err
+	}
+	return job.commitStop(request.StopReason_LEADER_CHANGED, false)
+}
+
+// resumeAndRun runs an inherited request.
 func (job *job) resumeAndRun() error {
 	defer job.unsubscribe()
 	if job.adopted != nil {
 		defer job.adopted.stop() // The job may end before it relays.
 	}
-	err := job.subscribe()
-	if err == nil {
-		err = job.refreshView()
-	}
-	if err == nil && job.view.Status == request.Status_RUNNING && job.adopted == nil {
-		err = job.commitStop(request.StopReason_LEADER_CHANGED, false)
-	}
-	if err != nil {
+	if err := job.recoverState(); err != nil {
 		return err
 	}
 	job.loadBody()

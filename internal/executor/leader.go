@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,7 +72,9 @@ func (leader *leader) run() {
 	leader.session = leader.service.options.Cells.OpenSession(leader.shard, leader.term)
 	defer leader.session.Close()
 	adopted := leader.adoptAttempts()
-	for _, view := range leader.state.ListLive() {
+	views := leader.state.ListLive()
+	slices.SortStableFunc(views, func(left, right request.View) int { return left.TokenCount - right.TokenCount })
+	for _, view := range views {
 		id := request.ID(view.Id)
 		if attempt := adopted[id]; attempt != nil && view.Status == request.Status_RUNNING && view.AttemptCount == attempt.Number {
 			delete(adopted, id)

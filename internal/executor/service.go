@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/bodystore"
@@ -93,7 +95,8 @@ type Service struct {
 	retries retryState
 	disks   diskTracker
 	// bulkPermits maps a peer to the *semaphore.Weighted of the large submissions that are forwarded to it.
-	bulkPermits sync.Map
+	bulkPermits     sync.Map
+	recoveryPermits *semaphore.Weighted
 	// handovers maps a shardTerm to its open *handover.
 	handovers       sync.Map
 	handoverNotices []atomic.Pointer[handoverNotice]
@@ -116,6 +119,7 @@ func New(options Options) *Service {
 		failures:  make(chan error, 1),
 		leaders:   make([]atomic.Pointer[leader], len(shards)),
 
+		recoveryPermits: semaphore.NewWeighted(maxLongRecoveryCount),
 		handoverNotices: make([]atomic.Pointer[handoverNotice], len(shards)),
 	}
 	service.disks.reportTimes = map[string]time.Time{}
