@@ -52,9 +52,9 @@ func (stream *Stream) usesCounter() bool {
 		(attempt.MayBuffer || stream.isIrreversible())
 }
 
-// isCounterStopped reports whether the server has generated nothing, for any client, for as long as a probe may take.
-func (stream *Stream) isCounterStopped() bool {
+// isCounterStopped reports whether the server has generated nothing, for any client, between two reads at least expectedSilence apart.
+func (stream *Stream) isCounterStopped(expectedSilence time.Duration) bool {
 	counter := &stream.server.counter
 	return stream.usesCounter() && counter.isCurrent(stream.detector.now) && !stream.server.isProgressing() &&
-		counter.readTime-counter.changeTime >= minTimeout-evidenceDelay
+		counter.readTime-counter.changeTime >= expectedSilence
 }

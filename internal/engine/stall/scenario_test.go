@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,7 +86,7 @@ type scenarioRun struct {
 	detector        *Detector
 	now             time.Duration
 	neighborStreams []*Stream
-	sentProbeCount  int
+	sentProbeCount  atomic.Int64
 }
 
 func (run *scenarioRun) GetServerProgressCount() uint64 {
@@ -97,7 +98,7 @@ func (run *scenarioRun) IsServerSuspected() bool { return run.isSuspected }
 func (run *scenarioRun) HasFreeSlot() bool { return run.now < run.freeSlotEnd }
 
 func (run *scenarioRun) generateToken(ctx context.Context, _ string, _ bool) error {
-	if run.sentProbeCount++; run.rejectsProbes {
+	if run.sentProbeCount.Add(1); run.rejectsProbes {
 		return errors.New("status 429")
 	}
 	if run.now >= run.probeAnswerEnd {
@@ -189,7 +190,7 @@ func (scenario scenario) run(t *testing.T) {
 	run := &scenarioRun{scenario: scenario, neighborStreams: make([]*Stream, len(scenario.neighbors))}
 	run.options.GenerateToken = run.generateToken
 	run.options.FetchTokenCount = func(context.Context, string) (int64, bool) {
-		return int64(min(run.now, run.counterEnd)/tokenInterval) + int64(run.sentProbeCount), run.counterEnd > 0
+		return int64(min(run.now, run.counterEnd)/cmp.Or(run.sampleInterval, tokenInterval)) + run.sentProbeCount.Load(), run.counterEnd > 0
 	}
 	run.options.CheckHealth = func(context.Context, string) error {
 		if scenario.isUnreachable {
@@ -209,8 +210,8 @@ func (scenario scenario) run(t *testing.T) {
 	if actual := strings.Join(run.listOutcomes(t.Context()), ", "); actual != scenario.expected {
 		t.Errorf("attempts: expected %q, actual %q", scenario.expected, actual)
 	}
-	if run.sentProbeCount != scenario.probeCount {
-		t.Errorf("probes: expected %d, actual %d", scenario.probeCount, run.sentProbeCount)
+	if actual := int(run.sentProbeCount.Load()); actual != scenario.probeCount {
+		t.Errorf("probes: expected %d, actual %d", scenario.probeCount, actual)
 	}
 }
 

@@ -77,7 +77,7 @@ func (detector *Detector) assessSilence(stream *Stream) assessment {
 	result.mayBeSlow = stream.hasStalledBefore() || stream.isPrefilling() && (!model.HasPrefillSample() || isModelUntested)
 	// A buffered call stops neither other streams, nor a probe, nor the token counter.
 	result.mayBeHidden = (attempt.MayBuffer || stream.isPrefilling() && stream.hasSlot()) &&
-		!stream.server.hasStalledStream && !result.isProbeOverdue && !stream.isCounterStopped()
+		!stream.server.hasStalledStream && !result.isProbeOverdue && !stream.isCounterStopped(result.expected)
 
 	// The mean decides whether a prefill explains the silence, because other requests' waits in an engine's queue raise the bound.
 	usualTimeout := applyBackoff(stream.computePrefillTimeout(prefill.Mean), countTrue(result.mayBeSlow), result.mayBeSlow)
