@@ -21,3 +21,36 @@ The first form failed because a class's largest prompt is usually a hit.
 
 One outlier raises the bound until 256 to 512 more samples have arrived, and only samples lower it. Admission must therefore not refuse on
 the bound alone in an idle pool. Stall detection leaves buffered tool calls out of its samples, and uses the mean between tokens.
+
+## Constants
+
+The model and stall detection had 15 named constants. Four are gone:
+
+| Removed | Instead |
+| --- | --- |
+| `priorPrefillBound`, 15 s | Without a sample there is no bound. Stall detection treats that as one reason for doubt, and admission queues nothing. |
+| `sizeClassCount` | One class per bit of the prompt size. |
+| `maxLevel` | There are two reasons for doubt, and `max_attempts` bounds the servers that a request tries. |
+| `maxTimeout` | Backoff no longer multiplies the prefill time at each level, so nothing needs a cap. |
+
+| Remaining | Value | What fixes it |
+| --- | --- | --- |
+| `minTimeout` | 2 s | The 3 s target for a silent failure, less a new placement and prefill. |
+| `evidenceDelay` | 0.5 s | The cell's first notice takes two of its ticks; the rest of `minTimeout` is for a probe. |
+| `tickInterval` | 100 ms | 5% of `minTimeout`, at 0.24 ms per tick for 5,000 streams. |
+| `backoffFactor` | 10 | One step must cover a 15 s buffered call, and llama.cpp's 10 ms per prompt token on a CPU. |
+| `cacheMissPerToken` | 1 ms | A 9 s miss of 12,000 tokens. |
+| `poolSampleWindow` | 256 | Under 2% of bimodal prefills exceed the bound. |
+| `serverSampleWindow` | 32 | See below. |
+| `deviationCount` | 2 | See below. |
+| `priorTokenInterval` | 30 ms | The reference server. It applies until the first token. |
+| `disconnectLatency` | 30 ms | All three engines abort within 50 ms. See below. |
+| `MaxReleaseTime` | 3 s | An engine that frees a slot 2 s late, with slack. |
+
+Three more removals were tried and reverted.
+
+| Attempt | Result |
+| --- | --- |
+| One window for pools and servers | When all of three servers with 2 streams slow from 30 to 180, 240 or 300 ms a token, windows of 128 and 256 eject all three, and 32 none. |
+| A second token interval instead of `disconnectLatency` | At 200 ms a token a preemption takes 0.43 s instead of 0.26 s. |
+| Bounds of one deviation | Slots are granted up to 30 ms earlier. That only sets the constant to 1. |
