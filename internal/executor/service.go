@@ -210,7 +210,8 @@ func (service *Service) IsTransferSafe(shard int) bool {
 	return isSafe
 }
 
-// CheckReady returns nil if this replica follows every shard, reaches their leaders and has disk space.
+// CheckReady returns nil if this replica follows every shard and has disk space. An election changes
+// nothing: it affects all replicas, so a load balancer would drop them all.
 func (service *Service) CheckReady() error {
 	if service.disks.isLocalFull.Load() || service.disks.isMajorityFull.Load() {
 		return errDiskFull
@@ -219,7 +220,7 @@ func (service *Service) CheckReady() error {
 		return errBeingRemoved
 	}
 	for shard := range service.shards {
-		if !service.isShardAvailable(shard) {
+		if !service.options.Node.IsCurrent(shard) {
 			return fmt.Errorf("shard %d: %w", shard, errNotCurrent)
 		}
 	}
