@@ -2,7 +2,9 @@ package executor
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/base/wakeup"
@@ -14,6 +16,8 @@ import (
 // maxAdoptedSilence ends a silent adopted attempt. The cell's evidence about its server no longer reaches
 // the replica that holds the connection, so only a new attempt can tell a hung server from a slow one.
 const maxAdoptedSilence = 2 * time.Second
+
+var errHandoverFailed = fmt.Errorf("%w, and the attempt was not handed over", errLeadershipLost)
 
 // handoverNotice names the last leader that announced a transfer of a shard.
 type handoverNotice struct {
@@ -39,6 +43,8 @@ type adoptedAttempt struct {
 	adoption   *adoption
 	hasUpdates chan struct{}
 	updates    []*AttemptUpdate // guarded by adoption.mutex
+	// isLost is set if the server may not have seen the connection close.
+	isLost atomic.Bool
 }
 
 func (service *Service) handleHandoverNotice(from string, payload []byte) {
@@ -100,6 +106,7 @@ func (adoption *adoption) distributeUpdates(reply *HandoverReply) bool {
 	updates := reply.GetUpdates()
 	if reply == nil {
 		for _, attempt := range adoption.attempts {
+			attempt.isLost.Store(true)
 			updates = append(updates, &AttemptUpdate{Id: attempt.Id, Number: attempt.Number, Ended: true})
 		}
 	}
@@ -132,17 +139,22 @@ func (attempt *adoptedAttempt) takeUpdates() []*AttemptUpdate {
 	return updates
 }
 
-// relay is engine.Pool.Generate for an adopted attempt. It returns once the server's slot is no longer in use.
+// relay is engine.Pool.Generate for an adopted attempt. It returns once the predecessor has ended it, or is lost.
 func (attempt *adoptedAttempt) relay(ctx context.Context, sink *attemptSink) engine.Outcome {
 	defer context.AfterFunc(ctx, attempt.stop)()
-	silence := time.AfterFunc(maxAdoptedSilence, func() {
-		if sink.job.canRecover() {
-			attempt.stop()
-		}
-	})
+	silence := time.NewTimer(maxAdoptedSilence)
 	defer silence.Stop()
-	for isRelaying := true; ; <-attempt.hasUpdates {
-		silence.Reset(maxAdoptedSilence)
+	for isRelaying := true; ; {
+		select {
+		case <-attempt.hasUpdates:
+			silence.Reset(maxAdoptedSilence)
+		case <-silence.C:
+			if sink.job.canRecover() {
+				isRelaying = false // Output that crosses the stop could pin the request, which would then fail.
+				attempt.isLost.Store(true)
+				attempt.stop()
+			}
+		}
 		for _, update := range attempt.takeUpdates() {
 			switch {
 			case update.Ended && update.Result != nil && isRelaying && sink.isAtOffsetOf(update):
@@ -152,6 +164,8 @@ func (attempt *adoptedAttempt) relay(ctx context.Context, sink *attemptSink) eng
 				}
 			case update.Ended && ctx.Err() != nil:
 				return engine.Outcome{Reason: request.StopReason_PREEMPTED, PromptTokenCount: update.PromptTokenCount}
+			case update.Ended && attempt.isLost.Load():
+				return engine.Outcome{Reason: request.StopReason_LEADER_CHANGED, Err: errHandoverFailed}
 			case update.Ended:
 				return engine.Outcome{Reason: request.StopReason_LEADER_CHANGED, Err: errLeadershipLost, PromptTokenCount: update.PromptTokenCount}
 			case isRelaying && !sink.applyUpdate(update):

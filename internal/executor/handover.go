@@ -35,7 +35,7 @@ type shardTerm struct {
 type handover struct {
 	leader *leader
 	timer  *time.Timer
-	// offered is closed once the term has ended and kept is set.
+	// offered is closed once the term has ended and kept is set, or the handover is closed.
 	offered    chan struct{}
 	hasUpdates chan struct{}
 
@@ -143,6 +143,9 @@ func (handover *handover) close() {
 
 func (handover *handover) closeLocked() {
 	leader := handover.leader
+	if !handover.isClosed && handover.kept == nil {
+		close(handover.offered)
+	}
 	handover.isClosed = true
 	handover.timer.Stop()
 	leader.handover.CompareAndSwap(handover, nil)

@@ -115,6 +115,9 @@ func (leader *leader) depose() {
 	defer leader.mutex.Unlock()
 	leader.cancel(errLeadershipLost)
 	if handover := leader.handover.Load(); handover != nil {
+		if leader.proposer.isFull.Load() { // The backlog may never commit, so a kept attempt would never be read again.
+			handover.close()
+		}
 		handover.keepAttempts()
 	}
 }

@@ -29,6 +29,7 @@ func (job *job) finish(result *request.Result, end cell.AttemptEnd) error {
 		return err
 	}
 	if result.Usage == nil {
+		result = result.CloneVT() // A handover may be encoding it.
 		result.Usage = &request.Usage{PromptTokenCount: cmp.Or(job.promptTokenCount, job.view.Spec.PromptTokenCount), CompletionTokenCount: uint32(job.GetTokenCount())}
 	}
 	options := &job.leader.service.options
