@@ -15,8 +15,10 @@ func TestSelectCell(t *testing.T) {
 	}{
 		{"spare slots keep a conversation in its cell", Load{JobsPerSlot: 0.85, SlotCount: 100}, Load{JobsPerSlot: 0.8, SlotCount: 100}, 1},
 		{"a much lower load draws it away", Load{JobsPerSlot: 0.85, SlotCount: 100}, Load{JobsPerSlot: 0.3, SlotCount: 100}, 0},
+		{"a lower load draws most away", Load{JobsPerSlot: 0.85, SlotCount: 100}, Load{JobsPerSlot: 0.5, SlotCount: 100}, 0.03},
 		{"full cells share by size", Load{JobsPerSlot: 1, SlotCount: 300}, Load{JobsPerSlot: 1, SlotCount: 100}, 0.75},
 		{"a slightly lower load does not draw every job", Load{JobsPerSlot: 1, SlotCount: 100}, Load{JobsPerSlot: 0.9, SlotCount: 100}, 0.27},
+		{"a full cell is about as good as one just over", Load{JobsPerSlot: 1.05, SlotCount: 100}, Load{JobsPerSlot: 1, SlotCount: 100}, 0.49},
 		{"paused jobs turn few arrivals away", Load{JobsPerSlot: 1.8, SlotCount: 100}, Load{JobsPerSlot: 1.6, SlotCount: 100}, 0.47},
 		{"a cell without slots gets none", Load{}, Load{JobsPerSlot: 2, SlotCount: 100}, 0},
 	}
