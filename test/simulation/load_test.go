@@ -14,8 +14,10 @@ const (
 	maxLoadedSlotCount = 32
 	// drainTimeout bounds the end of every reply that can leave a slow server, from the last arrival.
 	drainTimeout = 5 * time.Minute
-	// pinnedDrainTimeout also covers a pinned reply of 500 tokens on a server that is 100 times slower than the 30 ms a token of the others.
-	pinnedDrainTimeout = drainTimeout + 500*100*30*time.Millisecond
+	// slowestTokenInterval is that of a server that is 100 times slower than the others.
+	slowestTokenInterval = 100 * 30 * time.Millisecond
+	// pinnedDrainTimeout also covers a pinned reply of 500 tokens on such a server.
+	pinnedDrainTimeout = drainTimeout + 500*slowestTokenInterval
 )
 
 // generateTrace returns Poisson arrivals that offer from half to twice the capacity of the servers.

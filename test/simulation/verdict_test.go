@@ -117,7 +117,7 @@ func (c *cluster) checkResult(header *history.Header, request *history.Request) 
 	return err
 }
 
-// checkDrained permits only a schema reply that had begun and cannot be continued to outlast drainTimeout.
+// checkDrained permits only a schema reply that had begun and cannot be continued to outlast drainTimeout, while its tokens arrive.
 func (c *cluster) checkDrained(recorded *history.History) error {
 	var lastArrivalTime int64
 	for _, request := range recorded.Requests {
@@ -128,7 +128,9 @@ func (c *cluster) checkDrained(recorded *history.History) error {
 		for _, client := range request.Clients {
 			isPinned := workload.Kind(request.Kind) == workload.KindSchema && c.Engine != simserver.EngineLlamaCpp &&
 				client.TokenCount > 0 && client.FirstTokenTime <= deadline
-			if client.EndTime > deadline && !isPinned {
+			isProgressing := client.LongestGapDuration < int64(drainTimeout) &&
+				client.EndTime <= deadline+int64(client.TokenCount)*int64(slowestTokenInterval)
+			if client.EndTime > deadline && (!isPinned || !isProgressing) {
 				return fmt.Errorf("request with nonce=%d ended %s after the last arrival, expected at most %s",
 					request.Nonce, time.Duration(client.EndTime-lastArrivalTime), drainTimeout)
 			}
