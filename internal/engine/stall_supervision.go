@@ -1,9 +1,9 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"regexp"
 
 	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/engine/adapter"
@@ -40,6 +40,9 @@ func (pool *Pool) superviseAttempt(attempt *Attempt, engine *adapter.Adapter, ma
 	return pool.stalls.AddStream(supervised)
 }
 
+// finishedReplyPattern excludes the null of an opening event, which a proxy may send for a request that is still queued.
+var finishedReplyPattern = regexp.MustCompile(`"finish_reason"\s*:\s*"(length|stop)"`)
+
 // generateToken uses the silent stream's endpoint, because a base model has no chat template.
 func (pool *Pool) generateToken(ctx context.Context, server string, isChat bool) error {
 	endpoint, prompt := request.Endpoint_COMPLETIONS, `"prompt":"Hi"`
@@ -48,8 +51,8 @@ func (pool *Pool) generateToken(ctx context.Context, server string, isChat bool)
 	}
 	body := fmt.Appendf(nil, `{"model":%s,%s,"max_tokens":1,"stream":true}`, jsonwrite.Quote(pool.options.Model), prompt)
 	events, err := pool.fetchBody(ctx, server, pool.buildHTTPRequest(Attempt{Spec: &request.Spec{Endpoint: endpoint}}, body), maxProbeWait)
-	if err == nil && !bytes.Contains(events, []byte(`"finish_reason"`)) { // The connection broke, or the stream holds an error.
-		return fmt.Errorf("server %s: the one-token reply has no finish_reason", server)
+	if err == nil && !finishedReplyPattern.Match(events) { // The connection broke, or the stream holds an error.
+		return fmt.Errorf("server %s: the one-token reply has no finish_reason of length or stop", server)
 	}
 	return err
 }
