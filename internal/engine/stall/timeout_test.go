@@ -35,6 +35,8 @@ func TestHealthySilenceIsNotAborted(t *testing.T) {
 			remoteProgressEnd: forever},
 		{name: "KV pause on the only server", isOnlyServer: true, attempts: pause(15 * second), neighbors: busyServer},
 		{name: "cache miss among hits on an idle server", attempt: largePrompt, attempts: prefill(9 * second)},
+		{name: "cache miss among hits on a busy server", attempt: largePrompt, attempts: prefill(9 * second), neighbors: busyServer},
+		{name: "small prompt takes 8 s on a busy server", attempts: prefill(8 * second), neighbors: busyServer},
 		{name: "small prompt takes 9 s on a busy server", maxWait: 12 * second, attempts: prefill(9 * second), neighbors: busyServer},
 		{name: "small prompt takes 9 s while other replicas' streams progress", maxWait: 12 * second, attempts: prefill(9 * second),
 			remoteProgressEnd: forever},
