@@ -96,6 +96,19 @@ func TestFaultDuringHandoverCostsOnlyNewAttempts(t *testing.T) {
 	}
 }
 
+// The connections that the predecessor leaves open fill the servers, so a continuation may wait for one of those replies of up to 6 s.
+func TestOrphanedAttemptsOfAHandoverOnlyDelayAFullPool(t *testing.T) {
+	result := runUnderShortReplies(t, 1, 16, func(c *cluster) {
+		predecessor := c.findLeader()
+		predecessor.process.terminate()
+		c.waitForTransfer(predecessor)
+		for _, s := range c.servers {
+			c.network.Partition([]string{predecessor.Name}, []string{s.name})
+		}
+	})
+	testutil.ExpectInRange(t, "longest stall", 0, (3+6)*time.Second, result.LongestStall.Duration)
+}
+
 func TestKeptAttemptEndsAfterItsQuantumOrWhenCancelled(t *testing.T) {
 	runScript(t, func(c *cluster, leader, follower *replica) {
 		c.useEntryReplica(follower)
