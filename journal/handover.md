@@ -42,3 +42,6 @@ restarted no short reply and sent no request to a full server. A replica that is
 That the old leader could supervise a kept attempt as before. The cell's evidence about the server goes to the successor, so the old leader waited out its longest
 timeout, and a reply with tools stalled for 7.2 s in the fault suite. The successor now ends a continuable attempt after 2 s of silence, and
 an isolated replica ends its handover. A prefill or a buffered tool call that long is therefore still repeated after a move.
+
+That a failed handover frees its slots. A replica that is cut off from the servers leaves its connections open there, and in a full pool a fifth of the runs
+queued a new attempt behind them for a stall of over 3 s. The cell now withholds those slots as it does a partitioned leader's. The longest of 47 runs then took 2.9 s.

@@ -33,7 +33,11 @@ func (job *job) runAttempt() error {
 	}
 	job.attemptError = cmp.Or(outcome.Err, errPreempted)
 	// The cell learns of a failed server before the commit, so that it stops granting its slots.
-	job.reservation.EndAttempt(classifyAttemptEnd(outcome))
+	if errors.Is(outcome.Err, errHandoverFailed) {
+		job.reservation.AbandonAttempt()
+	} else {
+		job.reservation.EndAttempt(classifyAttemptEnd(outcome))
+	}
 	if errors.Is(outcome.Err, stall.ErrRelocated) { // The server may have been prefilling, so this is a start and no failure.
 		return job.commitStop(request.StopReason_SERVER_BUSY, false)
 	}

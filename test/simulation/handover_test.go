@@ -83,7 +83,7 @@ func TestFaultDuringHandoverCostsOnlyNewAttempts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			slotCount := 16
 			if name == "predecessor loses the servers" {
-				slotCount *= 2 // Its connections stay open on the servers, and no cell can know that.
+				slotCount = 20 // Its connections keep their slots, so 16 would leave none for some replies.
 			}
 			result := runUnderShortReplies(t, 1, slotCount, func(c *cluster) {
 				predecessor := c.findLeader()

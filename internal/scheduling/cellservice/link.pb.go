@@ -641,8 +641,10 @@ type ReservationUpdate struct {
 	// v2. Set once: the time from the first grant to the first token, and whether the request continues a conversation.
 	FirstTokenNanoseconds int64 `protobuf:"varint,7,opt,name=first_token_nanoseconds,json=firstTokenNanoseconds,proto3" json:"first_token_nanoseconds,omitempty"`
 	IsLaterTurn           bool  `protobuf:"varint,8,opt,name=is_later_turn,json=isLaterTurn,proto3" json:"is_later_turn,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// v2. With REQUEUE: the session's predecessor ran the attempt, and may still hold its slot.
+	Abandoned     bool `protobuf:"varint,9,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReservationUpdate) Reset() {
@@ -727,6 +729,13 @@ func (x *ReservationUpdate) GetFirstTokenNanoseconds() int64 {
 func (x *ReservationUpdate) GetIsLaterTurn() bool {
 	if x != nil {
 		return x.IsLaterTurn
+	}
+	return false
+}
+
+func (x *ReservationUpdate) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
 	}
 	return false
 }
@@ -1353,7 +1362,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x0fprevious_server\x18\x0e \x01(\tR\x0epreviousServer\x12!\n" +
 	"\foffers_tools\x18\x14 \x01(\bR\voffersTools\x12!\n" +
 	"\flow_priority\x18\x15 \x01(\bR\vlowPriority\x12\x19\n" +
-	"\blease_id\x18\x16 \x01(\x04R\aleaseIdJ\x04\b\x0f\x10\x10\"\x95\x03\n" +
+	"\blease_id\x18\x16 \x01(\x04R\aleaseIdJ\x04\b\x0f\x10\x10\"\xb3\x03\n" +
 	"\x11ReservationUpdate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12J\n" +
 	"\toperation\x18\x02 \x01(\x0e2,.lengthwise.cell.ReservationUpdate.OperationR\toperation\x12\x1f\n" +
@@ -1365,7 +1374,8 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"attemptEnd\x12!\n" +
 	"\flow_priority\x18\x06 \x01(\bR\vlowPriority\x126\n" +
 	"\x17first_token_nanoseconds\x18\a \x01(\x03R\x15firstTokenNanoseconds\x12\"\n" +
-	"\ris_later_turn\x18\b \x01(\bR\visLaterTurn\":\n" +
+	"\ris_later_turn\x18\b \x01(\bR\visLaterTurn\x12\x1c\n" +
+	"\tabandoned\x18\t \x01(\bR\tabandoned\":\n" +
 	"\tOperation\x12\v\n" +
 	"\aRELEASE\x10\x00\x12\v\n" +
 	"\aREQUEUE\x10\x01\x12\a\n" +

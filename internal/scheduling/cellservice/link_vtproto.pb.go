@@ -550,6 +550,16 @@ func (m *ReservationUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Abandoned {
+		i--
+		if m.Abandoned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsLaterTurn {
 		i--
 		if m.IsLaterTurn {
@@ -1385,6 +1395,9 @@ func (m *ReservationUpdate) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstTokenNanoseconds))
 	}
 	if m.IsLaterTurn {
+		n += 2
+	}
+	if m.Abandoned {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3183,6 +3196,26 @@ func (m *ReservationUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLaterTurn = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abandoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

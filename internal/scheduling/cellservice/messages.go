@@ -89,7 +89,9 @@ func (service *Service) routeCellMessage(from string, message *CellMessage) {
 	session := service.sessions[message.Header.getSessionKey()]
 	service.mutex.RUnlock()
 	if session == nil {
-		service.send(from, kindSessionMessage, &SessionMessage{Header: message.Header, Closed: true}, urgent)
+		if !service.isolation.isCutOffFromServers.Load() { // Otherwise they have not seen its connections close.
+			service.send(from, kindSessionMessage, &SessionMessage{Header: message.Header, Closed: true}, urgent)
+		}
 		return
 	}
 	session.handleMessage(message)

@@ -158,7 +158,12 @@ func (reservation *SlotReservation) Pin() {
 }
 
 // EndAttempt frees the granted slot and waits for another.
-func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) {
+func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) { reservation.requeue(end, false) }
+
+// AbandonAttempt ends an attempt whose connection belongs to the previous leader. The cell withholds its slot until that leader answers.
+func (reservation *SlotReservation) AbandonAttempt() { reservation.requeue(cell.EndUnused, true) }
+
+func (reservation *SlotReservation) requeue(end cell.AttemptEnd, isAbandoned bool) {
 	reservation.pool.session.mutex.Lock()
 	defer reservation.pool.session.mutex.Unlock()
 	if reservation.state != stateRunning {
@@ -176,10 +181,12 @@ func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) {
 		reservation.previousServer = "" // A cell that adopts the reservation would prefer that server.
 	}
 	// After a refusal, or before the first token, the request may have had no slot, so the previous deadline still applies.
-	if (end == cell.EndDisconnected || end == cell.EndFailed) && reservation.runner.GetTokenCount() > 0 {
+	if (end == cell.EndDisconnected || end == cell.EndFailed || isAbandoned) && reservation.runner.GetTokenCount() > 0 {
 		reservation.hasStarted, reservation.waitStartTime = true, time.Now()
 	}
-	reservation.sendUpdate(newEndUpdate(ReservationUpdate_REQUEUE, end), urgent)
+	update := newEndUpdate(ReservationUpdate_REQUEUE, end)
+	update.Abandoned = isAbandoned
+	reservation.sendUpdate(update, urgent)
 }
 
 // Release ends the reservation in any state. end applies if it holds a slot.

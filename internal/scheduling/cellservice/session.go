@@ -97,7 +97,9 @@ func (session *Session) Close() {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	for link := range session.iterateLinks() {
-		link.send(&SessionMessage{Closed: true, KeepsSlots: session.keepsSlots}, urgent)
+		if !session.service.isolation.isCutOffFromServers.Load() { // Otherwise they have not seen the connections close.
+			link.send(&SessionMessage{Closed: true, KeepsSlots: session.keepsSlots}, urgent)
+		}
 	}
 	session.cancel()
 	session.service.mutex.Lock()

@@ -18,10 +18,11 @@ const (
 
 // sessionLink is the cell's end of a link.
 type sessionLink struct {
-	key       sessionKey
-	replica   string
-	state     linkState
-	cellCount int
+	key         sessionKey
+	replica     string
+	predecessor leadership
+	state       linkState
+	cellCount   int
 	// health is the report that the session has.
 	health *HealthReport
 	// jobs is keyed by reservation serial.
@@ -81,6 +82,7 @@ func (host *host) applySnapshot(from string, message *SessionMessage) {
 	if key != link.key {
 		host.deposeSession(link, message.Snapshot)
 		link = &sessionLink{key: key, replica: from, jobs: map[uint64]*hostedJob{}}
+		link.predecessor = leadership{message.Snapshot.PredecessorReplica, message.Snapshot.PredecessorTerm}
 		host.links[key.shard] = link
 	}
 	link.state, link.cellCount, link.health = linkSynchronized, int(message.Snapshot.CellCount), message.Snapshot.Health
