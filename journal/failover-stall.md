@@ -50,6 +50,8 @@ replicas' network that charged 20 µs per write and 20 ns per byte, one run each
 | 64 | 409 | 95 | 259 |
 | 24, as built | 353 | 56 | 284 |
 
+At scale 10 the successors' commits then took hundreds of milliseconds, and the last long reply stalled for 7.7 s. The wait now ends after 2.5 to 5 s, which keeps it far below `max_pause`.
+
 ## Options that we dropped
 
 - **Commit notices to every replica** for an inherited request, whose reader is unknown. Built and measured: the stalls ended 309 to 325 ms after the kill without

@@ -50,6 +50,12 @@ A higher threshold would leave a standing queue of that length under real overlo
 and refuses once that reaches a tenth of `max_wait`, at most 1 s. Timely commits reduce the sum at a quarter of the rate, because under
 overload the refusals themselves produce them. At twice the commit rate the delay then settles under 450 ms, which a test checks.
 
+## On separate machines
+
+Two runs of about 80 s at scale 10, with 40 shards and a kill, refused nothing. The short wait was 67 ms at p50 and 400 to 600 ms at p99, at a round trip of 13 ms in the first.
+The tail belongs to single leaders for seconds at a time, on machines that lost up to 2.6 cores to other tenants, and to some survivors that led three shards.
+It does not depend on the reader's replica or the server. Peer packets are now a small part; half of a replica's bytes are still the log, at 28 MB/s each way.
+
 ## Shards per replica
 
 A survivor that takes a whole replica's load needs more than 15,000 sockets. With two shards per replica it takes half. Their second choices already differed,

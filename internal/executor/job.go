@@ -3,7 +3,9 @@ package executor
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/engine/stall"
@@ -12,9 +14,13 @@ import (
 	"lengthwise/internal/scheduling/cellservice"
 )
 
-// maxLongRecoveryCount bounds the inherited long replies that a replica resumes per commit. All at
-// once, their disk reads and prefixes would delay the short replies and the new requests by seconds.
-const maxLongRecoveryCount = 24
+const (
+	// maxLongRecoveryCount bounds the inherited long replies that a replica resumes per commit. All at
+	// once, their disk reads and prefixes would delay the short replies and the new requests by seconds.
+	maxLongRecoveryCount = 24
+	// maxRecoveryDelay bounds their wait if commits are slow. The timeouts are spread over its second half.
+	maxRecoveryDelay = 5 * time.Second
+)
 
 // job is the leader's side of one live request. Its goroutine proposes the
 // request's records, and decides each step from the committed state.
@@ -113,7 +119,9 @@ func (job *job) abort(failure *request.Failure) { job.cancel(&abortError{failure
 // recoverState loads an inherited request and closes the attempt that an earlier leader left open, unless it is adopted.
 func (job *job) recoverState() error {
 	if job.pool != nil && job.adopted == nil && !job.isInFirstQuantum() {
-		if permits := job.leader.service.recoveryPermits; permits.Acquire(job.ctx, 1) == nil {
+		ctx, cancel := context.WithTimeout(job.ctx, maxRecoveryDelay/2+rand.N(maxRecoveryDelay/2))
+		defer cancel()
+		if permits := job.leader.service.recoveryPermits; permits.Acquire(ctx, 1) == nil {
 			defer permits.Release(1)
 		}
 	}
