@@ -24,13 +24,12 @@ the bound alone in an idle pool. Stall detection leaves buffered tool calls out 
 
 ## Constants
 
-The model and stall detection had 15 named constants. Four are gone:
+The model and stall detection had 15 named constants. Three are gone from them, and one unnamed factor got a name:
 
 | Removed | Instead |
 | --- | --- |
-| `priorPrefillBound`, 15 s | Without a sample there is no bound. Stall detection treats that as one reason for doubt, and admission queues nothing. |
+| `priorPrefillBound`, 15 s | Without a sample there is no bound. Stall detection treats that as one reason for doubt, and admission has a bound of its own. |
 | `sizeClassCount` | One class per bit of the prompt size. |
-| `maxLevel` | There are two reasons for doubt, and `max_attempts` bounds the servers that a request tries. |
 | `maxTimeout` | Backoff no longer multiplies the prefill time at each level, so nothing needs a cap. |
 
 | Remaining | Value | What fixes it |
@@ -39,6 +38,8 @@ The model and stall detection had 15 named constants. Four are gone:
 | `evidenceDelay` | 0.5 s | The cell's first notice takes two of its ticks; the rest of `minTimeout` is for a probe. |
 | `tickInterval` | 100 ms | 5% of `minTimeout`, at 0.24 ms per tick for 5,000 streams. |
 | `backoffFactor` | 10 | One step must cover a 15 s buffered call, and llama.cpp's 10 ms per prompt token on a CPU. |
+| `maxLevel` | 3 | Two reasons for doubt, and the progress of the server. |
+| `gapSampleWindow` | 16 | Chosen, not measured. |
 | `cacheMissPerToken` | 1 ms | A 9 s miss of 12,000 tokens. |
 | `poolSampleWindow` | 256 | Under 2% of bimodal prefills exceed the bound. |
 | `serverSampleWindow` | 32 | See below. |

@@ -151,11 +151,11 @@ Preemption makes the wait independent of prediction. Prediction matters where a 
 ## Constants
 
 The model left 28 named constants and several unnamed factors. "Derive the scheduler's thresholds, and meet more guards in small pools"
-removed these, each measured alone on 64 slots (20 seeds) and on 640 or 1,280 (two to seven):
+replaced these, each measured alone on 64 slots (20 seeds) and on 640 or 1,280 (two to seven):
 
-| removed | replaced by | effect |
+| before | now | effect |
 | --- | --- | --- |
-| Aging credit of 30 with exponent 4 | (used fraction × `max_slowdown`)² | At 1,280 slots mean 1.46 to 1.47, p99 2.00 to 1.98. A barrier at `max_slowdown` or a power of the slowdown left the p99 on 64 slots at 2.08–2.18, against 2.00. |
+| Aging credit of 30 with exponent 4 | (3 × used fraction)² | At 1,280 slots mean 1.46 to 1.47, p99 2.00 to 1.98. A barrier at `max_slowdown` or a power of the slowdown left the p99 on 64 slots at 2.08–2.18, against 2.00. |
 | Due at 70% of `max_pause` | Two quanta before it, and at least half | Longest pause 43 s instead of 41; nothing else |
 | Ranking every 32 tokens | The half quantum that paused replies already used | None |
 | Prior weight of 8 | One observation | 9 instead of 7 seeds pass `burst` on 64 slots |
@@ -163,12 +163,13 @@ removed these, each measured alone on 64 slots (20 seeds) and on 640 or 1,280 (t
 | Highest hazard, retention | One running mean for life tables and footprints | Not measured alone |
 | "Likely" from a probability of 0.5 | The probability itself, as a factor | See below |
 | Load window of two quanta | One quantum | With the old growth term, `overload-all` on 64 slots reached a p99 of 3.9; with the new one 2.8 |
-| Growth term with four unnamed factors | Offered slots beyond the capacity, divided by `max_slowdown` | `overload-all` on 64 slots: p99 2.73–3.18 to 2.35–2.74. Subtracting a standard deviation undid that. |
+| Growth term with four unnamed factors | A third of the offered slots beyond the capacity | `overload-all` on 64 slots: p99 2.73–3.18 to 2.35–2.74. Subtracting a standard deviation undid that. |
 | Hysteresis of half the headroom | The width that minimizes idle slots plus prefill | [small-pools.md](small-pools.md) |
 | Half of the spare slots as the limit of the short replies' reserve | The long replies' share | `overload-all` on 64 slots: 0.33% of short-looking requests refused, then 0.18% |
 | Binary resolution of blocked slots | Integer durations | None |
 
-The 20 that remain:
+That gave 20 names, but only because seven values had borrowed an unrelated constant of the same size, such as `safetyFactor` for a half and
+`max_slowdown` for a three, or had been inlined. A change of `max_slowdown` then also changed the aging. They have their own names again, which makes 27:
 
 | constant | value | what fixes it |
 | --- | --: | --- |
@@ -176,7 +177,12 @@ The 20 that remain:
 | `DefaultQuantumTokenCount` | 256 | Above the longest short reply, 200 tokens |
 | `earlySurvival` | 0.95 | The first table of this entry |
 | `weightExponent` | 2 | The second table |
-| `agingExponent` | 2 | Mean and p99 of `burst` at 1,280 slots, guards 1.5 and 2.1: 1.46 and 2.04 with 1.5, 1.47 and 1.98 with 2, 1.49 and 1.95 with 3 |
+| `agingScale`, `agingExponent` | 3, 2 | Mean and p99 of `burst` at 1,280 slots, guards 1.5 and 2.1, by exponent: 1.46 and 2.04 with 1.5, 1.47 and 1.98 with 2, 1.49 and 1.95 with 3 |
+| `growthFraction` | 1/3 | `burst` at 1.25 sees no refusal, and `overload` keeps its p99 within 3. It matches the earlier term; other values were not run. |
+| `priorWeight` | 1 | The table above |
+| `priorPrefillBound` | 10 s | With the default `max_wait`, nothing queues behind a prefill of unknown length |
+| `maxLeadFraction`, `maxDeferralFraction` | 0.5, 0.5 | Judgement: they apply only to slow tokens or small bounds |
+| `rankStepFraction` | 0.5 | CPU time only, and below 1 for the KV budget |
 | `maxIdleFraction` | 0.029 | The guard of 97% busy slots |
 | `deviationCount` | 3 | A normal tail of 0.1%, for the p99.9 wait. A refusal ramp of one deviation refuses 0.18% of the short-looking requests on 64 slots, and of three 0.07%. |
 | `minLongShare` | 0.2 | Judgement: about the share that a quantum in each pause gives one reply |
@@ -190,7 +196,9 @@ The 20 that remain:
 | `recentEntriesPerSlot` | 16 | Memory only: about four minutes of arrivals at the reference load |
 | `never` | | A sentinel, not tuned |
 
-The other literals are arithmetic (a variance of twice the arrivals, a midpoint) or doublings (the backoff, the jitter of `Retry-After`).
+With the [cells](cell-constants.md) (20) and the [latency model and stall detection](latency-model.md) (13) there are 60, so the target of under 50 is missed.
+Five are documented defaults, two are derived, two bound memory and one is a sentinel. Another 26 chosen factors have no name, most of them a doubling, a half or a multiple
+of a tick: 5 in the scheduler, 7 in `cell`, 9 in `cellservice`, 3 in `capacity`, and one each in `latency` and `stall`. That omits arithmetic, majorities and hash constants.
 
 ## Checking the rules
 

@@ -19,6 +19,9 @@ import (
 // reading the clock, so a pause of this process counts as one tick against each stream.
 const tickInterval = 100 * time.Millisecond
 
+// gapSampleWindow is the approximate number of gaps between tokens that Detector.recentGap covers.
+const gapSampleWindow = 16
+
 // Options configures a Detector.
 type Options struct {
 	// FirstTokenTimeout and StallTimeout, if positive, replace the rule before and after a stream's first token.
@@ -160,7 +163,7 @@ func (detector *Detector) observeStream(stream *Stream) {
 		detector.hasClientSample = detector.hasClientSample || !attempt.IsProbe
 	default:
 		detector.model.AddTokenSample(nil, stream.idleDuration, int(newCount))
-		detector.recentGap += (stream.idleDuration - detector.recentGap) / 16
+		detector.recentGap += (stream.idleDuration - detector.recentGap) / gapSampleWindow
 	}
 	stream.observedTokenCount += newCount
 	if stream.observedTokenCount == newCount {

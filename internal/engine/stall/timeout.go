@@ -15,6 +15,8 @@ const (
 	evidenceDelay = minTimeout / 4
 	// backoffFactor multiplies a timeout for each reason to doubt an abort. A healthy prefill should be repeated at most once.
 	backoffFactor = 10
+	// maxLevel is the level of backoff with both reasons for doubt, on a server that progresses.
+	maxLevel = 3
 	// cacheMissPerToken is the prefill time allowed per prompt token, because every sample may have been a prefix cache hit.
 	cacheMissPerToken = time.Millisecond
 )
@@ -113,7 +115,7 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 	limit := max(timeout, applyBackoff(assessment.baseTimeout, 1+countTrue(assessment.mayBeSlow, attempt.MayBuffer), true))
 	switch {
 	case stream.isIrreversible() || stream.isStartingOnOnlyServer():
-		return max(timeout, applyBackoff(assessment.baseTimeout, 3, true)) // Both reasons, and the server's progress.
+		return max(timeout, applyBackoff(assessment.baseTimeout, maxLevel, true))
 	case stream.isTokenDue() && attempt.AlternativeCount > 0: // The engine has suspended it, and another server can continue it now.
 		return explained
 	case !stream.hasOutput() && !stream.hasSlot() && assessment.isProbeOverdue: // It queues although the cell counts a free slot.

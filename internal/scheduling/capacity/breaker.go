@@ -2,9 +2,13 @@ package capacity
 
 import "time"
 
-// failureThreshold is the number of consecutive failures from which a breaker opens. With one,
-// a low error rate on every server would keep much of the pool out of service.
-const failureThreshold = 2
+const (
+	// failureThreshold is the number of consecutive failures from which a breaker opens. With one,
+	// a low error rate on every server would keep much of the pool out of service.
+	failureThreshold = 2
+	// maxProofTokenCount bounds the tokens that an attempt needs to refute a failure.
+	maxProofTokenCount = 64
+)
 
 // State is the state of a circuit breaker.
 type State uint8
@@ -54,16 +58,15 @@ func (server *Server) GetState() State { return server.breaker.state }
 func (server *Server) IsSuspect() bool { return server.breaker.failureCount > 0 }
 
 // RecordFailure records that attempt failed. The prompt or the leader may be the cause, so a
-// server in service keeps its capacity until ConfirmFailure. However late the failure came, an attempt that
-// outlasts quantumTokenCount refutes it: the server then gives each job as much as the scheduler promises.
-func (server *Server) RecordFailure(attempt *Attempt, quantumTokenCount int, now time.Time) {
+// server in service keeps its capacity until ConfirmFailure.
+func (server *Server) RecordFailure(attempt *Attempt, now time.Time) {
 	breaker := &server.breaker
 	if server.MayBeQueued(attempt) && !attempt.isProbe {
 		server.RecordQueueing(now)
 		return
 	}
 	if breaker.failureCount++; breaker.failureCount == 1 {
-		breaker.firstFailureTime, breaker.proofGrantTime, breaker.proofTokenCount = now, time.Time{}, quantumTokenCount
+		breaker.firstFailureTime, breaker.proofGrantTime, breaker.proofTokenCount = now, time.Time{}, maxProofTokenCount
 	}
 	breaker.proofTokenCount = min(breaker.proofTokenCount, 2*attempt.tokenCount)
 	if !attempt.HasProgressed() || attempt.isProbe {

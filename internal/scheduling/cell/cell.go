@@ -23,10 +23,8 @@ func ComputeTickTime(now time.Time) time.Time {
 // Cell grants the slots of its servers. It is not safe for concurrent use.
 type Cell struct {
 	scheduler *scheduler.Scheduler
+	maxWait   time.Duration
 	random    *rand.Rand
-	// maxWait and quantumTokenCount are the scheduler's.
-	maxWait           time.Duration
-	quantumTokenCount int
 	// now is the time of the current step, and output its result.
 	now      time.Time
 	output   Output

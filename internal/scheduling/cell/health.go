@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// CheckInterval is the mean time between the health checks of a server in service. The caller ends a Check that takes as long.
+	// CheckInterval is the mean time between the health checks of a server in service.
 	CheckInterval = 2 * time.Second
+	// CheckTimeout is the time after which the caller ends a Check.
+	CheckTimeout = 2 * time.Second
 	// slowServerFactor is the multiple of the median token interval above which a server is ejected.
 	slowServerFactor = 6
 	// slowReportCount is the number of slow progress reports of one attempt that eject its server.
@@ -121,7 +123,7 @@ func (cell *Cell) recordAttemptEnd(job *job, end AttemptEnd) {
 	case EndFailed:
 		// A request that fails after its tokens on every server would confirm its own failures.
 		if !job.hasFailed || !job.attempt.HasProgressed() || job.attempt.IsProbe() {
-			server.capacity.RecordFailure(&job.attempt, cell.quantumTokenCount, cell.now)
+			server.capacity.RecordFailure(&job.attempt, cell.now)
 			job.failures = append(job.failures, failure{server, cell.now})
 		}
 		job.hasFailed, server.cause, server.failureTime = true, "attempts failed", cell.now
@@ -203,7 +205,7 @@ func (cell *Cell) isFirstTokenLate(job *job) bool {
 func (cell *Cell) checkProbe(job *job) {
 	if cell.isFirstTokenLate(job) && cell.evictJob(job) {
 		job.server.cause = "probe is silent"
-		job.server.capacity.RecordFailure(&job.attempt, cell.quantumTokenCount, cell.now)
+		job.server.capacity.RecordFailure(&job.attempt, cell.now)
 	}
 }
 

@@ -54,7 +54,6 @@ func (server *server) isActive() bool { return server.isOwned && !server.isDrain
 func (input Configure) applyTo(cell *Cell) {
 	cell.scheduler.SetOptions(input.Scheduler, cell.now)
 	cell.maxWait, cell.configuredSlotCount = cmp.Or(input.Scheduler.MaxWait, scheduler.DefaultMaxWait), 0
-	cell.quantumTokenCount = cmp.Or(input.Scheduler.QuantumTokenCount, scheduler.DefaultQuantumTokenCount)
 	isOwned := make(map[string]bool, len(input.Servers))
 	for _, configured := range input.Servers {
 		server := cell.ensureServer(configured.URL)

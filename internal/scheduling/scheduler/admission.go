@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// maxDeferral bounds the wait for an admission decision.
-const maxDeferral = 2 * time.Second
+const (
+	// maxDeferral and maxDeferralFraction of max_wait bound the wait for an admission decision.
+	maxDeferral, maxDeferralFraction = 2 * time.Second, 0.5
+	// priorPrefillBound is the assumed duration of a prefill that no observation bounds.
+	priorPrefillBound = 10 * time.Second
+)
 
 // Reasons of a Refusal.
 const (
@@ -64,8 +68,9 @@ func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) boo
 	if scheduler.starts.Len() > 0 || scheduler.evidence.isArrivalDeferred {
 		startTime = min(startTime, scheduler.evidence.startTime)
 	}
+	endTime := startTime + min(maxDeferral, scaleDuration(scheduler.options.MaxWait, maxDeferralFraction))
 	switch {
-	case scheduler.capacity == 0, job.LowPriority, scheduler.now-startTime >= min(maxDeferral, scheduler.options.MaxWait/safetyFactor):
+	case scheduler.capacity == 0, job.LowPriority, scheduler.now >= endTime:
 		return false
 	case !job.Continuable && scheduler.demand.pinnedCount == len(scheduler.jobs) && !scheduler.canPinSlot():
 		return true // Only past jobs claim the reserve, and another pinned job may end soon.
@@ -139,8 +144,7 @@ func (scheduler *Scheduler) canMeetMaxWait() bool {
 	turnCount := max(1, demand.turnCount)
 	prefill := scheduler.latency.EstimatePrefill(demand.prefillTokenCount / max(1, demand.prefillCount))
 	if scheduler.evidence.isFirstTokenPending || !scheduler.latency.HasPrefillSample() {
-		// Nothing bounds this prefill yet, so only a max_wait above its default lets a job queue behind it.
-		prefill.Upper = max(prefill.Upper, DefaultMaxWait)
+		prefill.Upper = max(prefill.Upper, priorPrefillBound)
 		prefill.Mean = prefill.Upper
 	}
 	minTurn := scheduler.computeMinTurn(prefill.Mean)

@@ -5,8 +5,16 @@ import (
 	"time"
 )
 
-// agingExponent sets how late and how steeply a job's wait improves its rank. journal/scheduling-model.md has the measurements.
-const agingExponent = 2
+// journal/scheduling-model.md has the measurements of these constants.
+const (
+	// A job that has used the fraction u of the wait that max_slowdown allows has its rank divided by e^((agingScale*u)^agingExponent).
+	agingScale, agingExponent = 3, 2
+	// maxLeadFraction bounds the part of max_pause by which a paused job is resumed early.
+	maxLeadFraction = 0.5
+	// rankStepFraction is the part of a quantum after which a job past its first is ranked again. It
+	// saves CPU time, and must be below 1, because a job's footprint covers one quantum of growth.
+	rankStepFraction = 0.5
+)
 
 // computeWaitedTime returns the part of a job's age in which it did not decode.
 func (scheduler *Scheduler) computeWaitedTime(job *jobRecord) time.Duration {
@@ -24,7 +32,7 @@ func (scheduler *Scheduler) computeDueTime(job *jobRecord) time.Duration {
 	// A due job may wait for a quantum to end.
 	quantum := scheduler.computeDecodingTime(float64(scheduler.options.QuantumTokenCount))
 	horizon := scheduler.options.MaxPause - scheduler.computeMargin(scheduler.options.MaxPause)
-	pauseEndTime := job.waitStartTime + max(horizon-safetyFactor*quantum, horizon/safetyFactor)
+	pauseEndTime := job.waitStartTime + horizon - min(safetyFactor*quantum, scaleDuration(horizon, maxLeadFraction))
 	if !scheduler.latency.HasTokenSample() {
 		return pauseEndTime // On slow servers, the prior would make every job that a new cell adopts due at once.
 	}
@@ -33,10 +41,9 @@ func (scheduler *Scheduler) computeDueTime(job *jobRecord) time.Duration {
 	return min(scheduler.now+slack-quantum, pauseEndTime)
 }
 
-// getRankStepTokenCount returns the progress, or the equivalent pause, after which a job past its first
-// quantum is ranked again. Its footprint covers one quantum of growth, and is renewed well before that is used.
+// getRankStepTokenCount returns the progress, or the equivalent pause, after which a job is ranked again.
 func (scheduler *Scheduler) getRankStepTokenCount() int {
-	return scheduler.options.QuantumTokenCount / safetyFactor
+	return int(rankStepFraction * float64(scheduler.options.QuantumTokenCount))
 }
 
 // computeNextAgingTime returns the time at which a paused job is ranked again. The rounding lets jobs share a wake-up.
@@ -46,11 +53,11 @@ func (scheduler *Scheduler) computeNextAgingTime() time.Duration {
 }
 
 // computeRank returns the logarithm of a job's Gittins rank less its aging credit. Lower ranks run first.
-// The credit is convex in the wait and reaches a power of max_slowdown at that bound, so it shortens the tail at little cost to the mean.
+// The credit is convex in the wait, so it shortens the tail at little cost to the mean.
 func (scheduler *Scheduler) computeRank(job *jobRecord) float64 {
 	allowedWait := max(1, scheduler.computeAllowedWait(job.forecast.earlyTokenCount))
 	usedFraction := float64(scheduler.computeWaitedTime(job)) / float64(allowedWait)
-	return math.Log(job.forecast.rank) - math.Pow(usedFraction*scheduler.options.MaxSlowdown, agingExponent)
+	return math.Log(job.forecast.rank) - math.Pow(agingScale*usedFraction, agingExponent)
 }
 
 // computePreemptionCost returns the logarithm of the prefill time that a preemption repeats, divided by the job's aged rank.

@@ -2,8 +2,12 @@ package scheduler
 
 import "lengthwise/internal/scheduling/predictor"
 
-// sampleWindow is the approximate number of recent jobs that a learned probability or mean covers.
-const sampleWindow = 1000
+const (
+	// sampleWindow is the approximate number of recent jobs that a learned probability or mean covers.
+	sampleWindow = 1000
+	// priorWeight is the number of samples that weigh as much as a prior.
+	priorWeight = 1
+)
 
 // sampleMean is the mean of its first sampleWindow samples, and an exponentially weighted mean afterwards.
 type sampleMean struct{ value, sampleCount float64 }
@@ -13,9 +17,9 @@ func (mean *sampleMean) addSample(sample float64) {
 	mean.value += (sample - mean.value) / mean.sampleCount
 }
 
-// computePosterior returns the mean with prior as one more sample.
+// computePosterior returns the mean with prior as priorWeight more samples.
 func (mean *sampleMean) computePosterior(prior float64) float64 {
-	return (mean.sampleCount*mean.value + prior) / (mean.sampleCount + 1)
+	return (mean.sampleCount*mean.value + priorWeight*prior) / (mean.sampleCount + priorWeight)
 }
 
 // predictionClass groups similar predictions.

@@ -86,7 +86,7 @@ func (scheduler *Scheduler) computeUrgency() (critical urgency) {
 	turn := safetyFactor * scheduler.computeMinTurn(scheduler.latency.EstimateTypicalPrefill().Mean)
 	// A critical start takes the slot first, so a paused job allows for one more turn.
 	maxPause := scheduler.options.MaxPause
-	pauseMargin := min(scheduler.computeMargin(maxPause)+turn, maxPause/safetyFactor)
+	pauseMargin := min(scheduler.computeMargin(maxPause)+turn, scaleDuration(maxPause, maxLeadFraction))
 	var startTime, continuationTime, resumptionTime time.Duration
 	critical.startCount, startTime = scheduler.starts.countCritical(now, scheduler.computeStartMargin(), turn, slotCount)
 	critical.continuationCount, continuationTime = scheduler.continuations.countCritical(now, pauseMargin, turn, slotCount)

@@ -2,6 +2,9 @@ package scheduler
 
 import "math"
 
+// growthFraction is the part of a long job's decoding time for which an overload is assumed to last.
+const growthFraction = 1.0 / 3
+
 // computeReserve returns the number of slots that short jobs with the given mean demand need. It covers one standard
 // deviation, and up to deviationCount as pinnedFraction, the part of the other slots that cannot be preempted, rises to 1.
 func (scheduler *Scheduler) computeReserve(meanCount, pinnedFraction float64) float64 {
@@ -49,12 +52,12 @@ func (scheduler *Scheduler) computeLongDemand() float64 {
 	return demand.pinnedLongCount + (demand.longCount+scheduler.forecastLongGrowth()-slackCount)/slowdown
 }
 
-// forecastLongGrowth returns the number of long jobs that an overload adds in 1/max_slowdown of a long job's decoding time.
+// forecastLongGrowth returns the number of long jobs that an overload adds in the near future.
 // Without it, the start of an overload would spend all slack on one cohort, which would miss max_slowdown minutes later.
 func (scheduler *Scheduler) forecastLongGrowth() float64 {
 	load, capacity := &scheduler.load, float64(scheduler.capacity)
 	excessCount := load.shortSlotCount + load.sumLongSlots(math.MaxInt) - capacity
-	return min(max(0, excessCount), capacity) / scheduler.options.MaxSlowdown // A single batch must still fill most of the bound.
+	return growthFraction * min(max(0, excessCount), capacity) // A single batch must still fill most of the bound.
 }
 
 // computeMeanLongTokenCount returns the expected remainder of a job that outlasts its first quantum.
