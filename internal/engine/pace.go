@@ -13,9 +13,9 @@ const (
 	MaxCoalescingInterval = 250 * time.Millisecond
 )
 
-// GetPace implements httpstream.Consumer. The first token is read at once.
+// GetPace implements httpstream.Consumer. The first token, and what follows the finish_reason, are read at once.
 func (stream *stream) GetPace() httpstream.Pace {
-	pace := httpstream.Pace{IsUrgent: stream.tokenCount == 0, IsSuspended: stream.attempt.isReadSuspended()}
+	pace := httpstream.Pace{IsUrgent: stream.tokenCount == 0 || stream.parser.isFinished(), IsSuspended: stream.attempt.isReadSuspended()}
 	if stream.attempt.TokenCount+stream.tokenCount > CoalescingThreshold && stream.parser.finishReason == "" {
 		pace.Interval = time.Duration(stream.pool.coalescingInterval.Load())
 	}

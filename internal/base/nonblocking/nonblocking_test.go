@@ -38,7 +38,7 @@ func pollUntilResult(conn Conn) (string, error) {
 func TestTryReadSeesDataWhileWakeupsAreSuppressed(t *testing.T) {
 	local, remote := connectPair(t)
 	conn := Wrap(local)
-	SuppressWakeups(conn, true)
+	SetWakeupThreshold(conn, 16<<10)
 	if _, err := conn.TryRead(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("without data: expected os.ErrDeadlineExceeded, actual %v", err)
 	}

@@ -5,10 +5,6 @@ import (
 	"unsafe"
 )
 
-// suppressedLowWatermark exceeds what a stream receives between two reads, and
-// is small enough that Linux does not enlarge the receive buffer.
-const suppressedLowWatermark = 16 << 10
-
 func readDescriptor(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	return transferBytes(syscall.SYS_READ, descriptor, buffer)
 }
@@ -24,29 +20,36 @@ func transferBytes(trap, descriptor uintptr, buffer []byte) (int, syscall.Errno)
 	return int(byteCount), errno
 }
 
-// SuppressWakeups sets whether small arrivals on conn leave the runtime's poller
-// asleep. While they do, only TryRead sees them. It has no effect on other systems.
-func SuppressWakeups(conn Conn, isSuppressed bool) {
-	byteCount := int32(1)
-	if isSuppressed {
-		byteCount = suppressedLowWatermark
-	}
-	setSocketOption(conn, func(descriptor uintptr) { setOption(descriptor, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, byteCount) })
+// SetWakeupThreshold leaves the runtime's poller asleep while conn has fewer than byteCount
+// unread bytes. Only TryRead sees those. The default is 1. It has no effect on other systems.
+func SetWakeupThreshold(conn Conn, byteCount int) {
+	setSocketOption(conn, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, int32(byteCount))
+}
+
+// WaitForWakeup blocks until an arrival reaches the threshold, or conn ends. It returns
+// false at the read deadline, and at once if conn has no threshold. TryRead may run meanwhile.
+func WaitForWakeup(conn Conn) bool {
+	tcp, ok := conn.(*tcpConn)
+	callCount := 0
+	return ok && tcp.raw.Read(func(uintptr) bool {
+		callCount++
+		return callCount > 1
+	}) == nil
 }
 
 // DelayAcknowledgement keeps the next read of conn from sending a TCP acknowledgement, so that one covers
 // two segments. Linux resets the option when its timer sends that one. It has no effect on other systems.
 func DelayAcknowledgement(conn Conn) {
-	setSocketOption(conn, func(descriptor uintptr) { setOption(descriptor, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0) })
+	setSocketOption(conn, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0)
 }
 
-func setSocketOption(conn Conn, set func(descriptor uintptr)) {
+// setSocketOption fails only on a closed socket, which the next read reports.
+func setSocketOption(conn Conn, level, name uintptr, value int32) {
 	if tcp, ok := conn.(*tcpConn); ok {
-		_ = tcp.raw.Control(set)
+		_ = tcp.raw.Control(func(descriptor uintptr) { setOption(descriptor, level, name, value) })
 	}
 }
 
-// setOption fails only on a closed socket, which the next read reports.
 func setOption(descriptor, level, name uintptr, value int32) {
 	_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, descriptor, level, name, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 }

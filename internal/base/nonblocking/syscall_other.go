@@ -20,8 +20,11 @@ func extractErrno(byteCount int, err error) (int, syscall.Errno) {
 	return byteCount, errno
 }
 
-// SuppressWakeups does nothing: only Linux returns less than SO_RCVLOWAT from a non-blocking read.
-func SuppressWakeups(Conn, bool) {}
+// SetWakeupThreshold does nothing: only Linux returns less than SO_RCVLOWAT from a non-blocking read.
+func SetWakeupThreshold(Conn, int) {}
+
+// WaitForWakeup returns false, because no connection has a threshold.
+func WaitForWakeup(Conn) bool { return false }
 
 // DelayAcknowledgement has an effect only on Linux.
 func DelayAcknowledgement(Conn) {}

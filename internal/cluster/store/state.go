@@ -53,13 +53,14 @@ func (state *requestState) evict() {
 	if len(state.subscribers) > 0 {
 		return
 	}
-	var emptied request.Output
+	var unstored request.Output
 	if output := state.view.Output; state.evictedSegmentCount == 0 {
 		state.view.Summary = state.view.WithSpec(state.view.Spec.WithBody(nil))
 	} else if state.view.Status == request.Status_RUNNING && !state.isOutputShared && cap(output) <= 3*len(output) {
-		emptied = output[:0] // A long reply adds about as much in each checkpoint interval.
+		unstored = output[:0] // A long reply adds about as much in each checkpoint interval.
 	}
-	state.view.Output, state.isOutputShared = append(emptied, state.getUnstoredOutput()...), false
+	unstored = append(unstored, state.getUnstoredOutput()...)
+	state.view.Output, state.isOutputShared = unstored, false
 	state.evictedSegmentCount, state.storedByteCount = state.segmentCount, 0
 }
 

@@ -23,6 +23,25 @@ type poller struct {
 	poll  func() (delay time.Duration, err error)
 	// result receives the error that ended the registration.
 	result chan error
+	// onEnd, if not nil, is called with mutex held when the registration ends.
+	onEnd func()
+}
+
+// newPoller takes a function that must not block.
+func newPoller(poll func() (time.Duration, error)) *poller {
+	return &poller{poll: poll, result: make(chan error, 1)}
+}
+
+// waitForEnd returns the first error of poll or, like an interrupted read,
+// os.ErrDeadlineExceeded at the end of ctx. No call is in progress then.
+func (poller *poller) waitForEnd(ctx context.Context) error {
+	select {
+	case err := <-poller.result:
+		return err
+	case <-ctx.Done():
+		poller.end(os.ErrDeadlineExceeded)
+		return <-poller.result
+	}
 }
 
 func (poller *poller) end(err error) {
@@ -35,6 +54,9 @@ func (poller *poller) endLocked(err error) {
 	if poller.poll != nil {
 		poller.poll = nil
 		poller.result <- err
+		if poller.onEnd != nil {
+			poller.onEnd()
+		}
 	}
 }
 
@@ -83,21 +105,7 @@ type pollGroup struct {
 	isClosed    bool
 }
 
-// pollUntilError calls poll, which must not block, in each cycle after the delay
-// that it returns. It returns the first error of poll or, like an interrupted read,
-// os.ErrDeadlineExceeded at the end of ctx. No call is in progress then.
-func (group *pollGroup) pollUntilError(ctx context.Context, poll func() (time.Duration, error)) error {
-	added := &poller{poll: poll, result: make(chan error, 1)}
-	group.addPoller(added)
-	select {
-	case err := <-added.result:
-		return err
-	case <-ctx.Done():
-		added.end(os.ErrDeadlineExceeded)
-		return <-added.result
-	}
-}
-
+// addPoller has the poller run in each cycle after the delay that it returns.
 func (group *pollGroup) addPoller(added *poller) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()

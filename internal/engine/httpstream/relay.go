@@ -28,7 +28,7 @@ var (
 
 // Pace tells when a response should be read next.
 type Pace struct {
-	// IsUrgent asks for a read as soon as data arrives. Only a response's first reads can be urgent.
+	// IsUrgent asks for a read as soon as data arrives. Once that ends the polling of a response, it is not polled again.
 	IsUrgent bool
 	// IsSuspended stops the reads, so that TCP flow control slows the server.
 	IsSuspended bool
@@ -51,6 +51,7 @@ func (response *Response) Relay(ctx context.Context, consumer Consumer) (err err
 	client, socket := response.client, response.connection.socket
 	client.streamCount.Add(1)
 	defer client.streamCount.Add(-1)
+	watchDeadline := time.Now().Add(endWatchDuration)
 	for mayPoll := socket.nonblockingConn != nil; err == nil; {
 		switch pace := consumer.GetPace(); {
 		case pace.IsSuspended:
@@ -58,7 +59,7 @@ func (response *Response) Relay(ctx context.Context, consumer Consumer) (err err
 				return context.Cause(ctx)
 			}
 		case mayPoll && !pace.IsUrgent && (pace.Interval > 0 || client.streamCount.Load() >= minPolledStreamCount):
-			if err = response.relayByPolling(ctx, consumer); errors.Is(err, errStreamSparse) {
+			if err = response.relayByPolling(ctx, consumer, watchDeadline); errors.Is(err, errStreamSparse) {
 				err = response.relayWhileSparse(consumer)
 			} else {
 				mayPoll = false
@@ -96,12 +97,12 @@ func (response *Response) relayAvailable(consumer Consumer) error {
 }
 
 // relayByPolling lends the connection to a poll loop. It returns nil if the stream continues on its own goroutine.
-func (response *Response) relayByPolling(ctx context.Context, consumer Consumer) error {
+func (response *Response) relayByPolling(ctx context.Context, consumer Consumer, watchDeadline time.Time) error {
 	socket := response.connection.socket
 	socket.setPolled(true)
 	defer socket.setPolled(false)
-	isUncoalesced := true
-	err := response.client.pollers.pollUntilError(ctx, func() (time.Duration, error) {
+	isUncoalesced, watcher := true, endWatcher{response: response}
+	watcher.poller = newPoller(func() (time.Duration, error) {
 		if consumer.GetPace().IsSuspended {
 			return 0, nil
 		}
@@ -109,13 +110,22 @@ func (response *Response) relayByPolling(ctx context.Context, consumer Consumer)
 			nonblocking.DelayAcknowledgement(socket.nonblockingConn)
 		}
 		err := response.relayAvailable(consumer)
-		interval := consumer.GetPace().Interval
-		isUncoalesced = interval == 0
-		if err == nil && socket.emptyReadCount >= maxEmptyPollCount {
-			return 0, errStreamSparse
+		pace := consumer.GetPace()
+		isUncoalesced = pace.Interval == 0
+		switch {
+		case err != nil:
+		case pace.IsUrgent:
+			err = errPollingEnded
+		case socket.emptyReadCount >= maxEmptyPollCount:
+			err = errStreamSparse
+		default:
+			watcher.calibrate()
 		}
-		return interval, err
+		return pace.Interval, err
 	})
+	response.client.pollers.addPoller(watcher.poller)
+	watcher.watchUntil(ctx, watchDeadline)
+	err := watcher.poller.waitForEnd(ctx)
 	if errors.Is(err, errPollingEnded) {
 		return nil
 	}

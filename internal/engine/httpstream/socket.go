@@ -8,6 +8,10 @@ import (
 	"lengthwise/internal/base/nonblocking"
 )
 
+// maxWakeupThreshold exceeds what a stream receives between two polls, and
+// is small enough that Linux does not enlarge the receive buffer.
+const maxWakeupThreshold = 16 << 10
+
 // socket is the transport of a connection, below TLS. It adds a mode in which reads do not wait.
 type socket struct {
 	net.Conn
@@ -19,6 +23,9 @@ type socket struct {
 	isDrained bool
 	// emptyReadCount is the number of polled reads since the last one that found data.
 	emptyReadCount int
+	// lastReadSize is the size of that read.
+	lastReadSize    int
+	wakeupThreshold int
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -35,14 +42,23 @@ func (socket *socket) Read(buffer []byte) (int, error) {
 	byteCount, err := socket.nonblockingConn.TryRead(buffer)
 	socket.isDrained = byteCount < len(buffer)
 	if socket.emptyReadCount++; byteCount > 0 {
-		socket.emptyReadCount = 0
+		socket.emptyReadCount, socket.lastReadSize = 0, byteCount
 	}
 	return byteCount, err
 }
 
 func (socket *socket) setPolled(isPolled bool) {
-	socket.isPolled, socket.emptyReadCount = isPolled, 0
-	nonblocking.SuppressWakeups(socket.nonblockingConn, isPolled)
+	socket.isPolled, socket.emptyReadCount, socket.lastReadSize = isPolled, 0, 0
+	if isPolled {
+		socket.setWakeupThreshold(maxWakeupThreshold)
+	} else {
+		socket.setWakeupThreshold(1)
+	}
+}
+
+func (socket *socket) setWakeupThreshold(byteCount int) {
+	socket.wakeupThreshold = min(byteCount, maxWakeupThreshold)
+	nonblocking.SetWakeupThreshold(socket.nonblockingConn, socket.wakeupThreshold)
 }
 
 // discardUnsentOnClose makes Close reset the connection. After an orderly close, the kernel goes on retransmitting what was written.

@@ -1,0 +1,56 @@
+package httpstream
+
+import (
+	"context"
+	"time"
+
+	"lengthwise/internal/base/nonblocking"
+)
+
+// endWatchDuration is the age up to which a poll's delay exceeds 1% of a response's duration.
+const endWatchDuration = 100 * PollInterval
+
+// endWatcher reads the end of a young polled response at once. Engines send the last token, the usage and the
+// terminator together, so the socket wakes the response's goroutine if it holds much more than a poll usually finds.
+// Polling continues regardless, so a wrong threshold costs a wake-up or a poll's delay. See journal/upstream-token-path.md.
+type endWatcher struct {
+	response *Response
+	poller   *poller
+	// needsThreshold is guarded by poller.mutex.
+	needsThreshold bool
+}
+
+// calibrate follows each poll. The first that finds data sets the threshold, between one and two such reads.
+func (watcher *endWatcher) calibrate() {
+	if socket := watcher.response.connection.socket; watcher.needsThreshold && socket.lastReadSize > 0 {
+		watcher.needsThreshold = false
+		socket.setWakeupThreshold(socket.lastReadSize * 3 / 2)
+	}
+}
+
+// watchUntil returns at deadline, or earlier if the polling or ctx ends or the socket has no threshold.
+func (watcher *endWatcher) watchUntil(ctx context.Context, deadline time.Time) {
+	connection, poller := watcher.response.connection, watcher.poller
+	socket := connection.socket
+	if !time.Now().Before(deadline) {
+		return
+	}
+	poller.mutex.Lock()
+	isPolled := poller.poll != nil
+	watcher.needsThreshold, poller.onEnd = true, func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) }
+	_ = socket.SetReadDeadline(deadline)
+	poller.mutex.Unlock()
+	for isPolled && ctx.Err() == nil && nonblocking.WaitForWakeup(socket.nonblockingConn) {
+		_, isPolled = poller.run()
+		poller.mutex.Lock()
+		socket.setWakeupThreshold(socket.wakeupThreshold * 3 / 2) // It was too low, unless the polling has ended.
+		poller.mutex.Unlock()
+	}
+	poller.mutex.Lock()
+	watcher.needsThreshold, poller.onEnd = false, nil
+	socket.setWakeupThreshold(maxWakeupThreshold)
+	poller.mutex.Unlock()
+	if _ = socket.SetReadDeadline(time.Time{}); ctx.Err() != nil {
+		connection.interrupt() // The deadlines above may have replaced that of the interruption.
+	}
+}
