@@ -86,3 +86,28 @@ wrong prediction delays a token by a cycle.
 The wrong guess was that removing a timer or a hand-off removes its share of the wake-ups. At about 4,000 context switches a second, one of 50 to 120 a second does
 not show. System calls are 42% of the profile: socket and file writes 14%, reads 7% and syncs 6%. The targets of 35 µs and 5 ms are missed: the quietest runs
 had 56 µs and a short wait of 3.9 / 6.5 to 7.8 ms, with two or three clusters on the machine.
+
+## The monitor thread
+
+Per-thread counters showed what the profiles had understated: Go's monitor thread made 1,800 of a replica's 4,000 context switches a second, for 13% of its CPU time.
+It parks when all processors are idle, any system call wakes it, and it then polls every 20 µs. Raw socket calls could not help, because the log syncs still woke it 130 times a second.
+
+Each replica has 6,800 tokens a second, so 35 µs is 240 ms a second. Its 4,700 reads, 2,900 option calls, 2,300 writes and 130 syncs take about 40% of that target, which is the floor of this design.
+
+An otherwise idle 32-core VM ran three or four clusters at once, three times. Each variant is compared with the unchanged cluster of its runs.
+
+| Variant | µs per token | Unchanged | Short wait p99, ms | Unchanged |
+| --- | --- | --- | --- | --- |
+| **A sleeping goroutine holds a third processor** | 36.7, 36.4, 36.3 | 43.0, 43.2, 43.3 | 6.9, 7.1, 7.1 | 7.3, 7.0, 7.0 |
+| `GODEBUG=schedtrace`, which also keeps it from parking | 40.9, 36.1, 38.6 | 49.1, 43.5, 46.1 | 8.8, 7.3, 7.5 | 8.4, 6.9, 7.9 |
+| `GOMAXPROCS=1` | 44.5, 39.2, 41.5 | the same | 12.6, 10.1, 9.9 | the same |
+| Data on tmpfs, as a bound | 43.9, 38.6, 41.5 | the same | 7.8, 6.4, 6.6 | the same |
+| Polls 40 to 80 ms apart from a reply's 66th token | 42.2, 42.1, 41.8 | 43.0, 43.2, 43.3 | 7.5, 6.8, 7.0 | 7.3, 7.0, 7.0 |
+| With the holder: four working processors | 41.3, 41.6, 46.4 | 39.2, 39.4, 43.9 | 7.4, 7.0, 12.2 | 7.8, 7.6, 12.7 |
+| With the holder: write passes every 20 ms, deferred applies every 16 | 37.8, 37.9, 42.7 | the same | 7.7, 7.3, 13.4 | the same |
+
+The environment variable cannot be set from within the process, so the holder stayed. A second series gave it the same gain but a p99 0.3 to 0.9 ms higher, and no collection
+at all was 0.7 ms better in two of three runs. The processor is therefore released during a collection, which lowered only p99.9, by 1 to 10 ms. Slower polls raised the short p99 slowdown from 1.024
+to 1.029, and the last row delays every token and acceptance, so neither was kept.
+
+None of these reaches a p99 of 5 ms. In those runs the simulated server alone was 2.0 ms late at p99, and the load generator 0.9 ms.

@@ -70,3 +70,37 @@ opened a connection per second, outside the descriptor budget, until a checkpoin
 In the second run a replica used 3.2 to 3.9 cores and 1.9 GiB, at a round trip of 17 to 23 ms. Its profile: applying entries and writing to clients 20%,
 reading servers 15%, client calls 11%, checkpoints 9%, peer connections 9%, garbage collection 14%. Nearly every start needed a new connection, since a replica
 keeps 1,250 idle ones for 8,000 servers under a limit of 20,000 descriptors. Placing a leader's leases on few servers is the next thing to try.
+
+## Stalls and growth on one replica
+
+Twenty replicas at this load do not fit one machine, so two stand-ins ran on an otherwise idle 32-core VM. The first applies and checkpoints the whole log in real
+time, on six cores, and includes its generator in the CPU time:
+
+```sh
+go test ./internal/cluster/store -run '^$' -bench PacedFollower -benchtime 1x -scale 10 -fragment-tokens 32 -seconds 35
+```
+
+| Variant, three runs | Entry latency p99, ms | Collector, cores | Allocation, MB/s |
+| --- | --- | --- | --: |
+| As built | 6.5, 5.9, 5.9 | 0.24, 0.23, 0.25 | 392 |
+| Fragments decoded in place, output arrays reused, only filled buffers flushed | 2.8, 3.2, 2.9 | 0.10, 0.10, 0.09 | 164 |
+| Those, and collections started early | 2.5, 2.6, 2.4 | 0.08, 0.08, 0.08 | 163 |
+
+Over half of the saved allocation was the generator's, which shares the encoder with a leader. A run of 300 s on a busy machine had a p99 of 4.1 ms, a peak of 1.3 GB
+and 13.8 GB on disk. A shorter retention frees nothing that soon, because a report holds its first pack file until its result expires.
+
+Pebble's table statistics are not needed to free expired entries. At scale 1 with a retention of 10 s, the index had 30 MB after 500 s and 33 MB after 2,000 s.
+With them it had 43 and 24 MB, for 60 to 80% more written bytes. The stored total was 1.2 GB each time.
+
+The second stand-in gives three replicas 5,000 streams each (`scripts/benchmark-local --replicas 3 --scale 1.5`, the steady trace, 32 tokens per chunk). With old and new
+clusters running at once, the changes of this section, [the monitor thread's](runtime-tuning.md#the-monitor-thread) and [sparse streams](upstream-token-path.md#sparse-streams)
+together took the short p99 wait from 245, 273 and 216 ms to 107, 141 and 45. A new cluster alone had 11, 31 and 10 ms.
+
+**Keep-alives.** On separate machines, goroutines that allocate did 44% of the collector's marking. We guessed that the runtime started too late, and now start a collection
+at half of its heap goal. The share stayed at 44%, and the second stand-in showed no difference (120, 74, 31 against 70, 166, 37 ms); only the small gain above kept it.
+The stacks had the cause. The runtime charges a goroutine's first allocation in a collection with 64 KiB of marking, about 0.5 ms, and half of that work was for the buffer of a keep-alive.
+Those were sent after half to all of their interval, so with 0.96 s between chunks one followed 92% of the chunks, by calculation. A timing wheel now sends them in the last twentieth,
+without an allocation.
+
+**Huge pages** through `madvise` cut a random access in 1 GiB from 530 to 330 ns, but a fault then took 10 ms on average and up to 46 ms on these VMs. The process does not ask for them.
+Dropping pack files from the page cache was rejected on paper: a new leader would read about 90,000 segments from the disk.

@@ -62,3 +62,24 @@ HAProxy appeared to cost 16 µs.
 In a profile of coalesced reads, the read system call took about 35% of the steady-state time, the Go scheduler and timers about
 25%, and parsing about 16%. Untried: reading coalesced sockets on the sweeper too, which could save the scheduler's share, and
 a sweep for TLS connections, which now read on their own goroutines.
+
+## Sparse streams
+
+With 32 tokens per chunk, a replica at ten times the peak made about 81,000 polls a second for 5,200 chunks, which took 15% of its CPU time. A stream now returns to its own
+goroutine after eight empty reads, and to the loop when its gaps shrink. In the next profile on separate machines, reading servers took about 6%. The loop keeps running meanwhile,
+because its cycles pace the proposals. An epoll set of our own was not tried: `SO_RCVLOWAT`, which keeps the runtime's poller asleep, would silence it too.
+
+Acknowledgements toward servers are at Linux's floor: 0.53 per token on both short and coalesced streams.
+
+## The end of a young reply
+
+The shortest replies set the p99 slowdown, and a poll's 20 ms are 3% of one with 20 tokens. Reading young replies without polling would cost about 2,000 wake-ups a second at the
+reference load. Instead, during a reply's first 2 s, the receive threshold is 1.5 times its first polled read. A token stays below it, while the last events arrive together and exceed it.
+
+| Scale 0.1, both clusters at once | Polled | With the threshold |
+| --- | --- | --- |
+| Median delay added after the first token, 20 to 59 tokens (one run, busy machine) | 11 ms | 0.5 ms |
+| Short p99 slowdown | 1.023, 1.025, 1.023 | 1.018, 1.018, 1.019 |
+| µs per token | 40.3, 41.0, 39.6 | 41.0, 41.6, 39.7 |
+
+The p99 now belongs to replies just over 3 s, whose result is deferred.
