@@ -61,3 +61,19 @@ leader ineligible would oscillate: both ends of the link transfer their shards, 
 
 A stop used to wait 4 s for generations that cannot be continued, and a removal not at all. Handing a server connection to another process is
 impossible, so both now wait up to 10 minutes, shard by shard. The price is that such a shard refuses new requests of that kind meanwhile.
+
+## A congested leader
+
+In a whole `burst` on 80 VMs, one leader's machine lost packets for about five seconds. Its messages kept arriving, ever later, so no follower's
+election timeout expired, and Raft's quorum check counted the late responses. After 1.5 s without a timely confirmation all 19 healthy replicas failed
+`/readyz` for three seconds, and their clients needed 6,365 retries and resumptions. Shedding a slow replica needs 2 s of evidence and a transfer, which such a leader cannot complete.
+
+A delay that grows to 0.9 or 3 s each way reproduces it in the simulation: every replica was unready, and the new leader came 6 and 8 s after the start of the ramp.
+
+| Option | Assessment |
+| --- | --- |
+| The leader steps down on late confirmations | Its heartbeats in flight hold off the election for as long as the delay. Not built. |
+| Followers that hear a majority stay ready for longer | It delays the release of clients when only their link to the leader fails. Not built. |
+| A follower ignores a leader whose confirmations are 1 s old while a majority's are fresh | A new leader after 2.1 s of the ramp, and no other replica is unready. **Chosen.** |
+
+The rule lapses 3 s after the last timely message, so that a follower behind a slow link can still catch up. It has not run on real machines.

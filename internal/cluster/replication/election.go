@@ -60,9 +60,21 @@ func (s *shard) canCampaign() bool {
 }
 
 func (s *shard) checkLeaderTimeout() {
-	if s.leaderID != raft.None && s.node.now-s.freshness.messageTime > electionTimeout {
+	if s.leaderID == raft.None {
+		return
+	}
+	if s.node.now-s.freshness.messageTime > electionTimeout || s.isCongestedLeader(s.node.peers[s.leaderID]) {
 		s.forgetLeader()
 	}
+}
+
+// isCongestedLeader reports whether p has not confirmed hearing this replica for electionTimeout, although a majority has.
+// It holds for at most lagTimeout after the last timely message, so that a follower whose own link is slow still catches up.
+// It never holds after this replica's own pause, when the peers' confirmations return one by one.
+func (s *shard) isCongestedLeader(p *peer) bool {
+	now := s.node.now
+	return p != nil && now-p.confirmTime > electionTimeout && now-s.freshness.timelyMessageTime <= lagTimeout &&
+		now >= s.node.placement.pauses.recentUntil && len(s.voters) > 0 && now-s.computeQuorumContactTime() <= electionTimeout/2
 }
 
 func (s *shard) campaignIfDue() {

@@ -13,7 +13,9 @@ type freshnessState struct {
 	// messageTime is when a leader's message last arrived. contactTime is when a
 	// leader, or for a leader a majority, was last known to hear this replica.
 	messageTime, contactTime time.Duration
-	leaderCommit             uint64
+	// timelyMessageTime is messageTime for the messages of a leader that had heard this replica within electionTimeout.
+	timelyMessageTime time.Duration
+	leaderCommit      uint64
 	// targetIndex was the leader's commit index at targetTime.
 	targetIndex uint64
 	targetTime  time.Duration
@@ -24,7 +26,9 @@ type freshnessState struct {
 
 func (s *shard) recordLeaderContact(p *peer, message *raftpb.Message) {
 	if f := &s.freshness; message.GetTerm() >= s.log.term {
-		f.messageTime = s.node.now
+		if f.messageTime = s.node.now; f.messageTime-p.confirmTime <= electionTimeout {
+			f.timelyMessageTime = f.messageTime
+		}
 		f.contactTime = max(f.contactTime, p.confirmTime)
 		f.leaderCommit = max(f.leaderCommit, message.GetCommit())
 	}

@@ -130,8 +130,8 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 	case messageReaderAcknowledgement:
 		s.receiveReaderAcknowledgement(message)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		// A leader that can send but not receive must not prevent an election.
-		if p.connected {
+		// A leader that can send but not receive, or only with a long delay, must not prevent an election.
+		if p.connected && !s.isCongestedLeader(p) {
 			s.recordLeaderContact(p, message)
 			s.stepMessage(message)
 		}
