@@ -191,7 +191,7 @@ func (host *host) refreshHealthReport() {
 
 func (host *host) startCheck(check cell.Check) {
 	host.service.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(host.ctx, cell.CheckInterval)
+		ctx, cancel := context.WithTimeout(host.ctx, cell.CheckTimeout)
 		defer cancel()
 		result := host.service.options.CheckServer(ctx, host.model, check)
 		select {
