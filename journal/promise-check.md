@@ -183,3 +183,42 @@ transports, and catching up at the full 516,000 results.
 A second independent run passed 219 of 222 cases, with 25,382 accepted requests, 201 faults and no broken promise. Besides the two known refusals, one of 337
 keyless requests behind nginx got 503 during a rolling restart. It reached a replica 40 ms after its start and 960 ms before its readiness, which nginx does not
 poll. A command could wait for the catch-up instead of failing at once; that is not built.
+
+## Repeat on 8e814ee
+
+A model that wrote none of the code ran the check on the final code, at a load average of 30 to 60. No person reviewed it. Each case ran once.
+
+| Cases | Passed | Accepted requests | Faults |
+| --- | --: | --: | --: |
+| The existing suite | 222 of 222 | 25,594 | 204 |
+| Added for the handover, delayed peers and `max_attempts` | 42 of 47 | 7,822 | 126 |
+
+No record broke a promise. The two refusals that were open above did not occur. Two scenarios first aborted because the harness read the
+released source from an outdated path, which left five cases unreached. They ran again with only the path corrected.
+
+| Added scenario | Result | Earlier build |
+| --- | --- | --- |
+| SIGTERM of the leader, 15 times; 1, 2 and 20 shards | No second attempt among 574 replies that were running | a9b3ac1, one shard: 202 continuations |
+| SIGKILL of the old leader, its successor or both, 0 to 0.9 s after the transfer, 24 times | Exact text, no leaked generation | Not run |
+| A leader's links delayed ever more, to 1, 2 and 3 s each way | The others stay ready and abort no stream; exact text | 6bfe064: the others are unready in two of three runs |
+| All replicas paused for 1.1 s | All stay ready and abort no stream | 6bfe064: the same |
+| One server cuts every stream, `max_attempts: 2` | All complete, one reply after two cuts | a9b3ac1: `attempts_exhausted` |
+| A prompt that fails on every server, after 0 to 300 tokens | `attempts_exhausted` after exactly 5 attempts | Not run |
+
+### The five failed cases
+
+- **Two:** after 3 or 5 replicas are paused together for 1.5 s, `/readyz` fails for up to 0.35 s, and 230 of 609 requests had their stream aborted.
+  All resumed with exact text. The pause reaches the documented 1.5 s without a majority. 6bfe064 behaves the same.
+- **Three** did not reach their own precondition. With `max_attempts: 3` every long reply completed, but none met the cutting server three times;
+  the cell ejects such a server. They prove nothing, so the case with `max_attempts: 2` was added.
+
+### Review of two changes
+
+"Replace a leader whose messages arrive ever later" only drops messages and forgets a leader. Raft tolerates both, and neither reads nor the
+executor's lease depend on a follower's election timeout, so the review found no harm to safety. It has one cost in availability. If only one follower's
+round trip to the leader grows to 1.1 s, that follower ignores a leader that nobody replaces. It was unready for 3.5 s and aborted 4 streams,
+where 6bfe064 stayed ready. It recovered while the link was still slow. This is **open**.
+
+The changed `TestOnlySlowCommitsUnderLoadAreABacklog` is accepted. Its three earlier cases keep their inputs and expectations, at a `max_wait` of 1 s,
+and two new ones enclose the 1 s limit. It fails for 7 of 9 mutations, including limits of 0.8 and 1.2 s and divisors of 8 and 13. A divisor of 12 and
+a lag threshold of 100 ms instead of 150 ms survive; both refuse slightly earlier.
