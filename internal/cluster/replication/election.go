@@ -69,11 +69,11 @@ func (s *shard) checkLeaderTimeout() {
 }
 
 // isCongestedLeader reports whether p has not confirmed hearing this replica for electionTimeout, although a majority has.
-// It holds for at most lagTimeout after the last timely message, so that a follower whose own link is slow still catches up.
+// It holds only for the length of an election after the last timely message, because nobody replaces a leader that one follower finds late.
 // It never holds after this replica's own pause, when the peers' confirmations return one by one.
 func (s *shard) isCongestedLeader(p *peer) bool {
 	now := s.node.now
-	return p != nil && now-p.confirmTime > electionTimeout && now-s.freshness.timelyMessageTime <= lagTimeout &&
+	return p != nil && now-p.confirmTime > electionTimeout && now-s.freshness.timelyMessageTime <= electionTimeout &&
 		now >= s.node.placement.pauses.recentUntil && len(s.voters) > 0 && now-s.computeQuorumContactTime() <= electionTimeout/2
 }
 

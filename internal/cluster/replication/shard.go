@@ -131,9 +131,11 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 		s.receiveReaderAcknowledgement(message)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		// A leader that can send but not receive, or only with a long delay, must not prevent an election.
-		if p.connected && !s.isCongestedLeader(p) {
+		if p.connected {
 			s.recordLeaderContact(p, message)
-			s.stepMessage(message)
+			if !s.isCongestedLeader(p) {
+				s.stepMessage(message)
+			}
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		if p.confirmed {

@@ -32,6 +32,7 @@ type Network struct {
 	blocked     map[route]bool
 	silentHosts map[string]bool
 	hostDelays  map[string]time.Duration
+	routeDelays map[route]time.Duration
 	writeCounts map[route]int
 	// routesChanged is closed and replaced when a route may have opened.
 	routesChanged chan struct{}
@@ -48,6 +49,7 @@ func New(options Options) *Network {
 		blocked:       map[route]bool{},
 		silentHosts:   map[string]bool{},
 		hostDelays:    map[string]time.Duration{},
+		routeDelays:   map[route]time.Duration{},
 		writeCounts:   map[route]int{},
 		routesChanged: make(chan struct{}),
 	}
@@ -77,6 +79,13 @@ func (n *Network) SetHostDelay(host string, delay time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.hostDelays[host] = delay
+}
+
+// SetLinkDelay adds delay to the later writes and dials between two hosts, in each direction.
+func (n *Network) SetLinkDelay(left, right string, delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.routeDelays[route{left, right}], n.routeDelays[route{right, left}] = delay, delay
 }
 
 // Partition stalls all data and dials between two sets of hosts until Heal. Partitions accumulate.
@@ -140,5 +149,6 @@ func (n *Network) drawLatencyLocked(from, to string) time.Duration {
 	if from == to {
 		return 0
 	}
-	return n.options.Latency + n.hostDelays[from] + n.hostDelays[to] + time.Duration(n.random.Int64N(int64(n.options.Jitter)+1))
+	delay := n.hostDelays[from] + n.hostDelays[to] + n.routeDelays[route{from, to}]
+	return n.options.Latency + delay + time.Duration(n.random.Int64N(int64(n.options.Jitter)+1))
 }
