@@ -72,3 +72,20 @@ exceeds the window until its probe timer fires, so the window would have to trac
 
 A move closes the shard's attempts. In the whole `burst`, six moves stopped 377 short replies for some tens of milliseconds plus a new prefill, which
 fails two guards. The old leader now finishes those replies: [handover.md](handover.md).
+
+## A second whole burst
+
+On 59d6562, with other VMs (server machines of 3 cores, clients of 2), the whole `burst` had 42 ms at p50 and 118 ms at p99, against 31 and 76 before. The handover did its
+job: no short reply was restarted, against 377. But the round trip was 11 ms, the hosts withheld up to 2 cores from a replica, and the two replicas that took over
+the slow ones' shards received 105,000 and 113,000 segments a second, tunnel included, where the others had about 75,000. By shard the p99 ran from 74 to 239 ms.
+
+No budget was left to repeat the older build on those VMs. To tell a regression from noise, we alternated both builds on 20 smaller VMs at scale 0.25:
+5 replicas of 6 cores, 5 shards, a token per chunk, Zipf clients, 21 measured seconds of the steady trace. Each replica reads as many tokens as at scale 1.
+
+| Build | Short wait p50, ms | p99, ms | Short p99 slowdown |
+| --- | --- | --- | --- |
+| a9b3ac1 | 13.5, 13.0, 12.7 | 53, 35, 34 | 1.043, 1.040, 1.038 |
+| 8e814ee | 12.5, 12.3, 13.2 | 34, 28, 25 | 1.024, 1.022, 1.022 |
+
+The newer build is no slower there, at a round trip of 2 to 3.5 ms. That does not exclude a cost that appears only with 20 replicas. At 11 ms, 3.5 round trips are
+already 39 ms, so the median is at the floor of this network, and the target needs fewer packets per token: a shard's streams spread over several replicas, or engines that batch.

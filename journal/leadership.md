@@ -76,4 +76,6 @@ A delay that grows to 0.9 or 3 s each way reproduces it in the simulation: every
 | Followers that hear a majority stay ready for longer | It delays the release of clients when only their link to the leader fails. Not built. |
 | A follower ignores a leader whose confirmations are 1 s old while a majority's are fresh | A new leader after 2.1 s of the ramp, and no other replica is unready. **Chosen.** |
 
-The rule lapses 3 s after the last timely message, so that a follower behind a slow link can still catch up. It has not run on real machines.
+The first version ignored the leader for 3 s and did not count its late messages as contact. A follower whose own link to the leader had a round trip of 1.1 s
+was then unready for 3.5 s, since nobody else wanted an election. The rule now lapses after 1 s, and the ignored messages count as contact.
+It has run with real processes behind a delaying proxy, but not on separate machines.

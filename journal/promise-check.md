@@ -217,7 +217,7 @@ released source from an outdated path, which left five cases unreached. They ran
 "Replace a leader whose messages arrive ever later" only drops messages and forgets a leader. Raft tolerates both, and neither reads nor the
 executor's lease depend on a follower's election timeout, so the review found no harm to safety. It has one cost in availability. If only one follower's
 round trip to the leader grows to 1.1 s, that follower ignores a leader that nobody replaces. It was unready for 3.5 s and aborted 4 streams,
-where 6bfe064 stayed ready. It recovered while the link was still slow. This is **open**.
+where 6bfe064 stayed ready. It recovered while the link was still slow. The next commit shortened the rule to 1 s. That case and the four delay scenarios then passed with no unready check and no aborted stream.
 
 The changed `TestOnlySlowCommitsUnderLoadAreABacklog` is accepted. Its three earlier cases keep their inputs and expectations, at a `max_wait` of 1 s,
 and two new ones enclose the 1 s limit. It fails for 7 of 9 mutations, including limits of 0.8 and 1.2 s and divisors of 8 and 13. A divisor of 12 and

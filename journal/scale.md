@@ -104,3 +104,21 @@ without an allocation.
 
 **Huge pages** through `madvise` cut a random access in 1 GiB from 530 to 330 ns, but a fault then took 10 ms on average and up to 46 ms on these VMs. The process does not ask for them.
 Dropping pack files from the page cache was rejected on paper: a new leader would read about 90,000 segments from the disk.
+
+## Five minutes with a kill
+
+Changes since the last row: [paced replication](paced-replication.md), starts on servers with an idle connection, fewer empty reads and less garbage, 40 shards,
+and transparent huge pages. Twenty shards would give one survivor 15,400 sockets after a kill, over the budget of 15,200 under a limit of 20,000 descriptors. The rows
+are single runs on different VMs, so they do not measure the changes alone.
+
+| Build | Tokens per chunk | Measured | Refused | Short wait p50 / p99, ms | Round trip, ms | Peak memory |
+| --- | --: | --: | --: | --- | --: | --- |
+| bb836e2 | 32 | 45 s | 0 | 71 / 545 (400 before the kill) | 13 | 2.4 GiB |
+| c43f38e: exact keep-alive deadlines, short replies resume first | 30 | 33 s | 0 | 67 / 600 | 18 | 2.5 GiB |
+| 59d6562 | 30 | 300 s | 0 | 61 / 232 | 9 | 3.1 GiB; 3.7 and 4.1 on the two successors |
+
+All promises held. In the second row, hosts withheld up to 2.6 cores from four replicas, which shed shards; shards of the replicas that then led three had a p99 of 0.6 to 1.2 s.
+In the last, clients of 2 cores lagged by 86 ms at p99, which the wait includes, and no shard had a p99 under 196 ms. One short request waited 30 s, the client's silence timeout; its cause was not found.
+
+Memory grew throughout, because this trace's 74,000 long replies all run to the end, about 10,700 tokens. Their output was half of a live heap of 1.0 GB, and the collector
+lets the heap grow to three times that. Dials fell to 10 a second per replica.
