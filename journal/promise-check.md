@@ -222,3 +222,9 @@ where 6bfe064 stayed ready. It recovered while the link was still slow. The next
 The changed `TestOnlySlowCommitsUnderLoadAreABacklog` is accepted. Its three earlier cases keep their inputs and expectations, at a `max_wait` of 1 s,
 and two new ones enclose the 1 s limit. It fails for 7 of 9 mutations, including limits of 0.8 and 1.2 s and divisors of 8 and 13. A divisor of 12 and
 a lag threshold of 100 ms instead of 150 ms survive; both refuse slightly earlier.
+
+## The whole suite again on f96b0bd
+
+265 of 269 cases passed, with 33,410 accepted requests, 331 faults and no broken promise. The two cases that pause every replica for 1.5 s failed as above, and
+one cutting case again missed its precondition. In the cold pool with 8 KB prompts all 78 requests completed, but one needed a second attempt. That case had passed
+on 8e814ee, and the cause of the repeat was not examined.
