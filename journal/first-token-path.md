@@ -89,3 +89,6 @@ No budget was left to repeat the older build on those VMs. To tell a regression 
 
 The newer build is no slower there, at a round trip of 2 to 3.5 ms. That does not exclude a cost that appears only with 20 replicas. At 11 ms, 3.5 round trips are
 already 39 ms, so the median is at the floor of this network, and the target needs fewer packets per token: a shard's streams spread over several replicas, or engines that batch.
+
+On one machine, `burst` and `mixed` had a p99 of 7.3 and 7.7 ms on 59d6562 with seed 11, and a p99.9 of 148 and 114 ms from one stall that hit both at once.
+On f96b0bd with seed 13 they had 8.4 and 8.6 ms, and 12 ms. These are single runs.
