@@ -2,6 +2,10 @@ package replication
 
 import "fmt"
 
+// ClusterVersion3 is the first cluster version in which no member is limited to the formats of version 2. Whatever
+// such a member would misread may be proposed, stored or sent only if GetClusterVersion() >= ClusterVersion3.
+const ClusterVersion3 = 3
+
 // The cluster version selects the formats that replicas may write and send. A
 // replica raises it once every member has announced support for the next one.
 // The version only rises, so it needs no consensus: it is the first byte of every
@@ -12,8 +16,8 @@ func (e envelope) getSupportedVersion() uint64 {
 	return max(uint64(uint8(e.flags>>supportedVersionShift)), 1)
 }
 
-// GetClusterVersion returns 1 while a member may run the first release, and 2 for
-// good once all members support it. Replicas learn of a change at slightly different
+// GetClusterVersion returns the version whose formats every member knows.
+// It never falls. Replicas learn of a change at slightly different
 // times, so it decides what to propose, store and send, never how an entry is applied.
 func (n *Node) GetClusterVersion() int { return int(n.clusterVersion.Load()) }
 

@@ -32,7 +32,7 @@ func TestNewClusterStartsAtLatestVersion(t *testing.T) {
 		startReplicas(c.replicas...)
 		for _, r := range c.replicas {
 			c.waitUntil("a leader is known", func() bool { return r.node.GetStatus().Shards[0].Leader != "" })
-			if c.requireClusterVersion(2, r); r.hasLogFile("MANIFEST") {
+			if c.requireClusterVersion(ClusterVersion3, r); r.hasLogFile("MANIFEST") {
 				c.t.Errorf("%s: expected no Pebble log", r.name)
 			}
 		}
@@ -60,11 +60,11 @@ func TestRollingRestartUpgradesCluster(t *testing.T) {
 			c.requireProgress(c.replicas...)
 			time.Sleep(2 * heartbeatInterval)
 		}
-		c.requireClusterVersion(2, c.replicas...)
+		c.requireClusterVersion(ClusterVersion3, c.replicas...)
 
 		crashReplicas(c.replicas...)
 		startReplicas(c.replicas[1])
-		c.requireClusterVersion(2, c.replicas[1])
+		c.requireClusterVersion(ClusterVersion3, c.replicas[1])
 		outdated.disk, outdated.isFirstRelease = oldDisk, true
 		startReplicas(c.replicas...)
 		if time.Sleep(3 * partialPollDelay); outdated.node.IsCurrent(0) {
