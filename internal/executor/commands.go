@@ -5,17 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"lengthwise/internal/request"
-)
-
-var (
-	errDiskFull  = &request.RefusedError{Reason: "gateway disk is nearly full", RetryAfter: 30 * time.Second}
-	errDraining  = &request.RefusedError{Reason: "the replica that would run it is shutting down, and it cannot be continued on another", RetryAfter: 2 * time.Second}
-	errFileLimit = &request.RefusedError{Reason: "gateway is near its limit of open files", RetryAfter: 2 * time.Second}
-	errProbing   = &request.RefusedError{Reason: "no server has answered the continuation probe yet", RetryAfter: time.Second}
-	errBacklog   = &request.RefusedError{Reason: "replication is behind", RetryAfter: time.Second}
 )
 
 // executeCommand runs a command from the replica named sender.
@@ -41,7 +32,7 @@ func (leader *leader) executeCommand(ctx context.Context, sender string, command
 	case err == nil:
 		return &Reply{Status: ReplyStatus_OK, Id: id, AppliedIndex: leader.state.GetAppliedIndex()}
 	case errors.As(err, &refusal):
-		return &Reply{Status: ReplyStatus_REFUSED, RefusalReason: refusal.Reason, RetryAfter: int64(refusal.RetryAfter)}
+		return newRefusalReply(refusal)
 	case errors.Is(err, request.ErrKeyConflict):
 		return &Reply{Status: ReplyStatus_KEY_CONFLICT}
 	default:

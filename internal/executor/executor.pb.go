@@ -301,7 +301,8 @@ type Reply struct {
 	Id            []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	RefusalReason string `protobuf:"bytes,4,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
 	// Nanoseconds.
-	RetryAfter    int64 `protobuf:"varint,5,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	RetryAfter    int64  `protobuf:"varint,5,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	RefusalCause  string `protobuf:"bytes,6,opt,name=refusal_cause,json=refusalCause,proto3" json:"refusal_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +370,13 @@ func (x *Reply) GetRetryAfter() int64 {
 		return x.RetryAfter
 	}
 	return 0
+}
+
+func (x *Reply) GetRefusalCause() string {
+	if x != nil {
+		return x.RefusalCause
+	}
+	return ""
 }
 
 // ReaderReport lists the abandonable requests of one shard that had a reader since the sender's last report.
@@ -762,14 +770,15 @@ const file_internal_executor_executor_proto_rawDesc = "" +
 	"\x06Cancel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06caller\x18\x02 \x01(\tR\x06caller\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xbe\x01\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xe3\x01\n" +
 	"\x05Reply\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .lengthwise.executor.ReplyStatusR\x06status\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12%\n" +
 	"\x0erefusal_reason\x18\x04 \x01(\tR\rrefusalReason\x12\x1f\n" +
 	"\vretry_after\x18\x05 \x01(\x03R\n" +
-	"retryAfter\"6\n" +
+	"retryAfter\x12#\n" +
+	"\rrefusal_cause\x18\x06 \x01(\tR\frefusalCause\"6\n" +
 	"\fReaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\fR\x03ids\"\x81\x01\n" +

@@ -56,7 +56,9 @@ func (service *Service) runCommand(ctx context.Context, command *Command) (*Repl
 			if command.Term == indeterminateTerm {
 				return nil, errCommandPending
 			}
-			return nil, &request.RefusedError{Reason: reply.RefusalReason, RetryAfter: time.Duration(reply.RetryAfter)}
+			return nil, &request.RefusedError{
+				Cause: reply.RefusalCause, Reason: reply.RefusalReason, RetryAfter: time.Duration(reply.RetryAfter),
+			}
 		case ReplyStatus_INDETERMINATE:
 			command.Repeated, indeterminateTerm = true, command.Term
 		}

@@ -17,8 +17,13 @@ var (
 	ErrUnavailable = errors.New("no majority of replicas answered")
 )
 
+// CausePool is the cause of a refusal by the scheduler that names no other.
+const CausePool = "pool"
+
 // RefusedError reports that admission refused a request: nothing was stored and nothing will run.
 type RefusedError struct {
+	// Cause is a metric label, so it has few distinct values. Empty means CausePool.
+	Cause      string
 	Reason     string
 	RetryAfter time.Duration
 }

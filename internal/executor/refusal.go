@@ -1,0 +1,33 @@
+package executor
+
+import (
+	"time"
+
+	"lengthwise/internal/request"
+)
+
+var (
+	errDiskFull = &request.RefusedError{
+		Cause: "disk_full", Reason: "gateway disk is nearly full", RetryAfter: 30 * time.Second,
+	}
+	errDraining = &request.RefusedError{
+		Cause: "draining", RetryAfter: 2 * time.Second,
+		Reason: "the replica that would run it is shutting down, and it cannot be continued on another",
+	}
+	errFileLimit = &request.RefusedError{
+		Cause: "open_files", Reason: "gateway is near its limit of open files", RetryAfter: 2 * time.Second,
+	}
+	errProbing = &request.RefusedError{
+		Cause: "probing", Reason: "no server has answered the continuation probe yet", RetryAfter: time.Second,
+	}
+	errBacklog = &request.RefusedError{
+		Cause: "replication_backlog", Reason: "replication is behind", RetryAfter: time.Second,
+	}
+)
+
+func newRefusalReply(refusal *request.RefusedError) *Reply {
+	return &Reply{
+		Status: ReplyStatus_REFUSED, RefusalCause: refusal.Cause, RefusalReason: refusal.Reason,
+		RetryAfter: int64(refusal.RetryAfter),
+	}
+}
