@@ -92,7 +92,7 @@ func (a *applier) runTasks(tasks []applyTask) {
 
 func (a *applier) applyEntries(task applyTask) error {
 	s := a.shard
-	if err := s.node.disk.loadEntries(task.reads); err != nil {
+	if err := s.node.loadEntries(task.reads); err != nil {
 		return err
 	}
 	byteCount := 0

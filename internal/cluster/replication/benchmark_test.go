@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/cluster/wal"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -26,19 +27,19 @@ func reportLatencies(b *testing.B, prefix string, latencies []time.Duration) {
 func BenchmarkSync(b *testing.B) {
 	for _, logCount := range []int{1, 5} {
 		b.Run(fmt.Sprintf("logs=%d", logCount), func(b *testing.B) {
-			var disks []*diskLog
+			var disks []*wal.Log
 			for range logCount {
-				disk, err := openDiskLog(Options{Directory: b.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler)})
+				disk, err := wal.Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler), nil)
 				testutil.RequireNoError(b, err)
-				b.Cleanup(func() { testutil.RequireNoError(b, disk.close()) })
+				b.Cleanup(func() { testutil.RequireNoError(b, disk.Close()) })
 				disks = append(disks, disk)
 			}
 			var latencies []time.Duration
 			results := make(chan error)
 			for b.Loop() {
-				startTime, records := time.Now(), []record{{sequence: uint64(len(latencies)), body: make([]byte, 3000)}}
+				startTime, records := time.Now(), []wal.Record{{Sequence: uint64(len(latencies)), Body: make([]byte, 3000)}}
 				for _, disk := range disks {
-					go func() { results <- disk.writeRecords(records) }()
+					go func() { results <- disk.WriteRecords(records) }()
 				}
 				for index := range disks {
 					if testutil.RequireNoError(b, <-results); index == logCount/2 {

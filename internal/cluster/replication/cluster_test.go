@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/cluster/wal"
 	"lengthwise/internal/testing/memnet"
 	"lengthwise/internal/testing/testutil"
 )
@@ -144,15 +145,15 @@ func (r *testReplica) startNode() error {
 	return nil
 }
 
-// delayedWriter models a slow disk outside Pebble, whose mutexes would stop virtual time.
+// delayedWriter models a slow disk.
 type delayedWriter struct {
 	recordWriter
 	delay *atomic.Int64
 }
 
-func (w delayedWriter) writeRecords(records []record) error {
+func (w delayedWriter) WriteRecords(records []wal.Record) error {
 	time.Sleep(time.Duration(w.delay.Load()))
-	return w.recordWriter.writeRecords(records)
+	return w.recordWriter.WriteRecords(records)
 }
 
 func startReplicas(replicas ...*testReplica) {

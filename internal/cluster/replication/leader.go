@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"lengthwise/internal/cluster/wal"
 )
 
 // leadership is the state of one term in which this replica leads a shard.
@@ -180,8 +182,8 @@ func (s *shard) sendAppend(message *raftpb.Message) {
 // loadMessages runs on the loader goroutine.
 func (n *Node) loadMessages(loads []messageLoad) {
 	for _, load := range loads {
-		err := n.disk.loadEntries(load.reads)
-		if err != nil && !errors.Is(err, errRecordDeleted) {
+		err := n.loadEntries(load.reads)
+		if err != nil && !errors.Is(err, wal.ErrDeleted) {
 			n.reportFailure(err)
 		}
 		if n.ctx.Err() != nil {

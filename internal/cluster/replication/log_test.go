@@ -2,20 +2,17 @@ package replication
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"log/slog"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/cluster/wal"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -52,12 +49,10 @@ func TestDamagedLogRecoversOrReportsCorruption(t *testing.T) {
 			return content
 		},
 	}
-	firstReleaseByPattern := map[string]bool{"segment-0": false, "marker": false, ".log": true, ".sst": true, "MANIFEST": true, "OPTIONS": true}
-	for pattern, isFirstRelease := range firstReleaseByPattern {
+	for _, pattern := range []string{"segment-0", "marker"} {
 		for name, damage := range damages {
 			t.Run(pattern+" "+name, func(t *testing.T) {
 				runWithStoppedCluster(t, clusterOptions{replicaCount: 3, shardCount: 3, retentionBytes: 32 << 10}, func(c *testCluster) {
-					c.replicas[1].isFirstRelease = isFirstRelease
 					startReplicas(c.replicas...)
 					r := c.replicas[0]
 					time.Sleep(3 * time.Second)
@@ -79,20 +74,12 @@ func TestOpenRefusesMismatchedDirectory(t *testing.T) {
 		modify   func(*testReplica)
 		expected error
 	}{
-		"other shard count": {func(r *testReplica) { r.disk.stateMachines = r.disk.stateMachines[:1] }, ErrIncompatible},
-		"other replica":     {func(r *testReplica) { r.disk = r.cluster.replicas[1].disk.cloneSynced() }, ErrIncompatible},
-		"lost state":        {func(r *testReplica) { r.disk.stateMachines = r.cluster.createDisk().stateMachines }, ErrCorrupt},
-		"lost log":          {func(r *testReplica) { r.disk.fs = vfs.NewCrashableMem() }, ErrCorrupt},
-		"unknown record type": {func(r *testReplica) {
-			r.disk = r.cluster.createDisk()
-			disk := openTestDiskLog(r.cluster.t, r.disk.fs)
-			testutil.RequireNoError(r.cluster.t, errors.Join(disk.writeRecords([]record{{1, []byte{formatVersion, recordReplica + 1}, nil}}), disk.close()))
-		}, ErrIncompatible},
-		"later format": {func(r *testReplica) {
-			r.disk = r.cluster.createDisk()
-			disk := openTestDiskLog(r.cluster.t, r.disk.fs)
-			testutil.RequireNoError(r.cluster.t, errors.Join(disk.writeRecords([]record{{1, []byte{transport.LatestVersion + 1}, nil}}), disk.close()))
-		}, ErrIncompatible},
+		"other shard count":   {func(r *testReplica) { r.disk.stateMachines = r.disk.stateMachines[:1] }, ErrIncompatible},
+		"other replica":       {func(r *testReplica) { r.disk = r.cluster.replicas[1].disk.cloneSynced() }, ErrIncompatible},
+		"lost state":          {func(r *testReplica) { r.disk.stateMachines = r.cluster.createDisk().stateMachines }, ErrCorrupt},
+		"lost log":            {func(r *testReplica) { r.disk.fs = vfs.NewCrashableMem() }, ErrCorrupt},
+		"unknown record type": {func(r *testReplica) { r.replaceLog(formatVersion, recordReplica+1) }, ErrIncompatible},
+		"later format":        {func(r *testReplica) { r.replaceLog(transport.LatestVersion + 1) }, ErrIncompatible},
 	}
 	for name, testCase := range testCases {
 		t.Run(name, func(t *testing.T) {
@@ -106,49 +93,13 @@ func TestOpenRefusesMismatchedDirectory(t *testing.T) {
 	}
 }
 
-func openTestDiskLog(t *testing.T, fs vfs.FS) *diskLog {
-	disk, err := openDiskLog(Options{Directory: logDirectory, FS: fs, Logger: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return disk
-}
-
-func TestFailedSyncIsReturnedAsError(t *testing.T) {
-	var failing atomic.Bool
-	disk := openTestDiskLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if failing.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
-			return errorfs.ErrInjected
-		}
-		return nil
-	})))
-	testutil.RequireNoError(t, disk.writeRecords([]record{{sequence: 1}}))
-	failing.Store(true)
-	if err := disk.writeRecords([]record{{sequence: 2}}); err == nil {
-		t.Error("expected an error, actual nil")
-	}
-	_ = disk.close() // repeats the injected error
-}
-
-func TestDeletedRecordsFreeDiskSpace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const recordCount, recordSize = 48, 1 << 20
-		disk := openTestDiskLog(t, vfs.NewMem())
-		var err error
-		for sequence := uint64(1); sequence <= recordCount; sequence++ {
-			err = errors.Join(err, disk.writeRecords([]record{{sequence: sequence, body: make([]byte, recordSize)}}))
-			// A delayed flush would merge several memtables into the one table that the last record retains.
-			synctest.Wait()
-		}
-		err = errors.Join(err, disk.deleteRecordsBefore(context.Background(), recordCount))
-		metrics := disk.pebble.database.Metrics()
-		if err := errors.Join(err, disk.close()); err != nil {
-			t.Fatal(err)
-		}
-		if actual := metrics.Table.Local.LiveSize; actual > memTableBytes || metrics.Compact.Count != 0 {
-			t.Errorf("expected at most %d table bytes and no compaction, actual %d bytes and %d", memTableBytes, actual, metrics.Compact.Count)
-		}
-	})
+// replaceLog gives the replica a new disk whose log has one record.
+func (r *testReplica) replaceLog(value ...byte) {
+	r.disk = r.cluster.createDisk()
+	disk, err := wal.Open(r.disk.fs, logDirectory, slog.New(slog.DiscardHandler), nil)
+	testutil.RequireNoError(r.cluster.t, err)
+	err = disk.WriteRecords([]wal.Record{{Sequence: 1, Body: value}})
+	testutil.RequireNoError(r.cluster.t, errors.Join(err, disk.Close()))
 }
 
 func TestRetentionExpiresByAgeUpToRequiredSequence(t *testing.T) {

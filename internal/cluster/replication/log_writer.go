@@ -8,11 +8,12 @@ import (
 
 	"lengthwise/internal/cluster/replication/schema"
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/cluster/wal"
 )
 
 // logWrite holds records, and the responses that may be sent once those and all earlier records are synced.
 type logWrite struct {
-	records   []record
+	records   []wal.Record
 	responses []heldResponse
 	// isUrgent submits the write at the end of the iteration instead of the next flush.
 	isUrgent, endsFlush bool
@@ -33,14 +34,14 @@ func (w *logWrite) addWaitingPeer(p *peer) {
 	w.waitingPeers, w.isUrgent = append(w.waitingPeers, p), true
 }
 
-// recordWriter syncs records. Tests wrap the diskLog to delay or fail writes.
-type recordWriter interface{ writeRecords([]record) error }
+// recordWriter syncs records. Tests wrap the wal.Log to delay or fail writes.
+type recordWriter interface{ WriteRecords([]wal.Record) error }
 
 // queueRecord adds a record to the pending atomic write and returns its sequence.
 func (n *Node) queueRecord(header, body []byte) uint64 {
 	n.lastSequence++
 	n.requestFlush(flushInterval)
-	n.pendingWrite.records = append(n.pendingWrite.records, record{n.lastSequence, header, body})
+	n.pendingWrite.records = append(n.pendingWrite.records, wal.Record{Sequence: n.lastSequence, Header: header, Body: body})
 	n.retention.addRecord(n.lastSequence, len(header)+len(body), n.now)
 	return n.lastSequence
 }
@@ -85,7 +86,7 @@ func (n *Node) submitWrite() {
 
 // commitWrites is the group commit. It runs on the writer goroutine.
 func (n *Node) commitWrites(writes []logWrite) {
-	var records []record
+	var records []wal.Record
 	completions := make([]event, len(writes))
 	for index, write := range writes {
 		records = append(records, write.records...)
@@ -94,7 +95,7 @@ func (n *Node) commitWrites(writes []logWrite) {
 	if len(records) > 0 {
 		startTime := n.readClock()
 		n.diskMonitor.beginSync(startTime)
-		if err := n.writer.writeRecords(records); err != nil {
+		if err := n.writer.WriteRecords(records); err != nil {
 			n.reportFailure(fmt.Errorf("write log in directory %q: %w", n.options.Directory, err))
 			return
 		}
@@ -107,7 +108,7 @@ func (n *Node) commitWrites(writes []logWrite) {
 
 func (n *Node) completeWrite(write logWrite) {
 	if count := len(write.records); count > 0 {
-		n.syncedSequence = write.records[count-1].sequence
+		n.syncedSequence = write.records[count-1].Sequence
 	}
 	if write.firstRetainedSequence != 0 {
 		n.deletions.push(write.firstRetainedSequence)

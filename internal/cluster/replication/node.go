@@ -3,7 +3,6 @@ package replication
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -18,6 +17,7 @@ import (
 	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/replication/schema"
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/cluster/wal"
 )
 
 // Node is one replica's part of all shards. Its methods are safe for concurrent use.
@@ -30,7 +30,7 @@ type Node struct {
 	// supportedVersion is transport.LatestVersion, except in tests.
 	supportedVersion uint64
 	shards           []*shard
-	disk             *diskLog
+	disk             *wal.Log
 	writer           recordWriter
 	observer         LeadershipObserver
 
@@ -85,16 +85,9 @@ func Open(options Options) (*Node, error) {
 	if err := validateOptions(options); err != nil {
 		return nil, fmt.Errorf("open replication: %w", err)
 	}
-	disk, err := openDiskLog(options)
+	disk, replay, err := openLog(options)
 	if err != nil {
-		return nil, err
-	}
-	replay, err := replayLog(disk, options)
-	if err == nil {
-		err = validateForcedMembers(options, replay)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read log in directory %q: %w", options.Directory, errors.Join(err, disk.close()))
+		return nil, fmt.Errorf("read log in directory %q: %w", options.Directory, err)
 	}
 	n := newNode(options, disk, replay)
 	n.registerHandlers()
@@ -133,7 +126,7 @@ func validateOptions(options Options) error {
 	return nil
 }
 
-func newNode(options Options, disk *diskLog, replay *logReplay) *Node {
+func newNode(options Options, disk *wal.Log, replay *logReplay) *Node {
 	n := &Node{
 		options: options, id: computeRaftID(options.Name), incarnation: generateID(), openTime: time.Now(), disk: disk, writer: disk,
 		supportedVersion: transport.LatestVersion,
@@ -154,7 +147,7 @@ func newNode(options Options, disk *diskLog, replay *logReplay) *Node {
 		for _, s := range n.shards {
 			s.applier.endLeadership()
 		}
-		return n.disk.close()
+		return n.disk.Close()
 	})
 	for number, stateMachine := range options.StateMachines {
 		n.shards = append(n.shards, newShard(n, number, replay.getLog(uint64(number)), stateMachine))

@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 
 	"lengthwise/internal/cluster/replication/schema"
+	"lengthwise/internal/cluster/wal"
 )
 
 // logReplay rebuilds the shards' logs from the retained records. The oldest
@@ -16,21 +18,25 @@ type logReplay struct {
 	retention      retention
 }
 
-// replayLog wraps ErrCorrupt only if records or state are missing or fail their checksums.
+// openLog wraps ErrCorrupt only if records or state are missing or fail their checksums.
 // A record that is intact but not understood must not cause the data to be discarded.
-func replayLog(disk *diskLog, options Options) (*logReplay, error) {
+func openLog(options Options) (*wal.Log, *logReplay, error) {
 	replay := &logReplay{
 		logs:      make(map[uint64]*shardLog),
 		retention: retention{maxAge: options.LogRetention, maxBytes: options.LogRetentionBytes},
 	}
-	err := disk.scanRecords(replay.replayRecord)
+	disk, err := wal.Open(options.FS, options.Directory, options.Logger, replay.replayRecord)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = replay.checkConsistency(options)
 	if err == nil {
-		err = replay.checkConsistency(options)
+		err = validateForcedMembers(options, replay)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, errors.Join(err, disk.Close())
 	}
-	return replay, nil
+	return disk, replay, nil
 }
 
 func (r *logReplay) getLog(shard uint64) *shardLog {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"lengthwise/internal/cluster/wal"
 )
 
 type leaderTerm struct {
@@ -27,10 +29,10 @@ type counters struct {
 	receivedSnapshots         atomic.Uint64
 }
 
-func (c *counters) addSync(records []record, duration time.Duration) {
+func (c *counters) addSync(records []wal.Record, duration time.Duration) {
 	byteCount := 0
 	for _, record := range records {
-		byteCount += len(record.header) + len(record.body)
+		byteCount += len(record.Header) + len(record.Body)
 	}
 	c.syncs.Add(1)
 	c.syncDuration.Add(int64(duration))

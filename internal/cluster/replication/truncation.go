@@ -88,7 +88,7 @@ func (n *Node) deleteRecords(firstSequences []uint64) {
 	if len(firstSequences) == 0 {
 		return
 	}
-	if err := n.disk.deleteRecordsBefore(n.ctx, firstSequences[len(firstSequences)-1]); err != nil {
+	if err := n.disk.DeleteRecordsBefore(firstSequences[len(firstSequences)-1]); err != nil {
 		n.reportFailure(fmt.Errorf("truncate log in directory %q: %w", n.options.Directory, err))
 	}
 }

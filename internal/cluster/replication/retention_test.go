@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -9,41 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"lengthwise/internal/testing/testutil"
 )
-
-func TestDamagedSegmentIsCorruptUnlessOnlyItsLastBatchIsLost(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var content bytes.Buffer
-		var values [][]byte
-		written, writer := &segmentFile{marker: 0x1122334455667788}, bufio.NewWriter(&content)
-		var lastBatchOffset, earlierRecordCount int
-		for _, batch := range rapid.SliceOfN(rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 1, 40), 1, 3), 1, 4).Draw(t, "batches") {
-			lastBatchOffset, earlierRecordCount, values = content.Len(), len(values), append(values, batch...)
-			var records []record
-			for _, value := range batch {
-				records = append(records, record{header: value[:1], body: value[1:]})
-			}
-			written.encodeBatch(writer, int64(content.Len()), records)
-			_ = writer.Flush()
-		}
-		offset := rapid.IntRange(0, content.Len()-1).Draw(t, "offset")
-		content.Bytes()[offset] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
-		var actual [][]byte
-		err := written.scanRecords(append(content.Bytes(), make([]byte, 100)...), func(_ uint64, value []byte) error {
-			actual = append(actual, value)
-			return nil
-		})
-		if offset < lastBatchOffset && !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("expected ErrCorrupt, actual %v", err)
-		}
-		if expected := values[:earlierRecordCount]; offset >= lastBatchOffset && (err != nil || !slices.EqualFunc(expected, actual, bytes.Equal)) {
-			t.Fatalf("expected %v, actual %v and error %v", expected, actual, err)
-		}
-	})
-}
 
 func (r *testReplica) logContains(data []byte) bool {
 	t, fs := r.cluster.t, r.disk.fs

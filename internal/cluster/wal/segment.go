@@ -1,15 +1,13 @@
-package replication
+package wal
 
 import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"lengthwise/internal/cluster/database"
 )
 
 // A segment file is a series of batches, each written with one sync, followed by zeros. A batch is the file's
@@ -24,23 +22,23 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-type segmentFile struct {
+type segment struct {
 	firstSequence, marker uint64
 	// offsets locates each synced record.
 	offsets []int64
 }
 
-func parseSegmentName(name string) (*segmentFile, bool) {
-	s := &segmentFile{}
+func parseSegmentName(name string) (*segment, bool) {
+	s := &segment{}
 	_, err := fmt.Sscanf(name, segmentNameFormat, &s.firstSequence, &s.marker)
 	return s, err == nil && name == s.getName()
 }
 
-func (s *segmentFile) getName() string {
+func (s *segment) getName() string {
 	return fmt.Sprintf(segmentNameFormat, s.firstSequence, s.marker)
 }
 
-func (s *segmentFile) getEndSequence() uint64 { return s.firstSequence + uint64(len(s.offsets)) }
+func (s *segment) getEndSequence() uint64 { return s.firstSequence + uint64(len(s.offsets)) }
 
 func computeChecksum(parts ...[]byte) (checksum uint32) {
 	for _, part := range parts {
@@ -50,19 +48,20 @@ func computeChecksum(parts ...[]byte) (checksum uint32) {
 }
 
 // encodeBatch buffers a batch that starts at offset, and returns the offsets of its records and of its end.
-func (s *segmentFile) encodeBatch(writer *bufio.Writer, offset int64, records []record) (offsets []int64, endOffset int64) {
+func (s *segment) encodeBatch(writer *bufio.Writer, offset int64, records []Record) ([]int64, int64) {
+	offsets := make([]int64, 0, len(records))
 	_, _ = writer.Write(binary.BigEndian.AppendUint64(writer.AvailableBuffer(), s.marker)) // Flush reports an error.
 	offset += markerSize
 	header := make([]byte, recordHeaderSize)
 	for index, record := range records {
-		size := uint32(len(record.header) + len(record.body))
+		size := uint32(len(record.Header) + len(record.Body))
 		offsets, offset = append(offsets, offset), offset+recordHeaderSize+int64(size)
 		if index == len(records)-1 {
 			size |= lastRecordBit
 		}
 		binary.BigEndian.PutUint32(header[4:], size)
-		binary.BigEndian.PutUint32(header, computeChecksum(header[4:], record.header, record.body))
-		for _, part := range [][]byte{header, record.header, record.body} {
+		binary.BigEndian.PutUint32(header, computeChecksum(header[4:], record.Header, record.Body))
+		for _, part := range [][]byte{header, record.Header, record.Body} {
 			_, _ = writer.Write(part)
 		}
 	}
@@ -83,7 +82,7 @@ func decodeRecord(content []byte) (value []byte, isLast, isValid bool) {
 }
 
 // decodeBatch returns the values of the batch at offset, or nil if it is incomplete.
-func (s *segmentFile) decodeBatch(content []byte, offset int) (values [][]byte, offsets []int64, endOffset int) {
+func (s *segment) decodeBatch(content []byte, offset int) (values [][]byte, offsets []int64, endOffset int) {
 	if len(content) < offset+markerSize || binary.BigEndian.Uint64(content[offset:]) != s.marker {
 		return nil, nil, 0
 	}
@@ -99,37 +98,24 @@ func (s *segmentFile) decodeBatch(content []byte, offset int) (values [][]byte, 
 	}
 }
 
-// scanRecords indexes and visits the records in content. An incomplete last batch is a
-// torn write. An incomplete earlier batch had been synced, and is therefore damaged.
-func (s *segmentFile) scanRecords(content []byte, visit recordVisitor) error {
-	for offset := 0; offset < len(content); {
+// scanRecords indexes and visits the records in content, and returns the range of the last complete batch. An
+// incomplete last batch is a torn write. An incomplete earlier batch had been synced, and is therefore damaged.
+func (s *segment) scanRecords(content []byte, visit Visitor) (startOffset, offset int, err error) {
+	for offset < len(content) {
 		values, offsets, endOffset := s.decodeBatch(content, offset)
 		if values == nil {
 			if bytes.Contains(content[offset+1:], binary.BigEndian.AppendUint64(nil, s.marker)) {
-				return fmt.Errorf("%w: file %s has an invalid batch at offset=%d", ErrCorrupt, s.getName(), offset)
+				return 0, 0, fmt.Errorf("%w: file %s has an invalid batch at offset=%d",
+					database.ErrCorrupt, s.getName(), offset)
 			}
-			return nil
+			break
 		}
 		for index, value := range values {
 			if err := visit(s.getEndSequence()+uint64(index), value); err != nil {
-				return err
+				return 0, 0, err
 			}
 		}
-		s.offsets, offset = append(s.offsets, offsets...), endOffset
+		s.offsets, startOffset, offset = append(s.offsets, offsets...), offset, endOffset
 	}
-	return nil
-}
-
-// readRecord returns the value at offset, which has at most maxSize bytes.
-func readRecord(file vfs.File, offset int64, maxSize int) ([]byte, error) {
-	content := make([]byte, recordHeaderSize+maxSize)
-	size, err := file.ReadAt(content, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	value, _, isValid := decodeRecord(content[:size])
-	if !isValid {
-		return nil, fmt.Errorf("%w: invalid record at offset=%d", ErrCorrupt, offset)
-	}
-	return value, nil
+	return startOffset, offset, nil
 }
