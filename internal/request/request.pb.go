@@ -234,9 +234,13 @@ type Spec struct {
 	// Vendor entries of the client's W3C trace context, if any.
 	Tracestate string `protobuf:"bytes,33,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
 	// Unix microseconds at which a replica began to read the call, by that replica's clock.
-	ReceiveTime   int64 `protobuf:"varint,34,opt,name=receive_time,json=receiveTime,proto3" json:"receive_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReceiveTime int64 `protobuf:"varint,34,opt,name=receive_time,json=receiveTime,proto3" json:"receive_time,omitempty"`
+	// Total size of the body and the presentation that are in the body store. Format 2 does not have it.
+	ChunkedByteCount uint64 `protobuf:"varint,40,opt,name=chunked_byte_count,json=chunkedByteCount,proto3" json:"chunked_byte_count,omitempty"`
+	// If set, presentation is not in the log. These are the digests of its chunks, as in body_chunks.
+	PresentationChunks []byte `protobuf:"bytes,41,opt,name=presentation_chunks,json=presentationChunks,proto3" json:"presentation_chunks,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -435,6 +439,20 @@ func (x *Spec) GetReceiveTime() int64 {
 		return x.ReceiveTime
 	}
 	return 0
+}
+
+func (x *Spec) GetChunkedByteCount() uint64 {
+	if x != nil {
+		return x.ChunkedByteCount
+	}
+	return 0
+}
+
+func (x *Spec) GetPresentationChunks() []byte {
+	if x != nil {
+		return x.PresentationChunks
+	}
+	return nil
 }
 
 // Usage counts a request's tokens across all attempts.
@@ -920,7 +938,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xaa\x06\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\x89\a\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -952,7 +970,9 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
 	"tracestate\x18! \x01(\tR\n" +
 	"tracestate\x12!\n" +
-	"\freceive_time\x18\" \x01(\x03R\vreceiveTime\"\x85\x01\n" +
+	"\freceive_time\x18\" \x01(\x03R\vreceiveTime\x12,\n" +
+	"\x12chunked_byte_count\x18( \x01(\x04R\x10chunkedByteCount\x12/\n" +
+	"\x13presentation_chunks\x18) \x01(\fR\x12presentationChunks\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +

@@ -76,6 +76,15 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		StartsConversation: spec.StartsConversation,
 		Tracestate:         spec.Tracestate,
 		ReceiveTime:        spec.ReceiveTime,
+		ChunkedByteCount:   spec.ChunkedByteCount,
+		PresentationChunks: spec.PresentationChunks,
 		unknownFields:      spec.unknownFields,
 	}
+}
+
+// WithPresentation returns a shallow copy of spec that has the given presentation.
+func (spec *Spec) WithPresentation(presentation []byte) *Spec {
+	copied := spec.WithBody(spec.Body)
+	copied.Presentation = presentation
+	return copied
 }

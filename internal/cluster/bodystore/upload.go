@@ -45,7 +45,7 @@ func (store *Store) Commit(ctx context.Context, spec *request.Spec, propose func
 		return err
 	}
 	logged := spec.WithBody(nil)
-	logged.BodyChunks = prepared.digests
+	logged.BodyChunks, logged.ChunkedByteCount = prepared.digests, uint64(len(spec.Body))
 	if err := propose(logged); err != nil || time.Since(startTime) < store.options.Retention/2 {
 		return err
 	}

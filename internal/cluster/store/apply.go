@@ -18,7 +18,7 @@ func (shard *Shard) Apply(index, term uint64, data []byte) error {
 	shard.store.backlog.waitUntilBelowLimit(shard.store.Failed())
 	entry, err := shard.codec.Decode(data)
 	if err == nil {
-		err = shard.applyEntry(index, entry)
+		err = shard.applyEntry(position{index, term}, entry)
 	}
 	if err != nil {
 		return fmt.Errorf("apply entry %d of shard %d: %w", index, shard.index, err)
@@ -30,7 +30,7 @@ func (shard *Shard) Apply(index, term uint64, data []byte) error {
 	return nil
 }
 
-func (shard *Shard) applyEntry(index uint64, entry *request.Entry) error {
+func (shard *Shard) applyEntry(applied position, entry *request.Entry) error {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if entry.Clock > shard.clock {
@@ -47,7 +47,8 @@ func (shard *Shard) applyEntry(index uint64, entry *request.Entry) error {
 	}
 	shard.unwrittenByteCount += byteCount
 	shard.store.backlog.add(byteCount)
-	shard.appliedIndex = index
+	shard.appliedIndex, shard.appliedTerm = applied.index, applied.term
+	shard.publishedLiveBytes.Store(shard.liveByteCount)
 	shard.signalApplied()
 	return nil
 }
@@ -110,10 +111,11 @@ func (shard *Shard) applyAccept(entry *request.Entry, record *request.Accept) er
 		return err
 	}
 	shard.lastSerial++
-	state := &requestState{view: request.NewView(entry, record, shard.lastSerial), isDirty: true}
+	state := &requestState{
+		view: request.NewView(entry, record, shard.lastSerial), isDirty: true, byteCount: measureSpec(record.Spec),
+	}
 	if record.Spec.KeepsBody {
 		state.keptBody = record.Spec.Body
-		shard.store.isPackFormat.Store(true) // Format 1 cannot keep a body.
 	}
 	shard.addLive(state)
 	shard.store.options.OnProgress(Progress{Summary: state.view.Summary})
@@ -121,7 +123,7 @@ func (shard *Shard) applyAccept(entry *request.Entry, record *request.Accept) er
 }
 
 // isKeyKnown reads the database only if the leader's lookup is older than the keys in memory. That happens
-// for a few entries after a restart or a snapshot, and for every entry of a leader that runs the first release.
+// for a few entries after a restart or a snapshot, and for every entry of a log in format 1.
 func (shard *Shard) isKeyKnown(accept *request.Accept) (bool, error) {
 	if len(accept.KeyDigest) == 0 {
 		return false, nil
@@ -175,6 +177,8 @@ func (shard *Shard) applyFragment(entry *request.Entry, fragment request.Fragmen
 	if !state.view.ApplyFragment(entry, fragment) {
 		return false
 	}
+	state.byteCount += int64(len(fragment.Events))
+	shard.liveByteCount += int64(len(fragment.Events))
 	if to := roundToProgressStep(state.view.TokenCount); to != from {
 		shard.store.options.OnProgress(Progress{Summary: state.view.Summary, FromTokenCount: from, TokenCount: to})
 	}
@@ -188,6 +192,7 @@ func (shard *Shard) applyFinish(entry *request.Entry, record *request.Finish, st
 	}
 	state.expiryClock = shard.computeExpiry(record.ResultRetention)
 	delete(shard.live, view.Serial)
+	shard.liveByteCount -= state.byteCount
 	if !view.Spec.KeepsBody {
 		delete(shard.bodyChunks, request.ID(view.Id))
 	}

@@ -12,7 +12,6 @@ import (
 type capture struct {
 	requestReader
 	checkpoint       *Checkpoint
-	isPackFormat     bool
 	backlogByteCount int64
 	// live includes the requests that did not change.
 	live    []*requestState
@@ -33,21 +32,19 @@ type requestChange struct {
 }
 
 // writeCheckpoint writes the shard's changes in one batch, then releases their
-// memory. It returns the applied index that the next flush makes durable.
+// memory. It returns the position that the next flush makes durable.
 // The caller holds writePermit.
-func (shard *Shard) writeCheckpoint(writer *writeBatch) (uint64, error) {
-	captured, index, err := shard.captureChanges()
+func (shard *Shard) writeCheckpoint(writer *writeBatch) (position, error) {
+	captured, applied, err := shard.captureChanges()
 	if captured == nil {
-		return index, err
+		return applied, err
 	}
 	// Removals come first, so that a key that expired and was used again keeps its new record.
 	writer.recordError(captured.removeExpired(writer))
 	captured.writeRequests(writer)
 	captured.writeKeys(writer)
 	writer.setMessage(captured.space.buildTableKey(checkpointTable), captured.checkpoint)
-	if captured.isPackFormat {
-		captured.packs.commit(writer, captured.space, captured.live)
-	}
+	captured.packs.commit(writer, captured.space, captured.live)
 
 	// A removed result must answer "expired" from the moment that the batch is visible.
 	shard.mutex.Lock()
@@ -55,29 +52,29 @@ func (shard *Shard) writeCheckpoint(writer *writeBatch) (uint64, error) {
 	shard.mutex.Unlock()
 	if err := writer.commit(); err != nil {
 		// The captured changes are no longer marked dirty, so no later checkpoint would be complete.
-		err = fmt.Errorf("write checkpoint %d of shard %d: %w", index, shard.index, err)
+		err = fmt.Errorf("write checkpoint %d of shard %d: %w", applied.index, shard.index, err)
 		shard.store.fail(err)
-		return 0, err
+		return position{}, err
 	}
 	shard.releaseCaptured(captured)
-	return index, nil
+	return applied, nil
 }
 
 // captureChanges returns a nil capture if no entry was applied since the last checkpoint.
-func (shard *Shard) captureChanges() (*capture, uint64, error) {
+func (shard *Shard) captureChanges() (*capture, position, error) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if err := shard.store.Err(); err != nil || shard.appliedIndex == shard.writtenIndex {
-		return nil, shard.writtenIndex, err
+	if err := shard.store.Err(); err != nil || shard.appliedIndex == shard.written.index {
+		return nil, shard.written, err
 	}
 	shard.flushAllBuffers()
 	captured := &capture{
 		requestReader:    requestReader{shard.store.database, shard.space, shard.packs},
-		isPackFormat:     shard.store.selectFormat(),
 		backlogByteCount: shard.unwrittenByteCount,
 		live:             make([]*requestState, 0, len(shard.live)),
 		checkpoint: &Checkpoint{
 			AppliedIndex:  shard.appliedIndex,
+			AppliedTerm:   shard.appliedTerm,
 			Clock:         shard.clock,
 			LastSerial:    shard.lastSerial,
 			LastExpiredId: shard.lastExpiredID,
@@ -96,7 +93,7 @@ func (shard *Shard) captureChanges() (*capture, uint64, error) {
 			captured.keys[digest] = record
 		}
 	}
-	return captured, shard.appliedIndex, nil
+	return captured, position{shard.appliedIndex, shard.appliedTerm}, nil
 }
 
 func (captured *capture) addRequest(id request.ID, state *requestState) {
@@ -145,17 +142,12 @@ func (captured *capture) writeChange(writer *writeBatch, change *requestChange) 
 		writer.recordError(captured.scheduleErasure(id))
 		writer.deleteRange(captured.space.buildRequestBounds(id))
 		writer.deleteKey(captured.space.buildKeptBodyKey(id))
-	case isFirst && isLive && !captured.isPackFormat:
-		files.hasBodyKey = true
-		writer.setBytes(captured.space.buildSegmentKey(id, bodySegment), change.view.Spec.Body)
 	case !isLive && files.hasBodyKey:
 		writer.deleteKey(captured.space.buildSegmentKey(id, bodySegment))
 	}
 	var spec *request.Spec
 	switch {
 	case !isFirst:
-	case !captured.isPackFormat:
-		spec = change.view.Spec.WithBody(nil)
 	case isLive:
 		spec = change.view.Spec
 	default:
@@ -168,10 +160,8 @@ func (captured *capture) writeChange(writer *writeBatch, change *requestChange) 
 		ExpiryClock: change.expiryClock,
 		Deleted:     change.isDeleted,
 	}
-	if captured.isPackFormat {
-		writer.recordError(captured.packs.moveContent(segment))
-		files.addSegment(segment)
-	}
+	writer.recordError(captured.packs.moveContent(segment))
+	files.addSegment(segment)
 	writer.setMessage(captured.space.buildSegmentKey(id, change.segmentIndex), segment)
 }
 
@@ -227,8 +217,8 @@ func (shard *Shard) releaseCaptured(captured *capture) {
 	shard.store.backlog.release(captured.backlogByteCount)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	shard.writtenKeys, shard.evictedKeyIndex = captured.keys, shard.writtenIndex
-	shard.writtenIndex = captured.checkpoint.AppliedIndex
+	shard.writtenKeys, shard.evictedKeyIndex = captured.keys, shard.written.index
+	shard.written = position{captured.checkpoint.AppliedIndex, captured.checkpoint.AppliedTerm}
 	for _, change := range captured.changes {
 		if change.expiryClock != 0 && shard.requests[change.id] == change.state {
 			delete(shard.requests, change.id)

@@ -42,7 +42,7 @@ func (store *Store) waitForTurn(turnTime time.Time) bool {
 func (shard *Shard) hasChanges() bool {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	return shard.appliedIndex > shard.writtenIndex
+	return shard.appliedIndex > shard.written.index
 }
 
 // checkpointShards writes and flushes a checkpoint of every shard, and then frees pack files. It calls wait before each shard.
@@ -52,20 +52,20 @@ func (store *Store) checkpointShards(wait func(*Shard)) error {
 		store.fail(fmt.Errorf("write state in %s: not complete after %s", store.options.Directory, flushTimeout))
 	})
 	defer watchdog.Stop()
-	writtenIndexes := make([]uint64, len(store.shards))
+	written := make([]position, len(store.shards))
 	writer, hasChanges := newWriteBatch(store.database), false
 	for index, shard := range store.shards {
 		watchdog.Stop()
 		wait(shard)
 		watchdog.Reset(flushTimeout)
 		err := shard.runUnlessBusy(func() (err error) {
-			writtenIndexes[index], err = shard.writeCheckpoint(writer)
+			written[index], err = shard.writeCheckpoint(writer)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		hasChanges = hasChanges || writtenIndexes[index] > shard.GetDurableIndex()
+		hasChanges = hasChanges || written[index].index > shard.GetDurableIndex()
 	}
 	if hasChanges {
 		if err := store.flush(); err != nil {
@@ -73,7 +73,7 @@ func (store *Store) checkpointShards(wait func(*Shard)) error {
 		}
 	}
 	for index, shard := range store.shards {
-		shard.advanceDurableIndex(writtenIndexes[index])
+		shard.advanceDurablePosition(written[index])
 		if err := shard.runUnlessBusy(shard.cleanUpPacks); err != nil {
 			return fmt.Errorf("free the pack files of shard %d: %w", index, err)
 		}
@@ -94,7 +94,7 @@ func (shard *Shard) runUnlessBusy(write func() error) error {
 
 // cleanUpPacks requires that the caller holds writePermit. It does nothing while a restart or an open snapshot could need the data.
 func (shard *Shard) cleanUpPacks() error {
-	if shard.writtenIndex > shard.GetDurableIndex() || shard.packs.snapshotCount.Load() > 0 {
+	if shard.written.index > shard.GetDurableIndex() || shard.packs.snapshotCount.Load() > 0 {
 		return nil
 	}
 	return shard.packs.cleanUp()

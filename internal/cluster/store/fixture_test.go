@@ -88,10 +88,8 @@ func buildTestOptions(fs vfs.FS) Options {
 	}
 }
 
-func newTestReplica(t testing.TB) *testReplica { return newReplicaAtVersion(t, packFormat) }
-
-func newReplicaAtVersion(t testing.TB, clusterVersion int) *testReplica {
-	replica := &testReplica{t: t, fs: vfs.NewCrashableMem(), clusterVersion: clusterVersion}
+func newTestReplica(t testing.TB) *testReplica {
+	replica := &testReplica{t: t, fs: vfs.NewCrashableMem(), clusterVersion: packFormat}
 	replica.open()
 	t.Cleanup(func() { testutil.RequireNoError(t, replica.store.Close()) })
 	return replica

@@ -149,6 +149,7 @@ func (packs *packSet) moveContent(segment *Segment) error {
 	_, err := summary.MarshalToSizedBufferVT(packs.buffer)
 	segment.SummaryLocation = addRecord(&packs.results, packs.buffer)
 	if segment.OutputCompressed = len(segment.Output) >= minCompressedBytes; segment.OutputCompressed {
+		segment.OutputByteCount = uint32(len(segment.Output))
 		packs.buffer = packs.codec.encoder.EncodeAll(segment.Output, packs.buffer[:0])
 		segment.Output = packs.buffer
 	}
@@ -181,7 +182,6 @@ func (packs *packSet) commit(writer *writeBatch, space keyspace, live []*request
 	}
 	writer.recordError(errors.Join(packs.results.commit(needed.firstResultFile), packs.prompts.commit(needed.promptFile)))
 	writer.setMessage(space.buildTableKey(packTable), &PackState{Results: packs.results.state, Prompts: packs.prompts.state})
-	writer.setBytes(versionKey, []byte{packFormat})
 	packs.buffer = nil
 }
 

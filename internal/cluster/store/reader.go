@@ -100,8 +100,12 @@ func (reader requestReader) readState(id request.ID) (*requestState, error) {
 		evictedSegmentCount: uint32(len(stored.segments)),
 		files:               requestFiles{hasBodyKey: stored.inlineBody != nil},
 	}
+	state.byteCount = measureSpec(first.Summary.Spec) + int64(len(stored.inlineBody)) +
+		int64(getDataSize(first.PromptLocation)+getDataSize(first.KeptBodyLocation))
 	for _, segment := range stored.segments {
 		state.files.addSegment(segment)
+		outputSize, _ := segment.getOutputSize()
+		state.byteCount += int64(outputSize)
 	}
 	return state, nil
 }
@@ -148,4 +152,16 @@ func (reader requestReader) readContent(id request.ID, segmentCount uint32) (loa
 		loaded.body, err = reader.readBody(stored.segments[0], true)
 	}
 	return loaded, err
+}
+
+func getDataSize(encodedLocation []byte) int {
+	return max(int(packfile.DecodeLocation(encodedLocation).Size)-packfile.HeaderSize, 0)
+}
+
+// getOutputSize returns the size of the decompressed output, or the stored size and false if only that is known.
+func (segment *Segment) getOutputSize() (size int, isExact bool) {
+	if segment.OutputByteCount > 0 {
+		return int(segment.OutputByteCount), true
+	}
+	return len(segment.Output) + getDataSize(segment.OutputLocation), !segment.OutputCompressed
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"sync"
@@ -171,13 +172,34 @@ func TestUnknownRecordStopsStoreAndKeepsData(t *testing.T) {
 	replica.expectText(id, "reply")
 }
 
-func TestVersionOneWritesNoPackFile(t *testing.T) {
+func TestLiveBytesCountEvictedAndChunkedContent(t *testing.T) {
 	var log testLog
-	replica := newReplicaAtVersion(t, 1)
-	log.addAccept("")
-	log.addText("reply", 1)
+	replica := newTestReplica(t)
+	log.addEditedAccept("", func(accept *request.Accept) { accept.Spec.Presentation = make([]byte, 1000) })
+	log.addEditedAccept("", func(accept *request.Accept) {
+		accept.Spec.Body, accept.Spec.BodyChunks, accept.Spec.ChunkedByteCount = nil, []byte("digests"), 1<<20
+	})
+	log.addText(strings.Repeat("x", 2*minCompressedBytes), 1)
+	const outputByteCount = 2*minCompressedBytes + 3
+	expected := int64(len(testBody) + 1000 + 1<<20 + outputByteCount)
 	replica.applyAndCheckpoint(&log)
-	testutil.ExpectEqual(t, "pack files", 0, len(testutil.ReadFiles(t, replica.fs, replica.store.getPackRoot())))
+	testutil.ExpectEqual(t, "live bytes after a checkpoint", expected, replica.GetLiveBytes())
 	replica.losePower()
-	testutil.ExpectEqual(t, "format", inlineFormat, replica.store.getFormat()[0])
+	testutil.ExpectEqual(t, "live bytes after a restart", expected, replica.GetLiveBytes())
+	log.addFinish(1)
+	replica.catchUp(&log)
+	testutil.ExpectEqual(t, "live bytes of the second request", 1<<20, replica.GetLiveBytes())
+}
+
+func TestCheckpointAndSnapshotKeepAppliedTerm(t *testing.T) {
+	source, target := newTestReplica(t), newTestReplica(t)
+	testutil.RequireNoError(t, source.Apply(1, 7, nil))
+	source.writeDurableCheckpoint()
+	source.losePower()
+	index, encoded := encodeSnapshot(t, source)
+	testutil.RequireNoError(t, target.Restore(index, bytes.NewReader(encoded)))
+	for _, replica := range []*testReplica{source, target} {
+		index, term := replica.GetDurablePosition()
+		testutil.ExpectEqual(t, "durable position", position{1, 7}, position{index, term})
+	}
 }

@@ -59,10 +59,9 @@ func (store *Store) receiveSnapshot(space keyspace, source io.Reader) (shardStat
 	var item SnapshotItem
 	readItem := func() { writer.recordError(protodelim.UnmarshalOptions{MaxSize: -1}.UnmarshalFrom(reader, &item)) }
 	readItem()
-	writer.recordError(store.adoptFormat(item.Value))
-	isPackFormat := store.selectFormat()
+	writer.recordError(checkFormat(item.Value))
 	for readItem(); writer.err == nil && len(item.Key) > 0; readItem() {
-		if isPackFormat && isSegmentKey(item.Key) {
+		if isSegmentKey(item.Key) {
 			var segment Segment
 			if writer.recordError(segment.UnmarshalVT(item.Value)); writer.err == nil {
 				writer.recordError(packs.moveContent(&segment))
@@ -71,7 +70,7 @@ func (store *Store) receiveSnapshot(space keyspace, source io.Reader) (shardStat
 		} else {
 			writer.setBytes(space.buildKey(item.Key), item.Value)
 		}
-		if clock, isResultList := parseResultListKey(item.Key); isResultList && isPackFormat {
+		if clock, isResultList := parseResultListKey(item.Key); isResultList {
 			packs.results.addHold(1, clock)
 		}
 		if writer.batch.Len() >= restoreBatchBytes {
@@ -83,7 +82,7 @@ func (store *Store) receiveSnapshot(space keyspace, source io.Reader) (shardStat
 		return shardState{}, err
 	}
 	restored, err := loadShardState(store.database, space, packs)
-	if err != nil || !isPackFormat {
+	if err != nil {
 		return restored, err
 	}
 	packs.commit(writer, space, slices.Collect(maps.Values(restored.live)))
@@ -109,7 +108,7 @@ func (shard *Shard) activateGeneration(restored shardState) error {
 		state.wakeSubscribers()
 	})
 	shard.shardState = restored
-	shard.advanceDurableIndex(restored.appliedIndex)
+	shard.publishLoadedState()
 	shard.signalApplied()
 	return nil
 }

@@ -17,9 +17,11 @@ import (
 
 // Shard is the replicated state machine of one shard. It is safe for concurrent use.
 type Shard struct {
-	store        *Store
-	index        int
-	durableIndex atomic.Uint64
+	store   *Store
+	index   int
+	durable atomic.Pointer[position]
+	// publishedLiveBytes is liveByteCount after the last entry.
+	publishedLiveBytes atomic.Int64
 	// writePermit admits one checkpoint or restore at a time.
 	writePermit chan struct{}
 	// codec and pendingUpdates belong to the goroutine that calls Apply.
@@ -35,14 +37,18 @@ type Shard struct {
 	applySignal chan struct{}
 }
 
+// position names a log entry.
+type position struct{ index, term uint64 }
+
 // shardState is the part of a shard that a snapshot replaces.
 type shardState struct {
 	space        keyspace
 	packs        *packSet
 	appliedIndex uint64
-	// writtenIndex is the appliedIndex of the last checkpoint, which is durable after the next flush.
-	writtenIndex uint64
-	clock        int64
+	appliedTerm  uint64
+	// written is the last entry of the last checkpoint, which is durable after the next flush.
+	written position
+	clock   int64
 	// clockTime is the local time at which clock was applied.
 	clockTime     time.Time
 	lastSerial    uint64
@@ -50,6 +56,8 @@ type shardState struct {
 	settings      *request.Settings
 	// live holds the unfinished requests by serial.
 	live map[uint64]*requestState
+	// liveByteCount is the sum of their byteCount.
+	liveByteCount int64
 	// buffers holds the newest output of the live requests that have no subscriber.
 	buffers bufferTable
 	// requests and keys hold the live requests and those finished since the last checkpoint.
@@ -74,7 +82,8 @@ func loadShardState(reader pebble.Reader, space keyspace, packs *packSet) (shard
 		packs:           packs,
 		bodyChunks:      map[request.ID][]byte{},
 		appliedIndex:    checkpoint.AppliedIndex,
-		writtenIndex:    checkpoint.AppliedIndex,
+		appliedTerm:     checkpoint.AppliedTerm,
+		written:         position{checkpoint.AppliedIndex, checkpoint.AppliedTerm},
 		clock:           checkpoint.Clock,
 		clockTime:       time.Now(),
 		lastSerial:      checkpoint.LastSerial,
@@ -101,6 +110,7 @@ func loadShardState(reader pebble.Reader, space keyspace, packs *packSet) (shard
 func (shard *shardState) addLive(state *requestState) {
 	summary := state.view.Summary
 	shard.live[summary.Serial] = state
+	shard.liveByteCount += state.byteCount
 	shard.requests[request.ID(summary.Id)] = state
 	if len(summary.KeyDigest) > 0 {
 		shard.keys[request.KeyDigest(summary.KeyDigest)] = &KeyRecord{Id: summary.Id, Fingerprint: summary.Spec.Fingerprint}
@@ -197,13 +207,31 @@ func (shard *Shard) GetAppliedIndex() uint64 {
 }
 
 // GetDurableIndex returns the index through which the state survives a power loss.
-func (shard *Shard) GetDurableIndex() uint64 { return shard.durableIndex.Load() }
+func (shard *Shard) GetDurableIndex() uint64 { return shard.durable.Load().index }
 
-func (shard *Shard) advanceDurableIndex(index uint64) {
-	for current := shard.durableIndex.Load(); current < index && !shard.durableIndex.CompareAndSwap(current, index); {
-		current = shard.durableIndex.Load()
+// GetDurablePosition returns GetDurableIndex and the term of that entry. The term is 0 if it is unknown,
+// because an older release wrote the checkpoint or sent the snapshot.
+func (shard *Shard) GetDurablePosition() (index, term uint64) {
+	durable := shard.durable.Load()
+	return durable.index, durable.term
+}
+
+func (shard *Shard) advanceDurablePosition(next position) {
+	current := shard.durable.Load()
+	for (current == nil || current.index < next.index) && !shard.durable.CompareAndSwap(current, &next) {
+		current = shard.durable.Load()
 	}
 }
+
+// publishLoadedState follows the assignment of a durable shardState.
+func (shard *Shard) publishLoadedState() {
+	shard.advanceDurablePosition(shard.written)
+	shard.publishedLiveBytes.Store(shard.liveByteCount)
+}
+
+// GetLiveBytes returns the total size of the bodies, presentations and outputs of the unfinished requests.
+// It includes what is evicted or in the body store, because the shard's leader holds all of it. It takes no lock.
+func (shard *Shard) GetLiveBytes() int64 { return shard.publishedLiveBytes.Load() }
 
 // WaitUntilApplied blocks until the entry at index has been applied or ctx ends.
 func (shard *Shard) WaitUntilApplied(ctx context.Context, index uint64) error {

@@ -17,9 +17,8 @@ const snapshotBufferBytes = 64 << 10
 // snapshot streams one shard: the format version, its keys without the keyspace prefix, and an empty item.
 type snapshot struct {
 	requestReader
-	shard  *Shard
-	index  uint64
-	format []byte
+	shard *Shard
+	index uint64
 	// liveIDs is filled from the checkpoint, whose key precedes the segments.
 	liveIDs map[request.ID]bool
 }
@@ -28,14 +27,14 @@ type snapshot struct {
 func (shard *Shard) OpenSnapshot() (replication.Snapshot, error) {
 	shard.writePermit <- struct{}{}
 	defer func() { <-shard.writePermit }()
-	index, err := shard.writeCheckpoint(newWriteBatch(shard.store.database))
+	written, err := shard.writeCheckpoint(newWriteBatch(shard.store.database))
 	if err != nil {
 		return nil, err
 	}
 	shard.packs.snapshotCount.Add(1)
 	return &snapshot{
 		requestReader: requestReader{shard.store.database.NewSnapshot(), shard.space, shard.packs},
-		shard:         shard, index: index, format: shard.store.getFormat(), liveIDs: map[request.ID]bool{},
+		shard:         shard, index: written.index, liveIDs: map[request.ID]bool{},
 	}, nil
 }
 
@@ -54,7 +53,7 @@ func (source *snapshot) WriteTo(destination io.Writer) (int64, error) {
 		byteCount += int64(size)
 		return err
 	}
-	if err := writeItem(versionKey, source.format); err != nil {
+	if err := writeItem(versionKey, []byte{packFormat}); err != nil {
 		return byteCount, err
 	}
 	lower, upper := source.space.buildBounds()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -27,6 +28,8 @@ type requestState struct {
 	// storedByteCount is the size of the prefix of view.Output that segments hold.
 	storedByteCount int
 	expiryClock     int64
+	// byteCount is the size of a live request's body, presentation and output, in memory or not.
+	byteCount int64
 	// keptBody holds the body of a request with Spec.KeepsBody until its first checkpoint.
 	keptBody []byte
 	// files belongs to the holder of the shard's writePermit.
@@ -84,4 +87,12 @@ func (state *requestState) getUnstoredOutput() request.Output {
 // hasExpired reports whether expiryClock, which is 0 for live requests, has passed at clock.
 func hasExpired(expiryClock, clock int64) bool {
 	return expiryClock != 0 && expiryClock <= clock
+}
+
+// measureSpec returns the size of the body and the presentation, wherever they are stored.
+func measureSpec(spec *request.Spec) int64 {
+	// A spec in format 2 has no ChunkedByteCount. A digest of 16 bytes names a chunk of 8 KiB on average.
+	const chunkBytesPerDigestByte = 512
+	chunkedByteCount := cmp.Or(int(spec.ChunkedByteCount), len(spec.BodyChunks)*chunkBytesPerDigestByte)
+	return int64(len(spec.Body) + len(spec.Presentation) + chunkedByteCount)
 }

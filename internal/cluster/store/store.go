@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,8 +29,7 @@ import (
 )
 
 const (
-	// The format versions of the database and of snapshots. Format 1 has all data in the database, where it stays readable.
-	// It is written until every replica runs a release that knows packFormat, which has the same number as that cluster version.
+	// The format versions of the database and of snapshots. Format 1 has all data in the database. It is only read.
 	inlineFormat = 1
 	packFormat   = 2
 
@@ -68,7 +66,7 @@ type Options struct {
 	// MemoryBytes is the size of the block cache, and of the backlog that starts a checkpoint early.
 	// A memtable is at most a quarter of it.
 	MemoryBytes int64
-	// GetClusterVersion selects the format. It is not called before the first Apply or Restore. The default returns 1.
+	// GetClusterVersion selects what a snapshot may hold. It is not called during Open. The default returns 2.
 	GetClusterVersion func() int
 	// OnApply receives the term and sequence number of each applied proposal. It must not block.
 	OnApply func(shard int, term, sequence uint64)
@@ -84,8 +82,6 @@ type Store struct {
 	backlog  backlog
 	codec    outputCodec
 	loader   loader
-	// isPackFormat never becomes false again.
-	isPackFormat atomic.Bool
 	// failure is cancelled, with the cause, by the first unrecoverable error or by Close.
 	failure context.Context
 	fail    context.CancelCauseFunc
@@ -100,7 +96,7 @@ func Open(options Options) (*Store, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	if options.GetClusterVersion == nil {
-		options.GetClusterVersion = func() int { return inlineFormat }
+		options.GetClusterVersion = func() int { return packFormat }
 	}
 	if options.OnApply == nil {
 		options.OnApply = func(int, uint64, uint64) {}
@@ -147,41 +143,24 @@ func buildDatabaseOptions(options Options) *pebble.Options {
 }
 
 func (store *Store) loadShards() error {
-	if _, err := readValue(store.database, versionKey, store.adoptFormat); err != nil {
+	if _, err := readValue(store.database, versionKey, checkFormat); err != nil {
 		return err
 	}
 	writer := newWriteBatch(store.database)
-	writer.setBytes(versionKey, store.getFormat())
+	writer.setBytes(versionKey, []byte{packFormat})
 	for index := range store.options.ShardCount {
 		writer.recordError(store.loadShard(index, writer))
 	}
 	return writer.commit()
 }
 
-// adoptFormat takes the format version of the database or of a snapshot.
-func (store *Store) adoptFormat(encoded []byte) error {
+// checkFormat takes the format version of the database or of a snapshot.
+func checkFormat(encoded []byte) error {
 	if len(encoded) != 1 || encoded[0] < inlineFormat || encoded[0] > packFormat {
-		return fmt.Errorf("state format version is %v, expected %d to %d: upgrade this replica", encoded, inlineFormat, packFormat)
-	}
-	if encoded[0] == packFormat {
-		store.isPackFormat.Store(true)
+		return fmt.Errorf("state format version is %v, expected %d to %d: upgrade this replica",
+			encoded, inlineFormat, packFormat)
 	}
 	return nil
-}
-
-// selectFormat returns true if data must be written in packFormat.
-func (store *Store) selectFormat() bool {
-	if store.options.GetClusterVersion() >= packFormat {
-		store.isPackFormat.Store(true)
-	}
-	return store.isPackFormat.Load()
-}
-
-func (store *Store) getFormat() []byte {
-	if store.isPackFormat.Load() {
-		return []byte{packFormat}
-	}
-	return []byte{inlineFormat}
 }
 
 // loadShard also adds to writer the removal of generations left by an interrupted restore.
@@ -206,7 +185,7 @@ func (store *Store) loadShard(index int, writer *writeBatch) error {
 	}
 	shard := &Shard{store: store, index: index, writePermit: make(chan struct{}, 1)}
 	shard.shardState, err = loadShardState(store.database, space, packs)
-	shard.durableIndex.Store(shard.appliedIndex)
+	shard.publishLoadedState()
 	store.shards = append(store.shards, shard)
 	return err
 }

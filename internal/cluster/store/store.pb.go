@@ -34,6 +34,8 @@ type Checkpoint struct {
 	LastExpiredId []byte            `protobuf:"bytes,4,opt,name=last_expired_id,json=lastExpiredId,proto3" json:"last_expired_id,omitempty"`
 	Settings      *request.Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	LiveIds       [][]byte          `protobuf:"bytes,6,rep,name=live_ids,json=liveIds,proto3" json:"live_ids,omitempty"`
+	// Term of the entry at applied_index, or 0 if an older release wrote the checkpoint.
+	AppliedTerm   uint64 `protobuf:"varint,7,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *Checkpoint) GetLiveIds() [][]byte {
 	return nil
 }
 
+func (x *Checkpoint) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
 // Segment is what one checkpoint added to a request. The output is the
 // concatenation of all segments; the last segment has the current values of the other fields.
 type Segment struct {
@@ -131,8 +140,10 @@ type Segment struct {
 	KeptBodyLocation []byte `protobuf:"bytes,9,opt,name=kept_body_location,json=keptBodyLocation,proto3" json:"kept_body_location,omitempty"`
 	// The record at output_location is a Zstandard frame.
 	OutputCompressed bool `protobuf:"varint,10,opt,name=output_compressed,json=outputCompressed,proto3" json:"output_compressed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Size of the output before that compression, or 0 if an older release wrote the segment.
+	OutputByteCount uint32 `protobuf:"varint,11,opt,name=output_byte_count,json=outputByteCount,proto3" json:"output_byte_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -235,11 +246,20 @@ func (x *Segment) GetOutputCompressed() bool {
 	return false
 }
 
+func (x *Segment) GetOutputByteCount() uint32 {
+	if x != nil {
+		return x.OutputByteCount
+	}
+	return 0
+}
+
 // PackState describes a replica's own pack files of one shard. It is not part of a snapshot.
 type PackState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       *SeriesState           `protobuf:"bytes,1,opt,name=results,proto3" json:"results,omitempty"`
-	Prompts       *SeriesState           `protobuf:"bytes,2,opt,name=prompts,proto3" json:"prompts,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results *SeriesState           `protobuf:"bytes,1,opt,name=results,proto3" json:"results,omitempty"`
+	Prompts *SeriesState           `protobuf:"bytes,2,opt,name=prompts,proto3" json:"prompts,omitempty"`
+	// If false, an older release wrote the state, and each hold also covers all later files.
+	HoldsAreExact bool `protobuf:"varint,3,opt,name=holds_are_exact,json=holdsAreExact,proto3" json:"holds_are_exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,12 +308,19 @@ func (x *PackState) GetPrompts() *SeriesState {
 	return nil
 }
 
+func (x *PackState) GetHoldsAreExact() bool {
+	if x != nil {
+		return x.HoldsAreExact
+	}
+	return false
+}
+
 type SeriesState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the data that the database refers to.
 	EndFile   uint32 `protobuf:"varint,1,opt,name=end_file,json=endFile,proto3" json:"end_file,omitempty"`
 	EndOffset uint32 `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	// Maps a file to the shard clock until which it and all later files hold results.
+	// Maps a file to the shard clock until which it holds results.
 	Holds map[uint32]int64 `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Locations that nothing refers to any more and that must be overwritten.
 	Erasures      [][]byte `protobuf:"bytes,4,rep,name=erasures,proto3" json:"erasures,omitempty"`
@@ -549,7 +576,7 @@ var File_internal_cluster_store_store_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_store_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/cluster/store/store.proto\x12\x10lengthwise.store\x1a\x1dinternal/request/record.proto\x1a\x1einternal/request/request.proto\"\xe5\x01\n" +
+	"\"internal/cluster/store/store.proto\x12\x10lengthwise.store\x1a\x1dinternal/request/record.proto\x1a\x1einternal/request/request.proto\"\x88\x02\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
@@ -558,7 +585,8 @@ const file_internal_cluster_store_store_proto_rawDesc = "" +
 	"lastSerial\x12&\n" +
 	"\x0flast_expired_id\x18\x04 \x01(\fR\rlastExpiredId\x128\n" +
 	"\bsettings\x18\x05 \x01(\v2\x1c.lengthwise.request.SettingsR\bsettings\x12\x19\n" +
-	"\blive_ids\x18\x06 \x03(\fR\aliveIds\"\x8e\x03\n" +
+	"\blive_ids\x18\x06 \x03(\fR\aliveIds\x12!\n" +
+	"\fapplied_term\x18\a \x01(\x04R\vappliedTerm\"\xba\x03\n" +
 	"\aSegment\x125\n" +
 	"\asummary\x18\x01 \x01(\v2\x1b.lengthwise.request.SummaryR\asummary\x12\x16\n" +
 	"\x06output\x18\x02 \x01(\fR\x06output\x12\x1f\n" +
@@ -571,10 +599,12 @@ const file_internal_cluster_store_store_proto_rawDesc = "" +
 	"\x0fprompt_location\x18\b \x01(\fR\x0epromptLocation\x12,\n" +
 	"\x12kept_body_location\x18\t \x01(\fR\x10keptBodyLocation\x12+\n" +
 	"\x11output_compressed\x18\n" +
-	" \x01(\bR\x10outputCompressed\"}\n" +
+	" \x01(\bR\x10outputCompressed\x12*\n" +
+	"\x11output_byte_count\x18\v \x01(\rR\x0foutputByteCount\"\xa5\x01\n" +
 	"\tPackState\x127\n" +
 	"\aresults\x18\x01 \x01(\v2\x1d.lengthwise.store.SeriesStateR\aresults\x127\n" +
-	"\aprompts\x18\x02 \x01(\v2\x1d.lengthwise.store.SeriesStateR\aprompts\"\xdd\x01\n" +
+	"\aprompts\x18\x02 \x01(\v2\x1d.lengthwise.store.SeriesStateR\aprompts\x12&\n" +
+	"\x0fholds_are_exact\x18\x03 \x01(\bR\rholdsAreExact\"\xdd\x01\n" +
 	"\vSeriesState\x12\x19\n" +
 	"\bend_file\x18\x01 \x01(\rR\aendFile\x12\x1d\n" +
 	"\n" +

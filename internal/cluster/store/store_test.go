@@ -145,11 +145,11 @@ func TestRestoreIsAtomic(t *testing.T) {
 }
 
 // TestStateDependsOnlyOnLog compares a replica that stays in memory with two
-// that checkpoint, change their format, lose power and exchange snapshots at random points.
+// that checkpoint, lose power and exchange snapshots at random points.
 func TestStateDependsOnlyOnLog(t *testing.T) {
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		reference, replicas := newTestReplica(t), []*testReplica{newReplicaAtVersion(t, 1), newReplicaAtVersion(t, 1)}
+		reference, replicas := newTestReplica(t), []*testReplica{newTestReplica(t), newTestReplica(t)}
 		var (
 			log testLog
 			ids []request.ID
@@ -157,7 +157,6 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 			absentIndexes = map[string]uint64{}
 		)
 		for step := range 300 {
-			replicas[0].clusterVersion = 1 + min(step/(1+20*int(seed)), 1) // The other replica learns it from a snapshot.
 			serial := reference.lastSerial - random.Uint64N(min(reference.lastSerial, 4)+1)
 			switch choice := random.IntN(20); {
 			case choice < 4 || len(ids) == 0:

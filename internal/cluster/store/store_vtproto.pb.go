@@ -50,6 +50,11 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedTerm))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.LiveIds) > 0 {
 		for iNdEx := len(m.LiveIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LiveIds[iNdEx])
@@ -135,6 +140,11 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutputByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutputByteCount))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.OutputCompressed {
 		i--
@@ -255,6 +265,16 @@ func (m *PackState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldsAreExact {
+		i--
+		if m.HoldsAreExact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Prompts != nil {
 		size, err := m.Prompts.MarshalToSizedBufferVT(dAtA[:i])
@@ -560,6 +580,9 @@ func (m *Checkpoint) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AppliedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -612,6 +635,9 @@ func (m *Segment) SizeVT() (n int) {
 	if m.OutputCompressed {
 		n += 2
 	}
+	if m.OutputByteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutputByteCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -629,6 +655,9 @@ func (m *PackState) SizeVT() (n int) {
 	if m.Prompts != nil {
 		l = m.Prompts.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HoldsAreExact {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -934,6 +963,25 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 			m.LiveIds = append(m.LiveIds, make([]byte, postIndex-iNdEx))
 			copy(m.LiveIds[len(m.LiveIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTerm", wireType)
+			}
+			m.AppliedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1277,6 +1325,25 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OutputCompressed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutputByteCount", wireType)
+			}
+			m.OutputByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutputByteCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1400,6 +1467,26 @@ func (m *PackState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsAreExact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsAreExact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
