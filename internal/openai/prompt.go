@@ -33,7 +33,9 @@ type promptSummary struct {
 const contentExpectation = "a string or an array of content parts"
 
 func readMessages(object *objectReader) promptSummary {
-	summary := promptSummary{promptCount: 1, isFirstTurn: true, extensible: true, tokenCount: estimateTokenCount(object.getValue("tools").Raw)}
+	summary := promptSummary{promptCount: 1, isFirstTurn: true, extensible: true}
+	summary.tokenCount = estimateTokenCount(object.getValue("tools").Raw) +
+		estimateTokenCount(object.getValue("functions").Raw)
 	messages, messageCount := object.GetMember("messages"), 0
 	if messages.IsArray() {
 		object.VisitElements(messages, func(message Field) {
@@ -49,6 +51,10 @@ func (summary *promptSummary) addMessage(validator *Validator, message Object) {
 	role, content := message.GetMember("role"), message.GetMember("content")
 	text, mediaCount := readContent(validator, content)
 	summary.tokenCount += tokensPerMessage + estimateTokenCount(text) + mediaCount*tokensPerMediaPart
+	// Templates render earlier calls, which hold whole files in a coding session. Clients may repeat the reasoning.
+	reasoning := cmp.Or(message.GetMember("reasoning_content").Str, message.GetMember("reasoning").Str)
+	summary.tokenCount += estimateTokenCount(reasoning) + estimateTokenCount(message.GetMember("tool_calls").Raw) +
+		estimateTokenCount(message.GetMember("function_call").Raw)
 	switch role.Str {
 	case "system", "developer":
 		summary.systemText = cmp.Or(summary.systemText, text)
