@@ -49,6 +49,8 @@ type chunkParser struct {
 	template              chunkTemplate
 	// toolCallIndexers has an entry for each choice with a tool call.
 	toolCallIndexers map[int64]*openai.ToolCallIndexer
+	// hasFunctionCall is set once choice 0 has the deprecated form of a tool call.
+	hasFunctionCall bool
 
 	// reportedTokenCount is the server's running count of output tokens, or 0.
 	reportedTokenCount int
@@ -192,7 +194,7 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 	case !parser.separateFinish(&choice):
 		return nil
 	default:
-		chunk.text = choice.text
+		chunk.text, parser.hasFunctionCall = choice.text, parser.hasFunctionCall || choice.hasFunctionCall
 	}
 	chunk.isOpaque = chunk.isOpaque || isOpaque
 	chunk.hasToolCalls = chunk.hasToolCalls || choice.toolCalls.Exists() || choice.hasFunctionCall

@@ -20,7 +20,7 @@ func (pool *Pool) continueReply(ctx context.Context, attempt Attempt, plan attem
 	plan.adapter = pool.identifyServer(ctx, attempt.Server)
 	// Identifying the server can show that the pool mixes engines, which changes the policy.
 	if plan.policy = pool.getCutPolicy(spec, hasReasoning); !plan.policy.allowsPrefix(&plan.prefix) {
-		return newUnsupportedOutcome(attempt.Server)
+		return newUnsupportedOutcome()
 	}
 	if limit := plan.adapter.GetTokenLimit(spec); limit > 0 && attempt.TokenCount >= limit {
 		return newLengthOutcome(&attempt)
@@ -83,14 +83,15 @@ func (pool *Pool) runGuardedContinuation(ctx context.Context, attempt Attempt, p
 func (pool *Pool) requeueContinuation(server string, hasReasoning bool) Outcome {
 	mayContinue := func(profile Profile) bool { return profile.getMode(hasReasoning) != ContinuationNone }
 	if pool.CanContinueOn(server) || !pool.CanContinue() || !pool.records.hasServer(mayContinue) {
-		return newUnsupportedOutcome(server)
+		return newUnsupportedOutcome()
 	}
 	err := fmt.Errorf("server %s cannot continue a reply", server)
 	return Outcome{Reason: request.StopReason_SERVER_BUSY, CannotContinue: true, Err: err}
 }
 
-func newUnsupportedOutcome(server string) Outcome {
-	return newGatewayErrorOutcome("continuation_unsupported", "The generation was interrupted, and server %s cannot continue it.", server)
+func newUnsupportedOutcome() Outcome {
+	return newGatewayErrorOutcome("continuation_unsupported",
+		"The generation was interrupted, and no server can continue it.")
 }
 
 func newLengthOutcome(attempt *Attempt) Outcome {

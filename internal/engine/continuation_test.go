@@ -48,7 +48,8 @@ func TestInterruptedStreamContinuesAtNextToken(t *testing.T) {
 			testutil.ExpectEqual(t, "max_tokens", 60, continuation.Get("max_tokens").Int())
 			testutil.ExpectEqual(t, "prompt tokens", 7, result.Usage.PromptTokenCount)
 			testutil.ExpectEqual(t, "completion tokens", 60, result.Usage.CompletionTokenCount)
-			testutil.ExpectEqual(t, "usage details", "", string(result.Usage.Details))
+			testutil.ExpectEqual(t, "usage details without the prefix", `{"prompt_tokens_details":{"cached_tokens":7}}`,
+				string(result.Usage.Details))
 		})
 	}
 }

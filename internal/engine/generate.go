@@ -102,9 +102,7 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 	if err != nil {
 		outcome = pool.classifyError(&attempt, err, false)
 	} else {
-		// An abort restarts a withheld reply and resets a sampler's state, so those get the longer timeout too.
-		isAbortCostly := plan.policy.isUnstreamed && !plan.policy.continuesText || pool.losesSamplerState(attempt.Spec)
-		progress := pool.superviseAttempt(&attempt, plan.adapter, body.OffersTools || isAbortCostly, cancel)
+		progress := pool.superviseAttempt(&attempt, &plan, body.OffersTools, cancel)
 		defer func() { progress.Close(parent.Err() != nil) }()
 		outcome = newStream(pool, attempt, plan, body, progress, sink).run(ctx, pool.buildHTTPRequest(attempt, body.Data))
 	}

@@ -65,6 +65,9 @@ func (pool *Pool) classifyError(attempt *Attempt, cause error, isAfterOutput boo
 	case status == http.StatusNotFound, status == http.StatusMethodNotAllowed:
 		return pool.retryElsewhere(attempt, serverError.BuildFailure())
 	case len(attempt.Output) == 0:
+		if adapter.IsContextError(serverError) { // Clients shorten a conversation when they see this code.
+			serverError.Code = openai.CodeContextExceeded
+		}
 		return newFinishedOutcome(&request.Result{Failure: serverError.BuildFailure()})
 	case adapter.IsContextError(serverError):
 		return newFailedOutcome(fmt.Errorf("%w: %w", errContextExceeded, err))

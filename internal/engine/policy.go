@@ -18,6 +18,8 @@ type cutPolicy struct {
 	withholdsToolCalls bool
 	// storesReasoningAsText selects reasoning events instead of chunk events.
 	storesReasoningAsText bool
+	// refusesMarkedText rules out the continuation of text that starts with the opening marker of reasoning.
+	refusesMarkedText bool
 }
 
 // getCutPolicy does not start on reasoning that no probe has verified. With committed reasoning, a probe will come first.
@@ -33,6 +35,8 @@ func (pool *Pool) getCutPolicy(spec *request.Spec, hasReasoning bool) cutPolicy 
 		profile := pool.prober.getProfile()
 		policy.continuesReasoning = policy.storesReasoningAsText && spec.Endpoint == request.Endpoint_CHAT &&
 			(profile.continuesReasoning() || hasReasoning && profile.mayContinueAll())
+		// On a server without a reasoning parser, the probe has itself continued such text.
+		policy.refusesMarkedText = spec.Endpoint == request.Endpoint_CHAT && profile.mayContinueAll()
 	}
 	return policy
 }

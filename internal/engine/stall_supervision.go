@@ -6,7 +6,6 @@ import (
 	"regexp"
 
 	"lengthwise/internal/base/jsonwrite"
-	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
 )
@@ -14,8 +13,12 @@ import (
 // smallPromptTokenCount is about the size of the probe's prompt. Replicas share their prefill estimate for it.
 const smallPromptTokenCount = 32
 
-// superviseAttempt starts stall detection. mayBuffer is set if the engine may generate without sending.
-func (pool *Pool) superviseAttempt(attempt *Attempt, engine *adapter.Adapter, mayBuffer bool, abort context.CancelCauseFunc) *stall.Stream {
+// superviseAttempt starts stall detection.
+func (pool *Pool) superviseAttempt(
+	attempt *Attempt, plan *attemptPlan, offersTools bool, abort context.CancelCauseFunc,
+) *stall.Stream {
+	// An abort restarts a withheld reply and resets a sampler's state, so those get the longer timeout too.
+	isAbortCostly := plan.policy.isUnstreamed && !plan.policy.continuesText || pool.losesSamplerState(attempt.Spec)
 	supervised := stall.Attempt{
 		Server:           attempt.Server,
 		PromptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
@@ -26,8 +29,9 @@ func (pool *Pool) superviseAttempt(attempt *Attempt, engine *adapter.Adapter, ma
 		IsProbe:          attempt.isProbe(),
 		IsChat:           attempt.Spec.Endpoint == request.Endpoint_CHAT,
 		IsLast:           attempt.IsLast,
-		HasTokenCounter:  engine.HasTokenCounter,
-		MayBuffer:        mayBuffer,
+		HasTokenCounter:  plan.adapter.HasTokenCounter,
+		MayBuffer:        offersTools || isAbortCostly,
+		IsAbortCostly:    isAbortCostly,
 		History:          attempt.StallHistory,
 		Evidence:         attempt.Evidence,
 		IsReadSuspended:  attempt.isReadSuspended,

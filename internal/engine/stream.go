@@ -60,6 +60,7 @@ type stream struct {
 	hasReasoning, hasAnswer bool
 	// hasSeveralChoices is set if a choice that has not started could be missing from a cut stream.
 	hasSeveralChoices bool
+	markerMatcher     markerMatcher
 }
 
 func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body, progress *stall.Stream, sink Sink) *stream {
@@ -77,6 +78,7 @@ func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body,
 		outputBytes:  len(attempt.Output),
 		hasReasoning: plan.prefix.Reasoning != "", hasAnswer: plan.prefix.HasAnswer(),
 		hasSeveralChoices: body.HasSeveralChoices,
+		markerMatcher:     newMarkerMatcher(&plan),
 	}
 }
 
@@ -150,7 +152,9 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 		stream.hiddenTokenCount = tokenCount
 		return nil
 	}
-	stream.hiddenTokenCount = 0
+	if stream.hiddenTokenCount = 0; payload.hasToolCalls {
+		stream.progress.RecordToolCall()
+	}
 	if stream.continuity == outputContinuable && !stream.acceptsCutAfter(&payload) {
 		stream.endContinuity(&payload)
 	}
@@ -184,6 +188,9 @@ func (stream *stream) acceptsCutAfter(payload *payload) bool {
 		if !policy.continuesReasoning || stream.hasAnswer || isFirst && !stream.plan.adapter.CanContinueReasoning(stream.attempt.Spec) {
 			return false
 		}
+	}
+	if stream.markerMatcher.addText(payload.text) {
+		return false
 	}
 	if stream.hasAnswer = stream.hasAnswer || !isBlank(payload.text); stream.hasAnswer || payload.isMetadata() {
 		return policy.continuesText
@@ -274,6 +281,7 @@ func (stream *stream) finishReply() Outcome {
 	if stop := stream.buffer.matchedStop; stop != nil {
 		stream.parser.setStopReason(string(stop))
 	}
+	stream.correctFinishReason()
 	outcome := newFinishedOutcome(&request.Result{
 		FinishReason: stream.parser.finishReason, Usage: stream.buildUsage(), FinalChunk: stream.parser.buildFinalChunk(),
 	})

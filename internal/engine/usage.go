@@ -17,6 +17,11 @@ func (stream *stream) getPromptTokenCount() uint32 {
 	return uint32(max(0, min(count, maxTokenCount)-int64(stream.attempt.TokenCount)))
 }
 
+// resolvePromptTokenCount prefers an earlier attempt's count, and falls back to the estimate.
+func (stream *stream) resolvePromptTokenCount() uint32 {
+	return cmp.Or(stream.attempt.PromptTokenCount, stream.getPromptTokenCount(), stream.attempt.Spec.PromptTokenCount)
+}
+
 // buildUsage moves the prefix, which the server counted as prompt, to the completion.
 // Without usage from the server it returns the estimated prompt size and the counted tokens.
 func (stream *stream) buildUsage() *request.Usage {
@@ -26,7 +31,7 @@ func (stream *stream) buildUsage() *request.Usage {
 		tokenCount = stream.tokenCount
 	}
 	usage := &request.Usage{
-		PromptTokenCount:     cmp.Or(attempt.PromptTokenCount, stream.getPromptTokenCount(), attempt.Spec.PromptTokenCount),
+		PromptTokenCount:     stream.resolvePromptTokenCount(),
 		CompletionTokenCount: uint32(attempt.TokenCount + tokenCount),
 	}
 	details := []byte{'{'}
@@ -35,7 +40,7 @@ func (stream *stream) buildUsage() *request.Usage {
 		case isEmptyValue(value), key.Str == "", key.Str == "total_tokens", key.Str == "prompt_tokens", key.Str == "completion_tokens":
 		case attempt.TokenCount == 0:
 			details = jsonwrite.AppendField(details, key.Raw, value.Raw)
-		case key.Str != "prompt_tokens_details": // A continuation's cached token count would include the prefix.
+		default:
 			details = stream.appendContinuedDetail(details, key, value)
 		}
 	}
@@ -50,7 +55,9 @@ func (stream *stream) appendContinuedDetail(data []byte, key, value gjson.Result
 	switch data = jsonwrite.AppendKey(data, key.Raw); {
 	case key.Str == "reasoning_tokens" && value.Type == gjson.Number:
 		return strconv.AppendInt(data, estimateReasoningTokenCount(&stream.plan.prefix, value.Int()), 10)
-	case key.Str == "completion_tokens_details" && value.IsObject():
+	case key.Str == "cached_tokens" && value.Type == gjson.Number: // The server's count includes the prefix.
+		return strconv.AppendInt(data, min(value.Int(), int64(stream.resolvePromptTokenCount())), 10)
+	case (key.Str == "completion_tokens_details" || key.Str == "prompt_tokens_details") && value.IsObject():
 		data = append(data, '{')
 		for innerKey, innerValue := range value.ForEach {
 			data = stream.appendContinuedDetail(data, innerKey, innerValue)

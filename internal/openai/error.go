@@ -23,6 +23,9 @@ const (
 // CodeCancelled is the Error.Code of a request that was cancelled or abandoned.
 const CodeCancelled = "cancelled"
 
+// CodeContextExceeded is the Error.Code of a request that does not fit into the model's context, on every engine.
+const CodeContextExceeded = "context_length_exceeded"
+
 const maxErrorFieldBytes = 4096
 
 // Error is an OpenAI error object and its HTTP status.

@@ -20,6 +20,38 @@ type toolCallKey struct {
 type toolCallIdentity struct {
 	id, name     string
 	hasArguments bool
+	nesting      jsonNesting
+}
+
+// jsonNesting follows the brackets and strings of JSON text that arrives in fragments.
+type jsonNesting struct {
+	depth                 int
+	isInString, isEscaped bool
+}
+
+func (nesting *jsonNesting) addFragment(fragment string) {
+	for _, character := range []byte(fragment) {
+		switch {
+		case nesting.isEscaped:
+			nesting.isEscaped = false
+		case character == '"':
+			nesting.isInString = !nesting.isInString
+		case nesting.isInString:
+			nesting.isEscaped = character == '\\'
+		case character == '{' || character == '[':
+			nesting.depth++
+		case character == '}' || character == ']':
+			nesting.depth--
+		}
+	}
+}
+
+// HasCalls reports whether any call has begun. indexer may be nil.
+func (indexer *ToolCallIndexer) HasCalls() bool { return indexer != nil && len(indexer.calls) > 0 }
+
+// EndsInsideArguments reports whether the last call's arguments have an unclosed bracket. indexer may be nil.
+func (indexer *ToolCallIndexer) EndsInsideArguments() bool {
+	return indexer.HasCalls() && indexer.calls[len(indexer.calls)-1].nesting.depth > 0
 }
 
 // GetIndex returns the call that an element of delta.tool_calls belongs to.
@@ -43,7 +75,9 @@ func (indexer *ToolCallIndexer) GetIndex(toolCall gjson.Result) (index int, isNe
 		call.id, indexer.indexesByKey[key] = key.id, index
 	}
 	call.name = MergeFunctionName(call.name, name)
-	call.hasArguments = call.hasArguments || toolCall.Get("function.arguments").Str != ""
+	arguments := toolCall.Get("function.arguments").Str
+	call.hasArguments = call.hasArguments || arguments != ""
+	call.nesting.addFragment(arguments)
 	return index, isNew
 }
 

@@ -89,8 +89,8 @@ var (
 
 // contextErrorPattern matches the engines' messages for an input or a token limit that exceeds the context.
 // The last is vLLM's for a prompt that fills the context exactly.
-var contextErrorPattern = regexp.MustCompile(
-	`(?i)context[ _](length|size|window)|max_model_len|maximum (allowed|model) length|too long|max_tokens must be at least 1, got 0`)
+var contextErrorPattern = regexp.MustCompile(`(?i)context[ _](length|size|window)|max_model_len|` +
+	`maximum (allowed|model) length|(input|prompt|request)[^.:]* too long|max_tokens must be at least 1, got 0`)
 
 // Find returns the adapter with the given name, or nil.
 func Find(name string) *Adapter {

@@ -53,9 +53,11 @@ type Detector struct {
 	model latency.Model
 	// hasClientSample is set once the model has a prefill that was no probe's.
 	hasClientSample bool
-	streams         map[*Stream]struct{}
-	servers         map[string]*serverRecord
-	stallCount      uint64
+	// buffersArguments is set once a stream has resumed after a long silence inside a tool call.
+	buffersArguments bool
+	streams          map[*Stream]struct{}
+	servers          map[string]*serverRecord
+	stallCount       uint64
 	// recentGap is a moving average of the time between two chunks of a stream.
 	recentGap time.Duration
 }
@@ -65,6 +67,8 @@ type serverRecord struct {
 	streamCount int
 	// idleDuration is the time since any of the server's streams progressed, or since the record's creation.
 	idleDuration time.Duration
+	// streamProgressTime is the Detector.now of a stream's last token. Unlike idleDuration, it ignores the counter.
+	streamProgressTime time.Duration
 	// hasStalledStream is set if, within idleDuration, a stream whose token was due has been aborted.
 	hasStalledStream bool
 	// largestPromptTokenCount is the size of the largest prompt that the server is prefilling.
@@ -74,6 +78,10 @@ type serverRecord struct {
 	isCheckRunning bool
 	probe          serverProbe
 	counter        tokenCounter
+}
+
+func (server *serverRecord) recordStreamProgress(now time.Duration) {
+	server.idleDuration, server.hasStalledStream, server.streamProgressTime = 0, false, now
 }
 
 // NewDetector returns a Detector. It detects nothing until Run is called.
@@ -169,8 +177,15 @@ func (detector *Detector) observeStream(stream *Stream) {
 	if stream.observedTokenCount == newCount {
 		attempt.History.prefillStallCount, attempt.History.prefillStallServers = 0, nil
 	}
+	detector.observeBuffering(stream)
 	stream.idleDuration = 0
-	stream.server.idleDuration, stream.server.hasStalledStream = 0, false
+	stream.server.recordStreamProgress(detector.now)
+}
+
+// observeBuffering must be called when a token ends the stream's silence.
+func (detector *Detector) observeBuffering(stream *Stream) {
+	detector.buffersArguments = detector.buffersArguments || stream.wasInToolCall && stream.idleDuration > minTimeout
+	stream.wasInToolCall = stream.isInToolCall.Load()
 }
 
 // confirmRemoteProgress counts the progress of other replicas' streams once a health check shows that this replica reaches the server.
@@ -192,7 +207,7 @@ func (detector *Detector) confirmRemoteProgress(ctx context.Context, stream *Str
 		detector.mutex.Lock()
 		defer detector.mutex.Unlock()
 		if server.isCheckRunning = false; err == nil {
-			server.idleDuration, server.hasStalledStream = 0, false
+			server.recordStreamProgress(detector.now)
 		}
 	})
 }

@@ -57,7 +57,7 @@ func TestProbeTellsHangFromHealthySilence(t *testing.T) {
 }
 
 func TestFullServerIsNotProbed(t *testing.T) {
-	hiddenReasoning := []timeline{{prefill: time.Minute}}
+	hiddenReasoning := []timeline{{prefill: 17 * second}}
 	runScenarios(t, []scenario{
 		{name: "queued request with tools moves before max_wait", attempt: offersTools, attempts: []timeline{hangInPrefill},
 			neighbors: busyServer, expected: "relocated 8.1s, completed"},

@@ -40,6 +40,7 @@ type neighbor struct {
 	timeline
 	promptTokenCount int
 	mayBuffer        bool
+	isInToolCall     bool
 	// disconnectTime, if positive, is when the gateway closes the stream.
 	disconnectTime time.Duration
 }
@@ -76,8 +77,10 @@ type scenario struct {
 	// The server's token counter grows until counterEnd, and with each answered probe.
 	counterEnd                       time.Duration
 	rejectsProbes, sendsOpeningEvent bool
-	probeCount                       int
-	expected                         string
+	// isInToolCall tells that the request's tokens belong to a tool call.
+	isInToolCall bool
+	probeCount   int
+	expected     string
 }
 
 // scenarioRun holds the clock and the streams of one scenario. It implements Evidence.
@@ -114,6 +117,9 @@ func (run *scenarioRun) advanceTick(ctx context.Context, stream *Stream, timelin
 				Server: "server0", PromptTokenCount: neighbor.promptTokenCount, MayBuffer: neighbor.mayBuffer,
 				AlternativeCount: 1, Abort: func(error) {},
 			})
+			if neighbor.isInToolCall {
+				run.neighborStreams[index].RecordToolCall()
+			}
 		}
 	}
 	run.now += tickInterval
@@ -139,6 +145,9 @@ func (run *scenarioRun) runAttempt(ctx context.Context, attempt *Attempt, timeli
 	defer stream.Close(false)
 	if run.isPinned {
 		stream.Pin()
+	}
+	if run.isInToolCall {
+		stream.RecordToolCall()
 	}
 	if run.sendsOpeningEvent {
 		stream.RecordOpeningEvent()

@@ -67,6 +67,8 @@ type Attempt struct {
 	IsChat  bool
 	// MayBuffer is set if the engine may generate without sending, as for a tool call or hidden reasoning.
 	MayBuffer bool
+	// IsAbortCostly is set, together with MayBuffer, if an abort would restart the reply or reset its sampler's state.
+	IsAbortCostly bool
 	// HasTokenCounter is set if the engine exports a count that grows with every generated token.
 	HasTokenCounter bool
 	// FirstTokenTimeout, if positive, is the default of Options.FirstTokenTimeout for this attempt.
@@ -81,14 +83,16 @@ type Attempt struct {
 
 // Stream is the Detector's record of one attempt. Its methods are safe for concurrent use.
 type Stream struct {
-	tokenCount                atomic.Int64
-	isPinned, hasOpeningEvent atomic.Bool
+	tokenCount                              atomic.Int64
+	isPinned, hasOpeningEvent, isInToolCall atomic.Bool
 
 	// The detector's mutex guards the remaining fields.
 	detector           *Detector
 	attempt            Attempt
 	server             *serverRecord
 	observedTokenCount int64
+	// wasInToolCall is the value of isInToolCall at the last observed token.
+	wasInToolCall bool
 	// startTime is a value of Detector.now.
 	startTime time.Duration
 	// idleDuration is the time since the last token, or since the start.
@@ -105,6 +109,9 @@ func (stream *Stream) SetTokenCount(tokenCount int) { stream.tokenCount.Store(in
 // RecordOpeningEvent records an event without a token, such as the role. Engines send it once the request has a slot.
 func (stream *Stream) RecordOpeningEvent() { stream.hasOpeningEvent.Store(true) }
 
+// RecordToolCall records that the server has begun to send a tool call.
+func (stream *Stream) RecordToolCall() { stream.isInToolCall.Store(true) }
+
 // Pin records that, once the request has output, an abort ends it in an error.
 func (stream *Stream) Pin() { stream.isPinned.Store(true) }
 
@@ -118,7 +125,8 @@ func (stream *Stream) Close(isDisconnect bool) {
 		return
 	}
 	if newCount := stream.tokenCount.Load() - stream.observedTokenCount; newCount > 0 {
-		stream.server.idleDuration, stream.server.hasStalledStream = 0, false
+		stream.server.recordStreamProgress(detector.now)
+		detector.observeBuffering(stream)
 		if stream.isPrefilling() { // The reply ended within one tick.
 			detector.observeStream(stream)
 		}

@@ -45,7 +45,8 @@ func (detector *Detector) detectStall(ctx context.Context, stream *Stream) error
 	}
 	assessment := detector.assessSilence(stream)
 	timeout := detector.computeTimeout(stream, &assessment)
-	if min(stream.idleDuration, stream.server.idleDuration) > timeout || stream.idleDuration > computeStreamLimit(stream, &assessment, timeout) {
+	if min(stream.idleDuration, stream.server.idleDuration) > timeout ||
+		stream.idleDuration > computeStreamLimit(stream, &assessment, timeout) {
 		return buildStallError(stream)
 	}
 	detector.readDueCounter(ctx, stream)
@@ -120,8 +121,20 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 		return explained
 	case !stream.hasOutput() && !stream.hasSlot() && assessment.isProbeOverdue: // It queues although the cell counts a free slot.
 		limit = explained
+	case stream.deservesEarlyMove() && !assessment.mayBeSlow: // The last minTimeout is left for the move.
+		limit = applyBackoff(assessment.baseTimeout, 1, false) - minTimeout
 	}
 	return min(limit, cmp.Or(assessment.moveTime, limit))
+}
+
+// deservesEarlyMove reports whether a stream that may be buffered moves before the limit for buffered output. On a
+// server that serves other streams, nothing tells a buffered call from a hang. The request therefore moves early once,
+// which costs a buffered call that much repeated work. A pool that is known to buffer arguments is spared that.
+func (stream *Stream) deservesEarlyMove() bool {
+	attempt, detector, progressTime := &stream.attempt, stream.detector, stream.server.streamProgressTime
+	servesOthers := progressTime > 0 && detector.now-progressTime < minTimeout
+	return attempt.MayBuffer && !attempt.IsAbortCostly && servesOthers && stream.countEarlierStalls() == 0 &&
+		!(stream.wasInToolCall && detector.buffersArguments)
 }
 
 func addMargin(expected time.Duration) time.Duration {

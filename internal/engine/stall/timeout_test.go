@@ -22,7 +22,7 @@ func TestHealthySilenceIsNotAborted(t *testing.T) {
 	scenarios := []scenario{
 		{name: "tool call buffered for 15 s on an idle server", attempt: offersTools, attempts: pause(15 * second)},
 		{name: "tool call buffered from the start", attempt: offersTools, sendsOpeningEvent: true, attempts: prefill(15 * second)},
-		{name: "tool call buffered for 2 minutes on a busy server", attempt: offersTools, attempts: pause(2 * time.Minute),
+		{name: "tool call buffered for 17 s on a busy server", attempt: offersTools, attempts: pause(17 * second),
 			neighbors: busyServer},
 		{name: "another request's aborted tool call is no evidence", isPinned: true, attempts: pause(time.Minute),
 			neighbors: []neighbor{{timeline: timeline{gap: forever}, mayBuffer: true}}},
@@ -61,7 +61,7 @@ func TestHealthySilenceIsNotAborted(t *testing.T) {
 		{name: "engine at 3 s a token", sampleInterval: 3 * second, attempts: []timeline{{gap: 3 * second}}},
 		{name: "usual prefill on a suspected server", samplePrefill: 10 * second, isSuspected: true,
 			attempts: prefill(10 * second)},
-		{name: "progress outweighs suspicion", attempt: offersTools, isSuspected: true, attempts: pause(time.Minute),
+		{name: "progress outweighs suspicion", attempt: offersTools, isSuspected: true, attempts: pause(17 * second),
 			neighbors: busyServer},
 		{name: "gateway does not read for 1 minute", attempts: []timeline{{}}, suspensionEnd: time.Minute},
 	}
