@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/scheduling/prefix"
 )
 
 const (
@@ -28,14 +30,17 @@ type promptSummary struct {
 	isFirstTurn bool
 	// extensible tells whether reply text can be appended to the input.
 	extensible bool
+	// hasher receives the input in the order in which a chat template renders it.
+	hasher prefix.Hasher
+	// systemTokenCount and openingTokenCount are the positions at which the first user text starts and ends.
+	systemTokenCount, openingTokenCount int
 }
 
 const contentExpectation = "a string or an array of content parts"
 
 func readMessages(object *objectReader) promptSummary {
 	summary := promptSummary{promptCount: 1, isFirstTurn: true, extensible: true}
-	summary.tokenCount = estimateTokenCount(object.getValue("tools").Raw) +
-		estimateTokenCount(object.getValue("functions").Raw)
+	summary.addTexts(object.getValue("tools").Raw, object.getValue("functions").Raw)
 	messages, messageCount := object.GetMember("messages"), 0
 	if messages.IsArray() {
 		object.VisitElements(messages, func(message Field) {
@@ -47,18 +52,29 @@ func readMessages(object *objectReader) promptSummary {
 	return summary
 }
 
+func (summary *promptSummary) addTexts(texts ...string) {
+	for _, text := range texts {
+		summary.tokenCount += estimateTokenCount(text)
+		summary.hasher.AddText(text)
+	}
+}
+
 func (summary *promptSummary) addMessage(validator *Validator, message Object) {
 	role, content := message.GetMember("role"), message.GetMember("content")
-	text, mediaCount := readContent(validator, content)
+	summary.hasher.AddOpaque(role.Str, tokensPerMessage)
+	startTokenCount := summary.tokenCount
+	text, mediaCount := readContent(validator, content, &summary.hasher)
 	summary.tokenCount += tokensPerMessage + estimateTokenCount(text) + mediaCount*tokensPerMediaPart
 	// Templates render earlier calls, which hold whole files in a coding session. Clients may repeat the reasoning.
 	reasoning := cmp.Or(message.GetMember("reasoning_content").Str, message.GetMember("reasoning").Str)
-	summary.tokenCount += estimateTokenCount(reasoning) + estimateTokenCount(message.GetMember("tool_calls").Raw) +
-		estimateTokenCount(message.GetMember("function_call").Raw)
+	summary.addTexts(reasoning, message.GetMember("tool_calls").Raw, message.GetMember("function_call").Raw)
 	switch role.Str {
 	case "system", "developer":
 		summary.systemText = cmp.Or(summary.systemText, text)
 	case "user":
+		if summary.firstUserText == "" {
+			summary.systemTokenCount, summary.openingTokenCount = startTokenCount, summary.tokenCount
+		}
 		summary.firstUserText, summary.lastUserText = cmp.Or(summary.firstUserText, text), text
 	case "assistant":
 		summary.replyTokenCounts = append(summary.replyTokenCounts, estimateTokenCount(text))
@@ -71,10 +87,11 @@ func (summary *promptSummary) addMessage(validator *Validator, message Object) {
 	validator.Check(content, content.IsSet() || role.Str == "assistant" || role.Str == "function", contentExpectation)
 }
 
-// readContent returns a message's text and the number of its parts that are not text.
-func readContent(validator *Validator, content Field) (text string, mediaCount int) {
+// readContent returns a message's text and the number of its parts that are not text, and adds both to hasher.
+func readContent(validator *Validator, content Field, hasher *prefix.Hasher) (text string, mediaCount int) {
 	if !content.IsArray() {
 		validator.Check(content, !content.IsSet() || content.Type == gjson.String, contentExpectation)
+		hasher.AddText(content.Str)
 		return content.Str, 0
 	}
 	var texts []string
@@ -83,8 +100,10 @@ func readContent(validator *Validator, content Field) (text string, mediaCount i
 		partType, partText := part.GetMember("type"), part.GetMember("text")
 		if validator.Check(partType, partType.Str != "", "a non-empty string"); partType.Str != "text" {
 			mediaCount++
+			hasher.AddOpaque(value.Raw, tokensPerMediaPart)
 		} else if validator.Check(partText, partText.Type == gjson.String, "a string") {
 			texts = append(texts, partText.Str)
+			hasher.AddText(partText.Str)
 		}
 	})
 	return strings.Join(texts, "\n"), mediaCount
@@ -101,13 +120,18 @@ func readLegacyPrompt(object *objectReader) promptSummary {
 			summary.promptCount++
 			summary.tokenCount += estimateTokenCount(element.Str)
 			summary.lastUserText = element.Str
+			summary.hasher.AddText(element.Str)
 			summary.extensible = summary.promptCount == 1
 		case element.Type == gjson.Number && prompt.IsArray() && !summary.extensible:
 			summary.promptCount = max(summary.promptCount, 1)
 			summary.tokenCount++
+			summary.hasher.AddOpaque(element.Raw, 1)
 		case element.IsArray():
 			summary.promptCount++
-			summary.tokenCount += int(element.Get("#").Int())
+			for _, token := range element.ForEach {
+				summary.tokenCount++
+				summary.hasher.AddOpaque(token.Raw, 1)
+			}
 		default:
 			object.rejectField("prompt", expected)
 			return summary

@@ -11,6 +11,7 @@ import (
 
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/predictor"
+	"lengthwise/internal/scheduling/prefix"
 )
 
 // Limits on request parameters.
@@ -20,7 +21,7 @@ const (
 	MaxStopBytes   = 1024
 	MaxModelBytes  = 256
 
-	bytesPerToken = 4
+	bytesPerToken = prefix.BytesPerToken
 	// noTokenLimit is the max_tokens with which clients of llama.cpp ask for no limit. The server judges it.
 	noTokenLimit = -1
 )
@@ -45,7 +46,9 @@ type Request struct {
 	traits      Traits
 	offersTools bool
 	user        string
-	prompt      promptSummary
+	// cacheKey is the client's prompt_cache_key, and cacheSalt the cache_salt by which engines separate their caches.
+	cacheKey, cacheSalt string
+	prompt              promptSummary
 }
 
 // ParseRequest validates the fields that the gateway uses and the common
@@ -68,6 +71,8 @@ func ParseRequest(endpoint request.Endpoint, body []byte) (*Request, error) {
 		Transient:     object.getValue("store").Type == gjson.False,
 		offersTools:   object.hasField("tools") || object.hasField("functions"),
 		user:          cmp.Or(object.getString("user"), object.getString("safety_identifier")),
+		cacheKey:      object.getValue("prompt_cache_key").Str,
+		cacheSalt:     object.getValue("cache_salt").Str,
 	}
 	if endpoint == request.Endpoint_CHAT {
 		parsed.prompt = readMessages(object)
@@ -140,6 +145,9 @@ func checkStops(object *objectReader) {
 // BuildSpec returns the request's description, without Fingerprint,
 // Presentation, Background, Survival and Traceparent.
 func (parsed *Request) BuildSpec(caller string) *request.Spec {
+	// Hashes match only within one caller, so that no caller's prompts draw another's requests to a server,
+	// where the time to the first token would reveal them.
+	hashes := parsed.prompt.hasher.GetHashes().WithScope(hashStrings(caller, parsed.cacheSalt))
 	return &request.Spec{
 		Caller:             caller,
 		Model:              parsed.Model,
@@ -151,8 +159,23 @@ func (parsed *Request) BuildSpec(caller string) *request.Spec {
 		OffersTools:        parsed.offersTools,
 		MaxTokenCount:      uint32(parsed.MaxTokenCount),
 		PromptTokenCount:   uint32(parsed.prompt.tokenCount),
-		AffinityKey:        hashStrings(caller, parsed.prompt.systemText, parsed.prompt.firstUserText),
+		AffinityKey:        parsed.computeAffinityKey(caller, hashes),
+		PrefixHashes:       hashes,
+		ChoiceCount:        uint32(parsed.ChoiceCount),
 	}
+}
+
+// computeAffinityKey returns a key that is equal for the requests that should meet in one cell.
+func (parsed *Request) computeAffinityKey(caller string, hashes prefix.Hashes) uint64 {
+	prompt := &parsed.prompt
+	if parsed.cacheKey != "" {
+		return hashStrings(caller, parsed.cacheKey)
+	}
+	index := prefix.SelectAffinityBlock(prompt.systemTokenCount, prompt.openingTokenCount, prompt.isFirstTurn)
+	if index >= 0 && index < len(hashes) {
+		return hashes[index]
+	}
+	return hashStrings(caller, prompt.systemText, prompt.firstUserText)
 }
 
 // BuildPredictorInput returns the parts of the request that predict its reply length.

@@ -207,7 +207,7 @@ type Spec struct {
 	MaxTokenCount uint32 `protobuf:"varint,9,opt,name=max_token_count,json=maxTokenCount,proto3" json:"max_token_count,omitempty"`
 	// Estimated input size.
 	PromptTokenCount uint32 `protobuf:"varint,10,opt,name=prompt_token_count,json=promptTokenCount,proto3" json:"prompt_token_count,omitempty"`
-	// Hash of the conversation's opening, equal for all of its turns.
+	// Selects the cell. It is equal for the turns of a conversation, or for requests with a long common prefix.
 	AffinityKey uint64 `protobuf:"fixed64,11,opt,name=affinity_key,json=affinityKey,proto3" json:"affinity_key,omitempty"`
 	// Predicted survival function of the reply length (predictor.Distribution).
 	Survival []float32 `protobuf:"fixed32,12,rep,packed,name=survival,proto3" json:"survival,omitempty"`
@@ -239,8 +239,12 @@ type Spec struct {
 	ChunkedByteCount uint64 `protobuf:"varint,40,opt,name=chunked_byte_count,json=chunkedByteCount,proto3" json:"chunked_byte_count,omitempty"`
 	// If set, presentation is not in the log. These are the digests of its chunks, as in body_chunks.
 	PresentationChunks []byte `protobuf:"bytes,41,opt,name=presentation_chunks,json=presentationChunks,proto3" json:"presentation_chunks,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Hashes of the prompt's prefixes (prefix.Hashes). They are dropped when the request ends.
+	PrefixHashes []uint64 `protobuf:"fixed64,50,rep,packed,name=prefix_hashes,json=prefixHashes,proto3" json:"prefix_hashes,omitempty"`
+	// Number of replies that the server generates at once, each in a slot. 0 means 1.
+	ChoiceCount   uint32 `protobuf:"varint,51,opt,name=choice_count,json=choiceCount,proto3" json:"choice_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -453,6 +457,20 @@ func (x *Spec) GetPresentationChunks() []byte {
 		return x.PresentationChunks
 	}
 	return nil
+}
+
+func (x *Spec) GetPrefixHashes() []uint64 {
+	if x != nil {
+		return x.PrefixHashes
+	}
+	return nil
+}
+
+func (x *Spec) GetChoiceCount() uint32 {
+	if x != nil {
+		return x.ChoiceCount
+	}
+	return 0
 }
 
 // Usage counts a request's tokens across all attempts.
@@ -938,7 +956,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\x89\a\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xd1\a\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -972,7 +990,9 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"tracestate\x12!\n" +
 	"\freceive_time\x18\" \x01(\x03R\vreceiveTime\x12,\n" +
 	"\x12chunked_byte_count\x18( \x01(\x04R\x10chunkedByteCount\x12/\n" +
-	"\x13presentation_chunks\x18) \x01(\fR\x12presentationChunks\"\x85\x01\n" +
+	"\x13presentation_chunks\x18) \x01(\fR\x12presentationChunks\x12#\n" +
+	"\rprefix_hashes\x182 \x03(\x06R\fprefixHashes\x12!\n" +
+	"\fchoice_count\x183 \x01(\rR\vchoiceCount\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +

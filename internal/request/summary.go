@@ -78,6 +78,8 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		ReceiveTime:        spec.ReceiveTime,
 		ChunkedByteCount:   spec.ChunkedByteCount,
 		PresentationChunks: spec.PresentationChunks,
+		PrefixHashes:       spec.PrefixHashes,
+		ChoiceCount:        spec.ChoiceCount,
 		unknownFields:      spec.unknownFields,
 	}
 }

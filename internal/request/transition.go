@@ -92,6 +92,7 @@ func (view *View) ApplyFinish(entry *Entry, record *Finish) bool {
 		return false
 	}
 	view.Summary = view.WithSpec(view.Spec.WithBody(nil))
+	view.Spec.PrefixHashes = nil
 	if !view.Spec.KeepsBody {
 		view.Spec.BodyChunks = nil
 	}
