@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,16 +18,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lengthwise/internal/base/runtimetuning"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/testing/testutil"
 )
 
 // The load at scale 1: the reference peak of 833 requests and 337,000 tokens a second.
 const (
-	urgentEntriesPerSecond = 1700
+	urgentEntriesPerSecond = 2500 // an acceptance, a first token and a result per request
 	urgentEntryBytes       = 300
 	deferredBytesPerSecond = 3_000_000
-	loadWarmUp             = 2 * time.Second
+	loadWarmUp             = 3 * time.Second
 	loadDuration           = 5 * time.Second
 	loadVariable           = "REPLICATION_BENCHMARK_REPLICA"
 )
@@ -39,6 +39,7 @@ type loadOptions struct {
 	Index     int
 	Directory string
 	Scale     float64
+	MayLead   bool
 }
 
 type loadResult struct {
@@ -48,16 +49,17 @@ type loadResult struct {
 }
 
 // BenchmarkLoad runs each replica in its own process, over loopback TCP with logs in TMPDIR, and reports the mean
-// costs per replica. Every entry has one random reader. Run it with -benchtime 1x.
+// and highest costs per replica. Every entry has one random reader. Run it with -benchtime 1x.
 func BenchmarkLoad(b *testing.B) {
-	for _, replicaCount := range []int{5, 20} {
+	for _, size := range []struct{ replicaCount, leaderCount int }{{5, 1}, {5, 5}, {20, 1}, {20, 4}, {20, 20}} {
 		for _, scale := range []float64{0, 0.1, 1, 10} {
-			b.Run(fmt.Sprintf("replicas=%d/scale=%v", replicaCount, scale), func(b *testing.B) { measureLoad(b, replicaCount, scale) })
+			name := fmt.Sprintf("replicas=%d/leaders=%d/scale=%v", size.replicaCount, size.leaderCount, scale)
+			b.Run(name, func(b *testing.B) { measureLoad(b, size.replicaCount, size.leaderCount, scale) })
 		}
 	}
 }
 
-func measureLoad(b *testing.B, replicaCount int, scale float64) {
+func measureLoad(b *testing.B, replicaCount, leaderCount int, scale float64) {
 	var members []Member
 	var listeners []*os.File
 	for index := range replicaCount {
@@ -68,12 +70,17 @@ func measureLoad(b *testing.B, replicaCount int, scale float64) {
 		defer file.Close()
 		defer listener.Close()
 		listeners = append(listeners, file)
-		members = append(members, Member{Name: fmt.Sprintf("replica%02d", index), PeerAddress: listener.Addr().String()})
+		address := listener.Addr().String()
+		if *linkDelay > 0 {
+			address = startDelayingRelay(b, address)
+		}
+		members = append(members, Member{Name: fmt.Sprintf("replica%02d", index), PeerAddress: address})
 	}
 	results := make([]loadResult, replicaCount)
 	var children sync.WaitGroup
 	for index := range members {
-		options, _ := json.Marshal(loadOptions{members, index, b.TempDir(), scale})
+		mayLead := index%(replicaCount/leaderCount) == 0
+		options, _ := json.Marshal(loadOptions{members, index, b.TempDir(), scale, mayLead})
 		child := exec.CommandContext(b.Context(), os.Args[0])
 		child.Env, child.ExtraFiles = append(os.Environ(), loadVariable+"="+string(options)), listeners[index:index+1]
 		child.Stderr = os.Stderr
@@ -88,6 +95,9 @@ func measureLoad(b *testing.B, replicaCount int, scale float64) {
 	for _, result := range results {
 		for unit, rate := range result.Rates {
 			rates[unit] += rate / float64(replicaCount)
+		}
+		for _, unit := range []string{"cpu-ms/s", "segments/s"} {
+			rates["max-"+unit] = max(rates["max-"+unit], result.Rates[unit])
 		}
 		for class, values := range result.Latencies {
 			latencies[class] = append(latencies[class], values...)
@@ -106,7 +116,7 @@ func TestMain(m *testing.M) {
 	if json.Unmarshal([]byte(os.Getenv(loadVariable)), &options) != nil {
 		os.Exit(m.Run())
 	}
-	debug.SetGCPercent(400)
+	go runtimetuning.Run(context.Background())
 	if err := (&loadReplica{loadOptions: options}).run(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
@@ -158,6 +168,7 @@ func (r *loadReplica) startNode() error {
 		options.StateMachines = append(options.StateMachines, &loadStateMachine{replica: r})
 	}
 	if r.node, err = Open(options); err == nil {
+		r.node.SetLeadershipEligible(r.MayLead)
 		r.node.Start(r)
 		options.Transport.Start()
 	}
