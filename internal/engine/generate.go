@@ -45,6 +45,10 @@ type Attempt struct {
 	PromptTokenCount uint32
 	// IsSinkFull, if set, suspends reading and stall detection while it is true.
 	IsSinkFull *atomic.Bool
+	// IsReadSuspended, if set, does the same while it returns true. It must not block.
+	IsReadSuspended func() bool
+	// AlternativeCount is the number of the pool's other servers, if SetServers has not listed them.
+	AlternativeCount int
 }
 
 func (attempt *Attempt) isProbe() bool { return attempt.ID == request.ID{} }

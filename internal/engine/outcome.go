@@ -36,6 +36,8 @@ type Outcome struct {
 	Unreached bool
 	// IsMisconfigured marks a SERVER_FAILED attempt whose key or path the server refused. It is no failure of the request.
 	IsMisconfigured bool
+	// Rejection is the server's refusal of a request without output, or of the gateway's key or path.
+	Rejection *request.Failure
 	// CannotContinue marks a SERVER_BUSY attempt on a server that does not continue replies, while others may.
 	CannotContinue bool
 	// Interrupted marks an attempt that the gateway ended before the server did, so its slot may be freed late.
@@ -68,7 +70,9 @@ func (pool *Pool) classifyError(attempt *Attempt, cause error, isAfterOutput boo
 		if adapter.IsContextError(serverError) { // Clients shorten a conversation when they see this code.
 			serverError.Code = openai.CodeContextExceeded
 		}
-		return newFinishedOutcome(&request.Result{Failure: serverError.BuildFailure()})
+		outcome := newFinishedOutcome(&request.Result{Failure: serverError.BuildFailure()})
+		outcome.Rejection = outcome.Result.Failure
+		return outcome
 	case adapter.IsContextError(serverError):
 		return newFailedOutcome(fmt.Errorf("%w: %w", errContextExceeded, err))
 	default:
@@ -79,9 +83,11 @@ func (pool *Pool) classifyError(attempt *Attempt, cause error, isAfterOutput boo
 // retryElsewhere makes failure the result only once the request has had two chances for every other server.
 func (pool *Pool) retryElsewhere(attempt *Attempt, failure *request.Failure) Outcome {
 	if attempt.MisconfiguredCount >= min(2*(len(*pool.servers.Load())-1), maxMisconfiguredCount) {
-		return newFinishedOutcome(&request.Result{Failure: failure})
+		result := &request.Result{Failure: failure}
+		return Outcome{Reason: request.StopReason_FINISHED, Result: result, IsMisconfigured: true, Rejection: failure}
 	}
-	return Outcome{Reason: request.StopReason_SERVER_FAILED, Err: errors.New(failure.Message), IsMisconfigured: true}
+	err := errors.New(failure.Message)
+	return Outcome{Reason: request.StopReason_SERVER_FAILED, Err: err, IsMisconfigured: true, Rejection: failure}
 }
 
 func newFinishedOutcome(result *request.Result) Outcome {

@@ -23,5 +23,6 @@ func (stream *stream) GetPace() httpstream.Pace {
 }
 
 func (attempt *Attempt) isReadSuspended() bool {
-	return attempt.IsSinkFull != nil && attempt.IsSinkFull.Load()
+	return attempt.IsSinkFull != nil && attempt.IsSinkFull.Load() ||
+		attempt.IsReadSuspended != nil && attempt.IsReadSuspended()
 }

@@ -24,7 +24,7 @@ func (pool *Pool) superviseAttempt(
 		PromptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
 		HasOutput:        len(attempt.Output) > 0,
 		RemainingWait:    attempt.RemainingWait,
-		AlternativeCount: max(0, len(*pool.servers.Load())-1),
+		AlternativeCount: max(attempt.AlternativeCount, len(*pool.servers.Load())-1),
 		MaxAttemptCount:  attempt.MaxAttemptCount,
 		IsProbe:          attempt.isProbe(),
 		IsChat:           attempt.Spec.Endpoint == request.Endpoint_CHAT,

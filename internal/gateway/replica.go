@@ -19,6 +19,7 @@ import (
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
+	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cellservice"
 	"lengthwise/internal/telemetry"
 )
@@ -41,6 +42,7 @@ type replica struct {
 	node      *replication.Node
 	bodies    *bodystore.Store
 	cells     *cellservice.Service
+	runners   *runner.Directory
 	executor  *executor.Service
 	clientAPI *api.Server
 
@@ -61,7 +63,7 @@ func runReplica(ctx context.Context, options *Options, directory dataDirectory) 
 	defer replica.close()
 	steps := []func() error{
 		replica.loadIdentity, replica.openStore, replica.startTelemetry, replica.openPools, replica.openTransport,
-		replica.startReplication, replica.startClientAPI, replica.startMonitors, replica.startAdminAPI,
+		replica.openRunners, replica.startReplication, replica.startClientAPI, replica.startMonitors, replica.startAdminAPI,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {

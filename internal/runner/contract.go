@@ -15,6 +15,7 @@ type Observer struct {
 	// OnUpdate receives the attempt's updates in order, without gaps or duplicates, from the offset of the Start or
 	// Attach. The last one has an End, also if the runner is lost, unless the leader detaches or is fenced first. The
 	// calls are sequential. OnUpdate does not block, calls no Handle method, and does not retain update or its events.
+	// An update with an End has no events. A call that has begun may overlap Release or Detach.
 	OnUpdate func(update *Update)
 	// Evidence is the cell's knowledge of the server, which a replica's runner needs for stall detection.
 	Evidence stall.Evidence
@@ -25,13 +26,14 @@ type Observer struct {
 // Handle controls an attempt for one leader. Its methods are safe for concurrent use, and do not block.
 type Handle interface {
 	// Acknowledge reports that the request's output up to byteOffset is committed, so that the runner may drop it.
+	// With MaxRetainedBytes of unacknowledged output, the runner stops reading from the engine.
 	Acknowledge(byteOffset uint64)
 	// Preempt ends the attempt as PREEMPTED if a later one can continue the reply. Otherwise an update follows that is
 	// pinned or refuses preemption. Only the runner knows of output in flight, so only it can decide this.
 	Preempt()
 	// Stop ends the attempt in any case. An End follows.
 	Stop()
-	// Release follows the commit of the attempt's end, and lets the runner forget the attempt.
+	// Release follows the commit of the attempt's end, and lets the runner forget the attempt. It stops a running one.
 	Release()
 	// Detach leaves the attempt, running or ended, to a later leader. Without one it stops after a timeout.
 	Detach()

@@ -233,8 +233,12 @@ type History struct {
 	PromptTokenCount uint32 `protobuf:"varint,1,opt,name=prompt_token_count,json=promptTokenCount,proto3" json:"prompt_token_count,omitempty"`
 	// A preemption has discarded withheld output, which happens at most once per request.
 	HasDiscardedOutput bool `protobuf:"varint,2,opt,name=has_discarded_output,json=hasDiscardedOutput,proto3" json:"has_discarded_output,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The fields of stall.History.
+	PrefillStallCount   uint32   `protobuf:"varint,3,opt,name=prefill_stall_count,json=prefillStallCount,proto3" json:"prefill_stall_count,omitempty"`
+	PrefillStallServers []string `protobuf:"bytes,4,rep,name=prefill_stall_servers,json=prefillStallServers,proto3" json:"prefill_stall_servers,omitempty"`
+	DecodeStallCount    uint32   `protobuf:"varint,5,opt,name=decode_stall_count,json=decodeStallCount,proto3" json:"decode_stall_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -279,6 +283,27 @@ func (x *History) GetHasDiscardedOutput() bool {
 		return x.HasDiscardedOutput
 	}
 	return false
+}
+
+func (x *History) GetPrefillStallCount() uint32 {
+	if x != nil {
+		return x.PrefillStallCount
+	}
+	return 0
+}
+
+func (x *History) GetPrefillStallServers() []string {
+	if x != nil {
+		return x.PrefillStallServers
+	}
+	return nil
+}
+
+func (x *History) GetDecodeStallCount() uint32 {
+	if x != nil {
+		return x.DecodeStallCount
+	}
+	return 0
 }
 
 // Attach makes a new leader the receiver of an attempt that the log shows as open.
@@ -634,10 +659,13 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\x11alternative_count\x18\b \x01(\rR\x10alternativeCount\x12.\n" +
 	"\x13quantum_token_count\x18\t \x01(\rR\x11quantumTokenCount\x124\n" +
 	"\ahistory\x18\n" +
-	" \x01(\v2\x1a.lengthwise.runner.HistoryR\ahistory\"i\n" +
+	" \x01(\v2\x1a.lengthwise.runner.HistoryR\ahistory\"\xfb\x01\n" +
 	"\aHistory\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x120\n" +
-	"\x14has_discarded_output\x18\x02 \x01(\bR\x12hasDiscardedOutput\"v\n" +
+	"\x14has_discarded_output\x18\x02 \x01(\bR\x12hasDiscardedOutput\x12.\n" +
+	"\x13prefill_stall_count\x18\x03 \x01(\rR\x11prefillStallCount\x122\n" +
+	"\x15prefill_stall_servers\x18\x04 \x03(\tR\x13prefillStallServers\x12,\n" +
+	"\x12decode_stall_count\x18\x05 \x01(\rR\x10decodeStallCount\"v\n" +
 	"\x06Attach\x121\n" +
 	"\x06target\x18\x01 \x01(\v2\x19.lengthwise.runner.TargetR\x06target\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x1f\n" +

@@ -1,0 +1,218 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"lengthwise/internal/engine"
+	"lengthwise/internal/request"
+)
+
+// maxDiscardedTokenCount is the withheld output, such as an unfinished tool call, that one preemption of
+// a request may discard. With more, or a second time, the request keeps its slot, so it always finishes.
+const maxDiscardedTokenCount = 64
+
+// job is a Start with what its runner needs from the pool's configuration.
+type job struct {
+	start *Start
+	pool  *engine.Pool
+	// slotCount, if positive, is the number of running attempts at which the start is refused.
+	slotCount int
+}
+
+// attempt is one run of a request. It is the engine.Sink and the stall.Evidence of its generation.
+type attempt struct {
+	runner *Runner
+	id     request.ID
+	number uint32
+	key    shardKey
+	// isUnknown is set if the attempt records only that it must not start.
+	isUnknown bool
+	// job and cancel are unset if the attempt has not run.
+	job    job
+	cancel context.CancelFunc
+	// source is the Observer of the follower, or nil. It and isRetentionFull are read without mutex.
+	source          atomic.Pointer[Observer]
+	isRetentionFull atomic.Bool
+
+	mutex sync.Mutex
+	// follower is nil while the attempt is detached, which it has been for detachedTickCount.
+	follower          *follower
+	detachedTickCount int
+	// deliveryCount is the number of OnUpdate calls in progress, whose events alias output.
+	deliveryCount int
+	output        retainedOutput
+	state         replyState
+	isStopping    bool
+	hasDiscarded  bool
+	// abortCause, if set, turns the end of an unfinished reply into LEADER_CHANGED.
+	abortCause string
+	end        *End
+}
+
+// replyState is the part of an Update that is not incremental.
+type replyState struct {
+	isPinned, refusesPreemption bool
+	withheldTokenCount          uint32
+}
+
+// begin precedes every other use of the attempt.
+func (attempt *attempt) begin(job job) {
+	runner, start := attempt.runner, job.start
+	var ctx context.Context
+	ctx, attempt.cancel = context.WithCancel(runner.ctx)
+	attempt.job, attempt.hasDiscarded = job, start.History.GetHasDiscardedOutput()
+	attempt.output = newRetainedOutput(position{uint64(len(start.Output)), start.TokenCount})
+	runner.runningCount.Add(1)
+	runner.goroutines.Go(func() {
+		defer attempt.cancel()
+		end := attempt.generate(ctx)
+		runner.runningCount.Add(-1)
+		attempt.mutex.Lock()
+		if runner.ctx.Err() != nil && end.Reason == request.StopReason_PREEMPTED {
+			end.Reason, end.Error = getLossReason(runner.options.IsSidecar), "the runner has shut down"
+		} else if attempt.abortCause != "" && end.Reason == request.StopReason_PREEMPTED {
+			end.Reason, end.Error = request.StopReason_LEADER_CHANGED, attempt.abortCause
+		}
+		end.History.HasDiscardedOutput = attempt.hasDiscarded
+		attempt.end, attempt.state.withheldTokenCount = end, 0
+		attempt.publishAndUnlock()
+	})
+}
+
+// Append implements engine.Sink. Output that pins the reply is refused once a preemption has begun.
+func (attempt *attempt) Append(events request.Output, tokenCount int, pinned bool) bool {
+	attempt.mutex.Lock()
+	if pinned && !attempt.state.isPinned && attempt.isStopping {
+		attempt.mutex.Unlock()
+		return false
+	}
+	if attempt.deliveryCount == 0 {
+		attempt.output.compact()
+	}
+	attempt.output.appendEvents(events, tokenCount)
+	attempt.state.isPinned = attempt.state.isPinned || pinned
+	if attempt.output.getSize() >= MaxRetainedBytes {
+		attempt.isRetentionFull.Store(true)
+	}
+	if attempt.runner.isDraining.Load() {
+		attempt.drainLocked()
+	}
+	attempt.publishAndUnlock()
+	return true
+}
+
+// SetWithheldTokenCount implements engine.Sink.
+func (attempt *attempt) SetWithheldTokenCount(tokenCount int) {
+	attempt.mutex.Lock()
+	attempt.state.withheldTokenCount = uint32(tokenCount)
+	attempt.publishAndUnlock()
+}
+
+// publishAndUnlock passes the attempt's changes to its follower. Only the goroutine of the generation may call it.
+func (attempt *attempt) publishAndUnlock() {
+	if follower := attempt.follower; follower != nil && follower.session == nil {
+		follower.deliverLocked()
+	} else if follower != nil {
+		follower.notifyLocked()
+	}
+	attempt.mutex.Unlock()
+}
+
+// tryPreemptLocked stops the generation if a later attempt can continue the reply.
+func (attempt *attempt) tryPreemptLocked() bool {
+	if attempt.end != nil || attempt.isStopping {
+		return true
+	}
+	state := attempt.state
+	if state.isPinned || state.refusesPreemption || !attempt.job.pool.CanPreempt(attempt.job.start.Spec) ||
+		state.withheldTokenCount > maxDiscardedTokenCount || state.withheldTokenCount > 0 && attempt.hasDiscarded {
+		return false
+	}
+	attempt.hasDiscarded = attempt.hasDiscarded || state.withheldTokenCount > 0
+	attempt.stopLocked()
+	return true
+}
+
+func (attempt *attempt) drainLocked() {
+	if attempt.end == nil && attempt.output.getEnd().tokenCount >= attempt.job.start.QuantumTokenCount {
+		attempt.tryPreemptLocked()
+	}
+}
+
+func (attempt *attempt) stopLocked() {
+	if attempt.end == nil {
+		attempt.isStopping = true
+		attempt.cancel()
+	}
+}
+
+func (attempt *attempt) abort(cause string) {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	attempt.abortLocked(cause)
+}
+
+func (attempt *attempt) abortLocked(cause string) {
+	attempt.abortCause = cmp.Or(attempt.abortCause, cause)
+	attempt.stopLocked()
+}
+
+// setFollower replaces the follower with one that has the output up to byteOffset.
+func (attempt *attempt) setFollower(follower *follower, byteOffset uint64) {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	follower.attempt, follower.position = attempt, position{byteOffset: byteOffset}
+	attempt.follower, attempt.detachedTickCount = follower, 0
+	attempt.source.Store(&follower.observer)
+	if index, exists := attempt.output.findBoundary(byteOffset); exists {
+		follower.position, follower.hasPosition = attempt.output.boundaries[index], true
+		attempt.acknowledgeLocked(min(byteOffset, attempt.output.acknowledgedOffset))
+	} else {
+		attempt.abortLocked(offsetMismatchCause)
+	}
+	follower.notifyLocked()
+}
+
+func (attempt *attempt) acknowledgeLocked(byteOffset uint64) {
+	attempt.output.acknowledgedOffset = byteOffset
+	attempt.isRetentionFull.Store(attempt.output.getSize() >= MaxRetainedBytes)
+}
+
+func (attempt *attempt) removeAnyFollower() {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	attempt.removeFollowerLocked()
+}
+
+func (attempt *attempt) removeFollowerLocked() {
+	attempt.follower = nil
+	attempt.source.Store(nil)
+}
+
+func (attempt *attempt) isReadSuspended() bool {
+	source := attempt.source.Load()
+	return attempt.isRetentionFull.Load() || source != nil && source.IsFull != nil && source.IsFull.Load()
+}
+
+// GetServerProgressCount implements stall.Evidence.
+func (attempt *attempt) GetServerProgressCount() uint64 {
+	if source := attempt.source.Load(); source != nil && source.Evidence != nil {
+		return source.Evidence.GetServerProgressCount()
+	}
+	return 0
+}
+
+// IsServerSuspected implements stall.Evidence.
+func (attempt *attempt) IsServerSuspected() bool {
+	source := attempt.source.Load()
+	return source != nil && source.Evidence != nil && source.Evidence.IsServerSuspected()
+}
+
+// HasFreeSlot implements stall.Evidence.
+func (attempt *attempt) HasFreeSlot() bool {
+	source := attempt.source.Load()
+	return source != nil && source.Evidence != nil && source.Evidence.HasFreeSlot()
+}

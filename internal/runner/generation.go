@@ -1,0 +1,96 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/health"
+	"lengthwise/internal/engine/stall"
+	"lengthwise/internal/request"
+)
+
+// crashCheckTimeout bounds the delay that End.has_server_crashed adds to a failure. A crashed engine refuses at once.
+const crashCheckTimeout = 250 * time.Millisecond
+
+// generate runs the attempt on its server, and returns once the connection is closed.
+func (attempt *attempt) generate(ctx context.Context) *End {
+	start := attempt.job.start
+	history := start.History
+	stalls := stall.NewHistory(
+		int(history.GetPrefillStallCount()), history.GetPrefillStallServers(), int(history.GetDecodeStallCount()))
+	outcome := attempt.runGeneration(ctx, stalls)
+	end := convertOutcome(&outcome)
+	prefillStallCount, prefillStallServers, decodeStallCount := stalls.GetStalls()
+	end.History = &History{
+		PromptTokenCount:  cmp.Or(history.GetPromptTokenCount(), outcome.PromptTokenCount),
+		PrefillStallCount: uint32(prefillStallCount), PrefillStallServers: prefillStallServers,
+		DecodeStallCount: uint32(decodeStallCount),
+	}
+	end.HasServerCrashed = end.Reason == request.StopReason_SERVER_FAILED && !end.IsUnreached && end.Rejection == nil &&
+		!errors.Is(outcome.Err, stall.ErrStalled) && !attempt.hasOutput() && attempt.isHealthCheckRefused(ctx)
+	return end
+}
+
+func (attempt *attempt) runGeneration(ctx context.Context, stalls *stall.History) engine.Outcome {
+	if descriptors := attempt.runner.options.Descriptors; descriptors != nil {
+		if descriptors.Acquire(ctx) != nil {
+			return engine.Outcome{Reason: request.StopReason_PREEMPTED, Unreached: true}
+		}
+		defer descriptors.Release()
+	}
+	start := attempt.job.start
+	return attempt.job.pool.Generate(ctx, engine.Attempt{
+		ID:               attempt.id,
+		Number:           int(attempt.number),
+		Server:           start.Target.Server,
+		Spec:             start.Spec,
+		Output:           start.Output,
+		TokenCount:       int(start.TokenCount),
+		MaxAttemptCount:  int(start.MaxAttemptCount),
+		IsLast:           start.IsLast,
+		RemainingWait:    time.Duration(start.RemainingWaitNanoseconds),
+		AlternativeCount: int(start.AlternativeCount),
+		StallHistory:     stalls,
+		Evidence:         attempt,
+		PromptTokenCount: start.History.GetPromptTokenCount(),
+		IsReadSuspended:  attempt.isReadSuspended,
+	}, attempt)
+}
+
+func convertOutcome(outcome *engine.Outcome) *End {
+	if rejection := outcome.Rejection; rejection != nil {
+		return &End{
+			Reason: request.StopReason_SERVER_FAILED, Error: rejection.Message,
+			Rejection: rejection, IsMisconfigured: outcome.IsMisconfigured,
+		}
+	}
+	end := &End{
+		Reason: outcome.Reason, Result: outcome.Result,
+		FinalEvents: outcome.FinalOutput, FinalTokenCount: uint32(outcome.FinalTokenCount),
+		IsUnreached: outcome.Unreached, CannotContinue: outcome.CannotContinue, IsInterrupted: outcome.Interrupted,
+		IsRelocated:    errors.Is(outcome.Err, stall.ErrRelocated),
+		IsUnresponsive: errors.Is(outcome.Err, stall.ErrUnresponsive),
+	}
+	if outcome.Err != nil {
+		end.Error = outcome.Err.Error()
+	}
+	return end
+}
+
+// hasOutput reports whether this attempt has generated anything.
+func (attempt *attempt) hasOutput() bool {
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	return attempt.output.getEnd().byteOffset > uint64(len(attempt.job.start.Output)) || attempt.state.withheldTokenCount > 0
+}
+
+// isHealthCheckRefused excludes a check without an answer, which a partition or a long prefill also causes.
+func (attempt *attempt) isHealthCheckRefused(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, crashCheckTimeout)
+	defer cancel()
+	err := attempt.job.pool.GetChecker().CheckHealth(ctx, attempt.job.start.Target.Server, "")
+	return err != nil && !errors.Is(err, health.ErrUnreachable) && !errors.Is(err, health.ErrUnanswered)
+}

@@ -1,0 +1,71 @@
+package runner
+
+import (
+	"cmp"
+	"slices"
+)
+
+// MaxRetainedBytes is the unacknowledged output of one attempt past which its engine is not read.
+const MaxRetainedBytes = 1 << 20
+
+// position is the size of a request's output after some event.
+type position struct {
+	byteOffset uint64
+	tokenCount uint32
+}
+
+// retainedOutput holds the part of a request's output that may not be committed.
+type retainedOutput struct {
+	// events starts at boundaries[0].
+	events []byte
+	// boundaries holds each position at which a leader's copy of the output can end, in order.
+	boundaries []position
+	// acknowledgedOffset may exceed boundaries[0], because the output before it is dropped lazily.
+	acknowledgedOffset uint64
+}
+
+func newRetainedOutput(start position) retainedOutput {
+	return retainedOutput{boundaries: []position{start}, acknowledgedOffset: start.byteOffset}
+}
+
+func (output *retainedOutput) isInitialized() bool { return len(output.boundaries) > 0 }
+
+func (output *retainedOutput) getEnd() position { return output.boundaries[len(output.boundaries)-1] }
+
+// getSize returns the number of unacknowledged bytes.
+func (output *retainedOutput) getSize() int {
+	if !output.isInitialized() {
+		return 0
+	}
+	return int(output.getEnd().byteOffset - output.acknowledgedOffset)
+}
+
+func (output *retainedOutput) appendEvents(events []byte, tokenCount int) {
+	end := output.getEnd()
+	output.events = append(output.events, events...)
+	output.boundaries = append(output.boundaries,
+		position{end.byteOffset + uint64(len(events)), end.tokenCount + uint32(tokenCount)})
+}
+
+// findBoundary returns false if byteOffset is not retained, or is inside the events of one append.
+func (output *retainedOutput) findBoundary(byteOffset uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(output.boundaries, byteOffset, func(boundary position, offset uint64) int {
+		return cmp.Compare(boundary.byteOffset, offset)
+	})
+}
+
+// getEventsFrom returns events that stay valid until the next compact.
+func (output *retainedOutput) getEventsFrom(start position) []byte {
+	return output.events[start.byteOffset-output.boundaries[0].byteOffset:]
+}
+
+// compact drops the acknowledged output once it is at least half of the buffer, so that a byte is moved once on average.
+func (output *retainedOutput) compact() {
+	droppedSize := int(output.acknowledgedOffset - output.boundaries[0].byteOffset)
+	if droppedSize == 0 || 2*droppedSize < len(output.events) {
+		return
+	}
+	if index, exists := output.findBoundary(output.acknowledgedOffset); exists {
+		output.events, output.boundaries = slices.Delete(output.events, 0, droppedSize), slices.Delete(output.boundaries, 0, index)
+	}
+}
