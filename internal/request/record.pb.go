@@ -277,8 +277,10 @@ type Accept struct {
 	Server string `protobuf:"bytes,4,opt,name=server,proto3" json:"server,omitempty"`
 	// The key was unknown to the leader at this applied index, so a replica must check only later uses of it.
 	KeyLookupIndex uint64 `protobuf:"varint,5,opt,name=key_lookup_index,json=keyLookupIndex,proto3" json:"key_lookup_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The runner of attempt 1.
+	Runner        *Runner `protobuf:"bytes,6,opt,name=runner,proto3" json:"runner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
@@ -346,12 +348,20 @@ func (x *Accept) GetKeyLookupIndex() uint64 {
 	return 0
 }
 
+func (x *Accept) GetRunner() *Runner {
+	if x != nil {
+		return x.Runner
+	}
+	return nil
+}
+
 // Start opens the next attempt of a waiting request.
 type Start struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Server        string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
+	Runner        *Runner                `protobuf:"bytes,4,opt,name=runner,proto3" json:"runner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +415,13 @@ func (x *Start) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *Start) GetRunner() *Runner {
+	if x != nil {
+		return x.Runner
+	}
+	return nil
 }
 
 // Outputs appends events to running requests.
@@ -738,18 +755,20 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\x06finish\x18\x05 \x01(\v2\x1a.lengthwise.request.FinishH\x00R\x06finish\x124\n" +
 	"\x06delete\x18\x06 \x01(\v2\x1a.lengthwise.request.DeleteH\x00R\x06delete\x12:\n" +
 	"\bsettings\x18\a \x01(\v2\x1c.lengthwise.request.SettingsH\x00R\bsettingsB\v\n" +
-	"\toperation\"\xa7\x01\n" +
+	"\toperation\"\xdb\x01\n" +
 	"\x06Accept\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x03 \x01(\fR\tkeyDigest\x12\x16\n" +
 	"\x06server\x18\x04 \x01(\tR\x06server\x12(\n" +
-	"\x10key_lookup_index\x18\x05 \x01(\x04R\x0ekeyLookupIndex\"Q\n" +
+	"\x10key_lookup_index\x18\x05 \x01(\x04R\x0ekeyLookupIndex\x122\n" +
+	"\x06runner\x18\x06 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\"\x85\x01\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
-	"\x06server\x18\x03 \x01(\tR\x06server\"'\n" +
+	"\x06server\x18\x03 \x01(\tR\x06server\x122\n" +
+	"\x06runner\x18\x04 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\"'\n" +
 	"\aOutputs\x12\x1c\n" +
 	"\tfragments\x18\x01 \x01(\fR\tfragments\"\x8c\x01\n" +
 	"\x04Stop\x12\x16\n" +
@@ -795,8 +814,9 @@ var file_internal_request_record_proto_goTypes = []any{
 	(*Delete)(nil),   // 7: lengthwise.request.Delete
 	(*Settings)(nil), // 8: lengthwise.request.Settings
 	(*Spec)(nil),     // 9: lengthwise.request.Spec
-	(StopReason)(0),  // 10: lengthwise.request.StopReason
-	(*Result)(nil),   // 11: lengthwise.request.Result
+	(*Runner)(nil),   // 10: lengthwise.request.Runner
+	(StopReason)(0),  // 11: lengthwise.request.StopReason
+	(*Result)(nil),   // 12: lengthwise.request.Result
 }
 var file_internal_request_record_proto_depIdxs = []int32{
 	1,  // 0: lengthwise.request.Entry.records:type_name -> lengthwise.request.Record
@@ -808,13 +828,15 @@ var file_internal_request_record_proto_depIdxs = []int32{
 	7,  // 6: lengthwise.request.Record.delete:type_name -> lengthwise.request.Delete
 	8,  // 7: lengthwise.request.Record.settings:type_name -> lengthwise.request.Settings
 	9,  // 8: lengthwise.request.Accept.spec:type_name -> lengthwise.request.Spec
-	10, // 9: lengthwise.request.Stop.reason:type_name -> lengthwise.request.StopReason
-	11, // 10: lengthwise.request.Finish.result:type_name -> lengthwise.request.Result
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 9: lengthwise.request.Accept.runner:type_name -> lengthwise.request.Runner
+	10, // 10: lengthwise.request.Start.runner:type_name -> lengthwise.request.Runner
+	11, // 11: lengthwise.request.Stop.reason:type_name -> lengthwise.request.StopReason
+	12, // 12: lengthwise.request.Finish.result:type_name -> lengthwise.request.Result
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_request_record_proto_init() }

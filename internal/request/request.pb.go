@@ -691,8 +691,10 @@ type Attempt struct {
 	StopReason StopReason             `protobuf:"varint,4,opt,name=stop_reason,json=stopReason,proto3,enum=lengthwise.request.StopReason" json:"stop_reason,omitempty"`
 	// Number of tokens committed before the attempt started.
 	PrefixTokenCount uint32 `protobuf:"varint,5,opt,name=prefix_token_count,json=prefixTokenCount,proto3" json:"prefix_token_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while the attempt is open, unless the server is a sidecar or a release without runners started it.
+	Runner        *Runner `protobuf:"bytes,6,opt,name=runner,proto3" json:"runner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -760,6 +762,66 @@ func (x *Attempt) GetPrefixTokenCount() uint32 {
 	return 0
 }
 
+func (x *Attempt) GetRunner() *Runner {
+	if x != nil {
+		return x.Runner
+	}
+	return nil
+}
+
+// Runner names the replica that holds an attempt's connection to a plain server, and its term as the shard's leader.
+type Runner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       string                 `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Runner) Reset() {
+	*x = Runner{}
+	mi := &file_internal_request_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Runner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Runner) ProtoMessage() {}
+
+func (x *Runner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Runner.ProtoReflect.Descriptor instead.
+func (*Runner) Descriptor() ([]byte, []int) {
+	return file_internal_request_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Runner) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
+}
+
+func (x *Runner) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Summary is a request's state apart from its output. Times are Unix
 // microseconds, or 0 before the event. A published Summary is never modified.
 type Summary struct {
@@ -798,7 +860,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_request_request_proto_msgTypes[5]
+	mi := &file_internal_request_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +872,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_request_proto_msgTypes[5]
+	mi := &file_internal_request_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +885,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_request_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_request_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Summary) GetId() []byte {
@@ -1009,7 +1071,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x05usage\x18\x02 \x01(\v2\x19.lengthwise.request.UsageR\x05usage\x125\n" +
 	"\afailure\x18\x03 \x01(\v2\x1b.lengthwise.request.FailureR\afailure\x12\x1f\n" +
 	"\vfinal_chunk\x18\x04 \x01(\fR\n" +
-	"finalChunk\"\xcc\x01\n" +
+	"finalChunk\"\x80\x02\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x1d\n" +
 	"\n" +
@@ -1017,7 +1079,11 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\tstop_time\x18\x03 \x01(\x03R\bstopTime\x12?\n" +
 	"\vstop_reason\x18\x04 \x01(\x0e2\x1e.lengthwise.request.StopReasonR\n" +
 	"stopReason\x12,\n" +
-	"\x12prefix_token_count\x18\x05 \x01(\rR\x10prefixTokenCount\"\xad\x05\n" +
+	"\x12prefix_token_count\x18\x05 \x01(\rR\x10prefixTokenCount\x122\n" +
+	"\x06runner\x18\x06 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\"6\n" +
+	"\x06Runner\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xad\x05\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x122\n" +
@@ -1077,7 +1143,7 @@ func file_internal_request_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_request_request_proto_goTypes = []any{
 	(Endpoint)(0),   // 0: lengthwise.request.Endpoint
 	(Status)(0),     // 1: lengthwise.request.Status
@@ -1087,22 +1153,24 @@ var file_internal_request_request_proto_goTypes = []any{
 	(*Failure)(nil), // 5: lengthwise.request.Failure
 	(*Result)(nil),  // 6: lengthwise.request.Result
 	(*Attempt)(nil), // 7: lengthwise.request.Attempt
-	(*Summary)(nil), // 8: lengthwise.request.Summary
+	(*Runner)(nil),  // 8: lengthwise.request.Runner
+	(*Summary)(nil), // 9: lengthwise.request.Summary
 }
 var file_internal_request_request_proto_depIdxs = []int32{
 	0, // 0: lengthwise.request.Spec.endpoint:type_name -> lengthwise.request.Endpoint
 	4, // 1: lengthwise.request.Result.usage:type_name -> lengthwise.request.Usage
 	5, // 2: lengthwise.request.Result.failure:type_name -> lengthwise.request.Failure
 	2, // 3: lengthwise.request.Attempt.stop_reason:type_name -> lengthwise.request.StopReason
-	3, // 4: lengthwise.request.Summary.spec:type_name -> lengthwise.request.Spec
-	1, // 5: lengthwise.request.Summary.status:type_name -> lengthwise.request.Status
-	7, // 6: lengthwise.request.Summary.attempts:type_name -> lengthwise.request.Attempt
-	6, // 7: lengthwise.request.Summary.result:type_name -> lengthwise.request.Result
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 4: lengthwise.request.Attempt.runner:type_name -> lengthwise.request.Runner
+	3, // 5: lengthwise.request.Summary.spec:type_name -> lengthwise.request.Spec
+	1, // 6: lengthwise.request.Summary.status:type_name -> lengthwise.request.Status
+	7, // 7: lengthwise.request.Summary.attempts:type_name -> lengthwise.request.Attempt
+	6, // 8: lengthwise.request.Summary.result:type_name -> lengthwise.request.Result
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_request_request_proto_init() }
@@ -1116,7 +1184,7 @@ func file_internal_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_request_request_proto_rawDesc), len(file_internal_request_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,7 +17,7 @@ func NewView(entry *Entry, record *Accept, serial uint64) View {
 		WaitClock:   entry.Clock,
 	}}
 	if record.Server != "" {
-		view.ApplyStart(entry, &Start{Attempt: 1, Server: record.Server})
+		view.ApplyStart(entry, &Start{Attempt: 1, Server: record.Server, Runner: record.Runner})
 	}
 	return view
 }
@@ -34,7 +34,9 @@ func (view *View) ApplyStart(entry *Entry, record *Start) bool {
 	if view.StartTime == 0 {
 		view.StartTime = entry.WallTime
 	}
-	attempt := &Attempt{Server: record.Server, StartTime: entry.WallTime, PrefixTokenCount: uint32(view.TokenCount)}
+	attempt := &Attempt{
+		Server: record.Server, StartTime: entry.WallTime, PrefixTokenCount: uint32(view.TokenCount), Runner: record.Runner,
+	}
 	view.Attempts = slices.Concat(view.Attempts[max(0, len(view.Attempts)+1-attemptHistoryLimit):], []*Attempt{attempt})
 	return true
 }
@@ -115,7 +117,7 @@ func (view *View) isAttemptOpen(attempt uint32) bool {
 // closeAttempt replaces the last attempt of an unpublished Summary with a closed copy, and returns it.
 func (view *View) closeAttempt(entry *Entry, reason StopReason) *Attempt {
 	attempt := view.GetLastAttempt().CloneVT()
-	attempt.StopTime, attempt.StopReason = entry.WallTime, reason
+	attempt.StopTime, attempt.StopReason, attempt.Runner = entry.WallTime, reason, nil
 	view.Attempts = slices.Clone(view.Attempts)
 	view.Attempts[len(view.Attempts)-1] = attempt
 	return attempt
