@@ -20,6 +20,7 @@ func init() { rootCommand.AddCommand(newBenchCommand()) }
 
 type benchFlags struct {
 	workload                        workloadFlags
+	cost                            costFlags
 	options                         bench.Options
 	caPath, partition, startTime    string
 	historyPath, jsonPath, htmlPath string
@@ -29,8 +30,8 @@ func newBenchCommand() *cobra.Command {
 	var values benchFlags
 	command := &cobra.Command{
 		Use:   "bench",
-		Short: "Send open-loop load to OpenAI-compatible URLs and report latency by reply length",
-		Long: "Send open-loop load to OpenAI-compatible URLs, verify every stream, and report latency by reply length.\n" +
+		Short: "Send load to OpenAI-compatible URLs and report latency by reply length",
+		Long: "Send a workload to OpenAI-compatible URLs, verify every stream, and report latency by reply length.\n" +
 			"LENGTHWISE_API_KEY holds the bearer key. The default scale suits the 8 servers of `lengthwise dev`.",
 		Example: "  lengthwise bench --url http://127.0.0.1:8081,http://127.0.0.1:8082 --workload burst --history run.history",
 		Args:    cobra.NoArgs,
@@ -40,11 +41,14 @@ func newBenchCommand() *cobra.Command {
 	values.workload.registerFlags(command, 0.01)
 	command.Flags().Uint64Var(&values.workload.options.Seed, "seed", 1, "seed of the arrival sequence")
 	command.Flags().Float64Var(&values.workload.options.TimeScale, "time-scale", 1, "divide all times by this factor; the servers must use the same")
-	registerCostFlags(command, &values.options.Cost)
+	values.cost.registerFlags(command, workloadServerModel)
 	values.addClientFlags(command)
 	values.addOutputFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if values.options.Workload, err = values.workload.loadOptions(); err != nil {
+			return err
+		}
+		if values.options.Cost, err = values.cost.buildCostModel(command, values.options.Workload.Name); err != nil {
 			return err
 		}
 		if err := values.parseValues(); err != nil {

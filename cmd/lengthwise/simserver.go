@@ -21,6 +21,7 @@ type simServerFlags struct {
 	bindAddress, engine, logPath string
 	firstPort, serverCount       int
 	options                      simserver.Options
+	cost                         costFlags
 	// quirks overrides the quirks of engine.
 	quirks       simserver.Quirks
 	joinSchedule simserver.JoinSchedule
@@ -47,9 +48,10 @@ func newSimServerCommand() *cobra.Command {
 	flags.BoolVar(&options.RefuseWhenFull, "refuse-when-full", false, "answer 429 when no slot is free, instead of queueing")
 	flags.StringVar(&values.logPath, "log", "", "append the JSON Lines attempt log to this file")
 	flags.Float64Var(&options.TimeScale, "time-scale", 1, "divide all simulated durations by this factor")
-	registerCostFlags(command, &options.Cost)
+	values.cost.registerFlags(command, simserver.ModelPlain)
 	flags.Float64Var(&options.BatchSlowdown, "batch-slowdown", 0, "relative increase of the time per token when every slot is busy")
-	flags.IntVar(&options.PrefixCacheTokenCount, "prefix-cache-tokens", 0, "capacity of each server's prefix cache")
+	flags.IntVar(&options.PrefixCacheTokenCount, "prefix-cache-tokens", 0,
+		"capacity of each server's prefix cache (default: none, or 500000 on a caching server)")
 	flags.IntVar(&options.MaxInputTokenCount, "max-input-tokens", 0, "answer 400 to longer inputs; 0 is unlimited")
 	flags.IntVar(&options.KVTokenCount, "kv-tokens", 0, "tokens that fit in each server's memory; beyond them generations pause; 0 is unlimited")
 	flags.StringVar(&values.engine, "engine", "plain", "imitate the quirks of an engine: plain, vllm, sglang or llamacpp")
@@ -66,6 +68,9 @@ func newSimServerCommand() *cobra.Command {
 
 func runSimServers(command *cobra.Command, values simServerFlags) (err error) {
 	options := values.options
+	if options.Cost, err = values.cost.buildCostModel(command, ""); err != nil {
+		return err
+	}
 	if options.Quirks, err = simserver.GetEngineQuirks(strings.ToLower(values.engine)); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,8 +21,9 @@ func init() { rootCommand.AddCommand(newSimulateCommand()) }
 
 type simulateFlags struct {
 	workload           workloadFlags
+	cost               costFlags
 	options            simulator.Options
-	policies           []string
+	policies, routings []string
 	seeds              []uint
 	findServerCount    bool
 	shortWaitTarget    time.Duration
@@ -35,6 +37,7 @@ func newSimulateCommand() *cobra.Command {
 		Short: "Run the production cell, scheduler and predictor in virtual time",
 		Example: `  lengthwise simulate --workload burst --scale 0.1
   lengthwise simulate --scale 0.1 --policy gittins,fcfs --max-wait 24h --html burst.html
+  lengthwise simulate --workload agents --scale 0.01 --load-factor 1.5 --routing cells,cache-aware
   lengthwise simulate --workload replay --trace requests.csv --find-servers`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return values.runSimulations(command) },
@@ -60,11 +63,12 @@ func (values *simulateFlags) registerServerFlags(command *cobra.Command) {
 	flags, servers := command.Flags(), &values.options.Servers
 	flags.IntVar(&servers.Count, "servers", 0, "number of servers (default: 800 times --scale)")
 	flags.IntVar(&servers.SlotCount, "slots", workload.ReferenceSlotCount, "concurrent generations per server")
-	registerCostFlags(command, &servers.Cost)
+	values.cost.registerFlags(command, workloadServerModel)
 	flags.DurationVar(&servers.ReleaseDelay, "server-release-delay", 0, "time for which a slot stays busy after a disconnect (default: up to one token)")
 	flags.BoolVar(&servers.RefuseWhenFull, "refuse-when-full", false, "a full server answers 429 instead of queueing")
 	flags.Float64Var(&servers.BatchSlowdown, "batch-slowdown", 0, "relative increase of the time per token when every slot is busy")
-	flags.IntVar(&servers.PrefixCacheTokenCount, "prefix-cache-tokens", 0, "capacity of each server's prefix cache")
+	flags.IntVar(&servers.PrefixCacheTokenCount, "prefix-cache-tokens", 0,
+		"capacity of each server's prefix cache (default: none, or 500000 on a caching server)")
 	flags.IntVar(&servers.TokenCapacity, "kv-cache-tokens", 0, "size of each server's KV cache (default: unlimited)")
 	flags.Float64Var(&servers.SlowFraction, "slow-servers", 0, "fraction of servers with half the slots and half the speed")
 }
@@ -83,27 +87,48 @@ func (values *simulateFlags) registerSchedulerFlags(command *cobra.Command) {
 	flags.BoolVar(&options.DisableAffinity, "no-affinity", false, "always select the least-loaded server")
 	flags.BoolVar(&options.DisableCalibration, "no-calibration", false, "use predictions as given, without the scheduler's correction")
 	flags.IntVar(&values.options.CellCount, "cells", 0, "number of cells (default: one per 200 servers)")
-	flags.StringVar(&values.options.Routing, "routing", simulator.RoutingCells, "cells, or a baseline without a scheduler: least-loaded or two-choices")
+	flags.StringSliceVar(&values.routings, "routing", []string{simulator.RoutingCells},
+		"routings to compare: cells, and the baselines without a scheduler least-loaded, two-choices and cache-aware")
+	flags.IntVar(&values.options.BalanceThreshold, "balance-threshold", simulator.DefaultBalanceThreshold,
+		"difference in open requests above which cache-aware selects the least-loaded server; negative means 0")
 	flags.DurationVar(&values.options.LoadViewDelay, "load-view-delay", 0, "refresh period of the load view (default: 50ms, or 200ms for herd)")
 }
 
+// listRuns returns one run per routing, policy and seed. A routing without a scheduler has no policies.
+func (values *simulateFlags) listRuns() (runs []simulator.Options) {
+	options := values.options
+	for _, options.Routing = range values.routings {
+		for _, policy := range values.policies {
+			for _, seed := range values.seeds {
+				options.Scheduler.Policy, options.Workload.Seed = scheduler.Policy(policy), uint64(seed)
+				runs = append(runs, options)
+			}
+			if !strings.EqualFold(options.Routing, simulator.RoutingCells) {
+				break
+			}
+		}
+	}
+	return runs
+}
+
 func (values *simulateFlags) runSimulations(command *cobra.Command) (err error) {
-	if len(values.policies) == 0 {
-		return errors.New("--policy is empty, expected at least one policy")
+	if len(values.policies) == 0 || len(values.routings) == 0 {
+		return errors.New("--policy or --routing is empty, expected at least one value in each")
 	}
 	if values.options.Workload, err = values.workload.loadOptions(); err != nil {
 		return err
 	}
-	results := make([]*simulator.Result, len(values.policies)*len(values.seeds))
+	if values.options.Servers.Cost, err = values.cost.buildCostModel(command, values.options.Workload.Name); err != nil {
+		return err
+	}
+	runs := values.listRuns()
+	results := make([]*simulator.Result, len(runs))
 	group, ctx := errgroup.WithContext(command.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	printTrial := func(trial *simulator.Result, isSufficient bool) {
 		command.PrintErrf("%s, seed %d, %d servers: %s\n", trial.Label, trial.Seed, trial.ServerCount, report.FormatVerdict(isSufficient))
 	}
-	for index := range results {
-		options := values.options
-		options.Scheduler.Policy = scheduler.Policy(values.policies[index/len(values.seeds)])
-		options.Workload.Seed = uint64(values.seeds[index%len(values.seeds)])
+	for index, options := range runs {
 		group.Go(func() (err error) {
 			if values.findServerCount {
 				results[index], err = simulator.FindServerCount(ctx, options, values.shortWaitTarget, printTrial)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,7 +20,8 @@ func (values *workloadFlags) registerFlags(command *cobra.Command, defaultScale 
 	flags, options := command.Flags(), &values.options
 	flags.StringVar(&options.Name, "workload", workload.Burst, "one of "+strings.Join(workload.Names, ", "))
 	flags.Float64Var(&options.Scale, "scale", defaultScale, "size relative to 833 arrivals a second on 800 servers")
-	flags.Float64Var(&options.LoadFactor, "load-factor", 1, "multiply only the arrival rate by this factor")
+	flags.Float64Var(&options.LoadFactor, "load-factor", 1,
+		"multiply only the arrival rate by this factor; in a closed-loop workload, conversations per slot")
 	flags.DurationVar(&options.WarmUp, "warm-up", 0, "length of the unmeasured warm-up; 0 is the workload's own, negative omits it")
 	flags.DurationVar(&options.Peak, "peak", 0, "length of the peak phase; 0 is the workload's own")
 	flags.DurationVar(&options.Recovery, "recovery", 0, "length of the recovery phase; 0 is the workload's own, negative omits it")
@@ -46,10 +48,41 @@ func (values *workloadFlags) loadOptions() (options workload.Options, err error)
 	return options, err
 }
 
-// registerCostFlags adds the flags that describe a server's speed.
-func registerCostFlags(command *cobra.Command, cost *simserver.CostModel) {
-	flags, defaults := command.Flags(), simserver.GetDefaultCostModel()
-	flags.DurationVar(&cost.Fixed, "fixed-cost", defaults.Fixed, "server time per attempt")
-	flags.DurationVar(&cost.PerInputToken, "input-token-cost", defaults.PerInputToken, "server time per input token")
-	flags.DurationVar(&cost.PerOutputToken, "output-token-cost", defaults.PerOutputToken, "server time per output token")
+// costFlags holds the flags that describe a server's speed.
+type costFlags struct {
+	modelName string
+	overrides simserver.CostModel
+}
+
+func (values *costFlags) registerFlags(command *cobra.Command, defaultModel string) {
+	flags, overrides, defaults := command.Flags(), &values.overrides, simserver.GetDefaultCostModel()
+	flags.StringVar(&values.modelName, "server-model", "",
+		"plain, or caching: a prefix cache, and steps that all streams and prefills share (default: "+defaultModel+")")
+	flags.DurationVar(&overrides.Fixed, "fixed-cost", defaults.Fixed, "time per attempt of a plain server")
+	flags.DurationVar(&overrides.PerInputToken, "input-token-cost", defaults.PerInputToken,
+		"server time per input token; 100µs on a caching server")
+	flags.DurationVar(&overrides.PerOutputToken, "output-token-cost", defaults.PerOutputToken,
+		"server time per output token; 15ms per step on a caching server")
+}
+
+// workloadServerModel describes the default of --server-model in the commands that have a workload.
+const workloadServerModel = "caching for agents, shared-prefix and agents-burst, otherwise plain"
+
+// buildCostModel returns the costs of the selected server model, with those that the command line sets replaced.
+func (values *costFlags) buildCostModel(command *cobra.Command, workloadName string) (simserver.CostModel, error) {
+	defaultName := simserver.ModelPlain
+	if workload.IsClosedLoop(workloadName) {
+		defaultName = simserver.ModelCaching
+	}
+	cost, err := simserver.ParseCostModel(cmp.Or(values.modelName, defaultName))
+	if command.Flags().Changed("fixed-cost") {
+		cost.Fixed = values.overrides.Fixed
+	}
+	if command.Flags().Changed("input-token-cost") {
+		cost.PerInputToken = values.overrides.PerInputToken
+	}
+	if command.Flags().Changed("output-token-cost") {
+		cost.PerOutputToken = values.overrides.PerOutputToken
+	}
+	return cost, err
 }

@@ -21,6 +21,8 @@ type Options struct {
 	WarmUp time.Duration
 	// End is the offset at which the measured period ends. The default is the end of the run.
 	End time.Duration
+	// ArrivalEnd is the offset at which arrivals end. Without it, Report.Throughput is empty.
+	ArrivalEnd time.Duration
 	// FaultsInjected adds Report.Minutes. The faults workload implies it.
 	FaultsInjected bool
 	// MaxPause and MaxSlowdown are the gateway's configured bounds. The defaults are 60 s and 3.
@@ -45,6 +47,7 @@ type Collector struct {
 	minutes    []minuteValues
 	sendLags   []float32
 	tokenCount int
+	throughput throughputMeter
 }
 
 type classValues struct {
@@ -64,7 +67,7 @@ func NewCollector(options Options) *Collector {
 	options.MaxPause = cmp.Or(options.MaxPause, time.Duration(float64(time.Minute)/options.TimeScale))
 	options.MaxSlowdown = cmp.Or(options.MaxSlowdown, 3)
 	options.FaultsInjected = options.FaultsInjected || options.Workload == workload.Faults
-	return &Collector{options: options}
+	return &Collector{options: options, throughput: newThroughputMeter(&options)}
 }
 
 // getSeriesInterval returns the width of one Point.
@@ -109,6 +112,7 @@ func (collector *Collector) Add(sample Sample) {
 	}
 
 	collector.addStall(sample, class)
+	collector.throughput.addSample(&sample)
 	if !collector.options.isMeasured(sample.Offset) {
 		return
 	}
@@ -170,6 +174,7 @@ func (collector *Collector) BuildReport(evidence Evidence) *Report {
 	report := &Report{
 		Workload: options.Workload, Label: options.Label, TimeScale: options.TimeScale,
 		WarmUpSeconds: options.WarmUp.Seconds(), Pool: evidence.Pool,
+		Throughput: collector.throughput.buildThroughput(evidence.Pool),
 		TokenCount: collector.tokenCount, SendLag: SummarizeValues(collector.sendLags), Minutes: collector.buildMinutes(),
 	}
 	for class := range classCount {

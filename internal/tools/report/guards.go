@@ -73,7 +73,8 @@ func evaluateGuards(report *Report, options *Options, evidence Evidence) []Guard
 	switch short := &report.Short; options.Workload {
 	case workload.Faults:
 		return guards
-	case workload.Steady, workload.Burst, workload.Herd, workload.Mispredict:
+	case workload.Steady, workload.Burst, workload.Herd, workload.Mispredict,
+		workload.Agents, workload.SharedPrefix, workload.AgentsBurst:
 		guards.add("refused requests", Figure(refusedCount), AtMost, 0, UnitCount)
 	case workload.Mixed:
 		refusedCount -= report.Long.SchemaRefusedCount + report.Reports.SchemaRefusedCount
@@ -101,7 +102,10 @@ func (guards *guardList) addSlowdownGuards(report *Report, options *Options) {
 		}
 	}
 	short, medium, reports := &report.Short, &report.Medium, &report.Reports
-	addGuard("short p99 slowdown", short, short.Slowdown.P99, 1.05)
+	// A busy caching server slows every stream, whatever the gateway does.
+	if !workload.IsClosedLoop(options.Workload) {
+		addGuard("short p99 slowdown", short, short.Slowdown.P99, 1.05)
+	}
 	isBurst := options.Workload == workload.Burst || options.Workload == workload.Mixed
 	if isBurst {
 		addGuard("medium p99 slowdown", medium, medium.Slowdown.P99, 1.5)
@@ -121,6 +125,14 @@ func (guards *guardList) addPoolGuards(report *Report) {
 	pool := report.Pool
 	guards.add("short replies preempted", Figure(report.Short.PreemptedCount), AtMost, 0, UnitCount)
 	guards.add("requests sent to a full server", Figure(pool.SlotOverflowCount), AtMost, 0, UnitCount)
+	if workload.IsClosedLoop(report.Workload) {
+		// Waiting for the server that has a prefix can be right while other slots are free.
+		// In shared-prefix, the first use of a system prompt on each server is not avoidable.
+		if share := report.Throughput.RepeatedPrefillShare; share != nil && report.Workload != workload.SharedPrefix {
+			guards.add("server time in repeated prefill", Figure(*share), Under, 0.03, UnitShare)
+		}
+		return
+	}
 	if pool.WaitingSeconds > 0 {
 		guards.add("slots busy while work waits", Figure(pool.BusyShareWhileWaiting), AtLeast, 0.97, UnitShare)
 	}

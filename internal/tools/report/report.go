@@ -19,7 +19,8 @@ type Report struct {
 	Reports ClassFigures `json:"report"`
 
 	// TokenCount counts the tokens of completed requests, warm-up included.
-	TokenCount int `json:"token_count"`
+	TokenCount int        `json:"token_count"`
+	Throughput Throughput `json:"throughput"`
 	// SendLag is the load generator's own delay in seconds. A simulation has none.
 	SendLag Distribution `json:"send_lag_seconds,omitzero"`
 
@@ -51,7 +52,7 @@ type ClassFigures struct {
 	AddedWait Distribution `json:"added_wait_seconds"`
 	// Slowdown is the completion time divided by that of an idle server.
 	Slowdown Distribution `json:"slowdown"`
-	// LongestPause is each completed request's longest pause, in seconds.
+	// LongestPause is each completed request's longest time between two tokens, in seconds.
 	LongestPause Distribution `json:"longest_pause_seconds"`
 }
 

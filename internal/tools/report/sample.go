@@ -66,17 +66,22 @@ type Sample struct {
 	FirstToken, Completion time.Duration
 	// IdleFirstToken and IdleCompletion are the same latencies on an idle server.
 	IdleFirstToken, IdleCompletion time.Duration
-	// LongestPause is the longest time without a slot after the start.
+	// LongestPause is the longest time between two tokens at the client, except within a withheld tool call.
 	LongestPause    time.Duration
 	PreemptionCount int
 	// Stall is the longest time without a token that no preemption can explain. It ended at StallEndOffset.
 	Stall, StallEndOffset time.Duration
 	// SendLag is the load generator's own delay after Offset. The latencies include it.
 	SendLag time.Duration
+	// InputTokenCount and CachedTokenCount are sums over the request's attempts, or 0 if they are unknown.
+	InputTokenCount, CachedTokenCount int
+	// RepeatedPrefill is the servers' time for the input tokens that an earlier request or attempt had contained.
+	RepeatedPrefill time.Duration
 }
 
 // PoolUsage holds the figures that only the servers or the simulator know.
 type PoolUsage struct {
+	ServerCount int `json:"server_count"`
 	// SlotOverflowCount counts requests sent to a server with no free slot.
 	SlotOverflowCount int `json:"slot_overflow_count"`
 	// WaitingSeconds is the time during which at least one request was queued or paused.

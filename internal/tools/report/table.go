@@ -6,6 +6,8 @@ import (
 	"math"
 	"strings"
 	"text/tabwriter"
+
+	"lengthwise/internal/tools/workload"
 )
 
 // Format returns the figure with its unit, rounded for reading.
@@ -107,6 +109,9 @@ func (report *Report) WriteTable(writer io.Writer) error {
 	if lag := report.SendLag; lag.Max > 0 {
 		fmt.Fprintf(table, "load generator lag, included in the waits: p50 %s, p99 %s, max %s\n",
 			UnitSeconds.Format(lag.P50), UnitSeconds.Format(lag.P99), UnitSeconds.Format(lag.Max))
+	}
+	if workload.IsClosedLoop(report.Workload) || report.Throughput.CachedInputShare > 0 {
+		fmt.Fprintf(table, "throughput: %s\n", report.Throughput)
 	}
 	fmt.Fprintf(table, "short p99 added wait: %s (guards: %s)\n", formatP99Wait(report.Short.AddedWait), FormatVerdict(report.MeetsGuards()))
 	return table.Flush()

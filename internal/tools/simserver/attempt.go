@@ -28,6 +28,8 @@ type attempt struct {
 	// dueTime is when the next token is due. It advances from its own previous value, so pacing does not drift.
 	dueTime time.Time
 	cutMode CutMode
+	// sequence is nil on a plain server.
+	sequence *Sequence
 }
 
 func newAttempt(s *Server, j *job, writer http.ResponseWriter, request *http.Request, arrivalTime time.Time) *attempt {
@@ -60,8 +62,11 @@ func (a *attempt) serveRequest() {
 	}
 	outcome := a.generateTokens(a.startPrefill())
 	a.record.OutputTokenCount, a.record.Checksum = first.tokenCount, first.answer.GetChecksum()
-	if cache := a.server.prefixCache; cache != nil {
-		cache.insertText(a.job.input + a.generatedText.String())
+	if a.sequence != nil {
+		a.server.stepper.removeSequence(a.sequence, a.job.input+a.generatedText.String())
+		a.recordBatchPrefill()
+	} else if a.server.options.PrefixCacheTokenCount > 0 {
+		a.server.stepper.insertText(a.job.input + a.generatedText.String())
 	}
 	// The slot is free and the record is written before the client can see the end.
 	a.releaseSlot(outcome)
@@ -117,8 +122,10 @@ func (a *attempt) acquireSlot() bool {
 func (a *attempt) startPrefill() time.Time {
 	startTime, record := time.Now(), &a.record
 	inputTokenCount := record.PromptTokenCount + record.PrefixTokenCount
-	if cache := a.server.prefixCache; cache != nil && a.job.input != "" {
-		record.CachedTokenCount = inputTokenCount * cache.insertText(a.job.input) / len(a.job.input)
+	if options := &a.server.options; options.Cost.IsCaching() {
+		a.sequence = a.server.stepper.addSequence(a.job.input)
+	} else if options.PrefixCacheTokenCount > 0 && a.job.input != "" {
+		record.CachedTokenCount = inputTokenCount * a.server.stepper.insertText(a.job.input) / len(a.job.input)
 	}
 	a.encoder.inputTokenCount, a.encoder.cachedTokenCount = inputTokenCount, record.CachedTokenCount
 	record.PrefillDuration = a.server.options.Cost.ComputePrefillTime(inputTokenCount - record.CachedTokenCount)
@@ -137,19 +144,12 @@ func (a *attempt) startPrefill() time.Time {
 
 // generateTokens paces and streams every token. It leaves the last chunk unsent.
 func (a *attempt) generateTokens(startTime time.Time) Outcome {
-	timer, disconnected := time.NewTimer(time.Hour), a.ctx.Done()
+	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	allocation := a.server.kvCache.addAllocation()
 	defer a.server.kvCache.removeAllocation(allocation)
 	for stepCount := 0; ; stepCount++ {
-		if !a.reserveMemory(allocation) {
-			return OutcomeDisconnected
-		}
-		a.dueTime = a.dueTime.Add(a.server.computeTokenInterval())
-		timer.Reset(time.Until(a.dueTime))
-		select {
-		case <-timer.C:
-		case <-disconnected:
+		if !a.reserveMemory(allocation) || !a.waitForToken(timer, stepCount) {
 			return OutcomeDisconnected
 		}
 		if outcome := a.applyFaults(startTime, stepCount); outcome != "" {
@@ -157,6 +157,7 @@ func (a *attempt) generateTokens(startTime time.Time) Outcome {
 		}
 		if stepCount == 0 {
 			a.record.FirstTokenTime = time.Now().UnixNano()
+			a.record.FirstTokenLateness = max(0, time.Since(a.dueTime))
 		}
 		if finished := a.advanceChoices(); finished {
 			return OutcomeFinished
@@ -168,6 +169,34 @@ func (a *attempt) generateTokens(startTime time.Time) Outcome {
 			}
 		}
 	}
+}
+
+// waitForToken blocks until the token after the first stepCount is due. It returns false after a disconnect.
+func (a *attempt) waitForToken(timer *time.Timer, stepCount int) (isConnected bool) {
+	if a.sequence != nil {
+		a.dueTime, isConnected = a.server.stepper.waitForToken(a.ctx, a.sequence, stepCount)
+		if isConnected && stepCount == 0 {
+			a.recordBatchPrefill()
+		}
+		return isConnected
+	}
+	a.dueTime = a.dueTime.Add(a.server.computeTokenInterval())
+	timer.Reset(time.Until(a.dueTime))
+	select {
+	case <-timer.C:
+		return true
+	case <-a.ctx.Done():
+		return false
+	}
+}
+
+// recordBatchPrefill copies the figures of a prefill that has ended. The batch
+// counts a continuation's prefix in bytes, as it does a prompt, and the record in words.
+func (a *attempt) recordBatchPrefill() {
+	sequence, record := a.sequence, &a.record
+	record.CachedTokenCount = a.encoder.inputTokenCount * sequence.CachedTokenCount / sequence.InputTokenCount
+	record.PrefillDuration = time.Duration(sequence.CountPrefilledTokens()) * a.server.options.Cost.PerInputToken
+	a.encoder.cachedTokenCount = record.CachedTokenCount
 }
 
 // reserveMemory blocks until the next token fits in the KV cache. It returns false if the client disconnects first.
@@ -217,7 +246,7 @@ func (a *attempt) advanceChoices() (finished bool) {
 	for index := range a.choices {
 		c := &a.choices[index]
 		if c.finishReason == "" {
-			if token := c.generateToken(); index == 0 && a.server.prefixCache != nil {
+			if token := c.generateToken(); index == 0 && a.server.options.PrefixCacheTokenCount > 0 {
 				a.generatedText.WriteString(token)
 			}
 		}

@@ -62,8 +62,11 @@ type AttemptRecord struct {
 	PrefixChecksum uint64 `json:"prefix_checksum,string"`
 	// CachedTokenCount is the number of prompt and prefix tokens found in the prefix cache.
 	CachedTokenCount int `json:"cached_tokens,omitempty"`
-	// PrefillDuration is the simulated time from StartTime to the start of decoding.
+	// PrefillDuration is the simulated time from StartTime to the start of decoding. In the end record
+	// of a caching server it is the time that the prefill added to the server's steps.
 	PrefillDuration time.Duration `json:"prefill_ns,omitempty"`
+	// FirstTokenLateness is the time by which the simulated server itself was late with the first token.
+	FirstTokenLateness time.Duration `json:"first_token_lateness_ns,omitempty"`
 	// Full is true if, on arrival, connected attempts held or awaited every slot.
 	Full bool `json:"full,omitempty"`
 	// AwaitedRelease is true if the server was not Full but no slot was free on

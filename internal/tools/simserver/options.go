@@ -30,6 +30,7 @@ type Options struct {
 	// is busy. The increase is linear in the number of other running generations.
 	BatchSlowdown float64
 	// PrefixCacheTokenCount is the capacity of the prefix cache. Cached tokens cost no prefill time.
+	// The default is none on a plain server, and DefaultPrefixCacheTokenCount on a caching one.
 	PrefixCacheTokenCount int
 	// MaxInputTokenCount, if positive, is the context limit. Longer inputs get status 400.
 	MaxInputTokenCount int
@@ -62,12 +63,20 @@ func resolveOptions(options Options) (Options, error) {
 		return options, fmt.Errorf("time_scale=%g, expected a positive number", options.TimeScale)
 	case options.KVTokenCount < 0:
 		return options, fmt.Errorf("kv_tokens=%d, expected at least 0", options.KVTokenCount)
+	case options.PrefixCacheTokenCount < 0:
+		return options, fmt.Errorf("prefix_cache_tokens=%d, expected at least 0", options.PrefixCacheTokenCount)
+	case cost.IsCaching() && (options.KVTokenCount > 0 || options.BatchSlowdown > 0 || cost.Fixed > 0):
+		return options, fmt.Errorf("kv_tokens=%d, batch_slowdown=%g and fixed_cost=%s, expected 0 on a caching server",
+			options.KVTokenCount, options.BatchSlowdown, cost.Fixed)
 	case options.BatchSlowdown < 0:
 		return options, fmt.Errorf("batch_slowdown=%g, expected at least 0", options.BatchSlowdown)
-	case min(cost.Fixed, cost.PerInputToken, cost.PerOutputToken) < 0:
+	case min(cost.Fixed, cost.PerInputToken, cost.PerOutputToken, cost.PerStream) < 0:
 		return options, fmt.Errorf("cost=%+v, expected no negative duration", cost)
 	case quirks.Continuation != ContinuationHonor && quirks.Continuation != ContinuationReject && quirks.Continuation != ContinuationIgnore:
 		return options, fmt.Errorf("continuation=%q, expected honor, reject or ignore", quirks.Continuation)
+	}
+	if cost.IsCaching() {
+		options.PrefixCacheTokenCount = cmp.Or(options.PrefixCacheTokenCount, DefaultPrefixCacheTokenCount)
 	}
 	options.Cost = cost.ApplyTimeScale(options.TimeScale)
 	quirks.ReleaseDelay = divideDuration(quirks.ReleaseDelay, options.TimeScale)

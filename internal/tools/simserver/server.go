@@ -31,13 +31,13 @@ const maxBodyBytes = 64 << 20
 
 // Server is one simulated generation server. It is safe for concurrent use.
 type Server struct {
-	options     Options
-	modelJSON   []byte
-	router      *http.ServeMux
-	httpServer  *http.Server
-	slots       slotPool
-	prefixCache *prefixCache
-	kvCache     kvCache
+	options    Options
+	modelJSON  []byte
+	router     *http.ServeMux
+	httpServer *http.Server
+	slots      slotPool
+	stepper    *stepper
+	kvCache    kvCache
 
 	generatedTokenCount atomic.Int64
 
@@ -60,9 +60,7 @@ func New(options Options) (*Server, error) {
 	}
 	s.modelJSON, _ = json.Marshal(options.Model)
 	s.slots.status.SlotCount, s.kvCache.capacity = options.SlotCount, options.KVTokenCount
-	if options.PrefixCacheTokenCount > 0 {
-		s.prefixCache = newPrefixCache(options.PrefixCacheTokenCount)
-	}
+	s.stepper = newStepper(s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.httpServer = &http.Server{Handler: s, IdleTimeout: options.Quirks.IdleTimeout}
 	s.router.HandleFunc("GET /health", s.handleHealth)

@@ -111,16 +111,9 @@ func TestPrefixCacheShortensContinuation(t *testing.T) {
 	runWithServer(t, Options{PrefixCacheTokenCount: 1000}, func(t *testing.T, f *fixture) {
 		continued := f.postChat(buildChatBody(f.postChat(buildChatBody("", `,"max_tokens":50`)).joinContent(), ""))
 		cachedTokenCount := f.readRecords(PhaseEnd)[1].CachedTokenCount
-		testutil.ExpectEqual(t, "all but one block cached", true, cachedTokenCount >= 60-cacheBlockTokenCount)
+		testutil.ExpectEqual(t, "all but one block cached", true, cachedTokenCount >= 60-cacheBlockBytes/bytesPerPromptToken)
 		testutil.ExpectEqual(t, "duration", GetDefaultCostModel().ComputeTotalTime(60-cachedTokenCount, 10), continued.duration)
 	})
-}
-
-func TestPrefixCacheEvictsEndOfLeastRecentlyUsedText(t *testing.T) {
-	cache, first := newPrefixCache(4*cacheBlockTokenCount), strings.Repeat("a", 3*cacheBlockBytes)
-	cache.insertText(first)
-	cache.insertText(strings.Repeat("b", 2*cacheBlockBytes))
-	testutil.ExpectEqual(t, "cached bytes", 2*cacheBlockBytes, cache.insertText(first))
 }
 
 func TestBatchSlowdownGrowsWithRunningCount(t *testing.T) {

@@ -19,7 +19,7 @@ type job struct {
 	tokenCount, generatedTokenCount, inputTokenCount int
 	isPinned, hasStarted                             bool
 	retryCount                                       int
-	submitTime, acceptTime, pauseTime                time.Duration
+	submitTime, acceptTime, pauseTime, lastTokenTime time.Duration
 	description                                      scheduler.Job
 	// triedCells holds the indexes of the cells that got the current submission.
 	triedCells []int
@@ -27,17 +27,32 @@ type job struct {
 	host    *cellHost
 	attempt *attempt
 	arrival workload.Arrival
+	// session is nil in an open-loop workload.
+	session *workload.Session
 	sample  report.Sample
 }
 
 func (simulation *simulation) scheduleNextArrival() {
-	arrival, hasArrival := simulation.generator.Next()
-	if !hasArrival {
+	if arrival, hasArrival := simulation.generator.Next(); hasArrival {
+		simulation.scheduleArrival(arrival, nil)
+	}
+}
+
+// scheduleNextTurn does nothing if session is nil.
+func (simulation *simulation) scheduleNextTurn(session *workload.Session) {
+	if session == nil {
 		return
 	}
+	if arrival, hasArrival := session.Next(simulation.clock.now); hasArrival {
+		simulation.scheduleArrival(arrival, session)
+	}
+}
+
+func (simulation *simulation) scheduleArrival(arrival workload.Arrival, session *workload.Session) {
 	simulation.scheduleSubmission(arrival.Offset-simulation.clock.now, &job{
 		id:              scheduler.JobID(arrival.Index),
 		arrival:         arrival,
+		session:         session,
 		inputTokenCount: arrival.InputTokenCount + simulation.options.ExtraInputTokenCount,
 		isPinned: simulation.continuationRandom.Float64() < simulation.options.NonContinuableFraction ||
 			arrival.Kind == workload.KindSchema,
@@ -51,7 +66,7 @@ func (simulation *simulation) scheduleSubmission(delay time.Duration, job *job) 
 	simulation.pendingSubmissionCount++
 	simulation.clock.callAfter(delay, func() {
 		simulation.pendingSubmissionCount--
-		if job.retryCount == 0 {
+		if job.retryCount == 0 && job.session == nil {
 			simulation.scheduleNextArrival()
 		}
 		simulation.submitJob(job)
@@ -81,6 +96,7 @@ func (simulation *simulation) handleRefusal(job *job, refusal *scheduler.Refusal
 	if job.retryCount == simulation.options.MaxRetryCount {
 		job.sample.Outcome = report.Refused
 		simulation.collector.Add(job.sample)
+		simulation.scheduleNextTurn(job.session)
 		return
 	}
 	if job.retryCount++; job.retryCount == 1 {
@@ -103,6 +119,9 @@ func (job *job) describeProgress(tokenCount int) cell.JobProgress {
 func (simulation *simulation) describeJob(job *job) scheduler.Job {
 	input := simulation.generator.BuildPredictorInput(job.arrival)
 	description := scheduler.Job{ID: job.id, PromptTokenCount: job.inputTokenCount, AffinityKey: input.UserKey, Continuable: !job.isPinned}
+	if job.session != nil {
+		description.AffinityKey = job.arrival.Prefix.Key
+	}
 	if simulation.options.Scheduler.Policy != PolicyOracle {
 		description.Distribution = simulation.predictor.Predict(input)
 		return description
@@ -135,7 +154,8 @@ func (simulation *simulation) recordAcceptance(job *job) {
 func (simulation *simulation) recordStart(job *job) {
 	simulation.usage.waitingCount--
 	if job.hasStarted {
-		job.sample.LongestPause = max(job.sample.LongestPause, simulation.clock.now-job.pauseTime)
+		longest := &simulation.result.LongestSlotWaitSeconds
+		*longest = max(*longest, (simulation.clock.now - job.pauseTime).Seconds())
 		return
 	}
 	job.hasStarted = true
@@ -155,11 +175,31 @@ func (simulation *simulation) recordPause(job *job) {
 	}
 }
 
+// recordOutput notes when the client received the tokens of an attempt that has ended. An attempt without
+// a token does not end a pause. The tokens of a tool call are withheld, so their gaps are not timed.
+func (job *job) recordOutput(attempt *attempt) {
+	arrival, sample := &job.arrival, &job.sample
+	if sample.FirstToken == 0 {
+		cost := attempt.server.cost
+		prefillTokenCount := cost.CountIdlePrefillTokens(job.inputTokenCount, arrival.ReusableTokenCount)
+		sample.FirstToken = attempt.firstTokenTime - job.submitTime
+		sample.IdleFirstToken = cost.ComputeFirstTokenTime(prefillTokenCount)
+		sample.IdleCompletion = cost.ComputeTotalTime(prefillTokenCount, sample.OutputTokenCount)
+	} else if attempt.prefixTokenCount < arrival.OutputTokenCount-arrival.CallTokenCount {
+		sample.LongestPause = max(sample.LongestPause, attempt.firstTokenTime-job.lastTokenTime)
+	}
+	job.lastTokenTime = attempt.lastTokenTime
+}
+
 func (simulation *simulation) completeJob(job *job) {
-	delete(simulation.jobs, job.id)
 	job.sample.Completion = simulation.clock.now - job.submitTime
 	simulation.collector.Add(job.sample)
 	if job.host != nil {
 		job.host.finishJob(job)
+	}
+	delete(simulation.jobs, job.id)
+	if job.session != nil {
+		job.session.CompleteTurn(job.sample.OutputTokenCount)
+		simulation.scheduleNextTurn(job.session)
 	}
 }

@@ -25,6 +25,8 @@ const (
 	RoutingLeastLoaded = "least-loaded"
 	// RoutingTwoChoices has no scheduler: each replica sends to the less loaded of two random servers.
 	RoutingTwoChoices = "two-choices"
+	// RoutingCacheAware has no scheduler: it is the cache_aware policy of one SGLang router.
+	RoutingCacheAware = "cache-aware"
 )
 
 const (
@@ -39,14 +41,16 @@ type ServerOptions struct {
 	// Count defaults to the number that belongs to the workload's scale.
 	Count     int
 	SlotCount int
-	Cost      simserver.CostModel
+	// Cost selects the server model. The default is the caching server for a closed-loop workload.
+	Cost simserver.CostModel
 	// ReleaseDelay is the time for which a slot stays busy after a disconnect. The default is up to one token.
 	ReleaseDelay time.Duration
 	// RefuseWhenFull answers 429 instead of queueing. It applies only to RoutingCells.
 	RefuseWhenFull bool
 	// BatchSlowdown is the relative increase of the time per token when every slot is busy.
 	BatchSlowdown float64
-	// PrefixCacheTokenCount is the capacity of each server's prefix cache. Each user is one conversation.
+	// PrefixCacheTokenCount is the capacity of each server's prefix cache.
+	// The default is none on a plain server, and simserver.DefaultPrefixCacheTokenCount on a caching one.
 	PrefixCacheTokenCount int
 	// TokenCapacity is the size of each server's KV cache, or 0 if the servers report none.
 	TokenCapacity int
@@ -64,6 +68,9 @@ type Options struct {
 	// CellCount defaults to one cell per 200 servers, rounded as in a gateway.
 	CellCount int
 	Routing   string
+	// BalanceThreshold is the difference in open requests between two servers
+	// above which RoutingCacheAware ignores the caches. A negative value means 0.
+	BalanceThreshold int
 	// LoadViewDelay is the refresh period of the load figures that routing reads.
 	LoadViewDelay time.Duration
 	// NonContinuableFraction is the fraction of requests that cannot be preempted.
@@ -80,7 +87,14 @@ func (options Options) applyDefaults(resolved workload.Options) (Options, error)
 	servers := &options.Servers
 	servers.Count = cmp.Or(servers.Count, resolved.GetServerCount())
 	servers.SlotCount = cmp.Or(servers.SlotCount, workload.ReferenceSlotCount)
+	if workload.IsClosedLoop(resolved.Name) {
+		servers.Cost = cmp.Or(servers.Cost, simserver.GetCachingCostModel())
+	}
 	servers.Cost = cmp.Or(servers.Cost, simserver.GetDefaultCostModel())
+	if servers.Cost.IsCaching() {
+		servers.PrefixCacheTokenCount = cmp.Or(servers.PrefixCacheTokenCount, simserver.DefaultPrefixCacheTokenCount)
+	}
+	options.BalanceThreshold = max(0, cmp.Or(options.BalanceThreshold, DefaultBalanceThreshold))
 	options.CellCount = cmp.Or(options.CellCount, cell.CountCells(servers.Count, cell.DefaultServersPerCell))
 	options.Routing = cmp.Or(strings.ToLower(options.Routing), RoutingCells)
 	options.Scheduler.MaxWait = cmp.Or(options.Scheduler.MaxWait, scheduler.DefaultMaxWait)
@@ -100,11 +114,16 @@ func (options Options) applyDefaults(resolved workload.Options) (Options, error)
 }
 
 func (options Options) validateRanges() error {
-	if routings := []string{RoutingCells, RoutingLeastLoaded, RoutingTwoChoices}; !slices.Contains(routings, options.Routing) {
+	routings := []string{RoutingCells, RoutingLeastLoaded, RoutingTwoChoices, RoutingCacheAware}
+	if !slices.Contains(routings, options.Routing) {
 		return fmt.Errorf("unknown routing %q, expected one of %q", options.Routing, routings)
 	}
 	const maxSeconds, maxTokenCount = 1e7, 1e9
 	servers := &options.Servers
+	if servers.Cost.IsCaching() && (servers.BatchSlowdown > 0 || servers.Cost.Fixed > 0) {
+		return fmt.Errorf("batch slowdown is %g and fixed cost is %s, expected 0 on a caching server",
+			servers.BatchSlowdown, servers.Cost.Fixed)
+	}
 	for _, parameter := range []struct {
 		name                    string
 		value, minimum, maximum float64

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"text/tabwriter"
 
 	"lengthwise/internal/tools/report"
+	"lengthwise/internal/tools/workload"
 )
 
 // countUnserved returns the refused and failed requests of all length classes.
@@ -40,9 +42,6 @@ func formatShare(count, totalCount int) string {
 
 // describeExtras returns the figures of optional parts of the model, each after a separator.
 func (result *Result) describeExtras() (text string) {
-	if result.PrefixCacheHitShare > 0 {
-		text += "; prefix cache hits " + report.UnitShare.Format(report.Figure(result.PrefixCacheHitShare))
-	}
 	if result.PeakCacheShare > 0 {
 		text += "; peak KV cache use " + report.UnitShare.Format(report.Figure(result.PeakCacheShare))
 	}
@@ -65,6 +64,10 @@ func WriteTable(writer io.Writer, results ...*Result) error {
 		return err
 	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	if len(results) > 0 && workload.IsClosedLoop(results[0].Workload) {
+		writeThroughputRows(table, results)
+		return table.Flush()
+	}
 	fmt.Fprintln(table, "\t\t\tshort wait\tlongest\trefused\treport slowdown\treport\tpreemptions\tbusy while\trepeated\t")
 	fmt.Fprintln(table, "policy\tseed\tservers\tp99 / p99.9\twait\tshort / report\tmean / p99\tpause p99\tper report\twork waits\tprefill\tguards")
 	for _, result := range results {
@@ -78,6 +81,22 @@ func WriteTable(writer io.Writer, results ...*Result) error {
 			100*result.Pool.BusyShareWhileWaiting, 100*result.Pool.RepeatedPrefillShare, result.describeGuards()+result.describeExtras())
 	}
 	return table.Flush()
+}
+
+// writeThroughputRows compares the results of a closed-loop workload.
+func writeThroughputRows(table io.Writer, results []*Result) {
+	formatSeconds := report.UnitSeconds.Format
+	fmt.Fprintln(table, "\t\t\ttokens\tcached\trepeated\tshort wait\trefused\treport\t")
+	fmt.Fprintln(table, "policy\tseed\tservers\ta second\tinput\tprefill\tp50 / p99\tshort / report\tslowdown p99\tguards")
+	for _, result := range results {
+		short, reports, throughput := &result.Short, &result.Reports, &result.Throughput
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.1f%%\t%.2f%%\t%s / %s\t%s / %s\t%.2f\t%s\n",
+			result.Label, result.Seed, result.ServerCount, throughput.TokenRate, 100*throughput.CachedInputShare,
+			100**cmp.Or(throughput.RepeatedPrefillShare, new(0.0)),
+			formatSeconds(short.AddedWait.P50), formatSeconds(short.AddedWait.P99),
+			formatShare(short.RefusedCount, short.RequestCount), formatShare(reports.RefusedCount, reports.RequestCount),
+			reports.Slowdown.P99, result.describeGuards()+result.describeExtras())
+	}
 }
 
 // WriteFiles writes the results as a JSON array and as one HTML page. An empty path omits that format.

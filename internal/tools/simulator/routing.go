@@ -30,6 +30,9 @@ func (simulation *simulation) submitToCell(job *job, index int) {
 
 // selectServerFromView routes without a scheduler. A replica's view is the shared one plus its own requests since.
 func (simulation *simulation) selectServerFromView(job *job) *server {
+	if simulation.options.Routing == RoutingCacheAware {
+		return simulation.router.selectServer(simulation, job)
+	}
 	view := simulation.serverLoadViews[job.arrival.ReplicaIndex]
 	index := simulation.random.IntN(len(view))
 	otherIndex := simulation.drawOtherIndex(index, len(view))
@@ -50,12 +53,12 @@ func (simulation *simulation) refreshLoadViews() {
 	for index, host := range simulation.hosts {
 		simulation.cellLoadView[index] = host.cell.GetLoad()
 	}
-	if simulation.options.Routing == RoutingCells {
+	if simulation.options.Routing == RoutingCells || simulation.options.Routing == RoutingCacheAware {
 		return
 	}
 	loads := make([]float64, len(simulation.servers))
 	for index, server := range simulation.servers {
-		loads[index] = float64(server.busyCount+len(server.queue)) / float64(server.slotCount)
+		loads[index] = float64(server.countOpenRequests()) / float64(server.slotCount)
 	}
 	for index, view := range simulation.serverLoadViews {
 		simulation.serverLoadViews[index] = append(view[:0], loads...)

@@ -19,6 +19,10 @@ type attempt struct {
 	hasSlot          bool
 	// decodeStart and decodeEnd are values of the server's token clock. They are +Inf until prefill ends.
 	decodeStart, decodeEnd float64
+	// sequence replaces them on a caching server.
+	sequence *simserver.Sequence
+	// startTime is when the attempt got its slot. The times of its tokens are valid only once it has one.
+	startTime, firstTokenTime, lastTokenTime time.Duration
 }
 
 // server models one generation server. All of its streams decode in step, on one token clock.
@@ -34,8 +38,13 @@ type server struct {
 	tokenClock      float64
 	tokenClockTime  time.Duration
 	completionTimer wakeTimer
-	cache           prefixCache
+	cache           *simserver.PrefixCache
+	// batch is nil on a plain server. It replaces the token clock on a caching one.
+	batch    *simserver.Batch
+	isInStep bool
 }
+
+func (server *server) countOpenRequests() int { return server.busyCount + len(server.queue) }
 
 func (server *server) getTokenInterval() float64 {
 	occupancy := float64(max(0, server.busyCount-1)) / float64(max(1, server.slotCount-1))
@@ -50,6 +59,9 @@ func (server *server) advanceTokenClock() {
 
 // getTokenCount returns the job's tokens as of the last advanceTokenClock call.
 func (attempt *attempt) getTokenCount() int {
+	if attempt.sequence != nil {
+		return attempt.prefixTokenCount + attempt.sequence.OutputTokenCount
+	}
 	return attempt.prefixTokenCount + int(max(0, attempt.server.tokenClock-attempt.decodeStart)+tokenTolerance)
 }
 
@@ -91,17 +103,41 @@ func (server *server) startPrefill(attempt *attempt) {
 	simulation, job := server.simulation, attempt.job
 	attempt.hasSlot, server.running = true, append(server.running, attempt)
 	server.addBusySlots(1)
-	inputTokenCount := job.inputTokenCount + job.tokenCount
-	cachedTokenCount := server.cache.findPrefix(job)
-	server.cache.storePrefix(job)
-	duration := server.cost.ComputePrefillTime(inputTokenCount - cachedTokenCount)
-	simulation.usage.recordPrefill(inputTokenCount, cachedTokenCount, duration, job.hasStarted)
+	attempt.startTime = simulation.clock.now
 	simulation.recordStart(job)
-	simulation.clock.callAfter(duration, func() {
+	if server.batch != nil {
+		server.joinBatch(attempt)
+		return
+	}
+	input := job.listSegments(job.tokenCount)
+	cachedTokenCount := server.cache.CountCachedTokens(input)
+	prefilledTokenCount := job.inputTokenCount + job.tokenCount - cachedTokenCount
+	server.cache.Insert(input)
+	server.recordPrefill(attempt, cachedTokenCount, prefilledTokenCount)
+	simulation.clock.callAfter(server.cost.ComputePrefillTime(prefilledTokenCount), func() {
 		if job.attempt == attempt {
 			server.startDecoding(attempt)
 		}
 	})
+}
+
+// recordPrefill accounts for the input of an attempt. It is called once per attempt that gets a slot.
+func (server *server) recordPrefill(attempt *attempt, cachedTokenCount, prefilledTokenCount int) {
+	job, usage := attempt.job, &server.simulation.usage
+	repeatedTokenCount := min(prefilledTokenCount, max(0, job.arrival.ReusableTokenCount-cachedTokenCount))
+	if job.sample.InputTokenCount > 0 {
+		repeatedTokenCount = prefilledTokenCount
+		usage.repeatedPrefillSeconds += server.cost.ComputePrefillTime(prefilledTokenCount).Seconds()
+	}
+	job.sample.InputTokenCount += cachedTokenCount + prefilledTokenCount
+	job.sample.CachedTokenCount += cachedTokenCount
+	job.sample.RepeatedPrefill += time.Duration(repeatedTokenCount) * server.cost.PerInputToken
+}
+
+func (server *server) reportFirstToken(attempt *attempt) {
+	if job := attempt.job; job.attempt == attempt && job.host != nil {
+		job.host.reportFirstToken(attempt)
+	}
 }
 
 func (server *server) startDecoding(attempt *attempt) {
@@ -109,16 +145,9 @@ func (server *server) startDecoding(attempt *attempt) {
 	server.advanceTokenClock()
 	attempt.decodeStart = server.tokenClock
 	attempt.decodeEnd = server.tokenClock + float64(job.sample.OutputTokenCount-job.tokenCount)
-	if job.sample.FirstToken == 0 {
-		job.sample.FirstToken = server.simulation.clock.now + time.Duration(server.getTokenInterval()) - job.submitTime
-		job.sample.IdleFirstToken = server.cost.ComputeFirstTokenTime(job.inputTokenCount)
-		job.sample.IdleCompletion = server.cost.ComputeTotalTime(job.inputTokenCount, job.sample.OutputTokenCount)
-	}
-	server.simulation.clock.callAfter(time.Duration(server.getTokenInterval()), func() {
-		if job.attempt == attempt && job.host != nil {
-			job.host.reportFirstToken(attempt)
-		}
-	})
+	clock, interval := &server.simulation.clock, time.Duration(server.getTokenInterval())
+	attempt.firstTokenTime = clock.now + interval
+	clock.callAfter(interval, func() { server.reportFirstToken(attempt) })
 	server.scheduleCompletion()
 }
 
@@ -141,11 +170,15 @@ func (server *server) findNextCompletion() (next *attempt) {
 func (server *server) completeNextAttempt() {
 	server.advanceTokenClock()
 	if next := server.findNextCompletion(); next != nil && next.decodeEnd <= server.tokenClock+tokenTolerance {
-		server.removeAttempt(next, next.job.sample.OutputTokenCount)
-		server.releaseSlot()
-		server.simulation.completeJob(next.job)
+		server.completeAttempt(next)
 	}
 	server.scheduleCompletion()
+}
+
+func (server *server) completeAttempt(attempt *attempt) {
+	server.removeAttempt(attempt, attempt.job.sample.OutputTokenCount)
+	server.releaseSlot()
+	server.simulation.completeJob(attempt.job)
 }
 
 // closeAttempt models a disconnect: the attempt stops now, and its slot is freed later.
@@ -160,13 +193,25 @@ func (server *server) closeAttempt(attempt *attempt) {
 
 func (server *server) removeAttempt(removed *attempt, tokenCount int) {
 	isRemoved := func(other *attempt) bool { return other == removed }
-	removed.job.generatedTokenCount += tokenCount - removed.prefixTokenCount
-	removed.job.attempt, removed.job.tokenCount = nil, tokenCount
-	if removed.hasSlot {
-		server.running = slices.DeleteFunc(server.running, isRemoved)
-		server.cache.storePrefix(removed.job)
-	} else {
+	job := removed.job
+	job.generatedTokenCount += tokenCount - removed.prefixTokenCount
+	job.attempt, job.tokenCount = nil, tokenCount
+	if !removed.hasSlot {
 		server.queue = slices.DeleteFunc(server.queue, isRemoved)
+		return
+	}
+	server.running = slices.DeleteFunc(server.running, isRemoved)
+	now := server.simulation.clock.now
+	server.simulation.usage.addDemand(job.arrival.Phase, now-removed.startTime)
+	if server.batch != nil {
+		server.leaveBatch(removed)
+	} else {
+		server.cache.Insert(job.listSegments(tokenCount))
+		unfinishedShare := max(0, server.tokenClock-removed.decodeStart-float64(tokenCount-removed.prefixTokenCount))
+		removed.lastTokenTime = now - time.Duration(unfinishedShare*server.getTokenInterval())
+	}
+	if tokenCount > removed.prefixTokenCount {
+		job.recordOutput(removed)
 	}
 }
 

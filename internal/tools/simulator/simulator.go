@@ -15,6 +15,7 @@ import (
 	"lengthwise/internal/scheduling/predictor"
 	"lengthwise/internal/scheduling/scheduler"
 	"lengthwise/internal/tools/report"
+	"lengthwise/internal/tools/simserver"
 	"lengthwise/internal/tools/workload"
 )
 
@@ -32,7 +33,12 @@ type Result struct {
 	ServerCount int    `json:"server_count"`
 	// LongestWaitSeconds is the longest time from an acceptance to a slot.
 	LongestWaitSeconds float64 `json:"longest_wait_seconds"`
-	// PrefixCacheHitShare is the share of input tokens that needed no prefill.
+	// LongestSlotWaitSeconds is the longest time from a preemption to the next slot. A client's pause is longer.
+	LongestSlotWaitSeconds float64 `json:"longest_slot_wait_seconds"`
+	// SustainedLoad is the slot time that the last phase's requests needed, relative to what the pool has
+	// in that phase. Above 1, the run ended with a backlog that more of the same traffic would increase.
+	SustainedLoad float64 `json:"sustained_load"`
+	// PrefixCacheHitShare is the share of the measured period's input tokens that needed no prefill.
 	PrefixCacheHitShare float64 `json:"prefix_cache_hit_share"`
 	// PeakCacheShare is the highest sampled use of a server's KV cache, relative to ServerOptions.TokenCapacity.
 	PeakCacheShare float64 `json:"peak_cache_share,omitempty"`
@@ -53,6 +59,7 @@ type simulation struct {
 	servers                []*server
 	serversByURL           map[string]*server
 	hosts                  []*cellHost
+	router                 cacheAwareRouter
 	cellLoadView           []cell.Load
 	serverLoadViews        [replicaCount][]float64
 	jobs                   map[scheduler.JobID]*job
@@ -71,6 +78,9 @@ func RunSimulation(ctx context.Context, options Options) (*Result, error) {
 	}
 	simulation.startPool()
 	simulation.scheduleNextArrival()
+	for _, session := range simulation.generator.NewSessions() {
+		simulation.scheduleNextTurn(session)
+	}
 	for eventIndex := 0; simulation.pendingSubmissionCount+len(simulation.jobs) > 0; eventIndex++ {
 		if eventIndex%cancellationCheckEventCount == 0 && ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -79,8 +89,11 @@ func RunSimulation(ctx context.Context, options Options) (*Result, error) {
 		simulation.clock.runNextEvent()
 	}
 	result, usage := simulation.result, &simulation.usage
-	result.Report = simulation.collector.BuildReport(report.Evidence{Pool: usage.buildPoolUsage(), OvertakenCount: &simulation.overtakenCount})
-	result.PrefixCacheHitShare = float64(usage.cachedTokenCount) / float64(max(1, usage.inputTokenCount))
+	result.Report = simulation.collector.BuildReport(report.Evidence{
+		Pool: usage.buildPoolUsage(len(simulation.servers)), OvertakenCount: &simulation.overtakenCount,
+	})
+	result.PrefixCacheHitShare = result.Throughput.CachedInputShare
+	result.SustainedLoad = usage.computeSustainedLoad(simulation.generator)
 	return &result, nil
 }
 
@@ -107,9 +120,11 @@ func newSimulation(options Options) (*simulation, error) {
 		collector: report.NewCollector(report.Options{
 			Workload: resolved.Name, Label: label, LoadFactor: resolved.LoadFactor, WarmUp: generator.GetPhaseEnd(workload.PhaseWarmUp),
 			MaxPause: options.Scheduler.MaxPause, MaxSlowdown: options.Scheduler.MaxSlowdown,
+			ArrivalEnd: generator.GetDuration(),
 		}),
 		random:             rand.New(rand.NewPCG(resolved.Seed, 2)),
 		continuationRandom: rand.New(rand.NewPCG(resolved.Seed, 3)),
+		router:             cacheAwareRouter{routes: make(map[uint64]route)},
 		serversByURL:       make(map[string]*server),
 		jobs:               make(map[scheduler.JobID]*job),
 		result:             Result{Seed: resolved.Seed, ServerCount: options.Servers.Count},
@@ -151,11 +166,14 @@ func (simulation *simulation) addServer() *cellHost {
 	server := &server{
 		simulation: simulation, url: "server" + strconv.Itoa(index), cost: options.Cost,
 		slotCount: options.SlotCount, tokenCapacity: options.TokenCapacity,
-		cache: prefixCache{capacity: options.PrefixCacheTokenCount, entries: make(map[int]cacheEntry)},
+		cache: simserver.NewPrefixCache(options.PrefixCacheTokenCount),
 	}
 	if float64(index) < options.SlowFraction*float64(options.Count) {
 		server.cost.PerOutputToken *= 2
 		server.slotCount = max(1, server.slotCount/2)
+	}
+	if server.cost.IsCaching() {
+		server.batch = simserver.NewBatch(server.cost, server.cache)
 	}
 	server.completionTimer = wakeTimer{clock: &simulation.clock, callback: server.completeNextAttempt}
 	simulation.servers = append(simulation.servers, server)

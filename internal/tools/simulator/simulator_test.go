@@ -98,7 +98,7 @@ func TestLoadNeverBreaksWaitOrPauseBounds(t *testing.T) {
 			t.Parallel()
 			options := drawOverloadedOptions(seed)
 			result := runOrFail(t, options)
-			longestPause := float64(max(result.Short.LongestPause.Max, result.Reports.LongestPause.Max))
+			longestPause := result.LongestSlotWaitSeconds
 			if result.LongestWaitSeconds > options.Scheduler.MaxWait.Seconds() || longestPause > options.Scheduler.MaxPause.Seconds() ||
 				result.Pool.SlotOverflowCount > 0 || result.TokenCount == 0 {
 				t.Errorf("expected progress within the bounds and no overflow; actual wait %.2fs, pause %.2fs, %d overflows with %+v",
@@ -147,8 +147,8 @@ func TestStaleLoadViewOverfillsServersButCellsDoNot(t *testing.T) {
 }
 
 func TestAffinityRaisesPrefixCacheHits(t *testing.T) {
-	options := buildOptions(workload.Steady, 0.02)
-	options.Servers.PrefixCacheTokenCount, options.Servers.BatchSlowdown = 100_000, 0.1
+	options := buildOptions(workload.Agents, 0.02)
+	options.Workload.LoadFactor = 0.5
 	withAffinity := runOrFail(t, options).PrefixCacheHitShare
 	options.Scheduler.DisableAffinity = true
 	if withoutAffinity := runOrFail(t, options).PrefixCacheHitShare; withAffinity <= withoutAffinity {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lengthwise/internal/tools/report"
+	"lengthwise/internal/tools/workload"
 )
 
 // usageSamplePeriod is the interval between points of report.PoolUsage.Series.
@@ -13,11 +14,12 @@ const usageSamplePeriod = 5 * time.Second
 type usageMeter struct {
 	slotCount, busyCount, waitingCount   int
 	overflowCount                        int
-	inputTokenCount, cachedTokenCount    int
 	busySeconds, repeatedPrefillSeconds  float64
 	waitingSeconds, waitingBusyShareTime float64
 	updateTime                           time.Duration
 	series                               []report.PoolPoint
+	// demands holds the slot seconds of the requests that arrived in each phase.
+	demands [workload.PhaseRecovery + 1]float64
 }
 
 func (meter *usageMeter) getBusyShare() float64 {
@@ -35,12 +37,22 @@ func (meter *usageMeter) advanceTime(offset time.Duration) {
 	}
 }
 
-func (meter *usageMeter) recordPrefill(inputTokenCount, cachedTokenCount int, duration time.Duration, isRepeated bool) {
-	meter.inputTokenCount += inputTokenCount
-	meter.cachedTokenCount += cachedTokenCount
-	if isRepeated {
-		meter.repeatedPrefillSeconds += duration.Seconds()
+func (meter *usageMeter) addDemand(phase workload.Phase, slotTime time.Duration) {
+	meter.demands[phase] += slotTime.Seconds()
+}
+
+// computeSustainedLoad returns the slot time that the requests of the last phase with arrivals
+// needed, relative to the slot time that the pool has in that phase.
+func (meter *usageMeter) computeSustainedLoad(generator *workload.Generator) (load float64) {
+	var start time.Duration
+	for phase, demand := range meter.demands {
+		end := generator.GetPhaseEnd(workload.Phase(phase))
+		if end > start {
+			load = demand / (end - start).Seconds() / float64(meter.slotCount)
+		}
+		start = end
 	}
+	return load
 }
 
 func (meter *usageMeter) recordPoint() {
@@ -49,8 +61,11 @@ func (meter *usageMeter) recordPoint() {
 	})
 }
 
-func (meter *usageMeter) buildPoolUsage() *report.PoolUsage {
-	usage := &report.PoolUsage{SlotOverflowCount: meter.overflowCount, WaitingSeconds: meter.waitingSeconds, Series: meter.series}
+func (meter *usageMeter) buildPoolUsage(serverCount int) *report.PoolUsage {
+	usage := &report.PoolUsage{
+		ServerCount: serverCount, SlotOverflowCount: meter.overflowCount,
+		WaitingSeconds: meter.waitingSeconds, Series: meter.series,
+	}
 	if meter.waitingSeconds > 0 {
 		usage.BusyShareWhileWaiting = meter.waitingBusyShareTime / meter.waitingSeconds
 	}

@@ -29,6 +29,8 @@ type conversation struct {
 	// prompts[i] is the prompt of request i. An element is written once, before its arrival is returned.
 	prompts      [conversationRequestCount]string
 	requestCount int
+	// inputTokenCount is the size of the last request that was returned.
+	inputTokenCount int
 }
 
 // conversationSet holds the open conversations of a workload with Options.MeanPromptByteCount.
@@ -78,7 +80,7 @@ func (generator *Generator) continueConversation(arrival *Arrival) {
 	}
 	current := conversations[index]
 	current.appendPrompt(arrival.Prompt)
-	arrival.conversation, arrival.UserIndex = current, current.userIndex
+	arrival.conversation, arrival.UserIndex, arrival.Prefix.Key = current, current.userIndex, current.seed
 	arrival.history = turnRange{current.firstTurnIndex, current.firstTurnIndex + int32(2*current.requestCount-1)}
 	byteCount := current.requestCount * current.documentByteCount
 	for _, prompt := range current.prompts[:current.requestCount] {
@@ -87,7 +89,8 @@ func (generator *Generator) continueConversation(arrival *Arrival) {
 	for _, turn := range generator.transcript.getTurns(arrival.history) {
 		byteCount += len(turn.Assistant)
 	}
-	arrival.InputTokenCount = estimateTokenCount(byteCount)
+	arrival.InputTokenCount, arrival.ReusableTokenCount = estimateTokenCount(byteCount), current.inputTokenCount
+	current.inputTokenCount = arrival.InputTokenCount
 }
 
 func (generator *Generator) startConversation(userIndex int) *conversation {

@@ -22,7 +22,7 @@ const (
 
 // Arrival is one request of a workload.
 type Arrival struct {
-	// Index counts arrivals from 0.
+	// Index is unique within a run. In an open-loop workload it counts arrivals from 0.
 	Index int
 	// Offset is the scheduled send time from the start of the run, already divided by TimeScale.
 	Offset time.Duration
@@ -40,8 +40,15 @@ type Arrival struct {
 	UserIndex, ReplicaIndex int
 	// Prompt is the last user message. It shares memory with the corpus.
 	Prompt string
+	Prefix Prefix
+	// ReusableTokenCount is the number of first input tokens that earlier requests or their replies contained.
+	ReusableTokenCount int
+	// TurnIndex is the number of completed turns that a Session's request repeats.
+	TurnIndex int
 
-	history turnRange
+	// dialogue is nil in an open-loop workload.
+	dialogue *dialogue
+	history  turnRange
 	// conversation is nil without Options.MeanPromptByteCount.
 	conversation *conversation
 }
@@ -75,12 +82,12 @@ func NewGenerator(options Options) (*Generator, error) {
 		phases:     buildPhases(options),
 		transcript: buildTranscript(options.Corpus, random),
 		random:     random,
-		users:      rand.NewZipf(random, zipfExponent, 4, uint64(options.UserCount-1)),
-		replicas:   rand.NewZipf(random, zipfExponent, 4, uint64(options.ReplicaCount-1)),
+		users:      newZipf(random, options.UserCount),
+		replicas:   newZipf(random, options.ReplicaCount),
 
 		optionRandom: rand.New(rand.NewPCG(options.Seed, 3)),
 	}
-	if options.MeanPromptByteCount > 0 {
+	if options.MeanPromptByteCount > 0 || IsClosedLoop(options.Name) {
 		generator.conversationSet = newConversationSet(options.Corpus, generator.phases[PhasePeak].arrivalRate, generator.optionRandom)
 	}
 	return generator, nil
@@ -101,7 +108,7 @@ func (generator *Generator) GetPhaseEnd(phase Phase) time.Duration {
 // GetDuration returns the offset at which arrivals end, divided by TimeScale.
 func (generator *Generator) GetDuration() time.Duration { return generator.GetPhaseEnd(PhaseRecovery) }
 
-// Next returns the next arrival, or false after the last one.
+// Next returns the next arrival, or false after the last one. A closed-loop workload has none.
 func (generator *Generator) Next() (Arrival, bool) {
 	if !generator.advance(generator.drawGap()) {
 		return Arrival{}, false
@@ -113,7 +120,8 @@ func (generator *Generator) Next() (Arrival, bool) {
 		UserIndex:    int(generator.users.Uint64()),
 		ReplicaIndex: int(generator.replicas.Uint64()),
 	}
-	generator.drawReply(&arrival)
+	arrival.Prefix.Key = combineKeys(generator.options.Seed, uint64(arrival.Index))
+	generator.drawReply(generator.random, generator.phase, &arrival)
 	generator.options.Kinds.drawKind(generator.optionRandom, &arrival)
 	generator.drawHistory(&arrival)
 	if generator.conversationSet != nil {
@@ -160,8 +168,8 @@ func (generator *Generator) getTraceRow() TraceRow {
 	return generator.options.Trace[generator.index%len(generator.options.Trace)]
 }
 
-func (generator *Generator) drawReply(arrival *Arrival) {
-	random, mix, corpus := generator.random, &generator.phases[generator.phase], generator.options.Corpus
+func (generator *Generator) drawReply(random *rand.Rand, phase Phase, arrival *Arrival) {
+	mix, corpus := &generator.phases[phase], generator.options.Corpus
 	switch value := random.Float64(); {
 	case value < mix.reportShare:
 		arrival.OutputTokenCount = drawInteger(random, minReportTokenCount, maxReportTokenCount)
@@ -196,6 +204,11 @@ func (generator *Generator) drawHistory(arrival *Arrival) {
 	}
 	arrival.history = generator.transcript.selectTurns(generator.random, byteCount)
 	arrival.InputTokenCount = estimateTokenCount(len(arrival.Prompt) + generator.transcript.countBytes(arrival.history))
+}
+
+// newZipf returns a distribution over the indexes below count, of which 0 is the most frequent.
+func newZipf(random *rand.Rand, count int) *rand.Zipf {
+	return rand.NewZipf(random, zipfExponent, 4, uint64(count-1))
 }
 
 func drawElement(random *rand.Rand, elements []string) string {

@@ -1,5 +1,5 @@
-// Package workload generates seeded, open-loop arrival sequences for the load
-// generator and the simulator. A Generator performs no I/O, starts no goroutines
+// Package workload generates seeded arrival sequences, open-loop or closed-loop, for
+// the load generator and the simulator. A Generator performs no I/O, starts no goroutines
 // and allocates only per conversation; equal Options give equal sequences.
 //
 // A prompt is drawn from the length class that its request appears to have,
@@ -35,10 +35,23 @@ const (
 	Replay      = "replay"       // Options.Trace once, as recorded
 	Herd        = "herd"         // the arrivals of Burst; the caller delays load views and adds servers
 	Faults      = "faults"       // the arrivals of Burst; the caller injects faults
+
+	// The closed-loop workloads have LoadFactor sessions per slot, and are meant for caching servers.
+	Agents       = "agents"        // long conversations with short replies
+	SharedPrefix = "shared-prefix" // new questions on Zipf-distributed system prompts
+	AgentsBurst  = "agents-burst"  // Agents with the reports of Burst
 )
 
 // Names lists every workload.
-var Names = []string{Steady, Burst, Mixed, Mispredict, Overload, OverloadAll, Trace, Replay, Herd, Faults}
+var Names = []string{
+	Steady, Burst, Mixed, Mispredict, Overload, OverloadAll, Trace, Replay, Herd, Faults,
+	Agents, SharedPrefix, AgentsBurst,
+}
+
+// IsClosedLoop reports whether the named workload's requests come from Generator.NewSessions, not Generator.Next.
+func IsClosedLoop(name string) bool {
+	return slices.Contains([]string{Agents, SharedPrefix, AgentsBurst}, strings.ToLower(name))
+}
 
 // Options selects a workload. Zero values mean the defaults.
 type Options struct {
@@ -47,7 +60,7 @@ type Options struct {
 	Seed uint64
 	// Scale multiplies the arrival rate and the server count. The default is 1. Replay's arrivals ignore it.
 	Scale float64
-	// LoadFactor multiplies only the arrival rate. The default is 1.
+	// LoadFactor multiplies only the arrival rate, or the number of sessions. The default is 1.
 	LoadFactor float64
 	// TimeScale divides every arrival offset. The servers' costs must be divided by the same factor. The default is 1.
 	TimeScale float64
@@ -64,6 +77,8 @@ type Options struct {
 	Corpus *Corpus
 	// Trace supplies the arrival times and lengths of Trace and Replay.
 	Trace []TraceRow
+	// MinReplayDuration repeats the trace of Replay, a whole number of times, until it lasts at least that long.
+	MinReplayDuration time.Duration
 	// ReplicaCount bounds Arrival.ReplicaIndex. The default is 1.
 	ReplicaCount int
 	// UserCount bounds Arrival.UserIndex. The default is 100,000.
@@ -112,6 +127,10 @@ func (options Options) validateMix() error {
 	}
 	if options.MeanPromptByteCount < 0 || options.MeanPromptByteCount > MaxMeanPromptByteCount {
 		return fmt.Errorf("mean prompt size=%d bytes, expected 0 to %d", options.MeanPromptByteCount, MaxMeanPromptByteCount)
+	}
+	if options.MeanPromptByteCount > 0 && IsClosedLoop(options.Name) {
+		return fmt.Errorf("mean prompt size=%d bytes, expected 0, because workload %q has its own conversations",
+			options.MeanPromptByteCount, options.Name)
 	}
 	return options.Kinds.validate()
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -40,11 +41,17 @@ func buildPhases(options Options) [phaseCount]phaseMix {
 	if options.Name == Trace {
 		usual.arrivalRate = computeTraceArrivalRate(options.Trace)
 	}
+	if options.Name == Agents || options.Name == SharedPrefix {
+		usual.reportShare = 0
+	}
+	if IsClosedLoop(options.Name) {
+		usual.arrivalRate = 0
+	}
 	usual.arrivalRate *= options.Scale * options.LoadFactor
 	warmUp, peak, recovery := usual, usual, usual
 	recovery.duration = 0
 	switch options.Name {
-	case Burst, Mixed, Herd, Faults, Trace:
+	case Burst, Mixed, Herd, Faults, Trace, AgentsBurst:
 		peak.duration, peak.reportShare, recovery.duration = time.Minute, burstReportShare, 3*time.Minute
 	case Mispredict:
 		peak.overrunShare = mispredictShare
@@ -59,10 +66,12 @@ func buildPhases(options Options) [phaseCount]phaseMix {
 	return [phaseCount]phaseMix{warmUp, peak, recovery}
 }
 
-// buildReplayPhases covers the trace once. It has no warm-up unless the options ask for one.
+// buildReplayPhases covers the trace once, or MinReplayDuration. It has no warm-up unless the options ask for one.
 func buildReplayPhases(options Options) [phaseCount]phaseMix {
 	arrivalRate := options.LoadFactor / computeMeanGap(options.Trace)
-	total := time.Duration((float64(len(options.Trace)) - 0.5) / arrivalRate * float64(time.Second))
+	rowCount := float64(len(options.Trace))
+	rowCount *= max(1, math.Ceil(options.MinReplayDuration.Seconds()*arrivalRate/rowCount))
+	total := time.Duration((rowCount - 0.5) / arrivalRate * float64(time.Second))
 	warmUp := min(max(0, options.WarmUp), total)
 	peak := min(max(0, cmp.Or(options.Peak, total)), total-warmUp)
 	return [phaseCount]phaseMix{{duration: warmUp, arrivalRate: arrivalRate}, {duration: peak, arrivalRate: arrivalRate}}

@@ -74,10 +74,14 @@ func (generator *Generator) GetHistory(arrival Arrival) []Turn {
 
 // BuildPredictorInput returns what a gateway's predictor reads of arrival, without allocating.
 func (generator *Generator) BuildPredictorInput(arrival Arrival) predictor.Input {
+	replyTokenCounts := generator.transcript.replyTokenCounts[arrival.history.start:arrival.history.end]
+	if arrival.dialogue != nil {
+		replyTokenCounts = arrival.dialogue.replyTokenCounts[:arrival.TurnIndex]
+	}
 	return predictor.Input{
 		Prompt:                   arrival.Prompt,
 		PromptTokenCount:         arrival.InputTokenCount,
-		PreviousReplyTokenCounts: slices.Clip(generator.transcript.replyTokenCounts[arrival.history.start:arrival.history.end]),
+		PreviousReplyTokenCounts: slices.Clip(replyTokenCounts),
 		UserKey:                  uint64(arrival.UserIndex+1) * 0x9e3779b97f4a7c15,
 	}
 }

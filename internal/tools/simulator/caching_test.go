@@ -1,0 +1,51 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"lengthwise/internal/tools/workload"
+)
+
+func TestCacheAwareBaselineOutservesLeastLoaded(t *testing.T) {
+	for _, name := range []string{workload.Agents, workload.SharedPrefix} {
+		options := buildOptions(name, 0.01)
+		options.Routing = RoutingCacheAware
+		aware := runOrFail(t, options)
+		options.Routing = RoutingLeastLoaded
+		unaware := runOrFail(t, options)
+		if aware.Throughput.CachedInputShare < 0.95 || *aware.Throughput.RepeatedPrefillShare > 0.03 ||
+			*unaware.Throughput.RepeatedPrefillShare < 0.2 || aware.Throughput.TokenRate < 1.5*unaware.Throughput.TokenRate {
+			t.Errorf("workload=%s: expected 95%% cached input and 1.5 times the tokens only from the first row, actual:\n%s",
+				name, formatResults(t, aware, unaware))
+		}
+	}
+}
+
+func TestPauseIncludesRepeatedPrefill(t *testing.T) {
+	// One slot: the long reply is paused for the short one.
+	options := Options{Workload: workload.Options{Name: workload.Replay}, Servers: ServerOptions{Count: 1, SlotCount: 1}}
+	options.Workload.Trace = []workload.TraceRow{{InputTokenCount: 100, OutputTokenCount: 4000}}
+	options.Workload.Trace = append(options.Workload.Trace, workload.TraceRow{Offset: 30 * time.Second, OutputTokenCount: 100})
+	options.ExtraInputTokenCount = 40_000
+	result := runOrFail(t, options)
+	const prefillSeconds = 2
+	if pause := float64(result.Reports.LongestPause.Max); result.Reports.PreemptionCount == 0 ||
+		pause < result.LongestSlotWaitSeconds+prefillSeconds {
+		t.Errorf("expected a pause of at least the slot wait of %.2fs and the repeated prefill, actual:\n%s",
+			result.LongestSlotWaitSeconds, formatResults(t, result))
+	}
+}
+
+func TestFindServerCountCoversMeanLoadOfShortTrace(t *testing.T) {
+	// Every second for six minutes, a report arrives that holds a slot for 180 s, so the mean load is 180 slots.
+	options := Options{Workload: workload.Options{Name: workload.Replay}, Servers: ServerOptions{Count: 8, SlotCount: 16}}
+	for index := range 720 {
+		row := workload.TraceRow{Offset: time.Duration(index) * 500 * time.Millisecond, OutputTokenCount: 1 + index%2*5999}
+		options.Workload.Trace = append(options.Workload.Trace, row)
+	}
+	result, err := FindServerCount(t.Context(), options, time.Second, func(*Result, bool) {})
+	if err != nil || result.ServerCount != 12 {
+		t.Errorf("expected 12 servers, actual %+v with error %v", result, err)
+	}
+}
