@@ -1,12 +1,16 @@
 package replication
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
+
+// maxJitterTermCount is the number of leaderless terms after which the random delay of a campaign stops growing.
+const maxJitterTermCount = 10
 
 // electionState replaces Raft's randomized election timer: followers are never
 // ticked, and campaign in an order on which all replicas agree.
@@ -22,6 +26,9 @@ type electionState struct {
 	termCount int
 	// refusingIDs are the voters that have refused the latest pre-vote, and lostIDs those that have lost theirs in this election.
 	refusingIDs, lostIDs []uint64
+	// supportedIDs are the candidates that this replica has yielded to in this election, most recently until yieldEndTime.
+	supportedIDs []uint64
+	yieldEndTime time.Duration
 }
 
 // orderVoters returns a shard's order of preference for leadership. First
@@ -40,19 +47,66 @@ func orderVoters(voters []uint64, shard, shardCount int) []uint64 {
 
 func rotateLeft(ids []uint64, count int) []uint64 { return slices.Concat(ids[count:], ids[:count]) }
 
+// isPrecededBy reports whether the voter p campaigns before this replica.
+func (s *shard) isPrecededBy(p *peer) bool {
+	if fitness, ownFitness := computeFitness(p.received.flags), computeFitness(s.node.flags); fitness != ownFitness {
+		return fitness > ownFitness
+	}
+	return slices.Index(s.voters, p.id) < slices.Index(s.voters, s.node.id)
+}
+
+// isPossibleWinner reports whether id is another replica that is reachable and has not lost in this election.
+func (s *shard) isPossibleWinner(id uint64) bool {
+	return s.node.peers[id].isReachable() && !slices.Contains(s.election.lostIDs, id)
+}
+
 // computeRank returns the number of reachable voters that campaign before this replica.
-func (s *shard) computeRank() int {
-	rank, precedes, ownFitness := 0, true, computeFitness(s.node.flags)
+func (s *shard) computeRank() (rank int) {
 	for _, id := range s.voters {
-		if id == s.node.id {
-			precedes = false
-		} else if p := s.node.peers[id]; p.isReachable() && !slices.Contains(s.election.lostIDs, id) {
-			if fitness := computeFitness(p.received.flags); fitness > ownFitness || fitness == ownFitness && precedes {
-				rank++
-			}
+		if s.isPossibleWinner(id) && s.isPrecededBy(s.node.peers[id]) {
+			rank++
 		}
 	}
 	return rank
+}
+
+// computeQuorumRoundTrip returns the time in which a majority, or else every reachable voter, answers this replica.
+func (s *shard) computeQuorumRoundTrip() time.Duration {
+	roundTrips := []time.Duration{0}
+	for _, id := range s.voters {
+		if p := s.node.peers[id]; p.isReachable() {
+			roundTrips = append(roundTrips, p.roundTrip)
+		}
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[min(computeQuorum(len(s.voters)), len(roundTrips))-1]
+}
+
+// computeVoteTimeout returns the time that a candidate gets to collect its votes and announce itself.
+// It includes two round trips, because this replica's links may be faster than the candidate's.
+func (s *shard) computeVoteTimeout() time.Duration {
+	latency := s.computeQuorumRoundTrip() + s.node.diskMonitor.getLastDuration()
+	return min(time.Duration(max(s.election.termCount, 1))*voteTimeout+2*latency, acknowledgementLifetime)
+}
+
+// yieldToCandidate suspends this replica's own candidacy when it grants a pre-vote. Two pre-votes that cross would
+// otherwise both succeed and split the vote, as they do whenever the link delay exceeds campaignStagger. Of two
+// replicas that have both campaigned only one yields, and none yields twice to a candidate that cannot win.
+func (s *shard) yieldToCandidate(p *peer, preVote *raftpb.Message) {
+	s.drainReady()
+	e := &s.election
+	own, candidate := s.log.getLastPosition(), position{preVote.GetLogTerm(), preVote.GetIndex()}
+	isGranted := s.leaderID == raft.None && preVote.GetTerm() > s.log.term && !candidate.isBehind(own)
+	if !isGranted || slices.Contains(e.supportedIDs, p.id) {
+		return
+	}
+	if e.attemptCount == 0 || own.isBehind(candidate) || s.isPrecededBy(p) {
+		e.supportedIDs, e.yieldEndTime = append(e.supportedIDs, p.id), s.node.now+s.computeVoteTimeout()
+	}
+}
+
+func (s *shard) isYielding() bool {
+	return s.node.now < s.election.yieldEndTime && slices.ContainsFunc(s.election.supportedIDs, s.isPossibleWinner)
 }
 
 func (s *shard) canCampaign() bool {
@@ -79,7 +133,7 @@ func (s *shard) isCongestedLeader(p *peer) bool {
 
 func (s *shard) campaignIfDue() {
 	e, now := &s.election, s.node.now
-	if s.leaderID != raft.None || now < e.retryTime || !s.canCampaign() {
+	if s.leaderID != raft.None || now < e.retryTime || !s.canCampaign() || s.isYielding() {
 		return
 	}
 	delay := time.Duration(s.computeRank()) * campaignStagger
@@ -165,11 +219,12 @@ func (s *shard) updateRole(termChanged bool) {
 
 func (s *shard) scheduleElection(termChanged bool) {
 	e, now := &s.election, s.node.now
-	e.startTime, e.retryTime, e.attemptCount, e.lostIDs = now, 0, 0, nil
+	e.startTime, e.retryTime, e.attemptCount, e.lostIDs, e.supportedIDs = now, 0, 0, nil, nil
 	if termChanged {
 		e.termTime = now
 		e.termCount++
-		e.startTime += min(time.Duration(e.termCount)*voteTimeout+2*s.node.diskMonitor.getLastDuration(), acknowledgementLifetime)
+		// Replicas that disagree on the order must not collide in the same way in every term.
+		e.startTime += s.computeVoteTimeout() + rand.N(time.Duration(min(e.termCount, maxJitterTermCount))*campaignStagger)
 	}
 	if s.leaderID != raft.None {
 		e.termCount = 0

@@ -79,9 +79,14 @@ func (s *shard) updateFreshness() {
 	case !s.isFollowingLeader():
 		s.published.current.Store(false)
 		f.catchUpRound = nil
-	case !s.published.current.Load() && s.leaderID != raft.None && (f.catchUpRound == nil || s.node.now-f.catchUpTime > maxCatchUpDuration):
+	case !s.published.current.Load() && s.leaderID != raft.None && (f.catchUpRound == nil || s.isCatchUpOverdue()):
 		f.catchUpRound, f.catchUpTime = s.joinReadRound(), s.node.now
 	}
+}
+
+// isCatchUpOverdue allows for the two round trips of the read barrier, which are not lag.
+func (s *shard) isCatchUpOverdue() bool {
+	return s.node.now-s.freshness.catchUpTime > maxCatchUpDuration+2*s.computeQuorumRoundTrip()
 }
 
 // finishCatchUp runs on the applier goroutine. If the shard has lost its leader

@@ -43,7 +43,9 @@ type latencyMonitor struct {
 
 func (p *peer) recordRoundTrip(header envelope, now time.Duration) {
 	if echoDelay := header.getDuration(echoDelayShift); echoDelay > 0 && echoDelay < maxEnvelopeDuration {
-		p.roundTrips.total += max(now-time.Duration(header.echoTime)-echoDelay, 0)
+		sample := max(now-time.Duration(header.echoTime)-echoDelay, 0)
+		p.roundTrip += (min(sample, acknowledgementLifetime) - p.roundTrip) / 8
+		p.roundTrips.total += sample
 		p.roundTrips.count++
 	}
 }

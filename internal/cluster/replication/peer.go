@@ -29,6 +29,8 @@ type peer struct {
 	received    envelope
 	receiveTime time.Duration
 	roundTrips  roundTrips
+	// roundTrip is a moving average.
+	roundTrip time.Duration
 	// restartTime is when the peer's incarnation was first seen.
 	restartTime time.Duration
 	// confirmTime is when that incarnation was last known to be running. The

@@ -138,7 +138,8 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 			}
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		if p.confirmed {
+		isWithdrawn := message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() && s.isYielding()
+		if p.confirmed && !isWithdrawn {
 			s.leadership.recordResponse(message, s.node.now)
 			s.stepResponse(message)
 			if message.GetType() == raftpb.MsgPreVoteResp && message.GetReject() {
@@ -147,6 +148,9 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !(position{message.GetLogTerm(), message.GetIndex()}).isBehind(s.voteFloor) {
+			if message.GetType() == raftpb.MsgPreVote {
+				s.yieldToCandidate(p, message)
+			}
 			s.stepMessage(message)
 		}
 	case raftpb.MsgTimeoutNow:

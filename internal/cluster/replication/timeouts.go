@@ -18,7 +18,7 @@ const (
 	// campaignStagger separates the campaigns of successive candidates.
 	campaignStagger = 80 * time.Millisecond
 	// voteTimeout is the time allowed for the first election after a failure.
-	// It grows with the sync latency and with each further term,
+	// It grows with the round trip, the sync latency and with each further term,
 	// up to acknowledgementLifetime.
 	voteTimeout = 300 * time.Millisecond
 
