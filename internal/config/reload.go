@@ -12,6 +12,15 @@ var (
 	reloadablePoolKeys = []string{"slots", "servers", "servers_file", "servers_dns", "api_key_env", "max_attempts"}
 )
 
+// CheckReload refuses a change that not even a restart could apply.
+func (c *Config) CheckReload(next *Config) error {
+	if next.ShardCount != c.ShardCount {
+		return fmt.Errorf("shards: found %d, expected %d: the shard count is fixed when the cluster is founded, "+
+			"and a replica does not start with another", next.ShardCount, c.ShardCount)
+	}
+	return nil
+}
+
 // MergeReload returns next with c's value for every key that a running replica cannot apply, and the names
 // of those among them that differ. Pools are matched by model, and one that c lacks is taken whole.
 func (c *Config) MergeReload(next *Config) (merged *Config, restartKeys []string) {

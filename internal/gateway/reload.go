@@ -115,6 +115,9 @@ func (replica *replica) applyFiles(ctx context.Context) (restartKeys []string, e
 	if err != nil {
 		return nil, err
 	}
+	if err := replica.config.CheckReload(next); err != nil {
+		return nil, err
+	}
 	// A model that returns to the file gets its earlier pool, so the comparison includes the removed pools.
 	current := *replica.getConfig()
 	current.Pools = nil

@@ -162,7 +162,11 @@ func TestReloadAppliesValidChangesOnly(t *testing.T) {
 	f.requireStatus(http.StatusUnauthorized, f.sendCall(gateway, clientCall{}))
 	f.requireStatus(http.StatusOK, f.sendCall(gateway, clientCall{key: "new-key"}))
 
-	f.Config.Retention.Results = 0
+	shardCount := f.Config.ShardCount
+	f.Config.Retention.Results, f.Config.ShardCount = 0, 40
+	testutil.RequireNoError(t, f.WriteConfig())
+	f.signalReload("the shard count is fixed when the cluster is founded")
+	f.Config.ShardCount = shardCount
 	testutil.RequireNoError(t, f.WriteConfig())
 	expectText(t, "gw1 reloaded gw2 reloaded gw3 reloaded", f.runCommand("reload"))
 	testutil.ExpectEqual(t, "replicas with a reload problem", 0, f.sumSeries("lengthwise_reload_failed")+f.sumSeries("lengthwise_restart_required"))

@@ -15,7 +15,6 @@ import (
 func TestReplicaCommandsUnderLoad(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	stopAndCheck := f.startLoad(f.GetURLs())
-	f.expectCommandError(`replica "gw9" is not a member`, "replica", "remove", "gw9")
 
 	added, err := f.AddGateway()
 	testutil.RequireNoError(t, err)
@@ -34,6 +33,7 @@ func TestReplicaCommandsUnderLoad(t *testing.T) {
 	f.expectCommandError("no majority of the voters is reachable", "replica", "remove", added.Name)
 	f.runCommand("replica", "remove", lost.Name)
 	f.waitUntilHealthy()
+	expectText(t, "is not a member, so nothing changed. The members are gw1, gw4", f.runCommand("replica", "remove", lost.Name))
 	stopAndCheck()
 	if members := f.getStatus(added).Replicas; len(members) != 2 {
 		t.Errorf("expected gw1 and gw4, actual %+v", members)

@@ -50,6 +50,7 @@ func (console Console) AddReplica(ctx context.Context, member admin.Member) erro
 }
 
 // RemoveReplica waits until the named member has left every shard. The name's letter case is ignored.
+// A name that is not a member succeeds, so that the command can be repeated.
 func (console Console) RemoveReplica(ctx context.Context, name string) error {
 	status, err := console.Client.GetStatus(ctx)
 	if err != nil {
@@ -67,5 +68,7 @@ func (console Console) RemoveReplica(ctx context.Context, name string) error {
 			writeText(output, "Removed replica %s. Stop it, delete its data directory and take it out of the configuration file.\n", member.Name)
 		})
 	}
-	return fmt.Errorf("replica %q is not a member, expected one of %s", name, strings.Join(names, ", "))
+	return printResult(console, admin.Member{Name: name}, func(output io.Writer, _ admin.Member) {
+		writeText(output, "Replica %s is not a member, so nothing changed. The members are %s.\n", name, strings.Join(names, ", "))
+	})
 }
