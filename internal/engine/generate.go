@@ -77,6 +77,8 @@ type attemptPlan struct {
 	policy            cutPolicy
 	prefix            adapter.Prefix
 	ignoresTokenLimit bool
+	// omitsTemplateArguments is set once the server has rejected openai.ThinkingDisabledArguments.
+	omitsTemplateArguments bool
 }
 
 // Generate runs one attempt and blocks until it ends. Cancelling ctx closes the
@@ -107,8 +109,12 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 		outcome = pool.classifyError(&attempt, err, false)
 	} else {
 		progress := pool.superviseAttempt(&attempt, &plan, body.OffersTools, cancel)
-		defer func() { progress.Close(parent.Err() != nil) }()
 		outcome = newStream(pool, attempt, plan, body, progress, sink).run(ctx, pool.buildHTTPRequest(attempt, body.Data))
+		progress.Close(parent.Err() != nil)
+	}
+	if !plan.omitsTemplateArguments && !attempt.isProbe() && rejectsThinkingSwitch(attempt.Spec, &outcome) {
+		plan.omitsTemplateArguments = true
+		return pool.runAttempt(parent, attempt, plan, sink)
 	}
 	switch cause := context.Cause(ctx); {
 	case outcome.Err == nil:
@@ -129,6 +135,8 @@ func (pool *Pool) buildBody(ctx context.Context, attempt *Attempt, plan *attempt
 	input := adapter.Request{
 		Spec: attempt.Spec, Prefix: plan.prefix, IgnoresTokenLimit: plan.ignoresTokenLimit,
 		MayBeCut: plan.policy.continuesText || plan.policy.continuesReasoning,
+
+		OmitsTemplateArguments: plan.omitsTemplateArguments,
 	}
 	if pool.options.StreamInterval > 1 && attempt.isLong() {
 		input.StreamInterval = pool.options.StreamInterval
@@ -138,10 +146,10 @@ func (pool *Pool) buildBody(ctx context.Context, attempt *Attempt, plan *attempt
 			input.Priority = adapter.PriorityLow
 		}
 	}
-	return plan.adapter.BuildBody(input, func(path string, body []byte) ([]byte, error) {
-		post := httpstream.Request{Method: http.MethodPost, Path: path, Headers: jsonHeader, Body: body}
-		return pool.fetchBody(ctx, attempt.Server, post, tokenizeTimeout)
-	})
+	if input.MayBeCut && !attempt.isProbe() {
+		pool.prober.getSamplerProfile().applyTo(&input, plan.adapter)
+	}
+	return plan.adapter.BuildBody(input, pool.newPostFunc(ctx, attempt.Server))
 }
 
 func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Request {

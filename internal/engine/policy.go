@@ -65,12 +65,19 @@ func (pool *Pool) CanContinueOn(server string) bool {
 }
 
 // CanPreempt reports whether a pause leaves the reply's text and the distribution of its remainder unchanged.
-func (pool *Pool) CanPreempt(spec *request.Spec) bool {
-	return pool.getCutPolicy(spec, false).continuesText && !pool.losesSamplerState(spec)
+func (pool *Pool) CanPreempt(spec *request.Spec) bool { return pool.CanPreemptAfter(spec, 0) }
+
+// CanPreemptAfter is CanPreempt for a reply of tokenCount tokens. A long one can outgrow the engine's logit_bias.
+func (pool *Pool) CanPreemptAfter(spec *request.Spec, tokenCount int) bool {
+	return pool.getCutPolicy(spec, false).continuesText && !pool.losesSamplerState(spec, tokenCount)
 }
 
-func (pool *Pool) losesSamplerState(spec *request.Spec) bool {
-	return openai.HasTrait(spec, openai.HistoryTraits&^pool.records.getCommonAdapter().ExactTraits)
+func (pool *Pool) losesSamplerState(spec *request.Spec, tokenCount int) bool {
+	sampler, engine := pool.prober.getSamplerProfile(), pool.records.getCommonAdapter()
+	if sampler.restoresFrequencyPenalty(spec, engine) {
+		return tokenCount > engine.MaxBiasCount
+	}
+	return (openai.Traits(spec.Traits)|sampler.DefaultTraits)&openai.HistoryTraits&^engine.ExactTraits != 0
 }
 
 // CanRecover reports whether the request survives the loss of its attempt at any time, unless its output pins it.

@@ -16,7 +16,8 @@ type ProbeResult struct {
 	Profile
 	Age time.Duration `json:"age"`
 	// Prefill is the time to the first token of a small prompt, or 0. It replaces the sample that a probe would give.
-	Prefill time.Duration `json:"prefill"`
+	Prefill time.Duration  `json:"prefill"`
+	Sampler SamplerProfile `json:"sampler,omitzero"`
 }
 
 // IsProbing reports whether the pool has no probe result yet. It should then get no new requests: the
@@ -42,7 +43,7 @@ func (pool *Pool) StartProbe() { pool.prober.start() }
 // about the engine, so such a result has MaxProbeResultAge or unverified Reasoning.
 func (pool *Pool) GetProbeResult() (ProbeResult, bool) {
 	hasResult, prober := !pool.IsProbing(), pool.prober
-	result := ProbeResult{Profile: prober.getProfile(), Age: MaxProbeResultAge}
+	result := ProbeResult{Profile: prober.getProfile(), Age: MaxProbeResultAge, Sampler: *prober.getSamplerProfile()}
 	result.Prefill = pool.stalls.EstimatePrefill(smallPromptTokenCount)
 	if prober.configured.Reasoning != ContinuationAuto {
 		result.Reasoning = ContinuationAuto
@@ -62,6 +63,7 @@ func (pool *Pool) SetProbeResult(result ProbeResult, replica string) {
 		prober.start()
 	default:
 		prober.stop()
+		prober.samplerProfile.Store(&result.Sampler)
 		pool.stalls.AddPrefillSample(smallPromptTokenCount, result.Prefill)
 		prober.resultTime.CompareAndSwap(nil, new(time.Now().Add(-result.Age)))
 		prober.setPoolProfile(result.Profile, "replica "+replica)

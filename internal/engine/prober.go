@@ -37,6 +37,7 @@ type prober struct {
 	configured Profile
 	// profile is the pool's: configured, completed by the first conclusion.
 	profile        atomic.Pointer[Profile]
+	samplerProfile atomic.Pointer[SamplerProfile]
 	serversChanged chan struct{}
 
 	// pending ends with the initial probe, at resultTime.
@@ -59,6 +60,7 @@ func newProber(pool *Pool, stop func()) *prober {
 		pool: pool, configured: configured, serversChanged: make(chan struct{}, 1), started: make(chan struct{}), stop: stop,
 	}
 	prober.profile.Store(&configured)
+	prober.samplerProfile.Store(new(SamplerProfile))
 	prober.retryTime.Store(new(time.Time))
 	prober.start = sync.OnceFunc(func() { close(prober.started) })
 	prober.pending, prober.cancelPending = context.WithCancel(context.Background())
@@ -71,6 +73,8 @@ func newProber(pool *Pool, stop func()) *prober {
 }
 
 func (prober *prober) getProfile() Profile { return *prober.profile.Load() }
+
+func (prober *prober) getSamplerProfile() *SamplerProfile { return prober.samplerProfile.Load() }
 
 func (prober *prober) shouldProbePool() bool {
 	return !prober.getProfile().isVerified() && time.Now().After(*prober.retryTime.Load())
@@ -120,14 +124,18 @@ func (prober *prober) probePool(ctx context.Context, servers []string, remaining
 		}
 		return failure
 	}
+	probedServer := servers[0]
 	for _, server := range servers[1:] {
 		if result.mayContinueText() {
 			break
 		}
 		other, failure := prober.probeServer(ctx, server, prober.getProfile(), initialProbeWait)
 		if failure.Reason == request.StopReason_NOT_STOPPED {
-			result = other
+			result, probedServer = other, server
 		}
+	}
+	if result.mayContinueText() && !prober.getSamplerProfile().IsKnown {
+		prober.samplerProfile.Store(prober.pool.probeSampler(ctx, probedServer))
 	}
 	if ctx.Err() == nil {
 		prober.setPoolProfile(result, "probe")

@@ -24,6 +24,8 @@ const (
 	tokenizeTimeout = 10 * time.Second
 	// identifyRetryDelay is the time between two passes over the servers that have not been identified.
 	identifyRetryDelay = 5 * time.Second
+	// maxFetchedBytes holds the token IDs of the longest replies.
+	maxFetchedBytes = 2 << 20
 )
 
 // serverRecords holds what is known about each server: its engine, which every replica asks
@@ -189,9 +191,16 @@ func (pool *Pool) fetchBody(ctx context.Context, server string, request httpstre
 		return nil, err
 	}
 	defer response.Close()
-	body := response.ReadBody()
 	if response.Status != http.StatusOK {
-		return nil, openai.ParseError(response.Status, body)
+		return nil, openai.ParseError(response.Status, response.ReadBody())
 	}
-	return body, ctx.Err()
+	return response.ReadBodyUpTo(maxFetchedBytes), ctx.Err()
+}
+
+// newPostFunc returns the function that sends JSON to a path of server.
+func (pool *Pool) newPostFunc(ctx context.Context, server string) adapter.PostFunc {
+	return func(path string, body []byte) ([]byte, error) {
+		post := httpstream.Request{Method: http.MethodPost, Path: path, Headers: jsonHeader, Body: body}
+		return pool.fetchBody(ctx, server, post, tokenizeTimeout)
+	}
 }

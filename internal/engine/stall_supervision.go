@@ -18,7 +18,8 @@ func (pool *Pool) superviseAttempt(
 	attempt *Attempt, plan *attemptPlan, offersTools bool, abort context.CancelCauseFunc,
 ) *stall.Stream {
 	// An abort restarts a withheld reply and resets a sampler's state, so those get the longer timeout too.
-	isAbortCostly := plan.policy.isUnstreamed && !plan.policy.continuesText || pool.losesSamplerState(attempt.Spec)
+	isAbortCostly := plan.policy.isUnstreamed && !plan.policy.continuesText ||
+		!attempt.isProbe() && pool.losesSamplerState(attempt.Spec, attempt.TokenCount)
 	supervised := stall.Attempt{
 		Server:           attempt.Server,
 		PromptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,

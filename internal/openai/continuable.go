@@ -22,6 +22,9 @@ const (
 	TraitRepetitionPenalty
 	// TraitSamplerState is any other parameter whose effect depends on the output so far.
 	TraitSamplerState
+	// TraitOnlyFrequencyPenalty accompanies TraitOutputPenalty if frequency_penalty is the only parameter
+	// that depends on the output, and the client has left logit_bias free to restore it.
+	TraitOnlyFrequencyPenalty
 
 	// HistoryTraits are the traits with which a continuation can sample differently from the uninterrupted reply.
 	HistoryTraits = TraitOutputPenalty | TraitRepetitionPenalty | TraitSamplerState
@@ -29,6 +32,9 @@ const (
 
 // HasTrait reports whether spec has any of traits.
 func HasTrait(spec *request.Spec, traits Traits) bool { return Traits(spec.Traits)&traits != 0 }
+
+// ThinkingDisabledArguments is the chat_template_kwargs with which the gateway itself switches reasoning off.
+const ThinkingDisabledArguments = `{"enable_thinking":false,"thinking":false}`
 
 // statefulParameters select an engine's own grammar, a search or a treatment of the
 // prompt that would restart or change if the reply's prefix became part of the prompt.
@@ -65,11 +71,15 @@ func classifyParameters(endpoint request.Endpoint, object *objectReader, isExten
 	if !object.getBool("stream") {
 		traits |= TraitUnstreamed
 	}
+	var activeNames []string
 	for _, parameter := range historyParameters {
 		value := object.getValue(parameter.name)
 		if value.Exists() && value.Raw != "[]" && (value.Type != gjson.Number || value.Num != parameter.neutralNumber) {
-			traits |= parameter.trait
+			traits, activeNames = traits|parameter.trait, append(activeNames, parameter.name)
 		}
+	}
+	if slices.Equal(activeNames, []string{"frequency_penalty"}) && !object.hasField("logit_bias") {
+		traits |= TraitOnlyFrequencyPenalty
 	}
 	return isContinuable, traits
 }

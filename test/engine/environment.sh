@@ -43,8 +43,16 @@ train_tiny_model() {
   build_once tiny-model "$directory/tools/bin/python" "$sources/train_model.py" "$model_directory"
 }
 
+# copy_model_with_default PARAMETER VALUE prints the directory of a tiny model with that default sampling parameter.
+copy_model_with_default() {
+  mkdir -p "$model_directory-$1"
+  cp "$model_directory"/* "$model_directory-$1"
+  sed -i "1s/{/{\"$1\": $2,/" "$model_directory-$1/generation_config.json"
+  echo "$model_directory-$1"
+}
+
 # test_engine NAME COMMAND... runs the tests of the tiny model against the server that the command starts
-# on the port in its last argument. It skips the tests that match skipped_tests.
+# on the port in its last argument. It runs the tests that match selected_tests and do not match skipped_tests.
 test_engine() {
   local port log_path=$directory/$1.log server_pid exit_status=0
   port=$(python3 -c 'import socket; listener = socket.create_server(("127.0.0.1", 0)); print(listener.getsockname()[1])')
@@ -54,7 +62,8 @@ test_engine() {
     kill -0 "$server_pid" 2>/dev/null || { tail -n 50 "$log_path" && return 1; }
     sleep 1
   done
-  ENGINE_NAME=$1 ENGINE_URL=http://127.0.0.1:$port go test -tags external -count=1 -v ./test/engine -skip "${skipped_tests:-SmolLM}" || exit_status=$?
+  ENGINE_NAME=$1 ENGINE_URL=http://127.0.0.1:$port go test -tags external -count=1 -v ./test/engine \
+    -run "${selected_tests:-.}" -skip "${skipped_tests:-SmolLM}" || exit_status=$?
   kill "$server_pid"
   wait "$server_pid" || true
   return "$exit_status"

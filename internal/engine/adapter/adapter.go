@@ -4,6 +4,7 @@ package adapter
 
 import (
 	"cmp"
+	"math"
 	"regexp"
 	"slices"
 
@@ -44,12 +45,19 @@ type Adapter struct {
 	CutsTokenAtStop bool
 	// ExactTraits are the traits whose state the engine restores from the continued text.
 	ExactTraits openai.Traits
+	// DefaultableTraits are the penalties outside ExactTraits that the engine takes from the model's configuration.
+	DefaultableTraits openai.Traits
+	// PenalizesLogprobs is set if the engine computes logprobs after the penalties.
+	PenalizesLogprobs bool
+	// MaxBiasCount is the number of tokens in logit_bias with which a frequency penalty can be restored, or 0.
+	MaxBiasCount int
 
 	// defaultCompletionLimit is the token limit of a legacy completion without max_tokens, or 0.
 	defaultCompletionLimit int
-	// lagsWithStop is set if stop makes the engine withhold a fixed number of characters, so that every chunk ends inside a token.
-	// include_stop_str_in_output would prevent that, but it also adds the text of the end-of-sequence token to the reply.
-	lagsWithStop bool
+	// omitsStops is set if the gateway matches stop strings instead of the engine. With stop, vLLM withholds a fixed
+	// number of characters, so that every chunk ends inside a token. include_stop_str_in_output would prevent that,
+	// but it also adds the text of the end-of-sequence token. llama.cpp does not report which string has matched.
+	omitsStops bool
 	// alwaysPrefills is set if a final assistant message is continued even without continue_final_message.
 	alwaysPrefills bool
 	// needsTimings is set if only timings_per_token gives a running token count.
@@ -65,23 +73,25 @@ var (
 	VLLM = &Adapter{
 		Name: "vllm", Encodings: []Encoding{EncodingField, EncodingMarkers, EncodingClosingMarker},
 		CountsTokens: true, HasTokenCounter: true, MayTrimPrefix: true, ExactTraits: openai.TraitRepetitionPenalty,
-		defaultCompletionLimit: 16, lagsWithStop: true, closesReasoning: true,
+		DefaultableTraits: openai.TraitOutputPenalty, MaxBiasCount: 1024,
+		defaultCompletionLimit: 16, omitsStops: true, closesReasoning: true,
 	}
 	SGLang = &Adapter{
 		Name: "sglang", Encodings: []Encoding{EncodingMarkers, EncodingClosingMarker, EncodingField},
 		CountsTokens: true, CutsTokenAtStop: true,
+		DefaultableTraits: openai.TraitRepetitionPenalty, PenalizesLogprobs: true, MaxBiasCount: math.MaxInt,
 		defaultCompletionLimit: 16, preemptsByPriority: true,
 	}
 	// LlamaCpp feeds the continued text to its grammar and to its penalty sampler.
 	LlamaCpp = &Adapter{
 		Name: "llamacpp", Encodings: []Encoding{EncodingField},
 		CountsTokens: true, ExactTraits: openai.TraitConstrained | openai.TraitOutputPenalty | openai.TraitRepetitionPenalty,
-		CutsTokenAtStop: true, alwaysPrefills: true, needsTimings: true,
+		CutsTokenAtStop: true, omitsStops: true, alwaysPrefills: true, needsTimings: true,
 	}
 	// Generic assumes OpenAI's streaming format. It may be a proxy for vLLM.
 	Generic = &Adapter{
 		Name: "generic", Encodings: []Encoding{EncodingField, EncodingMarkers},
-		MayTrimPrefix: true, lagsWithStop: true,
+		MayTrimPrefix: true, omitsStops: true,
 	}
 
 	adapters = []*Adapter{VLLM, SGLang, LlamaCpp, Generic}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
@@ -34,6 +35,15 @@ type Request struct {
 	// StreamInterval and Priority are sent unless they are 0.
 	StreamInterval int
 	Priority       Priority
+	// NeutralTraits are the penalties that get their neutral value unless the client has set them.
+	NeutralTraits openai.Traits
+	// RestoresFrequencyPenalty adds the logit_bias that the tokens of Prefix have earned as output.
+	RestoresFrequencyPenalty bool
+	// OmitsTemplateArguments removes chat_template_kwargs.
+	OmitsTemplateArguments bool
+
+	// rawLogitBias is a JSON object, or empty.
+	rawLogitBias string
 }
 
 // Body is the JSON for the server, and the client's parameters that affect how the reply is read.
@@ -53,8 +63,14 @@ type Body struct {
 }
 
 // BuildBody copies the client's fields, turns streaming and usage on and, after an earlier attempt,
-// appends the prefix and reduces the token limits. It calls post only to continue open reasoning on vLLM.
-func (adapter *Adapter) BuildBody(input Request, post PostFunc) (Body, error) {
+// appends the prefix and reduces the token limits. It calls post only to continue open reasoning on vLLM, and to
+// restore a frequency penalty.
+func (adapter *Adapter) BuildBody(input Request, post PostFunc) (body Body, err error) {
+	if input.RestoresFrequencyPenalty && !input.Prefix.IsEmpty() {
+		if input.rawLogitBias, err = adapter.buildFrequencyBias(&input, post); err != nil {
+			return Body{}, err
+		}
+	}
 	if adapter.closesReasoning && input.Prefix.Encoding == EncodingField && input.Prefix.isReasoningOpen() {
 		return adapter.buildTruncatedBody(input, post)
 	}
@@ -72,9 +88,11 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 		body.recordParameter(key.Str, value)
 		switch name := key.Str; {
 		case name == "stream", name == "timings_per_token", name == "include_reasoning" && body.HidesReasoning:
+		case name == "chat_template_kwargs" && input.OmitsTemplateArguments:
+		case value.Type == gjson.Null && (name == "logit_bias" || input.isNeutralized(name)):
 		case name == "stream_options":
 			streamOptions = value
-		case name == "stop" && input.MayBeCut && adapter.lagsWithStop:
+		case name == "stop" && input.MayBeCut && adapter.omitsStops:
 			stops = value
 		case name == "priority" && sendsPriority:
 		case name == "stream_interval":
@@ -98,6 +116,7 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	if !prefix.IsEmpty() && adapter.usesDefaultLimit(input.Spec) {
 		data = input.appendTokenLimit(data, `"max_tokens"`, adapter.defaultCompletionLimit)
 	}
+	data = input.appendPenaltyFields(data, root)
 	if sendsPriority {
 		data = appendInteger(data, `"priority"`, int(input.Priority))
 	}

@@ -152,10 +152,13 @@ func (response *Response) readFragments(consume func(fragment []byte) error) err
 }
 
 // ReadBody returns the body up to about maxBodyBytes or a read error.
-func (response *Response) ReadBody() []byte {
+func (response *Response) ReadBody() []byte { return response.ReadBodyUpTo(maxBodyBytes) }
+
+// ReadBodyUpTo returns the body up to about maxBytes or a read error.
+func (response *Response) ReadBodyUpTo(maxBytes int) []byte {
 	var body []byte
 	var err error
-	for err == nil && len(body) < maxBodyBytes {
+	for err == nil && len(body) < maxBytes {
 		err = response.readFragments(func(fragment []byte) error {
 			body = append(body, fragment...)
 			return nil
