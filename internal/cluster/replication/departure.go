@@ -43,7 +43,7 @@ func (n *Node) delaysRemoval(name string) bool {
 		return n.flags&flagReadyForRemoval == 0
 	}
 	p := n.getPeer(name)
-	return p.hasFlags(flagCurrent) && p.received.getSupportedVersion() > 1 && !p.hasFlags(flagReadyForRemoval)
+	return p.hasFlags(flagCurrent) && !p.hasFlags(flagReadyForRemoval)
 }
 
 func (s *shard) isTransferSafe() bool {

@@ -31,25 +31,10 @@ type electionState struct {
 	yieldEndTime time.Duration
 }
 
-// orderVoters returns a shard's order of preference for leadership. First
-// choices are spread evenly, and so are the second choices of the shards that
-// share a first choice. Their third choices follow those second choices, so
-// that a failed replica's shards reach different replicas even if one loses.
-func orderVoters(voters []uint64, shard, shardCount int) []uint64 {
-	if len(voters) < 2 {
-		return voters
-	}
-	first := shard % len(voters)
-	others := rotateLeft(rotateLeft(voters, first)[1:], shard/len(voters)%(len(voters)-1))
-	siblingCount := min((shardCount-1)/len(voters), len(others)-1)
-	return slices.Concat(voters[first:first+1], others[:1], rotateLeft(others[1:], siblingCount))
-}
-
-func rotateLeft(ids []uint64, count int) []uint64 { return slices.Concat(ids[count:], ids[:count]) }
-
 // isPrecededBy reports whether the voter p campaigns before this replica.
 func (s *shard) isPrecededBy(p *peer) bool {
-	if fitness, ownFitness := computeFitness(p.received.flags), computeFitness(s.node.flags); fitness != ownFitness {
+	fitness, ownFitness := p.received.getReport().GetFitness(), s.node.placement.report.GetFitness()
+	if fitness != ownFitness {
 		return fitness > ownFitness
 	}
 	return slices.Index(s.voters, p.id) < slices.Index(s.voters, s.node.id)
@@ -128,7 +113,7 @@ func (s *shard) checkLeaderTimeout() {
 func (s *shard) isCongestedLeader(p *peer) bool {
 	now := s.node.now
 	return p != nil && now-p.confirmTime > electionTimeout && now-s.freshness.timelyMessageTime <= electionTimeout &&
-		now >= s.node.placement.pauses.recentUntil && len(s.voters) > 0 && now-s.computeQuorumContactTime() <= electionTimeout/2
+		!s.node.placement.report.IsPausing && len(s.voters) > 0 && now-s.computeQuorumContactTime() <= electionTimeout/2
 }
 
 func (s *shard) campaignIfDue() {
@@ -240,7 +225,7 @@ func (s *shard) publishLeader() {
 	}
 	if leader.name != "" {
 		s.node.counters.leaderChanges.Add(1)
-		s.node.placement.latency.leaderChangeTime = s.node.now
+		s.node.placement.planner.RecordLeaderChange(s.node.now, s.number)
 	}
 	s.published.leader.Store(leader)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lengthwise/internal/cluster/placement"
 	"lengthwise/internal/testing/memnet"
 )
 
@@ -40,7 +41,7 @@ func TestCrashFailsOverAndRestartRebalances(t *testing.T) {
 		startReplicas(c.replicas[0])
 		c.requireWithin("catch-up", c.requireProgress(c.replicas...), time.Second)
 		if count := c.replicas[0].countLedShards(); count != 0 {
-			c.t.Errorf("expected no leadership before rebalanceDelay, actual %d shards", count)
+			c.t.Errorf("expected no leadership before RebalanceDelay, actual %d shards", count)
 		}
 		c.waitUntilBalanced()
 	})
@@ -150,7 +151,7 @@ func TestUnsafeTransferPostponesRebalancing(t *testing.T) {
 		crashReplicas(c.replicas[0])
 		c.requireProgress(c.replicas[1:]...)
 		startReplicas(c.replicas[0])
-		time.Sleep(2 * rebalanceDelay)
+		time.Sleep(2 * placement.RebalanceDelay)
 		if count := c.replicas[0].countLedShards(); count != 0 {
 			c.t.Errorf("expected no transfer, actual %d", count)
 		}

@@ -135,9 +135,8 @@ func (n *Node) requestTick() { n.tickTime = min(n.tickTime, n.now+tickInterval) 
 
 func (n *Node) handleTick() {
 	isHeartbeatTick := n.now >= n.heartbeatTime
+	n.updatePlacement(isHeartbeatTick)
 	if isHeartbeatTick {
-		n.recordTickLateness(n.now - n.heartbeatTime)
-		n.updateLatency()
 		n.heartbeatTime = n.computeHeartbeatTime()
 		n.heartbeatCount++
 	}
@@ -148,9 +147,6 @@ func (n *Node) handleTick() {
 		}
 	}
 	if flags := n.computeFlags(); flags != n.flags {
-		if n.flags&flagEligible != 0 {
-			n.placement.eligibleTime = n.now
-		}
 		n.flags = flags
 		for _, p := range n.peers {
 			n.scheduleBatch(p)

@@ -26,10 +26,7 @@ type leadership struct {
 	// voters are the followers that vote, fastest first.
 	voters []*follower
 	// heartbeatCommit is the commit index at the previous heartbeat.
-	heartbeatCommit uint64
-	// successorID has been preferred over this replica since successorTime.
-	successorID      uint64
-	successorTime    time.Duration
+	heartbeatCommit  uint64
 	nextTransferTime time.Duration
 }
 

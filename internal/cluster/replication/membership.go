@@ -127,7 +127,7 @@ func (s *shard) applyMembership(membership *schema.Membership) {
 
 func (s *shard) setMembership(membership *schema.Membership) {
 	s.membership = membership
-	s.voters = orderVoters(buildConfState(membership).Voters, s.number, len(s.node.shards))
+	s.orderVoters()
 	if s.leadership != nil {
 		s.resetFollowers()
 	}
@@ -139,6 +139,7 @@ func (s *shard) setMembership(membership *schema.Membership) {
 // to the configured and the reported members. Configured addresses take precedence.
 func (n *Node) updatePeers() {
 	n.members.Store(cmp.Or(n.shards[0].log.getCommittedMembership(), n.configured))
+	n.placement.voters = n.listVoters(n.members.Load())
 	var sources []*schema.Membership
 	if n.isRecovering() {
 		sources = append(sources, n.configured)

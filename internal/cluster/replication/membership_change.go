@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"lengthwise/internal/cluster/placement"
 	"lengthwise/internal/cluster/replication/schema"
 	"lengthwise/internal/cluster/transport"
 )
@@ -206,7 +207,7 @@ func (s *shard) proposeMember(name string, replacement *schema.Member) bool {
 		return false
 	}
 	if name == s.node.options.Name && replacement == nil {
-		s.transferLeadership(s.findSuccessor(s.voters, 0))
+		s.transferLeadership(placement.FindSuccessor(&s.node.placement.view, s.voters, placement.Ineligible, s.canSucceed))
 		return true
 	}
 	membership.Revision = s.node.members.Load().Revision

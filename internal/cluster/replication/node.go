@@ -152,6 +152,7 @@ func newNode(options Options, disk *wal.Log, replay *logReplay) *Node {
 	for number, stateMachine := range options.StateMachines {
 		n.shards = append(n.shards, newShard(n, number, replay.getLog(uint64(number)), stateMachine))
 	}
+	n.initializePlacement()
 	n.raiseClusterVersion(max(replay.clusterVersion, 1))
 	if replay.replica != nil {
 		n.restoreIdentity(replay.replica)

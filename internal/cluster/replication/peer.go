@@ -29,7 +29,7 @@ type peer struct {
 	received    envelope
 	receiveTime time.Duration
 	roundTrips  roundTrips
-	// roundTrip is a moving average.
+	// roundTrip is the mean of the latest heartbeat interval that had samples.
 	roundTrip time.Duration
 	// restartTime is when the peer's incarnation was first seen.
 	restartTime time.Duration
@@ -241,7 +241,7 @@ func (n *Node) sendControlMessage(p *peer, kind transport.Kind, body []byte) {
 // encodeEnvelope returns a buffer with spare capacity for bodySize bytes.
 func (n *Node) encodeEnvelope(p *peer, bodySize int) []byte {
 	flags := n.flags | n.supportedVersion<<supportedVersionShift |
-		encodeDuration(n.placement.latency.latency, latencyShift) | encodeDuration(max(n.now-p.receiveTime, 1), echoDelayShift)
+		encodeDuration(n.placement.report.Latency, latencyShift) | encodeDuration(max(n.now-p.receiveTime, 1), echoDelayShift)
 	if p.isBatchUrgent {
 		flags |= flagUrgent
 	}

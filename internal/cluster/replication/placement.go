@@ -2,22 +2,56 @@ package replication
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"lengthwise/internal/cluster/placement"
+	"lengthwise/internal/cluster/replication/schema"
 )
 
-// This file decides which replica should lead. A transfer interrupts the shard's
-// long replies, so one that only improves the balance is delayed and spaced.
+// This file feeds the placement.Planner and starts the transfers that it proposes.
 
+// PlacementPolicy says which replicas should lead. Replicas whose policies differ only balance less.
+type PlacementPolicy struct {
+	// LeaderCount is positive, placement.AllLeaders or placement.AdaptiveLeaders.
+	LeaderCount int
+	// Zones maps the names of replicas to their zones.
+	Zones map[string]string
+}
+
+// placementState belongs to the event loop, except for its atomic fields.
 type placementState struct {
-	pauses  pauseMonitor
-	latency latencyMonitor
-	// eligibleTime is when the replica was last eligible, if it is not now.
-	eligibleTime time.Duration
+	planner *placement.Planner
+	policy  PlacementPolicy
+	layout  placement.Layout
+	// voters are those of shard 0, and view and report as of the last tick.
+	voters []placement.Voter
+	view   placement.View
+	report placement.Report
 	// memberTime is when the replica was last a member whose removal had not been requested.
-	memberTime    time.Duration
-	rebalanceTime time.Duration
+	memberTime time.Duration
+
+	cpuUtilization atomic.Uint64
+	isDiskSlow     atomic.Bool
+}
+
+func (n *Node) initializePlacement() {
+	n.placement.planner = placement.NewPlanner(n.id, n.options.ShardCount)
+	n.placement.view = placement.View{
+		Peers:     make(map[uint64]placement.Report),
+		LeaderIDs: make([]uint64, n.options.ShardCount), Orders: make([][]uint64, n.options.ShardCount),
+	}
+}
+
+// SetPlacementPolicy takes ownership of policy.Zones. By default all replicas lead.
+func (n *Node) SetPlacementPolicy(policy PlacementPolicy) {
+	n.postFunction(func() {
+		n.placement.policy = policy
+		n.placement.voters = n.listVoters(n.members.Load())
+		n.requestTick()
+	})
 }
 
 // SetLeadershipEligible with false transfers all leadership and takes none,
@@ -30,98 +64,82 @@ func (n *Node) SetLeadershipEligible(eligible bool) {
 
 func (p *peer) hasFlags(flags uint64) bool { return p.isReachable() && p.received.flags&flags == flags }
 
-func (n *Node) countPeers(predicate func(*peer) bool) (count int) {
-	for _, p := range n.peers {
-		if p.isReachable() && predicate(p) {
-			count++
+func (n *Node) listVoters(membership *schema.Membership) []placement.Voter {
+	var voters []placement.Voter
+	for _, member := range membership.GetMembers() {
+		if !member.Learner {
+			voters = append(voters, placement.Voter{ID: computeRaftID(member.Name), Zone: n.placement.policy.Zones[member.Name]})
 		}
 	}
-	return count
+	return voters
 }
 
-func (n *Node) computeFlags() (flags uint64) {
+// orderVoters uses the shard's own voters, which differ from those of shard 0 during a membership change.
+func (s *shard) orderVoters() {
+	layout := s.node.placement.layout
+	layout.Voters, layout.ShardCount = s.node.listVoters(s.membership), len(s.node.shards)
+	s.voters = layout.OrderVoters(s.number)
+}
+
+// updatePlacement runs at the start of each tick.
+func (n *Node) updatePlacement(isHeartbeatTick bool) {
+	state := &n.placement
+	state.view.Now = n.now
+	clear(state.view.Peers)
+	for id, p := range n.peers {
+		if p.isReachable() {
+			state.view.Peers[id] = p.received.getReport()
+		}
+	}
+	layout, hasChanged := state.planner.UpdateLayout(state.voters, state.policy.LeaderCount, state.view.Peers)
+	state.layout = layout
+	for _, s := range n.shards {
+		if hasChanged {
+			s.orderVoters()
+		}
+		state.view.LeaderIDs[s.number], state.view.Orders[s.number] = s.leaderID, s.voters
+	}
+	state.planner.SetAvailability(n.computeAvailability())
+	if isHeartbeatTick {
+		n.recordHealthSample(n.now - n.heartbeatTime)
+	}
+	state.report = state.planner.GetReport(n.now)
+}
+
+func (n *Node) computeAvailability() placement.Availability {
 	member := findMember(n.members.Load(), n.options.Name)
 	if member != nil && !member.Leaving {
 		n.placement.memberTime = n.now
 	}
-	isImpaired := n.diskMonitor.isSlow(n.now) || n.now < n.placement.pauses.impairedUntil
-	setFlag := func(flag uint64, isSet bool) {
-		if isSet {
-			flags |= flag
-		}
-	}
-	setFlag(flagEligible, !isImpaired && !n.ineligible.Load() && member != nil && !n.IsLeaving() && !n.isRecovering())
-	setFlag(flagReadyForRemoval, n.isReadyForRemoval())
-	setFlag(flagCurrent, !slices.ContainsFunc(n.shards, func(s *shard) bool { return !s.published.current.Load() }))
-	setFlag(flagPausing, n.now < n.placement.pauses.recentUntil)
-	setFlag(flagSlow, n.placement.latency.isSlow)
-	setFlag(flagHolding, n.now < n.placement.latency.holdUntil)
-	return flags
-}
-
-// computeFitness orders replicas for leadership: ineligible, slow or on hold, others.
-func computeFitness(flags uint64) int {
 	switch {
-	case flags&flagEligible == 0:
-		return 0
-	case flags&(flagSlow|flagHolding) != 0:
-		return 1
-	}
-	return 2
-}
-
-// isTransferDue runs on an ineligible leader.
-func (s *shard) isTransferDue() bool {
-	switch n := s.node; {
 	case n.ineligible.Load() || n.isRemovalOverdue():
-		return true
+		return placement.Excluded
 	case n.IsLeaving():
-		return s.isTransferSafe()
-	default:
-		// The delay for a slow disk or pauses lets peers with the same cause report it too.
-		return n.now-n.placement.eligibleTime >= electionTimeout
+		return placement.Leaving
+	case member == nil || n.isRecovering():
+		return placement.Unavailable
 	}
+	return placement.Available
 }
 
-// findSuccessor returns the first of the fittest candidates that could lead at once, or raft.None.
-func (s *shard) findSuccessor(candidates []uint64, minFitness int) uint64 {
-	successorID := raft.None
-	for _, id := range candidates {
-		if p := s.node.peers[id]; p.hasFlags(flagCurrent) && computeFitness(p.received.flags) >= minFitness && s.isCaughtUp(id) {
-			successorID, minFitness = id, computeFitness(p.received.flags)+1
-		}
-	}
-	return successorID
+func (n *Node) computeFlags() uint64 {
+	isCurrent := !slices.ContainsFunc(n.shards, func(s *shard) bool { return !s.published.current.Load() })
+	return encodeReport(n.placement.report) |
+		encodeFlag(flagReadyForRemoval, n.isReadyForRemoval()) | encodeFlag(flagCurrent, isCurrent)
+}
+
+// canSucceed reports whether a follower could lead the shard at once.
+func (s *shard) canSucceed(id uint64) bool {
+	return s.node.peers[id].hasFlags(flagCurrent) && s.isCaughtUp(id)
 }
 
 // balanceLeadership runs on the leader at each heartbeat.
 func (s *shard) balanceLeadership() {
-	n := s.node
-	switch {
-	case n.flags&flagEligible == 0:
-		if s.isTransferDue() {
-			s.transferLeadership(s.findSuccessor(s.voters, computeFitness(flagEligible|flagSlow)))
-		}
-	case n.placement.latency.isSlow:
-		s.leadership.successorID = raft.None
-		s.shedShard()
-	default:
-		// A shard that a preferred replica has shed stays where it is.
-		count := slices.IndexFunc(s.voters, func(id uint64) bool { return id == n.id || n.peers[id].received.flags&flagHolding != 0 })
-		s.rebalanceLeadership(s.voters[:max(count, 0)])
-	}
-}
-
-// rebalanceLeadership transfers the shard once one of candidates has been able to take it for rebalanceDelay.
-func (s *shard) rebalanceLeadership(candidates []uint64) {
-	n, l := s.node, s.leadership
-	id := s.findSuccessor(candidates, computeFitness(flagEligible))
-	if id != l.successorID {
-		l.successorID, l.successorTime = id, n.now
-	}
-	isDue := n.now-l.successorTime >= rebalanceDelay && n.now-n.placement.rebalanceTime >= rebalanceInterval
-	if id != raft.None && isDue && s.isTransferSafe() && s.transferLeadership(id) {
-		n.placement.rebalanceTime = n.now
+	state := &s.node.placement
+	transfer, isDue := state.planner.PlanTransfer(&state.view, s.number, s.canSucceed)
+	isDue = isDue && (transfer.Reason == placement.Evacuation || s.isTransferSafe())
+	if isDue && s.transferLeadership(transfer.SuccessorID) {
+		state.planner.RecordTransfer(s.node.now, transfer)
 	}
 }
 
@@ -132,7 +150,7 @@ func (s *shard) transferLeadership(id uint64) bool {
 	if id == raft.None || n.now < l.nextTransferTime || n.options.PrepareTransfer != nil && !n.options.PrepareTransfer(s.number) {
 		return false
 	}
-	l.nextTransferTime = n.now + electionTimeout + rebalanceInterval
+	l.nextTransferTime = n.now + electionTimeout + placement.RebalanceInterval
 	n.postFunction(func() { // This follows the proposals that PrepareTransfer has made.
 		if s.leadership == l {
 			s.submitProposals()

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"lengthwise/internal/cluster/placement"
 )
 
 // pauseIntermittently stops the replicas' event loops for 400 ms of every 500 ms.
@@ -30,7 +32,7 @@ func TestIntermittentlyPausedReplicaLosesLeadershipUntilItRecovers(t *testing.T)
 			c.t.Errorf("expected no leadership after 4 s, actual %d shards", count)
 		}
 		expected := c.getLeaderChangeCount()
-		pauseIntermittently(impairmentPenalty+2*rebalanceDelay, paused)
+		pauseIntermittently(placement.ImpairmentPenalty+2*placement.RebalanceDelay, paused)
 		if actual := c.getLeaderChangeCount(); actual != expected {
 			c.t.Errorf("expected the leader change count to stay %d, actual %d", expected, actual)
 		}

@@ -47,7 +47,7 @@ func (n *Node) GetStatus() Status {
 		SyncCount:             n.counters.syncs.Load(),
 		SyncDuration:          time.Duration(n.counters.syncDuration.Load()),
 		WrittenBytes:          n.counters.writtenBytes.Load(),
-		DiskSlow:              n.diskMonitor.isSlow(n.readClock()),
+		DiskSlow:              n.placement.isDiskSlow.Load(),
 		SentMessageCount:      n.counters.sentMessages.Load(),
 		SentBatchCount:        n.counters.sentBatches.Load(),
 		LeaderChangeCount:     n.counters.leaderChanges.Load(),

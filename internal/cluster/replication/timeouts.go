@@ -36,12 +36,4 @@ const (
 	maxCatchUpDuration = lagTimeout / 2
 
 	readRetryInterval = 250 * time.Millisecond
-
-	// impairmentPenalty keeps leadership away from a replica after its disk was slow or its process paused.
-	impairmentPenalty = 30 * time.Second
-
-	// A replica receives leadership for balance once it has been the preferred
-	// leader for rebalanceDelay, at most once per rebalanceInterval from each peer.
-	rebalanceDelay    = 5 * time.Second
-	rebalanceInterval = 2 * time.Second
 )

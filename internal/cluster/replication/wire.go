@@ -50,8 +50,10 @@ const (
 // The higher bits of envelope.flags hold numbers, which are 0 from the first release.
 const (
 	supportedVersionShift = 8  // transport.LatestVersion
-	latencyShift          = 16 // latencyMonitor.latency
+	latencyShift          = 16 // placement.Report.Latency
 	echoDelayShift        = 28 // the time from the arrival of the echoed envelope until sendTime
+	leaderCountShift      = 40 // placement.Report.LeaderCount
+	layoutDigestShift     = 48 // placement.Report.LayoutDigest
 
 	envelopeDurationUnit = 100 * time.Microsecond
 	envelopeDurationMask = 1<<12 - 1

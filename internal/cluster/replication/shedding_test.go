@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lengthwise/internal/cluster/placement"
 )
 
 const slowHostDelay = 20 * time.Millisecond
@@ -37,19 +39,19 @@ func TestSlowLeaderUnderLoadShedsItsShardToTheFastestReplica(t *testing.T) {
 				c.network.SetHostDelay(r.name, 2*time.Millisecond)
 			}
 		}
-		time.Sleep(shedInterval)
+		time.Sleep(placement.ShedInterval)
 		c.network.SetHostDelay(slow.name, slowHostDelay)
 		c.requireWithin("transfer", c.waitUntil("the shard has moved", func() bool { return fastest.countLedShards() == 2 }), 3*time.Second)
 		c.requireProgress(c.replicas...)
 	})
 }
 
-func TestReplicaThatSheddingCuresTakesItsShardBackEverLessOften(t *testing.T) {
+func TestHoldAfterSheddingBacksOffExponentially(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 3}, func(c *testCluster) {
 		c.pauseClients()
 		isSlow := func(r *testReplica) bool { return r == c.replicas[0] && r.countLedShards() > 0 }
-		c.requireLeaderChanges("first hold", 1, c.runWithSlowHosts(minShedHold, isSlow))
-		c.requireLeaderChanges("return and second hold", 2, c.runWithSlowHosts(2*minShedHold, isSlow))
+		c.requireLeaderChanges("first hold", 1, c.runWithSlowHosts(placement.MinShedHold, isSlow))
+		c.requireLeaderChanges("return and second hold", 2, c.runWithSlowHosts(2*placement.MinShedHold, isSlow))
 	})
 }
 
@@ -68,17 +70,17 @@ func TestShardThatSlowsEveryReceiverStopsMoving(t *testing.T) {
 
 func TestSlowLeadersShedOneAtATime(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 7, shardCount: 7}, func(c *testCluster) {
-		time.Sleep(shedInterval)
+		time.Sleep(placement.ShedInterval)
 		isSlow := func(r *testReplica) bool { return slices.Contains(c.replicas[:2], r) }
-		c.requireLeaderChanges("first interval", 1, c.runWithSlowHosts(slowDelay+shedInterval/2, isSlow))
-		c.requireLeaderChanges("later", 1, c.runWithSlowHosts(2*shedInterval, isSlow))
+		c.requireLeaderChanges("first interval", 1, c.runWithSlowHosts(placement.EvidenceDuration+placement.ShedInterval/2, isSlow))
+		c.requireLeaderChanges("later", 1, c.runWithSlowHosts(2*placement.ShedInterval, isSlow))
 	})
 }
 
 func TestBriefOrGeneralSlownessMovesNoLeadership(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 5}, func(c *testCluster) {
-		time.Sleep(shedInterval)
-		c.requireLeaderChanges("brief", 0, c.runWithSlowHosts(slowDelay/2, func(r *testReplica) bool { return r == c.replicas[0] }))
-		c.requireLeaderChanges("general", 0, c.runWithSlowHosts(3*slowDelay, func(*testReplica) bool { return true }))
+		time.Sleep(placement.ShedInterval)
+		c.requireLeaderChanges("brief", 0, c.runWithSlowHosts(placement.EvidenceDuration/2, func(r *testReplica) bool { return r == c.replicas[0] }))
+		c.requireLeaderChanges("general", 0, c.runWithSlowHosts(3*placement.EvidenceDuration, func(*testReplica) bool { return true }))
 	})
 }

@@ -1,0 +1,130 @@
+// Package placement decides which replica should lead each shard. It performs no I/O and starts no goroutines:
+// callers pass health samples, the peers' reports and the time, and get reports to announce and transfers to start.
+//
+// Every replica computes the same order of preference for a shard (Layout), so elections and transfers need no
+// coordinator. A replica judges only its own health (Planner.RecordSample), and moves only the shards that it leads
+// (Planner.PlanTransfer). Points in time are durations since an arbitrary start.
+package placement
+
+import "time"
+
+// Report is what a replica announces to its peers.
+type Report struct {
+	// IsEligible means that the replica accepts leadership.
+	IsEligible bool
+	// IsPausing means that its process has just paused.
+	IsPausing bool
+	// IsSlow means that its round trips are far longer than the others'.
+	IsSlow bool
+	// IsHolding means that it has shed a shard because it was slow, and takes none for balance.
+	IsHolding bool
+	// Latency is the moving average of its median round trip, and 0 until that has been measured.
+	Latency time.Duration
+	// LeaderCount is the number of leaders that it requests, or AllLeaders. The greatest request applies.
+	LeaderCount int
+	// LayoutDigest is Layout.ComputeDigest of the layout that it uses.
+	LayoutDigest uint16
+}
+
+// Fitness orders replicas for leadership.
+type Fitness int
+
+// Values of Fitness, in ascending order.
+const (
+	Ineligible Fitness = iota
+	Degraded
+	Healthy
+)
+
+// GetFitness returns the fitness of the report's sender.
+func (r Report) GetFitness() Fitness {
+	switch {
+	case !r.IsEligible:
+		return Ineligible
+	case r.IsSlow || r.IsHolding:
+		return Degraded
+	}
+	return Healthy
+}
+
+// View is one replica's knowledge of the cluster.
+type View struct {
+	Now time.Duration
+	// Peers holds the report of every other replica that is reachable.
+	Peers map[uint64]Report
+	// LeaderIDs holds each shard's leader, or 0.
+	LeaderIDs []uint64
+	// Orders holds each shard's voters in order of preference.
+	Orders [][]uint64
+}
+
+func (v *View) countPeers(predicate func(Report) bool) (count int) {
+	for _, report := range v.Peers {
+		if predicate(report) {
+			count++
+		}
+	}
+	return count
+}
+
+func (v *View) countShards(leaderID uint64) (count int) {
+	for _, id := range v.LeaderIDs {
+		if id == leaderID {
+			count++
+		}
+	}
+	return count
+}
+
+// Planner holds the placement state of one replica. It is not safe for concurrent use.
+type Planner struct {
+	id     uint64
+	layout Layout
+	// leaderPolicy is the configured leader count, AllLeaders or AdaptiveLeaders.
+	leaderPolicy int
+	layoutDigest uint16
+	availability Availability
+	health       health
+	demand       leaderDemand
+	transfers    transferState
+}
+
+// NewPlanner returns the planner of the replica with the given ID, which is Unavailable.
+func NewPlanner(id uint64, shardCount int) *Planner {
+	return &Planner{
+		id: id, layout: Layout{ShardCount: shardCount}, health: newHealth(),
+		transfers: transferState{preferences: make([]preference, shardCount)},
+	}
+}
+
+// Availability is what the replica's other components allow.
+type Availability int
+
+// Values of Availability.
+const (
+	// Unavailable takes no shard. It applies while a replica recovers or is no member.
+	Unavailable Availability = iota
+	// Available leaves the decision to the replica's health.
+	Available
+	// Leaving gives up each shard as soon as that is safe.
+	Leaving
+	// Excluded gives up all shards at once.
+	Excluded
+)
+
+// SetAvailability applies to later reports and transfers.
+func (p *Planner) SetAvailability(availability Availability) { p.availability = availability }
+
+// GetReport returns what the replica announces at now.
+func (p *Planner) GetReport(now time.Duration) Report {
+	h := &p.health
+	return Report{
+		IsEligible:   p.availability == Available && !h.slowDisk.isActive(now) && !h.pauses.isActive(now),
+		IsPausing:    now < h.pausingUntil,
+		IsSlow:       h.slowNetwork.isActive(now),
+		IsHolding:    now < p.transfers.holdUntil,
+		Latency:      h.latency,
+		LeaderCount:  p.requestLeaderCount(),
+		LayoutDigest: p.layoutDigest,
+	}
+}

@@ -1,0 +1,167 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// impairmentDelay lets peers with the same slow disk or pauses report them too, before leadership moves.
+	impairmentDelay = time.Second
+
+	// RebalanceDelay is how long a preferred replica must be able to lead before it receives a shard.
+	RebalanceDelay = 5 * time.Second
+	// RebalanceInterval separates one replica's transfers for balance.
+	RebalanceInterval = 2 * time.Second
+
+	// ShedInterval is the least time between any leader change and a transfer for latency.
+	ShedInterval = 3 * time.Second
+	// shedStagger is the further delay for each replica that is slower.
+	shedStagger = 5 * SampleInterval
+	// MinShedHold is the first step of an exponential backoff during which a replica that has shed a shard
+	// takes none: the shard may have been the cause of its latency.
+	MinShedHold = 5 * time.Minute
+	maxShedHold = 80 * time.Minute
+	// replicasPerShedder bounds the replicas on hold, to two at least: a shard may slow down any replica that gets it.
+	replicasPerShedder = 5
+)
+
+// Reason says why a shard should move.
+type Reason int
+
+// Values of Reason.
+const (
+	// Evacuation cannot wait until the transfer is safe for the shard's generations. All other reasons do.
+	Evacuation Reason = iota
+	Departure
+	Latency
+	Balance
+)
+
+// Transfer proposes to move the leadership of a shard to the replica with SuccessorID.
+type Transfer struct {
+	SuccessorID uint64
+	Reason      Reason
+}
+
+// preference says that successorID has been preferred over this replica since startTime.
+type preference struct {
+	successorID uint64
+	startTime   time.Duration
+}
+
+type transferState struct {
+	preferences                     []preference // by shard
+	rebalanceTime, leaderChangeTime time.Duration
+	hold, holdUntil                 time.Duration
+}
+
+// RecordLeaderChange notes that a shard has a new leader.
+func (p *Planner) RecordLeaderChange(now time.Duration, shard int) {
+	p.transfers.leaderChangeTime, p.transfers.preferences[shard] = now, preference{}
+}
+
+// PlanTransfer decides whether a shard that this replica leads should move. canLead reports whether a peer could
+// lead it at once. Call it every SampleInterval, and RecordTransfer before the next call if the transfer has started.
+func (p *Planner) PlanTransfer(view *View, shard int, canLead func(id uint64) bool) (transfer Transfer, isDue bool) {
+	report := p.GetReport(view.Now)
+	findSuccessor := func(candidates []uint64, minFitness Fitness) uint64 {
+		return FindSuccessor(view, candidates, minFitness, canLead)
+	}
+	preferredID := uint64(0)
+	switch {
+	case p.availability == Leaving:
+		transfer = Transfer{findSuccessor(view.Orders[shard], Degraded), Departure}
+	case !report.IsEligible:
+		if p.availability == Excluded || view.Now-p.health.eligibleTime >= impairmentDelay {
+			transfer = Transfer{findSuccessor(view.Orders[shard], Degraded), Evacuation}
+		}
+	case report.IsSlow:
+		if p.isShedDue(view, shard) {
+			transfer = Transfer{findSuccessor(p.listFasterVoters(view, shard), Healthy), Latency}
+		}
+	default:
+		preferredID = findSuccessor(p.listPreferredVoters(view, shard), Healthy)
+	}
+	state := &p.transfers.preferences[shard]
+	if state.successorID != preferredID {
+		*state = preference{preferredID, view.Now}
+	}
+	if preferredID != 0 && view.Now >= max(state.startTime+RebalanceDelay, p.transfers.rebalanceTime+RebalanceInterval) {
+		transfer = Transfer{preferredID, Balance}
+	}
+	return transfer, transfer.SuccessorID != 0
+}
+
+// RecordTransfer spaces the transfers that follow one that has started.
+func (p *Planner) RecordTransfer(now time.Duration, transfer Transfer) {
+	switch t := &p.transfers; transfer.Reason {
+	case Balance:
+		t.rebalanceTime = now
+	case Latency:
+		if now >= t.holdUntil+t.hold {
+			t.hold = MinShedHold
+		} else if now >= t.holdUntil {
+			t.hold = min(2*t.hold, maxShedHold)
+		}
+		t.holdUntil, t.leaderChangeTime = now+t.hold, now
+		p.health.slowNetwork.reset()
+	case Evacuation, Departure:
+	}
+}
+
+// FindSuccessor returns the first of the fittest reachable candidates that can lead, or 0.
+func FindSuccessor(view *View, candidates []uint64, minFitness Fitness, canLead func(id uint64) bool) uint64 {
+	successorID := uint64(0)
+	for _, id := range candidates {
+		if report, isReachable := view.Peers[id]; isReachable && report.GetFitness() >= minFitness && canLead(id) {
+			successorID, minFitness = id, report.GetFitness()+1
+		}
+	}
+	return successorID
+}
+
+// listPreferredVoters returns the voters that precede this replica. A shard that one of those has shed stays where
+// it is. A voter with another layout is omitted, because it might pass the shard back.
+func (p *Planner) listPreferredVoters(view *View, shard int) []uint64 {
+	var ids []uint64
+	for _, id := range view.Orders[shard] {
+		if id == p.id || view.Peers[id].IsHolding {
+			return ids
+		}
+		if view.Peers[id].LayoutDigest == p.layoutDigest {
+			ids = append(ids, id)
+		}
+	}
+	return nil
+}
+
+// isShedDue runs on a slow leader. The shards that it has taken over go first.
+func (p *Planner) isShedDue(view *View, shard int) bool {
+	isTakenOver := func(shard int) bool { return view.LeaderIDs[shard] == p.id && view.Orders[shard][0] != p.id }
+	for other := range view.LeaderIDs {
+		if isTakenOver(other) && !isTakenOver(shard) {
+			return false
+		}
+	}
+	// The slowest replica goes first, so that the others see its transfer.
+	slowerCount := view.countPeers(func(r Report) bool { return r.IsSlow && r.Latency > p.health.latency })
+	holdingCount := view.countPeers(func(r Report) bool { return r.IsHolding })
+	startTime := max(p.transfers.leaderChangeTime+ShedInterval, p.health.slowNetwork.startTime)
+	return view.Now >= startTime+time.Duration(slowerCount)*shedStagger &&
+		holdingCount < max(len(view.Orders[shard])/replicasPerShedder, 2)
+}
+
+// listFasterVoters returns those with at most half this replica's latency, by number of shards and then by latency.
+func (p *Planner) listFasterVoters(view *View, shard int) []uint64 {
+	ids := slices.DeleteFunc(slices.Clone(view.Orders[shard]), func(id uint64) bool {
+		latency := view.Peers[id].Latency
+		return latency == 0 || 2*latency > p.health.latency
+	})
+	slices.SortStableFunc(ids, func(left, right uint64) int {
+		return cmp.Or(cmp.Compare(view.countShards(left), view.countShards(right)),
+			cmp.Compare(view.Peers[left].Latency, view.Peers[right].Latency))
+	})
+	return ids
+}
