@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"lengthwise/internal/config"
 	"lengthwise/internal/tools/bench"
 	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/report"
 	"lengthwise/internal/tools/simserver"
 )
 
@@ -24,6 +26,7 @@ type benchFlags struct {
 	options                         bench.Options
 	caPath, partition, startTime    string
 	historyPath, jsonPath, htmlPath string
+	simServerURLs                   []string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -94,6 +97,8 @@ func (values *benchFlags) addOutputFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&values.options.Label, "label", "", "name of the system under test in reports")
 	flags.DurationVar(&values.options.ProgressInterval, "progress-interval", 0, "time between progress lines on stderr (default 5s)")
+	flags.StringSliceVar(&values.simServerURLs, "sim-server", nil,
+		"URLs of simulated servers, one per process is enough, whose own lateness the report should show")
 	flags.StringVar(&values.historyPath, "history", "", "record the client history in this file, for the check command")
 	flags.StringVar(&values.jsonPath, "json", "", "write the report to this JSON file")
 	flags.StringVar(&values.htmlPath, "html", "", "write the report with plots to this HTML file")
@@ -134,10 +139,20 @@ func runBench(command *cobra.Command, values benchFlags) (err error) {
 		defer func() { err = errors.Join(err, writer.Close()) }()
 		options.Recorders = append(options.Recorders, writer)
 	}
+	serverKey := os.Getenv("LENGTHWISE_SIM_API_KEY")
+	initialLateness, err := bench.ReadServerLateness(command.Context(), values.simServerURLs, serverKey)
+	if err != nil {
+		return err
+	}
 	recorded, err := bench.Run(command.Context(), options)
 	if recorded == nil {
 		return err
 	}
-	report := figures.BuildReport()
-	return errors.Join(err, report.WriteTable(command.OutOrStdout()), report.WriteFiles(values.jsonPath, values.htmlPath), report.CheckMeasured())
+	result := figures.BuildReport()
+	lateness, readErr := bench.ReadServerLateness(context.WithoutCancel(command.Context()), values.simServerURLs, serverKey)
+	if readErr == nil {
+		result.ServerLateness = report.SummarizeValues(lateness.ListSecondsSince(initialLateness))
+	}
+	return errors.Join(err, readErr, result.WriteTable(command.OutOrStdout()),
+		result.WriteFiles(values.jsonPath, values.htmlPath), result.CheckMeasured())
 }

@@ -1,6 +1,6 @@
-// Package bench is an open-loop load generator for OpenAI-compatible URLs. It
-// sends each arrival of a workload at its scheduled time, whatever happened to
-// earlier ones, verifies every stream, and records what its clients observed.
+// Package bench is a load generator for OpenAI-compatible URLs. It sends each arrival of
+// an open-loop workload at its scheduled time, whatever happened to earlier ones, and
+// runs the sessions of a closed-loop one. It verifies every stream, and records what its clients observed.
 // With Options.Dial set, it can run inside a testing/synctest bubble.
 package bench
 
@@ -39,7 +39,8 @@ type Options struct {
 	HTTP2 bool
 	// Label names the system under test in reports.
 	Label string
-	// Cost is an idle server's cost before division by the workload's TimeScale. The default is the reference server's.
+	// Cost is an idle server's cost before division by the workload's TimeScale.
+	// The default is the caching server's for a closed-loop workload, and otherwise the reference server's.
 	Cost simserver.CostModel
 
 	// Plain limits clients to the OpenAI API, for a target that is not a
@@ -82,7 +83,8 @@ type Options struct {
 	// AbandonUndrained records those clients as interrupted, which breaks no promise, instead of as unfinished.
 	AbandonUndrained bool
 
-	// PartitionIndex and PartitionCount select the arrivals whose index modulo PartitionCount is PartitionIndex.
+	// PartitionIndex and PartitionCount select the arrivals or sessions whose index
+	// modulo PartitionCount is PartitionIndex.
 	PartitionIndex, PartitionCount int
 	// StartTime is the wall-clock time of offset 0, common to all partitions. The default is at once.
 	StartTime time.Time
@@ -100,6 +102,9 @@ func (options Options) applyDefaults() Options {
 	options.Workload.ReplicaCount = len(options.URLs)
 	options.Model = cmp.Or(options.Model, simserver.DefaultModel)
 	options.APIKey = strings.TrimSpace(options.APIKey)
+	if workload.IsClosedLoop(options.Workload.Name) {
+		options.Cost = cmp.Or(options.Cost, simserver.GetCachingCostModel())
+	}
 	options.Cost = cmp.Or(options.Cost, simserver.GetDefaultCostModel())
 	options.MaxDuplicateCount = max(1, cmp.Or(options.MaxDuplicateCount, 16))
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, time.Minute)

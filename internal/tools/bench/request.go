@@ -35,10 +35,11 @@ type plannedRequest struct {
 
 // planRequest draws the clients' behavior from the seed and the arrival index alone. The nonce,
 // which is also the idempotency key, depends on the start time too, so a repeated run sends new requests.
-func (runner *runner) planRequest(arrival workload.Arrival) *plannedRequest {
+func (runner *runner) planRequest(arrival workload.Arrival, earlier conversation) *plannedRequest {
 	options := &runner.options
 	random := rand.New(rand.NewPCG(options.Workload.Seed, uint64(arrival.Index)))
 	nonce := rand.NewPCG(random.Uint64(), uint64(runner.startTime.UnixNano())).Uint64()
+	prefillTokenCount := runner.cost.CountIdlePrefillTokens(arrival.InputTokenCount, arrival.ReusableTokenCount)
 	request := &plannedRequest{
 		runner: runner,
 		reply: simtext.Reply{
@@ -50,16 +51,17 @@ func (runner *runner) planRequest(arrival workload.Arrival) *plannedRequest {
 			Index: int64(arrival.Index), Nonce: nonce, ScheduledTime: int64(arrival.Offset),
 			OutputTokenCount: int32(arrival.OutputTokenCount), LooksLong: arrival.LooksLong,
 			Kind: int32(arrival.Kind), CallTokenCount: int32(arrival.CallTokenCount),
+			ReusableTokenCount:       int32(arrival.ReusableTokenCount),
 			Keyed:                    random.Float64() >= options.KeylessShare,
-			IdleFirstTokenDuration:   int64(runner.cost.ComputeFirstTokenTime(arrival.InputTokenCount)),
-			IdleCompletionDuration:   int64(runner.cost.ComputeTotalTime(arrival.InputTokenCount, arrival.OutputTokenCount)),
+			IdleFirstTokenDuration:   int64(runner.cost.ComputeFirstTokenTime(prefillTokenCount)),
+			IdleCompletionDuration:   int64(runner.cost.ComputeTotalTime(prefillTokenCount, arrival.OutputTokenCount)),
 			IdleContinuationDuration: int64(runner.cost.ComputeFirstTokenTime(arrival.InputTokenCount + arrival.OutputTokenCount)),
 		},
 	}
 	if request.record.IsCallOnly() { // A call is usable only when it is complete.
 		request.record.IdleFirstTokenDuration = request.record.IdleCompletionDuration
 	}
-	request.body = request.encodeBody(arrival)
+	request.body = request.encodeBody(arrival, earlier)
 	request.planClients(arrival, random)
 	return request
 }
@@ -99,7 +101,7 @@ func (request *plannedRequest) addClient(offset time.Duration, targetIndex int, 
 	return added
 }
 
-func (request *plannedRequest) encodeBody(arrival workload.Arrival) []byte {
+func (request *plannedRequest) encodeBody(arrival workload.Arrival, earlier conversation) []byte {
 	type message struct {
 		Role    string `json:"role"`
 		Content string `json:"content"`
@@ -114,11 +116,16 @@ func (request *plannedRequest) encodeBody(arrival workload.Arrival) []byte {
 		IgnoreEOS bool              `json:"ignore_eos,omitempty"`
 		Metadata  map[string]string `json:"metadata,omitempty"`
 
+		StreamOptions   json.RawMessage `json:"stream_options,omitempty"`
 		ReasoningEffort string          `json:"reasoning_effort,omitempty"`
 		Tools           json.RawMessage `json:"tools,omitempty"`
 		ResponseFormat  json.RawMessage `json:"response_format,omitempty"`
 	}{Model: options.Model, Stream: true, User: arrival.GetUserName()}
-	for _, turn := range request.runner.generator.GetHistory(arrival) {
+	if workload.IsClosedLoop(options.Workload.Name) {
+		body.StreamOptions = json.RawMessage(`{"include_usage":true}`)
+		body.Messages = append(body.Messages, message{"system", earlier.systemPrompt})
+	}
+	for _, turn := range earlier.turns {
 		body.Messages = append(body.Messages, message{"user", turn.User}, message{"assistant", turn.Assistant})
 	}
 	body.Messages = append(body.Messages, message{"user", arrival.Prompt})

@@ -105,6 +105,16 @@ func (runner *runner) sendArrivals(ctx context.Context, abort context.CancelCaus
 	defer cancel()
 	var requests sync.WaitGroup
 	defer requests.Wait()
+	abortOnError := func(err error) {
+		if err != nil {
+			abort(fmt.Errorf("record history: %w", err))
+		}
+	}
+	for index, session := range runner.generator.NewSessions() {
+		if index%runner.options.PartitionCount == runner.options.PartitionIndex {
+			requests.Go(func() { abortOnError(runner.runSession(ctx, session)) })
+		}
+	}
 	for arrival, ok := runner.generator.Next(); ok; arrival, ok = runner.generator.Next() {
 		if arrival.Index%runner.options.PartitionCount != runner.options.PartitionIndex {
 			continue
@@ -114,9 +124,8 @@ func (runner *runner) sendArrivals(ctx context.Context, abort context.CancelCaus
 		}
 		runner.progress.countArrival()
 		requests.Go(func() {
-			if err := runner.recordRequest(runner.planRequest(arrival).execute(ctx)); err != nil {
-				abort(fmt.Errorf("record history: %w", err))
-			}
+			request := runner.planRequest(arrival, conversation{turns: runner.generator.GetHistory(arrival)})
+			abortOnError(runner.recordRequest(request.execute(ctx)))
 		})
 	}
 }

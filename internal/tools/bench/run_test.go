@@ -159,3 +159,44 @@ func BenchmarkVerifyToken(b *testing.B) {
 		})
 	}
 }
+
+func TestAgentTurnsReuseCacheOfRealReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		server := newServer(t, simserver.Options{Cost: simserver.GetCachingCostModel(), Log: simserver.NewAttemptLog(&log)})
+		options := Options{Plain: true, Workload: workload.Options{
+			Name: workload.Agents, Scale: 0.001, LoadFactor: 0.25, WarmUp: 10 * time.Second, Peak: 20 * time.Second,
+		}}
+		recorded, runErr := Run(t.Context(), serveReplicas(t, options, server))
+		synctest.Wait()
+		var records []simserver.AttemptRecord
+		readErr := simserver.ReadAttemptLog(&log, func(record simserver.AttemptRecord) { records = append(records, record) })
+		if err := errors.Join(runErr, readErr); err != nil {
+			t.Fatal(err)
+		}
+		for _, request := range recorded.Requests {
+			// Only the last incomplete block of 16 tokens may be missing.
+			if cachedCount := request.Clients[0].CachedTokenCount; cachedCount < request.ReusableTokenCount-20 {
+				t.Errorf("expected about %d cached tokens, actual %d", request.ReusableTokenCount, cachedCount)
+			}
+		}
+		logged := checker.Check(recorded, records, checker.Options{}).Report.Throughput
+		observed := checker.Check(recorded, nil, checker.Options{}).Report.Throughput
+		if logged.TokenRate < 100 || logged.CachedInputShare < 0.8 || *logged.RepeatedPrefillShare > 0.01 ||
+			observed.CachedInputShare != logged.CachedInputShare {
+			t.Errorf("expected 100 tokens a second and 80%% cached input from logs and clients, actual %s and %s", logged, observed)
+		}
+	})
+}
+
+func TestServerLatenessIsReadFromStatus(t *testing.T) {
+	server := httptest.NewServer(newServer(t, simserver.Options{TimeScale: 1000}))
+	defer server.Close()
+	rows := []workload.TraceRow{{OutputTokenCount: 1}, {Offset: time.Millisecond, OutputTokenCount: 1}}
+	options := Options{URLs: []string{server.URL}, Plain: true, Workload: workload.Options{Name: workload.Replay, Trace: rows}}
+	_, runErr := Run(t.Context(), options)
+	lateness, readErr := ReadServerLateness(t.Context(), options.URLs, "")
+	if values := lateness.ListSecondsSince(simserver.LatenessHistogram{}); len(values) != len(rows) {
+		t.Errorf("expected %d first tokens, actual %v with error %v", len(rows), values, errors.Join(runErr, readErr))
+	}
+}

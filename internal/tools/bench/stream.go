@@ -37,6 +37,9 @@ type streamVerifier struct {
 	reportedTokenCount            int32
 	lastTokenTime                 int64
 	hasText, hasCall, hasFinished bool
+	// content is filled only if keepsContent is set.
+	content      []byte
+	keepsContent bool
 }
 
 func newStreamVerifier(request *plannedRequest, record *history.Client) streamVerifier {
@@ -141,6 +144,10 @@ func (stream *streamVerifier) handleChunk(data []byte, now int64) {
 		stream.record.Ending, stream.record.EndTime, stream.record.ErrorCode = history.Ending_EXPLICIT_ERROR, now, failure.Get("code").String()
 		return
 	}
+	if usage := chunk.Get("usage"); usage.IsObject() {
+		stream.record.InputTokenCount = int32(usage.Get("prompt_tokens").Int())
+		stream.record.CachedTokenCount = int32(usage.Get("prompt_tokens_details.cached_tokens").Int())
+	}
 	choice := chunk.Get("choices.0")
 	delta := choice.Get("delta")
 	stream.appendText(simtext.ChannelReasoning, []byte(cmp.Or(delta.Get("reasoning_content").Str, delta.Get("reasoning").Str)), now)
@@ -187,6 +194,9 @@ func (stream *streamVerifier) appendText(channel simtext.Channel, text []byte, n
 	digest := &stream.otherDigest
 	if channel == simtext.ChannelContent {
 		digest = &stream.contentDigest
+		if stream.keepsContent {
+			stream.content = append(stream.content, text...)
+		}
 	}
 	_, _ = digest.Write(text) // Documented never to fail.
 	if stream.request.runner.options.RealEngine {

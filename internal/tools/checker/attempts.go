@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 	"unique"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,6 +24,9 @@ type attempt struct {
 	// queueDuration runs from the arrival to the start; the other durations run from the start.
 	queueDuration, prefillDuration, runDuration, slotDuration int64
 	shard, number, prefixTokenCount, outputTokenCount         int32
+	inputTokenCount, cachedTokenCount                         int32
+	// prefillCost is the server's simulated time for the uncached input.
+	prefillCost, lateness time.Duration
 	// ended is false if the server was killed before it logged the end.
 	started, ended, disconnected, foundServerFull, hasInvalidPrefix bool
 	// lostWithLeader is set only outside an AttemptIndex.
@@ -82,6 +86,9 @@ func convertRecord(record *simserver.AttemptRecord) attempt {
 	if !result.started {
 		return result
 	}
+	result.inputTokenCount = int32(record.PromptTokenCount + record.PrefixTokenCount)
+	result.cachedTokenCount = int32(record.CachedTokenCount)
+	result.prefillCost, result.lateness = record.PrefillDuration, record.FirstTokenLateness
 	result.queueDuration = record.StartTime - record.ArrivalTime
 	result.runDuration = max(0, record.EndTime-record.StartTime)
 	result.slotDuration = max(result.runDuration, record.ReleaseTime-record.StartTime)

@@ -143,7 +143,7 @@ func (checker *Checker) checkRequest(request *history.Request) {
 	}
 	if sample, ok := request.BuildSample(); ok {
 		if len(subject.attempts) > 0 {
-			sample.PreemptionCount, sample.LongestPause = subject.measurePauses()
+			subject.addServerEvidence(&sample)
 		}
 		stall, stallEndTime := subject.measureStall(request.Clients[0])
 		sample.Stall, sample.StallEndOffset = time.Duration(stall), time.Duration(stallEndTime)

@@ -187,7 +187,7 @@ func TestFigures(t *testing.T) {
 		"attempts":         {3, float64(result.AttemptCount)},
 		"continuations":    {1, float64(result.ContinuationCount)},
 		"preemptions":      {1, float64(result.Report.Medium.PreemptionCount)},
-		"longest pause":    {3, float64(result.Report.Medium.LongestPause.Max)},
+		"longest pause":    {4, float64(result.Report.Medium.LongestPause.Max)},
 		"longest wait":     {1, result.LongestWait.Duration.Seconds()},
 		"longest gap":      {4, result.LongestGap.Duration.Seconds()},
 		"longest stall":    {1, result.LongestStall.Duration.Seconds()},

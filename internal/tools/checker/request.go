@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/report"
 )
 
 // observedRequest joins what the clients and the servers observed of one request.
@@ -40,15 +41,22 @@ func (request *observedRequest) iterateStartedAttempts(yield func(previous, curr
 	}
 }
 
-// measurePauses counts the attempts that the gateway closed and later continued, and returns the longest time between them.
-func (request *observedRequest) measurePauses() (preemptionCount int, longestPause time.Duration) {
+// addServerEvidence completes a client's sample with what only the servers' logs show.
+func (request *observedRequest) addServerEvidence(sample *report.Sample) {
+	sample.InputTokenCount, sample.CachedTokenCount = 0, 0
 	for previous, current := range request.iterateStartedAttempts {
-		if previous != nil && previous.disconnected {
-			preemptionCount++
-			longestPause = max(longestPause, time.Duration(current.getStartTime()-previous.getEndTime()))
+		sample.InputTokenCount += int(current.inputTokenCount)
+		sample.CachedTokenCount += int(current.cachedTokenCount)
+		uncachedCount := max(1, current.inputTokenCount-current.cachedTokenCount)
+		repeatedCount := uncachedCount
+		if previous == nil {
+			repeatedCount = min(uncachedCount, max(0, request.ReusableTokenCount-current.cachedTokenCount))
+			sample.ServerLateness = current.lateness
+		} else if previous.disconnected {
+			sample.PreemptionCount++
 		}
+		sample.RepeatedPrefill += current.prefillCost * time.Duration(repeatedCount) / time.Duration(uncachedCount)
 	}
-	return preemptionCount, longestPause
 }
 
 // countTokensDeliveredBy returns a lower bound on the tokens that some client had received at the given time.

@@ -89,6 +89,7 @@ func (tracker *usageTracker) addWaitingInterval(startTime, endTime int64) {
 
 func (tracker *usageTracker) computeUsage() *report.PoolUsage {
 	usage := &report.PoolUsage{
+		ServerCount:          len(tracker.firstStartTimes),
 		SlotOverflowCount:    tracker.overflowCount,
 		RepeatedPrefillShare: tracker.repeatedPrefillDuration / max(1, tracker.slotDuration),
 	}

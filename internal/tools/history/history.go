@@ -64,7 +64,8 @@ func (header *Header) BuildReportOptions() report.Options {
 	return report.Options{
 		Workload: header.Workload, Label: header.Label, LoadFactor: header.LoadFactor,
 		TimeScale: header.TimeScale, WarmUp: time.Duration(header.WarmUpEndTime),
-		MaxPause: time.Minute, // A time scale does not divide a real gateway's default.
+		ArrivalEnd: time.Duration(header.ArrivalEndTime),
+		MaxPause:   time.Minute, // A time scale does not divide a real gateway's default.
 	}
 }
 
@@ -140,7 +141,9 @@ func (request *Request) BuildSample() (report.Sample, bool) {
 		Completion:       time.Duration(client.EndTime - request.ScheduledTime),
 		IdleFirstToken:   time.Duration(request.IdleFirstTokenDuration),
 		IdleCompletion:   time.Duration(request.IdleCompletionDuration),
-		LongestPause:     time.Duration(max(0, client.LongestGapDuration-request.IdleContinuationDuration)),
+		LongestPause:     time.Duration(client.LongestGapDuration),
+		InputTokenCount:  int(client.InputTokenCount),
+		CachedTokenCount: int(client.CachedTokenCount),
 	}
 	if report.ClassifyLength(sample.OutputTokenCount) == report.ClassShort && !client.StoppedReading {
 		sample.Stall, sample.StallEndOffset = time.Duration(client.LongestGapDuration), time.Duration(client.LongestGapEndTime)

@@ -309,8 +309,10 @@ type Request struct {
 	Kind int32 `protobuf:"varint,12,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The number of last tokens that are a tool call. A gateway may withhold them until the call is complete.
 	CallTokenCount int32 `protobuf:"varint,13,opt,name=call_token_count,json=callTokenCount,proto3" json:"call_token_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of first input tokens that earlier requests or their replies contained.
+	ReusableTokenCount int32 `protobuf:"varint,14,opt,name=reusable_token_count,json=reusableTokenCount,proto3" json:"reusable_token_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -434,6 +436,13 @@ func (x *Request) GetCallTokenCount() int32 {
 	return 0
 }
 
+func (x *Request) GetReusableTokenCount() int32 {
+	if x != nil {
+		return x.ReusableTokenCount
+	}
+	return 0
+}
+
 // Client reads one stream, over as many exchanges as it needs.
 type Client struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -460,8 +469,11 @@ type Client struct {
 	OtherDigest uint64 `protobuf:"fixed64,14,opt,name=other_digest,json=otherDigest,proto3" json:"other_digest,omitempty"`
 	// The simtext checksum of the answer, as in the servers' logs.
 	AnswerChecksum uint64 `protobuf:"fixed64,15,opt,name=answer_checksum,json=answerChecksum,proto3" json:"answer_checksum,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The counts of the usage chunk, which the clients of a closed-loop workload request.
+	InputTokenCount  int32 `protobuf:"varint,16,opt,name=input_token_count,json=inputTokenCount,proto3" json:"input_token_count,omitempty"`
+	CachedTokenCount int32 `protobuf:"varint,17,opt,name=cached_token_count,json=cachedTokenCount,proto3" json:"cached_token_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Client) Reset() {
@@ -595,6 +607,20 @@ func (x *Client) GetOtherDigest() uint64 {
 func (x *Client) GetAnswerChecksum() uint64 {
 	if x != nil {
 		return x.AnswerChecksum
+	}
+	return 0
+}
+
+func (x *Client) GetInputTokenCount() int32 {
+	if x != nil {
+		return x.InputTokenCount
+	}
+	return 0
+}
+
+func (x *Client) GetCachedTokenCount() int32 {
+	if x != nil {
+		return x.CachedTokenCount
 	}
 	return 0
 }
@@ -816,7 +842,7 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	" \x01(\x05R\x0epartitionIndex\x12'\n" +
 	"\x0fpartition_count\x18\v \x01(\x05R\x0epartitionCount\x12\x12\n" +
 	"\x04urls\x18\f \x03(\tR\x04urls\x12\x14\n" +
-	"\x05plain\x18\r \x01(\bR\x05plain\"\xa7\x04\n" +
+	"\x05plain\x18\r \x01(\bR\x05plain\"\xd9\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x03R\x05index\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12%\n" +
@@ -833,7 +859,8 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	"\vstatus_read\x18\v \x01(\v2\x1e.lengthwise.history.StatusReadR\n" +
 	"statusRead\x12\x12\n" +
 	"\x04kind\x18\f \x01(\x05R\x04kind\x12(\n" +
-	"\x10call_token_count\x18\r \x01(\x05R\x0ecallTokenCount\"\xfa\x04\n" +
+	"\x10call_token_count\x18\r \x01(\x05R\x0ecallTokenCount\x120\n" +
+	"\x14reusable_token_count\x18\x0e \x01(\x05R\x12reusableTokenCount\"\xd4\x05\n" +
 	"\x06Client\x12:\n" +
 	"\texchanges\x18\x01 \x03(\v2\x1c.lengthwise.history.ExchangeR\texchanges\x122\n" +
 	"\x06ending\x18\x02 \x01(\x0e2\x1a.lengthwise.history.EndingR\x06ending\x12\x1d\n" +
@@ -853,7 +880,9 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	"\x0fstopped_reading\x18\f \x01(\bR\x0estoppedReading\x125\n" +
 	"\x17longest_gap_token_count\x18\r \x01(\x05R\x14longestGapTokenCount\x12!\n" +
 	"\fother_digest\x18\x0e \x01(\x06R\votherDigest\x12'\n" +
-	"\x0fanswer_checksum\x18\x0f \x01(\x06R\x0eanswerChecksum\"\xa3\x02\n" +
+	"\x0fanswer_checksum\x18\x0f \x01(\x06R\x0eanswerChecksum\x12*\n" +
+	"\x11input_token_count\x18\x10 \x01(\x05R\x0finputTokenCount\x12,\n" +
+	"\x12cached_token_count\x18\x11 \x01(\x05R\x10cachedTokenCount\"\xa3\x02\n" +
 	"\bExchange\x12\x1b\n" +
 	"\turl_index\x18\x01 \x01(\x05R\burlIndex\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12#\n" +

@@ -227,6 +227,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReusableTokenCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReusableTokenCount))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.CallTokenCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallTokenCount))
 		i--
@@ -347,6 +352,20 @@ func (m *Client) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CachedTokenCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CachedTokenCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.InputTokenCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InputTokenCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AnswerChecksum != 0 {
 		i -= 8
@@ -724,6 +743,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.CallTokenCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallTokenCount))
 	}
+	if m.ReusableTokenCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReusableTokenCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -783,6 +805,12 @@ func (m *Client) SizeVT() (n int) {
 	}
 	if m.AnswerChecksum != 0 {
 		n += 9
+	}
+	if m.InputTokenCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InputTokenCount))
+	}
+	if m.CachedTokenCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CachedTokenCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1612,6 +1640,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReusableTokenCount", wireType)
+			}
+			m.ReusableTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReusableTokenCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1964,6 +2011,44 @@ func (m *Client) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AnswerChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputTokenCount", wireType)
+			}
+			m.InputTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InputTokenCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CachedTokenCount", wireType)
+			}
+			m.CachedTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CachedTokenCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,13 +41,13 @@ type Evidence struct {
 
 // Collector accumulates samples in any order, at about 20 bytes each. It is not safe for concurrent use.
 type Collector struct {
-	options    Options
-	classes    [classCount]classValues
-	intervals  []intervalValues
-	minutes    []minuteValues
-	sendLags   []float32
-	tokenCount int
-	throughput throughputMeter
+	options                    Options
+	classes                    [classCount]classValues
+	intervals                  []intervalValues
+	minutes                    []minuteValues
+	sendLags, serverLatenesses []float32
+	tokenCount                 int
+	throughput                 throughputMeter
 }
 
 type classValues struct {
@@ -122,6 +122,9 @@ func (collector *Collector) Add(sample Sample) {
 	if sample.SendLag > 0 {
 		collector.sendLags = append(collector.sendLags, float32(sample.SendLag.Seconds()))
 	}
+	if sample.ServerLateness > 0 {
+		collector.serverLatenesses = append(collector.serverLatenesses, float32(sample.ServerLateness.Seconds()))
+	}
 	values := &collector.classes[class]
 	values.counts.countSample(sample)
 	if hasWait {
@@ -174,8 +177,9 @@ func (collector *Collector) BuildReport(evidence Evidence) *Report {
 	report := &Report{
 		Workload: options.Workload, Label: options.Label, TimeScale: options.TimeScale,
 		WarmUpSeconds: options.WarmUp.Seconds(), Pool: evidence.Pool,
-		Throughput: collector.throughput.buildThroughput(evidence.Pool),
-		TokenCount: collector.tokenCount, SendLag: SummarizeValues(collector.sendLags), Minutes: collector.buildMinutes(),
+		Throughput:     collector.throughput.buildThroughput(evidence.Pool),
+		ServerLateness: SummarizeValues(collector.serverLatenesses),
+		TokenCount:     collector.tokenCount, SendLag: SummarizeValues(collector.sendLags), Minutes: collector.buildMinutes(),
 	}
 	for class := range classCount {
 		values, figures := &collector.classes[class], report.GetClass(class)

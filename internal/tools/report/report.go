@@ -23,6 +23,8 @@ type Report struct {
 	Throughput Throughput `json:"throughput"`
 	// SendLag is the load generator's own delay in seconds. A simulation has none.
 	SendLag Distribution `json:"send_lag_seconds,omitzero"`
+	// ServerLateness is the simulated servers' own delay of first tokens in seconds, if it is known.
+	ServerLateness Distribution `json:"server_lateness_seconds,omitzero"`
 
 	Pool   *PoolUsage `json:"pool,omitempty"`
 	Guards []Guard    `json:"guards"`

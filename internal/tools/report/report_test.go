@@ -127,3 +127,22 @@ func TestHTMLEscapesLabelsAndPlotsInfiniteValues(t *testing.T) {
 		}
 	}
 }
+
+func TestWarningNamesToolThatExplainsWait(t *testing.T) {
+	for _, testCase := range []struct {
+		wait, sendLag, serverLateness time.Duration
+		expected                      string
+	}{
+		{500 * time.Millisecond, time.Millisecond, 30 * time.Millisecond, ""},
+		{time.Millisecond, time.Millisecond, time.Millisecond, ""},
+		{500 * time.Millisecond, time.Millisecond, 400 * time.Millisecond, "the simulated servers were 400.00 ms late"},
+		{20 * time.Millisecond, 8 * time.Millisecond, 0, "the load generator was 8.00 ms late"},
+	} {
+		collector := NewCollector(Options{})
+		collector.Add(Sample{FirstToken: testCase.wait, SendLag: testCase.sendLag, ServerLateness: testCase.serverLateness})
+		actual := strings.Join(collector.BuildReport(Evidence{}).ListWarnings(), "\n")
+		if !strings.HasPrefix(actual, testCase.expected) || (actual == "") != (testCase.expected == "") {
+			t.Errorf("%+v: actual warnings %q", testCase, actual)
+		}
+	}
+}

@@ -73,6 +73,8 @@ type Sample struct {
 	Stall, StallEndOffset time.Duration
 	// SendLag is the load generator's own delay after Offset. The latencies include it.
 	SendLag time.Duration
+	// ServerLateness is the simulated server's own delay of the first token, or 0 if it is unknown.
+	ServerLateness time.Duration
 	// InputTokenCount and CachedTokenCount are sums over the request's attempts, or 0 if they are unknown.
 	InputTokenCount, CachedTokenCount int
 	// RepeatedPrefill is the servers' time for the input tokens that an earlier request or attempt had contained.

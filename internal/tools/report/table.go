@@ -110,6 +110,13 @@ func (report *Report) WriteTable(writer io.Writer) error {
 		fmt.Fprintf(table, "load generator lag, included in the waits: p50 %s, p99 %s, max %s\n",
 			UnitSeconds.Format(lag.P50), UnitSeconds.Format(lag.P99), UnitSeconds.Format(lag.Max))
 	}
+	if lateness := report.ServerLateness; lateness.Count > 0 {
+		fmt.Fprintf(table, "simulated servers' lateness, included in the waits: p50 %s, p99 %s, max %s\n",
+			UnitSeconds.Format(lateness.P50), UnitSeconds.Format(lateness.P99), UnitSeconds.Format(lateness.Max))
+	}
+	for _, warning := range report.ListWarnings() {
+		fmt.Fprintln(table, "warning:", warning)
+	}
 	if workload.IsClosedLoop(report.Workload) || report.Throughput.CachedInputShare > 0 {
 		fmt.Fprintf(table, "throughput: %s\n", report.Throughput)
 	}

@@ -158,6 +158,7 @@ func (a *attempt) generateTokens(startTime time.Time) Outcome {
 		if stepCount == 0 {
 			a.record.FirstTokenTime = time.Now().UnixNano()
 			a.record.FirstTokenLateness = max(0, time.Since(a.dueTime))
+			a.server.slots.recordLateness(a.record.FirstTokenLateness)
 		}
 		if finished := a.advanceChoices(); finished {
 			return OutcomeFinished

@@ -98,13 +98,14 @@ func (batch *Batch) EndStep() {
 		if !sequence.isInStep {
 			continue
 		}
-		sequence.computedTokenCount += sequence.chunkTokenCount
-		sequence.isInStep, sequence.chunkTokenCount = false, 0
-		if sequence.computedTokenCount < sequence.InputTokenCount {
-			continue
-		}
-		if sequence.OutputTokenCount++; sequence.OutputTokenCount == 1 {
+		sequence.isInStep = false
+		if sequence.OutputTokenCount == 0 {
+			sequence.computedTokenCount += sequence.chunkTokenCount
+			if sequence.computedTokenCount < sequence.InputTokenCount {
+				continue
+			}
 			batch.cache.updateEntries(sequence.Input, +1)
 		}
+		sequence.OutputTokenCount++
 	}
 }

@@ -68,7 +68,8 @@ func TestSlotIsReleasedLateAfterDisconnect(t *testing.T) {
 			synctest.Wait()
 			testutil.ExpectEqual(t, "duration", expectedWait+idleDuration, f.postChat(buildChatBody("", "")).duration)
 			testutil.ExpectEqual(t, "awaited release", true, f.readRecords(PhaseEnd)[1].AwaitedRelease)
-			testutil.ExpectEqual(t, "status", Status{SlotCount: 1, StartedCount: 2}, f.GetStatus())
+			expected := Status{SlotCount: 1, StartedCount: 2, FirstTokenLateness: LatenessHistogram{2}}
+			testutil.ExpectEqual(t, "status", expected, f.GetStatus())
 		})
 	}
 }

@@ -3,6 +3,7 @@ package simserver
 import (
 	"container/list"
 	"sync"
+	"time"
 )
 
 // Status is a snapshot of a server's slots and counters.
@@ -15,7 +16,8 @@ type Status struct {
 	// StartedCount is the total number of attempts that acquired a slot.
 	StartedCount int `json:"started"`
 	// FullCount is the total number of attempts with AttemptRecord.Full.
-	FullCount int `json:"full"`
+	FullCount          int               `json:"full"`
+	FirstTokenLateness LatenessHistogram `json:"first_token_lateness"`
 }
 
 // slotPool grants slots in arrival order.
@@ -86,6 +88,12 @@ func (p *slotPool) finishRelease() {
 		p.status.StartedCount++
 		close(p.queue.Remove(oldest).(chan struct{}))
 	}
+}
+
+func (p *slotPool) recordLateness(lateness time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status.FirstTokenLateness.add(lateness)
 }
 
 func (p *slotPool) getStatus() Status {
