@@ -1,12 +1,11 @@
 //go:build faults
 
-// Package mutation shows that the promise checks detect broken gateways. Each
-// mutant is built with `go build -overlay`, so production code has no test hooks.
-// Each scenario also runs on a correct gateway, which must pass.
 package mutation
 
 import (
 	"context"
+	"os/exec"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -45,6 +44,7 @@ var (
 	pinnedOverload  = scenario{arrivalRate: 6, tokenCounts: []int{400}, slotCount: 4, continuation: "none", maxWait: time.Second}
 )
 
+// TestCheckerDetectsMutants also runs each scenario on a correct gateway, which must pass.
 func TestCheckerDetectsMutants(t *testing.T) {
 	const noPromise = 0
 	testCases := []struct {
@@ -80,6 +80,19 @@ func TestCheckerDetectsMutants(t *testing.T) {
 			}
 		})
 	}
+}
+
+// buildMutant builds lengthwise from patched copies of its sources and returns the binary's path.
+func buildMutant(t *testing.T, patches []patch) string {
+	t.Helper()
+	binary := filepath.Join(t.TempDir(), "lengthwise")
+	command := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-s -w",
+		"-overlay", writeOverlay(t, patches), "-o", binary, "./cmd/lengthwise")
+	command.Dir = moduleDirectory
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("build mutant: %v\n%s", err, output)
+	}
+	return binary
 }
 
 func (scenario scenario) runCluster(t *testing.T, binary string) *checker.Result {

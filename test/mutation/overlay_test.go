@@ -1,11 +1,8 @@
-//go:build faults
-
 package mutation
 
 import (
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,10 +11,13 @@ import (
 // patch replaces the only occurrence of original in a production source file. An empty original adds a file.
 type patch struct{ path, original, replacement string }
 
-// buildMutant builds lengthwise from patched copies of its sources and returns the binary's path.
-func buildMutant(t *testing.T, patches []patch) string {
+// moduleDirectory is relative to the directory in which the tests run.
+const moduleDirectory = "../.."
+
+// writeOverlay writes patched copies of the sources, and returns the path to pass to the go command's -overlay.
+func writeOverlay(t *testing.T, patches []patch) string {
 	t.Helper()
-	moduleDirectory, err := filepath.Abs("../..")
+	absoluteDirectory, err := filepath.Abs(moduleDirectory)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,24 +30,17 @@ func buildMutant(t *testing.T, patches []patch) string {
 		return path
 	}
 	overlay := struct{ Replace map[string]string }{map[string]string{}}
-	for path, source := range applyPatches(t, moduleDirectory, patches) {
-		overlay.Replace[filepath.Join(moduleDirectory, path)] = writeFile(path, []byte(source))
+	for path, source := range applyPatches(t, patches) {
+		overlay.Replace[filepath.Join(absoluteDirectory, path)] = writeFile(path, []byte(source))
 	}
 	encoded, err := json.Marshal(overlay)
 	if err != nil {
 		t.Fatal(err)
 	}
-	binary := filepath.Join(directory, "lengthwise")
-	command := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-s -w",
-		"-overlay", writeFile("overlay.json", encoded), "-o", binary, "./cmd/lengthwise")
-	command.Dir = moduleDirectory
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("build mutant: %v\n%s", err, output)
-	}
-	return binary
+	return writeFile("overlay.json", encoded)
 }
 
-func applyPatches(t *testing.T, moduleDirectory string, patches []patch) map[string]string {
+func applyPatches(t *testing.T, patches []patch) map[string]string {
 	t.Helper()
 	sources := map[string]string{}
 	for _, patch := range patches {
@@ -59,7 +52,8 @@ func applyPatches(t *testing.T, moduleDirectory string, patches []patch) map[str
 			sources[patch.path] = string(content)
 		}
 		if count := strings.Count(sources[patch.path], patch.original); count != 1 {
-			t.Fatalf("%s has %d occurrences of %q, expected 1: update patches_test.go to match the source", patch.path, count, patch.original)
+			t.Fatalf("%s has %d occurrences of %q, expected 1: update the mutation to match the source",
+				patch.path, count, patch.original)
 		}
 		sources[patch.path] = strings.Replace(sources[patch.path], patch.original, patch.replacement, 1)
 	}
