@@ -30,9 +30,13 @@ func (replica *replica) checkServer(ctx context.Context, model string, check cel
 	enginePool := replica.pools.findPool(model).enginePool
 	checker, source := enginePool.GetChecker(), health.LoadSource(check.LoadSource)
 	result := cell.CheckResult{Server: check.Server, CannotContinue: !enginePool.CanContinueOn(check.Server)}
-	if deadline, _ := ctx.Deadline(); check.NeedsLoad {
-		loadContext, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
+	deadline, _ := ctx.Deadline()
+	loadContext, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+	defer cancel()
+	if check.NeedsContextLength {
+		result.ContextLength = checker.FetchContextLength(loadContext, check.Server)
+	}
+	if check.NeedsLoad {
 		if load := checker.FetchLoad(loadContext, check.Server, source); load.Source != "" {
 			source = load.Source
 			result.TokenCapacity, result.UsedTokenCount, result.LoadSource = load.TokenCapacity, load.UsedTokenCount, string(source)

@@ -20,6 +20,9 @@ var (
 // CausePool is the cause of a refusal by the scheduler that names no other.
 const CausePool = "pool"
 
+// CauseChoiceCount refuses a request with more choices than any server of its pool has slots. A retry cannot succeed.
+const CauseChoiceCount = "choice_count"
+
 // RefusedError reports that admission refused a request: nothing was stored and nothing will run.
 type RefusedError struct {
 	// Cause is a metric label, so it has few distinct values. Empty means CausePool.

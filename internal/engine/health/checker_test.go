@@ -128,3 +128,16 @@ func TestFetchGeneratedTokenCount(t *testing.T) {
 		})
 	}
 }
+
+func TestFetchContextLength(t *testing.T) {
+	for body, expected := range map[string]int{
+		`{"data":[{"id":"adapter","max_model_len":null},{"id":"base","max_model_len":4096}]}`: 4096,
+		`{"data":[{"meta":{"n_ctx":2048,"n_ctx_train":8192}}]}`:                               2048,
+		`{"data":[{"max_model_len":-1}]}`:                                                     0,
+		unavailableBody:                                                                       0,
+	} {
+		runWithServer(t, map[string]string{"/v1/models": body}, func(ctx context.Context, checker *Checker, _ *memnet.Network) {
+			testutil.ExpectEqual(t, body, expected, checker.FetchContextLength(ctx, serverURL))
+		})
+	}
+}

@@ -35,7 +35,7 @@ func (server *Server) RecordRefusal(attempt *Attempt, now time.Time) {
 		server.breaker.open(now)
 		return
 	}
-	server.limit.lower(server.SlotCount-max(1, server.runningCount-1), now)
+	server.limit.lower(server.SlotCount-max(1, server.runningCount-attempt.slotCount), now)
 }
 
 // MayBeQueued reports whether attempt has no token and may wait in the server's own queue behind a deposed leader's attempt.

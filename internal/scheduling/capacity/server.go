@@ -32,7 +32,7 @@ func (backoff *backoff) start(now time.Time, maxDelay time.Duration) {
 type Server struct {
 	// SlotCount is the configured number of slots.
 	SlotCount int
-	// producingCount counts the running attempts that have produced a token.
+	// runningCount counts the slots of the running attempts, and producingCount those of the ones with a token.
 	runningCount, producingCount int
 	progressTime                 time.Time
 	breaker                      breaker
@@ -43,8 +43,8 @@ type Server struct {
 type Attempt struct {
 	GrantTime time.Time
 	// ProgressTime is the time of the last report of new tokens, or zero before the first.
-	ProgressTime time.Time
-	tokenCount   int
+	ProgressTime          time.Time
+	slotCount, tokenCount int
 	// isProbe marks the one attempt of a half-open server.
 	isProbe bool
 	// mayBeQueued marks an attempt that was granted a slot which a deposed leader may still hold.
@@ -72,6 +72,9 @@ func (server *Server) GetLimit() int {
 	}
 }
 
+// GetRunningCount returns the number of slots that attempts use.
+func (server *Server) GetRunningCount() int { return server.runningCount }
+
 // IsGenerating reports whether the server has produced a token within ProbeInterval.
 func (server *Server) IsGenerating(now time.Time) bool {
 	return now.Sub(server.progressTime) < ProbeInterval
@@ -80,10 +83,10 @@ func (server *Server) IsGenerating(now time.Time) bool {
 // GetProgressTime returns the time of the last report of new tokens.
 func (server *Server) GetProgressTime() time.Time { return server.progressTime }
 
-// StartAttempt records a grant. The caller passes the result to RemoveAttempt when the attempt ends.
-func (server *Server) StartAttempt(now time.Time) Attempt {
-	server.runningCount++
-	attempt := Attempt{GrantTime: now, mayBeQueued: server.isOvercommitted()}
+// StartAttempt records a grant of slotCount slots. The caller passes the result to RemoveAttempt when the attempt ends.
+func (server *Server) StartAttempt(slotCount int, now time.Time) Attempt {
+	server.runningCount += slotCount
+	attempt := Attempt{GrantTime: now, slotCount: slotCount, mayBeQueued: server.isOvercommitted()}
 	if server.breaker.state == StateHalfOpen && !server.breaker.hasProbe {
 		attempt.isProbe, server.breaker.hasProbe = true, true
 	}
@@ -93,7 +96,7 @@ func (server *Server) StartAttempt(now time.Time) Attempt {
 // RecordProgress records tokenCount new tokens of attempt.
 func (server *Server) RecordProgress(attempt *Attempt, tokenCount int, now time.Time) {
 	if !attempt.HasProgressed() {
-		server.producingCount++
+		server.producingCount += attempt.slotCount
 		server.recordConcurrency(now)
 	}
 	attempt.ProgressTime, server.progressTime = now, now
@@ -110,9 +113,9 @@ func (server *Server) RecordCompletion(attempt *Attempt) {
 
 // RemoveAttempt records the end of attempt, after RecordCompletion, RecordFailure or RecordRefusal if one applies.
 func (server *Server) RemoveAttempt(attempt *Attempt) {
-	server.runningCount--
+	server.runningCount -= attempt.slotCount
 	if attempt.HasProgressed() {
-		server.producingCount--
+		server.producingCount -= attempt.slotCount
 	}
 	if attempt.isProbe {
 		server.breaker.hasProbe = false

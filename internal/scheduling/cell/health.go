@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"time"
 
 	"lengthwise/internal/scheduling/capacity"
@@ -68,7 +69,10 @@ func (cell *Cell) requestDueCheck(server *server) {
 
 func (cell *Cell) requestCheck(server *server, needsLoad bool) {
 	server.isCheckRunning, server.lastCheckTime = true, cell.now
-	cell.output.Checks = append(cell.output.Checks, Check{Server: server.url, NeedsLoad: needsLoad, LoadSource: server.loadSource})
+	cell.output.Checks = append(cell.output.Checks, Check{
+		Server: server.url, NeedsLoad: needsLoad, LoadSource: server.loadSource,
+		NeedsContextLength: !server.isVerified || server.state != capacity.StateClosed,
+	})
 }
 
 // countTokens returns the KV tokens of the cell's jobs on the server, as the scheduler counts them.
@@ -102,6 +106,7 @@ func (input CheckResult) applyTo(cell *Cell) {
 		// The difference from the cell's own count is due to shared prefixes, estimated prompt sizes and other clients.
 		server.loadSource, server.tokenBudget = input.LoadSource, max(1, input.TokenCapacity-input.UsedTokenCount+server.countTokens())
 	}
+	server.contextLength = cmp.Or(input.ContextLength, server.contextLength)
 	server.isCheckRunning, server.checkTime = false, cell.now.Add(cell.drawJitteredDelay(interval))
 	cell.publishServer(server)
 }
@@ -252,7 +257,7 @@ func (cell *Cell) checkSilentAttempts(server *server) {
 		progressTime := server.capacity.GetProgressTime()
 		isProgressing := progressTime.After(job.noticeTime) && progressTime.Sub(job.attempt.ProgressTime) > TickInterval
 		// Other streams' tokens leave only one question for a one-token request: whether this attempt has got its slot.
-		if len(server.jobs) < server.capacity.GetLimit() && !server.capacity.HasHeldSlots() &&
+		if server.capacity.GetRunningCount() < server.capacity.GetLimit() && !server.capacity.HasHeldSlots() &&
 			cell.now.Sub(job.attempt.GrantTime) > TickInterval && (!isProgressing || !job.attempt.HasProgressed()) {
 			cell.addDecision(Decision{Job: job.ID, Action: ActionServerHasFreeSlot})
 		}

@@ -69,6 +69,8 @@ type CheckResult struct {
 	CannotContinue bool
 	// TokenCapacity is the size of the server's KV cache, or 0 if it reported none. UsedTokenCount is the part in use.
 	TokenCapacity, UsedTokenCount int
+	// ContextLength is the server's limit on the tokens of a prompt and its reply, or 0 if it reported none.
+	ContextLength int
 	// LoadSource tells the next Check where the load was found.
 	LoadSource string
 }

@@ -156,7 +156,8 @@ func (cell *Cell) admitJob(job *job) {
 }
 
 func (cell *Cell) occupySlot(job *job, server *server) {
-	job.server, job.attempt, job.noticeTime = server, server.capacity.StartAttempt(cell.now), cell.now
+	job.attempt = server.capacity.StartAttempt(max(1, job.ChoiceCount), cell.now)
+	job.server, job.noticeTime = server, cell.now
 	job.slowReportCount, server.jobs = 0, append(server.jobs, job)
 	cell.publishServer(server)
 }
@@ -192,7 +193,7 @@ func (cell *Cell) recordProgress(job *job, tokenCount int) {
 }
 
 func (cell *Cell) setWithheldTokenCount(job *job, count int) {
-	if count != job.withheldTokenCount {
+	if count != 0 || job.withheldTokenCount != 0 {
 		job.withheldTokenCount = count
 		cell.scheduler.SetWithheldTokens(job.ID, count, cell.now)
 	}

@@ -58,6 +58,8 @@ type Check struct {
 	Server string
 	// NeedsLoad also asks for the size and use of the server's KV cache.
 	NeedsLoad bool
+	// NeedsContextLength also asks for the server's context length.
+	NeedsContextLength bool
 	// LoadSource repeats that of the last CheckResult with a load.
 	LoadSource string
 }

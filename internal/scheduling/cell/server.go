@@ -31,6 +31,8 @@ type server struct {
 	// tokenBudget is the number of KV tokens that the cell's jobs may use, or 0 if unknown.
 	tokenBudget int
 	loadSource  string
+	// contextLength outlasts an outage, during which long prompts must not go to servers with a shorter one.
+	contextLength int
 
 	// These fields hold the last values passed to the scheduler and the log.
 	isListed  bool
@@ -128,7 +130,8 @@ func (cell *Cell) publishServer(server *server) {
 func (cell *Cell) computePlacement(server *server) scheduler.Placement {
 	// If no server continues replies, the executor ends them when they get a slot.
 	placement := scheduler.Placement{
-		TokenBudget: server.tokenBudget, CannotContinue: cell.hasContinuingServer && cell.now.Before(server.continuationTime),
+		TokenBudget: server.tokenBudget, ContextLength: server.contextLength,
+		CannotContinue: cell.hasContinuingServer && cell.now.Before(server.continuationTime),
 	}
 	switch {
 	case server.state == capacity.StateHalfOpen:

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -14,21 +15,28 @@ const (
 
 // Reasons of a Refusal.
 const (
-	ReasonNoCapacity  = "no generation server is available"
-	ReasonMaxWait     = "a start within max_wait cannot be guaranteed"
-	ReasonMaxPause    = "resumptions within max_pause cannot be guaranteed"
-	ReasonMaxSlowdown = "the forecast slowdown of long replies exceeds max_slowdown"
-	ReasonPinnedSlots = "too many slots are held by replies that cannot be paused"
-	ReasonTokenBudget = "no generation server has enough KV cache left for the prompt"
-	ReasonNoSpareSlot = "no slot is spare for a low-priority request"
+	ReasonNoCapacity       = "no generation server is available"
+	ReasonMaxWait          = "a start within max_wait cannot be guaranteed"
+	ReasonMaxPause         = "resumptions within max_pause cannot be guaranteed"
+	ReasonMaxSlowdown      = "the forecast slowdown of long replies exceeds max_slowdown"
+	ReasonPinnedSlots      = "too many slots are held by replies that cannot be paused"
+	ReasonTokenBudget      = "no generation server has enough KV cache left for the prompt"
+	ReasonNoSuitableServer = "no available server has the context length or the number of slots that the request needs"
+	ReasonNoSpareSlot      = "no slot is spare for a low-priority request"
 )
+
+var refusalCauses = map[string]string{
+	ReasonNoCapacity: "no_servers", ReasonMaxWait: "max_wait", ReasonMaxPause: "max_pause",
+	ReasonMaxSlowdown: "max_slowdown", ReasonPinnedSlots: "pinned_slots", ReasonTokenBudget: "kv_cache",
+	ReasonNoSuitableServer: "no_suitable_server", ReasonNoSpareSlot: "no_spare_slot",
+}
 
 // Refusal tells why a job was not admitted and when a retry is likely to succeed.
 type Refusal struct {
+	// Cause is the short name of Reason, for metrics.
+	Cause      string
 	Reason     string
 	RetryAfter time.Duration
-	// NoCapacity tells that the cell has no usable slot at all, so the refusal says nothing about the pool's load.
-	NoCapacity bool
 }
 
 // Admit queues job and returns nil, or refuses it and keeps no record of it.
@@ -46,7 +54,9 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 	}
 	if reason != "" {
 		scheduler.refusalCount++
-		return &Refusal{Reason: reason, RetryAfter: scheduler.computeRetryAfter(reason, record), NoCapacity: reason == ReasonNoCapacity}
+		return &Refusal{
+			Cause: refusalCauses[reason], Reason: reason, RetryAfter: scheduler.computeRetryAfter(reason, record),
+		}
 	}
 	if scheduler.hasOpenSlot() && !scheduler.evidence.isArrivalDeferred {
 		scheduler.evidence = queueEvidence{startTime: scheduler.now, isFirstTokenPending: true}
@@ -72,7 +82,8 @@ func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) boo
 	switch {
 	case scheduler.capacity == 0, job.LowPriority, scheduler.now >= endTime:
 		return false
-	case !job.Continuable && scheduler.demand.pinnedCount == len(scheduler.jobs) && !scheduler.canPinSlot():
+	case !job.Continuable && scheduler.demand.pinnedCount == scheduler.demand.slotCount &&
+		!scheduler.canPinSlots(max(1, job.ChoiceCount)):
 		return true // Only past jobs claim the reserve, and another pinned job may end soon.
 	case scheduler.hasOpenSlot():
 		return false
@@ -87,15 +98,19 @@ func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) boo
 
 func (scheduler *Scheduler) findRefusalReason(job *jobRecord) string {
 	headroom, _ := scheduler.computeHeadroom()
-	waitingCount := len(scheduler.jobs) - scheduler.runningCount
+	waitingCount := scheduler.demand.slotCount - scheduler.occupiedCount
 	switch {
 	case scheduler.capacity == 0:
 		return ReasonNoCapacity
-	case job.LowPriority && scheduler.freeCount <= waitingCount+headroom:
+	case job.LowPriority && scheduler.freeCount < waitingCount+headroom+job.ChoiceCount:
 		return ReasonNoSpareSlot
+	case !slices.ContainsFunc(scheduler.serverList, func(server *serverRecord) bool {
+		return !scheduler.isExcluded(job, server)
+	}):
+		return ReasonNoSuitableServer
 	case !scheduler.canFitTokens(job):
 		return ReasonTokenBudget
-	case !job.isPreemptible() && !scheduler.canPinSlot():
+	case !job.isPreemptible() && !scheduler.canPinSlots(job.ChoiceCount):
 		return ReasonPinnedSlots
 	case !scheduler.hasOpenSlot() && !scheduler.canMeetMaxWait():
 		return ReasonMaxWait
@@ -165,7 +180,8 @@ func (scheduler *Scheduler) canMeetMaxWait() bool {
 // canMeetMaxPause applies the demand-bound test to all preemptible jobs, each of which needs a turn in every max_pause.
 func (scheduler *Scheduler) canMeetMaxPause(job *jobRecord) bool {
 	demand, added := &scheduler.demand, scheduler.computeDemand(job)
-	jobCount := len(scheduler.jobs) + 1 - demand.pinnedCount - added.pinnedCount - demand.yieldingCount - added.yieldingCount
+	jobCount := demand.slotCount + added.slotCount - demand.pinnedCount - added.pinnedCount -
+		demand.yieldingCount - added.yieldingCount
 	slotCount := scheduler.capacity - demand.pinnedCount - added.pinnedCount
 	if jobCount <= max(0, slotCount) {
 		return true

@@ -7,6 +7,8 @@ import (
 
 // demand is one job's claim on the slots, or the sum over all jobs. A turn is a use of a slot that an arrival cannot preempt.
 type demand struct {
+	// slotCount counts a slot for each choice of each job. The other counts of pinned jobs are in slots too.
+	slotCount int
 	// turnCount counts the preemptible jobs that are in a turn, or get one before an arrival does.
 	// turnTokenCount sums their protected output tokens.
 	turnCount, turnTokenCount int
@@ -31,6 +33,7 @@ type demand struct {
 }
 
 func (total *demand) addScaled(term *demand, factor int) {
+	total.slotCount += factor * term.slotCount
 	total.turnCount += factor * term.turnCount
 	total.turnTokenCount += factor * term.turnTokenCount
 	total.prefillCount += factor * term.prefillCount
@@ -56,12 +59,12 @@ func (scheduler *Scheduler) setDemand(job *jobRecord, current demand) {
 }
 
 func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
-	result := demand{longTokenCount: job.forecast.longTokenCount}
+	result := demand{slotCount: job.ChoiceCount, longTokenCount: float64(job.ChoiceCount) * job.forecast.longTokenCount}
 	switch {
 	case !job.isPreemptible():
-		result.pinnedCount, result.pinnedLongCount = 1, job.forecast.longProbability
+		result.pinnedCount, result.pinnedLongCount = job.ChoiceCount, float64(job.ChoiceCount)*job.forecast.longProbability
 	case job.LowPriority:
-		result = demand{yieldingCount: 1}
+		result = demand{slotCount: 1, yieldingCount: 1}
 	default:
 		result.longCount = job.forecast.longProbability
 		result.longPromptCount = result.longCount * float64(job.PromptTokenCount)
@@ -76,8 +79,9 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 			duration += scheduler.latency.EstimatePrefill(job.getInputTokenCount()).Mean
 		}
 		horizon := max(1, scheduler.options.MaxWait-scheduler.computeMargin(scheduler.options.MaxWait))
-		result.blockingCount = 1
-		result.blockedTime = scaleDuration(scheduler.options.MaxWait, min(1, safetyFactor*float64(duration)/float64(horizon)))
+		result.blockingCount = job.ChoiceCount
+		blockedFraction := min(1, safetyFactor*float64(duration)/float64(horizon))
+		result.blockedTime = scaleDuration(scheduler.options.MaxWait, float64(job.ChoiceCount)*blockedFraction)
 	case hasTurn:
 		result.turnCount = 1
 		result.turnTokenCount = min(remainingCount, max(1, scheduler.options.QuantumTokenCount-job.tokenCount))

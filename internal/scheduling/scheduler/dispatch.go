@@ -37,6 +37,7 @@ func (scheduler *Scheduler) Schedule(now time.Time) Decisions {
 	decisions := &scheduler.decisions
 	*decisions = Decisions{Grants: decisions.Grants[:0], Preemptions: decisions.Preemptions[:0]}
 	scheduler.expireJobTimers()
+	scheduler.preemptOutgrownJobs()
 	scheduler.relieveServers()
 	headroom, hysteresis := scheduler.computeHeadroom()
 	for scheduler.freeCount > 0 {
@@ -97,7 +98,7 @@ func (scheduler *Scheduler) computeUrgency() (critical urgency) {
 
 // canRotate reports whether any job can be preempted. Otherwise the queue has one order, and slack changes nothing.
 func (scheduler *Scheduler) canRotate() bool {
-	return scheduler.demand.pinnedCount < len(scheduler.jobs)
+	return scheduler.demand.pinnedCount < scheduler.demand.slotCount
 }
 
 // computeLongShare returns the number of slots in which due jobs complete their quanta whatever arrives.

@@ -16,6 +16,9 @@ type Job struct {
 	PromptTokenCount int
 	// MaxTokenCount is the output limit, or 0 if there is none.
 	MaxTokenCount int
+	// ChoiceCount is the number of replies, each of which needs a slot of the same server. 0 means 1.
+	// A job with several is never preempted. MaxTokenCount applies to each, and reported token counts to their sum.
+	ChoiceCount int
 	// AffinityKey is equal for jobs that share a prompt prefix, or 0.
 	AffinityKey uint64
 	// Source names the replica that connects to the job's servers, or is "".
@@ -93,8 +96,12 @@ type attempt struct {
 	// progressTime is the time of the grant or of the last progress report.
 	progressTime time.Duration
 	// quantumEnd is the token count at which tierResumed ends.
-	quantumEnd         int
-	withheldTokenCount int
+	quantumEnd int
+	// startTokenCount is the job's token count at the grant.
+	startTokenCount int
+	// While withheldTokenCount is positive, the client has had deliveredTokenCount tokens since withholdTime.
+	withheldTokenCount, deliveredTokenCount int
+	withholdTime                            time.Duration
 	// footprint is the job's part of server.tokenCount.
 	footprint     int
 	hasProgressed bool
@@ -141,6 +148,8 @@ func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 		Job: *job, wasPolicyPreemptive: scheduler.options.Policy.isPreemptive(), maxWait: scheduler.options.MaxWait,
 		acceptTime: scheduler.now, waitStartTime: scheduler.now,
 	}
+	record.ChoiceCount = max(1, job.ChoiceCount)
+	record.Continuable = job.Continuable && record.ChoiceCount == 1
 	record.rankNode.item, record.timerNode.item = record, record
 	class := classifyPrediction(&job.Distribution)
 	if record.lifeTable = scheduler.lifeTables[class]; record.lifeTable == nil {
@@ -158,6 +167,10 @@ func (scheduler *Scheduler) updateForecast(job *jobRecord) {
 }
 
 func (job *jobRecord) getInputTokenCount() int { return job.PromptTokenCount + job.tokenCount }
+
+func (job *jobRecord) countTokensPerChoice(tokenCount int) int {
+	return (tokenCount + job.ChoiceCount - 1) / job.ChoiceCount
+}
 
 // getTokenLimit returns the job's worst-case length.
 func (job *jobRecord) getTokenLimit() int {
@@ -255,6 +268,9 @@ func (scheduler *Scheduler) updateJob(job *jobRecord) {
 		scheduler.setFootprint(job, tier, scheduler.computeFootprint(job, job.attempt.server))
 		if job.state == stateRunning {
 			scheduler.runningJobs[tier].setKey(&job.rankNode, key)
+			if tier < tierRefilling && scheduler.isContextTooShort(job, job.attempt.server) {
+				scheduler.outgrownJobs = append(scheduler.outgrownJobs, job)
+			}
 		}
 	}
 	scheduler.setDemand(job, scheduler.computeDemand(job))

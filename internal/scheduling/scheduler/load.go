@@ -47,7 +47,8 @@ func (scheduler *Scheduler) computeLoadWindow() time.Duration {
 
 // computeLongLoad returns the number of slots that job's arrival adds to offeredLoad.longSlotCounts.
 func (scheduler *Scheduler) computeLongLoad(job *jobRecord) float64 {
-	return float64(scheduler.computeDecodingTime(job.forecast.longTokenCount)) / float64(scheduler.computeLoadWindow())
+	return float64(scheduler.computeDecodingTime(job.forecast.longTokenCount)) * float64(job.ChoiceCount) /
+		float64(scheduler.computeLoadWindow())
 }
 
 // recordLongDemand is all that is recorded of a job that max_slowdown refuses. Such a job is offered to a second
@@ -65,6 +66,7 @@ func (scheduler *Scheduler) recordArrival(job *jobRecord) {
 	window, load := scheduler.computeLoadWindow(), &scheduler.load
 	prefill := scaleDuration(scheduler.latency.EstimatePrefill(job.PromptTokenCount).Mean, 1-job.forecast.longProbability)
 	slotCount := float64(prefill+scheduler.computeDecodingTime(job.forecast.shortTokenCount)) / float64(window)
+	slotCount *= float64(job.ChoiceCount)
 	load.arrivalRate += 1 / window.Seconds()
 	load.shortSlotCount += slotCount
 	if job.isPreemptible() {

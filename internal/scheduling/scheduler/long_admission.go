@@ -11,16 +11,32 @@ func (scheduler *Scheduler) computeReserve(meanCount, pinnedFraction float64) fl
 	return min(meanCount+(1+pinnedFraction*(deviationCount-1))*math.Sqrt(meanCount), (1-minLongShare)*float64(scheduler.capacity))
 }
 
-// canPinSlot reports whether one more pinned job, of any predicted length, leaves the continuable short jobs their slots.
-func (scheduler *Scheduler) canPinSlot() bool {
+// canPinSlots reports whether one more pinned job of slotCount slots, of any predicted
+// length, leaves the continuable short jobs their slots, and finds its own on one server.
+func (scheduler *Scheduler) canPinSlots(slotCount int) bool {
 	reservedCount := int(scheduler.computeReserve(scheduler.load.continuableSlotCount, 1))
-	return reservedCount == 0 || scheduler.demand.pinnedCount+reservedCount < scheduler.capacity
+	return (reservedCount == 0 || scheduler.demand.pinnedCount+slotCount+reservedCount <= scheduler.capacity) &&
+		(slotCount == 1 || scheduler.countSlotGroups(slotCount) > 0)
+}
+
+// countSlotGroups returns how many jobs of slotCount slots fit beside the pinned jobs, wherever the queued ones start.
+// The demand-bound tests cannot tell, because they treat the slots of all servers as interchangeable.
+func (scheduler *Scheduler) countSlotGroups(slotCount int) (groupCount int) {
+	for _, server := range scheduler.serverList {
+		groupCount += max(0, server.slotCount-server.tierOccupancies[tierPinned].slotCount) / slotCount
+	}
+	for _, job := range scheduler.starts.jobs {
+		if !job.isPreemptible() {
+			groupCount -= (job.ChoiceCount + slotCount - 1) / slotCount
+		}
+	}
+	return groupCount
 }
 
 // canMeetMaxSlowdown is the demand-bound test over the lifetime of a long job. Short jobs need their mean demand, and the
 // long ones share the other slots. Above that bound the admitted work falls continuously, so the longest predictions go first.
 func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
-	waitingCount := len(scheduler.jobs) - scheduler.runningCount - scheduler.yieldedJobs.Len()
+	waitingCount := scheduler.demand.slotCount - scheduler.occupiedCount - scheduler.yieldedJobs.Len()
 	// A job that takes a free slot and yields it later delays no other.
 	yieldingCount := int(math.Round((1 - scheduler.pinProbability) * float64(scheduler.freeCount)))
 	if !job.wasPolicyPreemptive || job.isPreemptible() && yieldingCount > waitingCount {

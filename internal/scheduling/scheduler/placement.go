@@ -25,6 +25,8 @@ type Placement struct {
 	Preference Preference
 	// TokenBudget is the size of the server's KV cache in tokens, or 0 if it is unknown.
 	TokenBudget int
+	// ContextLength is the server's limit on the input and output tokens of one reply, or 0 if it is unknown.
+	ContextLength int
 	// CannotContinue excludes the jobs that have tokens.
 	CannotContinue bool
 }
@@ -35,7 +37,10 @@ func (scheduler *Scheduler) SetPlacement(name string, placement Placement) {
 	if server == nil || server.Placement == placement {
 		return
 	}
-	server.Placement = placement
+	hasNewContextLength := server.ContextLength != placement.ContextLength
+	if server.Placement = placement; hasNewContextLength {
+		scheduler.refreshMaxContextLength()
+	}
 	for _, job := range server.jobs {
 		scheduler.setFootprint(job, job.attempt.tier, scheduler.computeFootprint(job, server))
 	}
@@ -63,12 +68,13 @@ const (
 
 func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord) fitness {
 	footprint, hasFailed := scheduler.computeFootprint(job, server), job.failedServer != ""
-	hasRoom := server.freeCount > 0 && server.canHoldTokens(server.tokenCount+footprint)
+	needed := occupancy{slotCount: job.ChoiceCount, tokenCount: footprint}
+	hasRoom := server.freeCount >= job.ChoiceCount && server.canHoldTokens(server.tokenCount+footprint)
 	isRisky := hasFailed && server.Preference != PreferenceNormal || !job.Continuable && server.Preference == PreferenceProbe
 	isDistrusted := server.name == job.failedServer || job.backoff > 0 && scheduler.now < job.retryTime ||
 		hasFailed && (server.Preference == PreferenceProbe || server.Preference == PreferenceFailing)
 	switch {
-	case server.excludesJob(job):
+	case scheduler.isExcluded(job, server):
 		return fitnessExcluded
 	case hasRoom && isDistrusted:
 		return fitnessDistrusted
@@ -78,22 +84,23 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 		return fitnessFree
 	case isDistrusted || isRisky:
 		return fitnessBlocked
-	case server.canHoldBeside(tierProtected, footprint):
+	case server.canHoldBeside(tierProtected, needed):
 		return fitnessAfterPreemption
-	case server.canHoldBeside(tierPinned, footprint):
+	case server.canHoldBeside(tierPinned, needed):
 		return fitnessAfterTurn
 	default:
 		return fitnessBlocked
 	}
 }
 
-func (server *serverRecord) excludesJob(job *jobRecord) bool {
-	return server.slotCount == 0 || server.CannotContinue && job.tokenCount > 0
+// isExcluded reports whether server could not run job even if it were empty.
+func (scheduler *Scheduler) isExcluded(job *jobRecord, server *serverRecord) bool {
+	return server.slotCount < job.ChoiceCount || server.CannotContinue && job.tokenCount > 0 ||
+		scheduler.isContextTooShort(job, server)
 }
 
-// canHoldBeside reports whether the server has a slot and footprint tokens beside its jobs of minTier and above.
-func (server *serverRecord) canHoldBeside(minTier tier, footprint int) bool {
-	total := occupancy{slotCount: 1, tokenCount: footprint}
+// canHoldBeside reports whether the server has room for total beside its jobs of minTier and above.
+func (server *serverRecord) canHoldBeside(minTier tier, total occupancy) bool {
 	for _, used := range server.tierOccupancies[minTier:] {
 		total.slotCount, total.tokenCount = total.slotCount+used.slotCount, total.tokenCount+used.tokenCount
 	}

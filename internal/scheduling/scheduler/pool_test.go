@@ -31,13 +31,13 @@ type testPool struct {
 
 type testJob struct {
 	Job
-	length, tokenCount, withheldTokenCount int
-	pinsAtFirstToken, isHung               bool
-	isAccepted, isRefused, isPreempted     bool
-	arrivalTime, waitStartTime, endTime    time.Time
-	nextTokenTime, reportTime              time.Time
-	wait, longestPause, decisionDelay      time.Duration
-	preemptionCount                        int
+	length, startTokenCount, tokenCount, withheldTokenCount int
+	pinsAtFirstToken, isHung, hasOpenCall                   bool
+	isAccepted, isRefused, isPreempted                      bool
+	arrivalTime, waitStartTime, endTime                     time.Time
+	nextTokenTime, reportTime                               time.Time
+	wait, longestPause, decisionDelay                       time.Duration
+	preemptionCount                                         int
 }
 
 // logEntry is an event of the jobs firstID to lastID, or a text without jobs.
@@ -87,6 +87,9 @@ func (pool *testPool) advanceJob(job *testJob) bool {
 	previousCount := job.tokenCount
 	for ; !job.nextTokenTime.After(pool.now) && job.tokenCount < job.length; job.tokenCount++ {
 		job.nextTokenTime = job.nextTokenTime.Add(pool.tokenInterval)
+		if job.hasOpenCall {
+			job.withheldTokenCount++
+		}
 	}
 	isReportDue := job.tokenCount > previousCount && pool.now.Sub(job.reportTime) >= testReportPeriod
 	if !isReportDue && !job.isPreempted && job.tokenCount < job.length {
@@ -97,6 +100,7 @@ func (pool *testPool) advanceJob(job *testJob) bool {
 	}
 	job.reportTime = pool.now
 	pool.scheduler.ReportProgress(job.ID, job.tokenCount, pool.now)
+	pool.scheduler.SetWithheldTokens(job.ID, job.withheldTokenCount, pool.now)
 	if job.tokenCount == job.length {
 		pool.finishJob(job, request.StopReason_FINISHED)
 	} else if job.isPreempted {
@@ -114,8 +118,8 @@ func (pool *testPool) pinJob(job *testJob) {
 func (pool *testPool) endAttempt(job *testJob, reason request.StopReason) {
 	pool.running = slices.DeleteFunc(pool.running, func(other *testJob) bool { return other == job })
 	job.tokenCount -= job.withheldTokenCount
-	job.isPreempted, job.withheldTokenCount = false, 0
-	if job.tokenCount > 0 {
+	job.isPreempted, job.hasOpenCall, job.withheldTokenCount = false, false, 0
+	if job.tokenCount > job.startTokenCount {
 		job.waitStartTime = pool.now
 	}
 	pool.scheduler.Requeue(job.ID, reason, pool.now)
@@ -169,6 +173,7 @@ func (pool *testPool) startAttempt(job *testJob, server string) {
 	} else {
 		job.longestPause = max(job.longestPause, waited)
 	}
+	job.startTokenCount = job.tokenCount
 	// Prefill takes pool.prefill for every started 1,000 input tokens.
 	job.nextTokenTime = pool.now.Add(pool.prefill * time.Duration(1+(job.PromptTokenCount+job.tokenCount)/1000))
 	job.reportTime, pool.running = time.Time{}, append(pool.running, job)

@@ -15,13 +15,17 @@ func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand,
 		ID: id, Distribution: buildDistribution(1<<random.IntN(14), 0), PromptTokenCount: random.IntN(3) * random.IntN(3000),
 		MaxTokenCount: random.IntN(2) * random.IntN(3000), AffinityKey: random.Uint64N(3),
 		Continuable: random.IntN(4) > 0, MayPin: random.IntN(8) == 0, LowPriority: random.IntN(8) == 0,
+		ChoiceCount: 1 + random.IntN(4)*(random.IntN(8)/7),
 	}
 	reason := request.StopReason(random.IntN(6))
 	switch random.IntN(20) {
 	case 0:
 		scheduler.SetServer(server, random.IntN(8))
 	case 1:
-		scheduler.SetPlacement(server, Placement{Preference(random.IntN(4)), 4000 * random.IntN(3), random.IntN(4) == 0})
+		scheduler.SetPlacement(server, Placement{
+			Preference: Preference(random.IntN(4)), TokenBudget: 4000 * random.IntN(3),
+			ContextLength: 4000 * random.IntN(3), CannotContinue: random.IntN(4) == 0,
+		})
 	case 2:
 		scheduler.RemoveServer(fmt.Sprint("s", random.IntN(16)))
 	case 3:
@@ -66,7 +70,7 @@ func checkStepInvariants(t *testing.T, scheduler *Scheduler, now time.Time) {
 				t.Fatalf("the server of reserved job %d is in no queue", job.ID)
 			}
 		case job.attempt.server != nil:
-			runningCounts[job.attempt.server.name]++
+			runningCounts[job.attempt.server.name] += job.ChoiceCount
 		case job.rankNode.queue == nil && job.deadlineQueue == nil:
 			t.Fatalf("waiting job %d in state %d is in no queue", job.ID, job.state)
 		}

@@ -39,7 +39,7 @@ func (scheduler *Scheduler) relieveServers() time.Duration {
 // the reservation. At the deadline a lack of tokens is left to the engine. The result is the time of the next step, or never.
 func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 	server := job.attempt.server
-	if server.excludesJob(job) {
+	if scheduler.isExcluded(job, server) {
 		return scheduler.cancelReservation(job)
 	}
 	// Healthy servers can be full for a moment, as after a failover, and immediate retries would use up the job's attempts.
@@ -97,9 +97,9 @@ func (scheduler *Scheduler) makeRoom(server *serverRecord, reserved *jobRecord, 
 	for _, job := range server.jobs {
 		switch {
 		case job.state == stateReserved && job != reserved:
-			current.addJobs(-1, job.attempt.footprint)
+			current.addJob(job, -1)
 		case job.state != statePreempting:
-			final.addJobs(1, job.attempt.footprint)
+			final.addJob(job, 1)
 		}
 	}
 	for !server.canHoldTokens(final.tokenCount) || reserved != nil && !server.canHold(final) {
@@ -107,7 +107,7 @@ func (scheduler *Scheduler) makeRoom(server *serverRecord, reserved *jobRecord, 
 		if victim == nil {
 			break
 		}
-		final.addJobs(-1, victim.attempt.footprint)
+		final.addJob(victim, -1)
 	}
 	return current, final
 }

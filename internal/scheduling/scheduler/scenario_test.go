@@ -104,6 +104,7 @@ func (arguments arguments) takeJob() testJob {
 		PromptTokenCount: arguments.takeInteger("prompt", 100), MaxTokenCount: arguments.takeInteger("limit", 0),
 		AffinityKey: uint64(arguments.takeInteger("key", 0)), Continuable: !arguments.takeFlag("pinned"),
 		MayPin: arguments.takeFlag("may-pin"), LowPriority: arguments.takeFlag("low"),
+		ChoiceCount: arguments.takeInteger("choices", 0),
 	}
 	job.Distribution = buildDistribution(arguments.takeInteger("predict", job.length), arguments.takeFloat("long", 0))
 	return job
@@ -134,7 +135,7 @@ func (pool *testPool) applyCommand(command string, arguments arguments) {
 		pool.scheduler.SetServer(arguments.first, arguments.takeInteger("slots", 1))
 		pool.scheduler.SetPlacement(arguments.first, Placement{
 			Preference: preferences[arguments.takeText("preference")], TokenBudget: arguments.takeInteger("budget", 0),
-			CannotContinue: arguments.takeFlag("cannot-continue"),
+			CannotContinue: arguments.takeFlag("cannot-continue"), ContextLength: arguments.takeInteger("context", 0),
 		})
 	case "preempt-on": // preempt-on SERVER
 		pool.scheduler.PreemptOn(arguments.first, pool.now)
@@ -188,8 +189,8 @@ func (pool *testPool) applyJobCommand(command string, job *testJob, arguments ar
 		pool.pinJob(job)
 	case "low", "normal":
 		pool.scheduler.SetLowPriority(job.ID, command == "low", pool.now)
-	case "withhold":
-		job.withheldTokenCount = arguments.takeInteger("tokens", 0)
+	case "withhold": // With open, all further tokens are withheld too.
+		job.withheldTokenCount, job.hasOpenCall = arguments.takeInteger("tokens", 0), arguments.takeFlag("open")
 		pool.scheduler.SetWithheldTokens(job.ID, job.withheldTokenCount, pool.now)
 	default:
 		arguments.t.Fatalf("unknown command %q", command)

@@ -39,6 +39,9 @@ type Scheduler struct {
 	// dueTimers ages the jobs of statePaused and ends that state, and preemptionTimers ends statePreempting.
 	dueTimers, preemptionTimers priorityQueue[jobRecord]
 
+	// outgrownJobs lists the running jobs that have come near their servers' context lengths since the last step.
+	outgrownJobs []*jobRecord
+
 	servers map[string]*serverRecord
 	// serverList has the values of servers in a reproducible order.
 	serverList []*serverRecord
@@ -52,8 +55,12 @@ type Scheduler struct {
 	// affinity maps an affinity key to the server of its last attempt.
 	affinity        recentTable[string]
 	idleConnections idleConnections
-	// capacity counts the usable slots, freeCount the grantable ones, and runningCount the jobs that hold one.
-	capacity, freeCount, runningCount int
+	// capacity counts the usable slots, freeCount the grantable ones, and occupiedCount those that jobs hold.
+	capacity, freeCount, occupiedCount int
+	// runningCount counts the jobs that hold slots.
+	runningCount int
+	// maxContextLength is the highest Placement.ContextLength.
+	maxContextLength int
 
 	latency latency.Model
 	// lateServer is the server that last refused a released slot, or nil.
@@ -123,7 +130,7 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 	scheduler.Finish(job.ID, request.StopReason_LEADER_CHANGED, now)
 	record := scheduler.newJobRecord(&job)
 	scheduler.jobs[job.ID] = record
-	record.tokenCount, record.previousServer = history.TokenCount, history.PreviousServer
+	record.tokenCount, record.previousServer = record.countTokensPerChoice(history.TokenCount), history.PreviousServer
 	record.hasStarted = history.Started || history.TokenCount > 0
 	record.acceptTime -= history.Age
 	record.waitStartTime -= history.Waited
@@ -133,6 +140,7 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 	}
 	scheduler.occupySlot(record, scheduler.ensureServer(history.RunningOn), stateRunning)
 	record.attempt.isAdopted, record.attempt.hasProgressed = true, record.tokenCount > 0
+	record.attempt.startTokenCount = 0 // It is unknown, and history.Waited is not that of a current pause.
 	scheduler.updateJob(record)
 }
 
@@ -140,7 +148,10 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 // an attempt's first token, every few hundred milliseconds afterwards, and just before Requeue and Finish.
 func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Time) {
 	job := scheduler.findJob(id, now)
-	if job == nil || tokenCount <= job.tokenCount {
+	if job == nil {
+		return
+	}
+	if tokenCount = job.countTokensPerChoice(tokenCount); tokenCount <= job.tokenCount {
 		return
 	}
 	wasProtected := job.isProtected()
@@ -202,8 +213,16 @@ func (scheduler *Scheduler) SetLowPriority(id JobID, isLowPriority bool, now tim
 // SetWithheldTokens sets the number of a running job's tokens that a preemption would discard, such as
 // those of an open tool call. Other jobs are preempted first while it is positive. Requeue subtracts it.
 func (scheduler *Scheduler) SetWithheldTokens(id JobID, tokenCount int, now time.Time) {
-	if job := scheduler.findJob(id, now); job != nil && job.attempt.server != nil && job.attempt.withheldTokenCount != tokenCount {
-		job.attempt.withheldTokenCount = max(0, tokenCount)
+	job := scheduler.findJob(id, now)
+	if job == nil || job.attempt.server == nil {
+		return
+	}
+	attempt, tokenCount := &job.attempt, max(0, tokenCount)
+	if deliveredCount := job.tokenCount - tokenCount; attempt.withheldTokenCount == 0 || deliveredCount > attempt.deliveredTokenCount {
+		attempt.deliveredTokenCount, attempt.withholdTime = deliveredCount, scheduler.now
+	}
+	if attempt.withheldTokenCount != tokenCount {
+		attempt.withheldTokenCount = tokenCount
 		scheduler.updateJob(job)
 	}
 }
@@ -217,11 +236,15 @@ func (scheduler *Scheduler) Requeue(id JobID, reason request.StopReason, now tim
 	}
 	ended := job.attempt
 	scheduler.vacateSlot(job, reason)
-	// An attempt without a token ended no wait or pause, so the previous deadline still applies.
-	if ended.hasProgressed {
-		job.waitStartTime = scheduler.now
-	}
 	job.tokenCount = max(0, job.tokenCount-ended.withheldTokenCount)
+	// A pause is the time between two tokens that the client gets. An attempt that
+	// delivered none ended no wait or pause, so the previous deadline still applies.
+	if job.tokenCount > ended.startTokenCount {
+		job.waitStartTime = scheduler.now
+		if ended.withheldTokenCount > 0 {
+			job.waitStartTime = ended.withholdTime
+		}
+	}
 	job.hasDiscardedTokens = job.hasDiscardedTokens || ended.withheldTokenCount > 0
 	isPreempted := reason == request.StopReason_PREEMPTED
 	if isPreempted && job.hasStarted {

@@ -21,6 +21,8 @@ type serverRecord struct {
 	// jobs holds the jobs that occupy a slot, in grant order. reservedCount counts those of stateReserved.
 	jobs          []*jobRecord
 	reservedCount int
+	// occupiedCount counts the slots of jobs.
+	occupiedCount int
 	// tokenCount sums the footprints of jobs and of slots under release.
 	tokenCount int
 	// tierOccupancies divides the slots and tokens of jobs by tier.
@@ -35,11 +37,11 @@ type serverRecord struct {
 
 // slotRelease is a slot that the server may still hold after an attempt.
 type slotRelease struct {
-	server       *serverRecord
-	startTime    time.Duration
-	footprint    int
-	isDisconnect bool
-	node         queueNode[slotRelease]
+	server               *serverRecord
+	startTime            time.Duration
+	slotCount, footprint int
+	isDisconnect         bool
+	node                 queueNode[slotRelease]
 }
 
 // SetServer adds a server or changes its number of usable slots. Jobs that run on it are unaffected.
@@ -54,6 +56,7 @@ func (scheduler *Scheduler) RemoveServer(name string) {
 	if server := scheduler.servers[name]; server != nil {
 		server.slotCount, server.isListed = 0, false
 		scheduler.indexServer(server)
+		scheduler.refreshMaxContextLength()
 	}
 }
 
@@ -68,7 +71,7 @@ func (scheduler *Scheduler) ensureServer(name string) *serverRecord {
 	return server
 }
 
-func (server *serverRecord) getUsedCount() int { return len(server.jobs) + server.releasingCount }
+func (server *serverRecord) getUsedCount() int { return server.occupiedCount + server.releasingCount }
 
 // computeLoad returns the fraction of the slots or of the token budget that is in use after one more job starts.
 func (server *serverRecord) computeLoad() float64 {
@@ -89,7 +92,7 @@ func (scheduler *Scheduler) indexServer(server *serverRecord) {
 	freeCount := max(0, usableCount-usedCount)
 	scheduler.capacity += usableCount - server.usableCount
 	scheduler.freeCount += freeCount - server.freeCount
-	vacantCount := max(0, usableCount-len(server.jobs))
+	vacantCount := max(0, usableCount-server.occupiedCount)
 	scheduler.vacantCount += vacantCount - server.vacantCount
 	server.vacantCount = vacantCount
 	server.usableCount, server.freeCount = usableCount, freeCount
@@ -106,7 +109,7 @@ func (scheduler *Scheduler) indexServer(server *serverRecord) {
 
 // occupySlot gives job a slot of server, in stateReserved or stateRunning.
 func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, state jobState) {
-	job.attempt = attempt{server: server, progressTime: scheduler.now}
+	job.attempt = attempt{server: server, progressTime: scheduler.now, startTokenCount: job.tokenCount}
 	if release := server.lastRelease; release != nil && server.freeCount == 1 {
 		job.attempt.isTestingRelease = scheduler.now-time.Duration(release.node.key) < reportLatency
 	}
@@ -117,7 +120,9 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, sta
 		server.reservedCount++
 	}
 	server.jobs = append(server.jobs, job)
-	server.tierOccupancies[job.attempt.tier].slotCount++
+	server.tierOccupancies[job.attempt.tier].slotCount += job.ChoiceCount
+	server.occupiedCount += job.ChoiceCount
+	scheduler.occupiedCount += job.ChoiceCount
 	scheduler.runningCount++
 	scheduler.affinity.storeValue(job.AffinityKey, server.name, scheduler.capacity)
 	scheduler.setState(job, state)
@@ -128,7 +133,9 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, sta
 func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason) {
 	server, footprint := job.attempt.server, job.attempt.footprint
 	scheduler.setFootprint(job, job.attempt.tier, 0)
-	server.tierOccupancies[job.attempt.tier].slotCount--
+	server.tierOccupancies[job.attempt.tier].slotCount -= job.ChoiceCount
+	server.occupiedCount -= job.ChoiceCount
+	scheduler.occupiedCount -= job.ChoiceCount
 	job.attempt, job.previousServer = attempt{}, server.name
 	server.jobs = slices.DeleteFunc(server.jobs, func(other *jobRecord) bool { return other == job })
 	scheduler.runningCount--
@@ -155,9 +162,12 @@ func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason
 	if job.state == stateReserved {
 		server.reservedCount--
 	} else if reason != request.StopReason_FINISHED {
-		release := &slotRelease{server: server, startTime: scheduler.now, footprint: footprint, isDisconnect: !isFailure}
+		release := &slotRelease{
+			server: server, startTime: scheduler.now, isDisconnect: !isFailure,
+			slotCount: job.ChoiceCount, footprint: footprint,
+		}
 		release.node.item = release
-		server.releasingCount++
+		server.releasingCount += release.slotCount
 		server.tokenCount += footprint
 		scheduler.releases.setKey(&release.node, float64(scheduler.now+scheduler.computeReleaseDelay(&server.latency)))
 	}
@@ -169,7 +179,7 @@ func (scheduler *Scheduler) expireReleases() {
 		release := scheduler.releases.getFirst()
 		release.node.remove()
 		server := release.server
-		server.releasingCount--
+		server.releasingCount -= release.slotCount
 		server.tokenCount -= release.footprint
 		if release.isDisconnect {
 			if server.lastRelease != nil {

@@ -12,7 +12,7 @@ type ServerStatus struct {
 	Name string
 	// SlotCount is the number of usable slots.
 	SlotCount int
-	// ShortCount and LongCount count running jobs within and past their first quantum.
+	// ShortCount and LongCount count the slots of running jobs within and past their first quantum.
 	ShortCount, LongCount int
 	FreeCount             int
 	// BlockedCount counts usable slots that are being released, or that the token budget leaves empty.
@@ -51,14 +51,14 @@ func (scheduler *Scheduler) GetStatus() Status {
 		longCount := 0
 		for _, job := range server.jobs {
 			if job.tokenCount >= scheduler.options.QuantumTokenCount {
-				longCount++
+				longCount += job.ChoiceCount
 			}
 		}
 		status.SlotCount += server.slotCount
 		status.Servers = append(status.Servers, ServerStatus{
 			Name: server.name, SlotCount: server.slotCount, FreeCount: server.freeCount,
-			ShortCount: len(server.jobs) - longCount, LongCount: longCount,
-			BlockedCount: max(0, server.slotCount-len(server.jobs)-server.freeCount),
+			ShortCount: server.occupiedCount - longCount, LongCount: longCount,
+			BlockedCount: max(0, server.slotCount-server.occupiedCount-server.freeCount),
 		})
 	}
 	slices.SortFunc(status.Servers, func(left, right ServerStatus) int { return cmp.Compare(left.Name, right.Name) })
@@ -71,7 +71,7 @@ func (scheduler *Scheduler) GetLoad() float64 {
 	if scheduler.capacity == 0 {
 		return math.Inf(1)
 	}
-	return float64(len(scheduler.jobs)-scheduler.yieldedJobs.Len()) / float64(scheduler.capacity)
+	return float64(scheduler.demand.slotCount-scheduler.yieldedJobs.Len()) / float64(scheduler.capacity)
 }
 
 // GetFreeSlotCount returns the number of slots that can be granted now.

@@ -9,7 +9,7 @@ func (scheduler *Scheduler) computeFootprint(job *jobRecord, server *serverRecor
 	if !job.isPreemptible() {
 		growth = max(growth, int(job.forecast.shortTokenCount+job.forecast.longTokenCount))
 	}
-	footprint := job.getInputTokenCount() + min(growth, job.getTokenLimit()-job.tokenCount)
+	footprint := job.PromptTokenCount + job.ChoiceCount*min(job.tokenCount+growth, job.getTokenLimit())
 	switch {
 	case server == nil:
 		return footprint
@@ -23,9 +23,10 @@ func (scheduler *Scheduler) computeFootprint(job *jobRecord, server *serverRecor
 // occupancy is an amount of a server's slots and KV cache.
 type occupancy struct{ slotCount, tokenCount int }
 
-func (total *occupancy) addJobs(jobCount, footprint int) {
-	total.slotCount += jobCount
-	total.tokenCount += jobCount * footprint
+// addJob adds the slots and the footprint of job, which holds a slot, factor times.
+func (total *occupancy) addJob(job *jobRecord, factor int) {
+	total.slotCount += factor * job.ChoiceCount
+	total.tokenCount += factor * job.attempt.footprint
 }
 
 func (server *serverRecord) canHold(total occupancy) bool {
@@ -40,10 +41,10 @@ func (server *serverRecord) canHoldTokens(tokenCount int) bool {
 func (scheduler *Scheduler) setFootprint(job *jobRecord, tier tier, footprint int) {
 	attempt, server := &job.attempt, job.attempt.server
 	growth := footprint - attempt.footprint
-	server.tierOccupancies[attempt.tier].addJobs(-1, attempt.footprint)
-	server.tierOccupancies[tier].addJobs(1, footprint)
-	server.tokenCount += growth
+	server.tierOccupancies[attempt.tier].addJob(job, -1)
 	attempt.tier, attempt.footprint = tier, footprint
+	server.tierOccupancies[tier].addJob(job, 1)
+	server.tokenCount += growth
 	if growth != 0 {
 		scheduler.indexServer(server)
 	}
@@ -53,6 +54,7 @@ func (scheduler *Scheduler) setFootprint(job *jobRecord, tier tier, footprint in
 func (scheduler *Scheduler) canFitTokens(job *jobRecord) bool {
 	return slices.ContainsFunc(scheduler.serverList, func(server *serverRecord) bool {
 		pinnedCount := server.tierOccupancies[tierPinned].tokenCount
-		return server.usableCount > 0 && server.canHoldTokens(pinnedCount+scheduler.computeFootprint(job, server))
+		return !scheduler.isExcluded(job, server) &&
+			server.canHoldTokens(pinnedCount+scheduler.computeFootprint(job, server))
 	})
 }

@@ -1,0 +1,40 @@
+package scheduler
+
+// refreshMaxContextLength includes the servers without usable slots, so that a long prompt waits for their return.
+func (scheduler *Scheduler) refreshMaxContextLength() {
+	scheduler.maxContextLength = 0
+	for _, server := range scheduler.serverList {
+		if server.isListed {
+			scheduler.maxContextLength = max(scheduler.maxContextLength, server.ContextLength)
+		}
+	}
+}
+
+// hasShortContext reports whether another server takes longer replies than server.
+func (scheduler *Scheduler) hasShortContext(server *serverRecord) bool {
+	return server.ContextLength > 0 && server.ContextLength < scheduler.maxContextLength
+}
+
+// isContextTooShort reports whether server might reject job or cut its reply, where another server would not.
+// The servers with the longest context take any job, because only an engine knows a prompt's exact size.
+func (scheduler *Scheduler) isContextTooShort(job *jobRecord, server *serverRecord) bool {
+	if !scheduler.hasShortContext(server) {
+		return false
+	}
+	// Engines reject a token limit that exceeds the context. A reply without one can move when it nears the end.
+	outputTokenCount := job.getTokenLimit()
+	if job.MaxTokenCount == 0 && job.isPreemptible() {
+		outputTokenCount = job.tokenCount + scheduler.options.QuantumTokenCount
+	}
+	return safetyFactor*job.PromptTokenCount+outputTokenCount > server.ContextLength
+}
+
+// preemptOutgrownJobs stops the replies that their servers would soon cut, so that they continue on others.
+func (scheduler *Scheduler) preemptOutgrownJobs() {
+	for _, job := range scheduler.outgrownJobs {
+		if scheduler.jobs[job.ID] == job && job.state == stateRunning && job.attempt.tier < tierRefilling {
+			scheduler.preemptJob(job)
+		}
+	}
+	scheduler.outgrownJobs = nil
+}
