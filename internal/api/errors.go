@@ -63,6 +63,9 @@ func (call *call) convertError(err error) *openai.Error {
 		return apiError
 	}
 	if refusal, ok := errors.AsType[*request.RefusedError](err); ok {
+		if refusal.Cause == request.CauseChoiceCount {
+			return newError(http.StatusBadRequest, "too_many_choices", "The request cannot run: %s.", refusal.Reason)
+		}
 		return newError(http.StatusTooManyRequests, "overloaded", "The request was refused and nothing was stored: %s.", refusal.Reason)
 	}
 	switch {

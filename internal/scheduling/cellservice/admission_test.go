@@ -39,3 +39,17 @@ func TestRefusalAfterDisconnectBlocksSlotBriefly(t *testing.T) {
 		expectEqual(t, "free slots", 3, cluster.sumSlots().Free)
 	})
 }
+
+func TestChoicesTakeSlotsOfOneServer(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 2, slotCount: 4}, func(t *testing.T, cluster *testCluster) {
+		cluster.submitRequest(0, &testRequest{length: 10000, choiceCount: 3, isPinned: true})
+		refused := cluster.submitRequest(0, &testRequest{length: 10000, choiceCount: 5, isPinned: true})
+		time.Sleep(time.Second)
+		expectEqual(t, "free slots", 5, cluster.sumSlots().Free)
+		cluster.runLocked(func() {
+			if refusal, ok := errors.AsType[*request.RefusedError](refused.err); !ok || refusal.Cause != request.CauseChoiceCount {
+				t.Errorf("5 choices on servers of 4 slots: expected cause %q, actual %v", request.CauseChoiceCount, refused.err)
+			}
+		})
+	})
+}

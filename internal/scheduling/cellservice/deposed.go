@@ -24,9 +24,7 @@ func (host *host) holdSlotsOfLink(link *sessionLink) {
 func (host *host) vacateLink(link *sessionLink) []string {
 	serverURLs := host.invalidateLeases(link)
 	for _, job := range link.jobs {
-		if job.server != "" {
-			serverURLs = append(serverURLs, job.server)
-		}
+		serverURLs = append(serverURLs, job.listSlots()...)
 		host.removeJob(job, cell.EndDisconnected, 0)
 	}
 	return serverURLs

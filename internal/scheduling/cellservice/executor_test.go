@@ -113,6 +113,7 @@ func (cluster *testCluster) checkHealth(ctx context.Context, replica, url string
 // testRequest implements Runner.
 type testRequest struct {
 	length                             int64
+	choiceCount                        uint32
 	affinityKey                        uint64
 	isPinned, isPoisonous, isFirstTurn bool
 
@@ -145,7 +146,7 @@ func (live *testRequest) buildJob() Job {
 	return Job{
 		Spec: &request.Spec{
 			Model: testModel, MaxTokenCount: uint32(live.length), PromptTokenCount: 1000,
-			AffinityKey: live.affinityKey, StartsConversation: live.isFirstTurn,
+			AffinityKey: live.affinityKey, StartsConversation: live.isFirstTurn, ChoiceCount: live.choiceCount,
 		},
 		Continuable: !live.isPinned, TokenCount: live.GetTokenCount(), Started: live.isStarted, Age: time.Since(live.submitTime),
 		PreviousServer: live.lastServer, PreviousAttemptOpen: live.openServer != "",

@@ -2,6 +2,7 @@ package cellservice
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lengthwise/internal/request"
@@ -15,7 +16,16 @@ type hostedJob struct {
 	link   *sessionLink
 	serial uint64
 	// server is empty while the job waits.
-	server string
+	server    string
+	slotCount int
+}
+
+// listSlots returns the job's server once for each slot that it holds.
+func (job *hostedJob) listSlots() []string {
+	if job.server == "" {
+		return nil
+	}
+	return slices.Repeat([]string{job.server}, job.slotCount)
 }
 
 var wireActions = [...]Decision_Action{
@@ -47,10 +57,12 @@ func (host *host) applyReservationState(link *sessionLink, state *ReservationSta
 	}
 	host.lastJobID++
 	added := &hostedJob{id: host.lastJobID, link: link, serial: state.Serial, server: state.Server}
+	added.slotCount = max(1, int(state.ChoiceCount))
 	host.jobs[added.id], link.jobs[added.serial] = added, added
 	job := scheduler.Job{
 		ID: added.id, Source: link.replica, PromptTokenCount: int(state.PromptTokenCount), MaxTokenCount: int(state.MaxTokenCount),
 		AffinityKey: state.AffinityKey, Continuable: state.Continuable, MayPin: state.OffersTools, LowPriority: state.LowPriority,
+		ChoiceCount: added.slotCount,
 	}
 	copy(job.Distribution[:], state.Survival)
 	if state.NeedsAdmission {
@@ -90,7 +102,7 @@ func (host *host) applyUpdate(job *hostedJob, update *ReservationUpdate) {
 	switch tokenCount := int(update.TokenCount); update.Operation {
 	case ReservationUpdate_REQUEUE:
 		if predecessor := job.link.predecessor; update.Abandoned && job.server != "" && predecessor.term != 0 {
-			host.holdSlots(sessionKey{job.link.key.shard, predecessor.term}, predecessor.replica, []string{job.server})
+			host.holdSlots(sessionKey{job.link.key.shard, predecessor.term}, predecessor.replica, job.listSlots())
 		}
 		job.server = ""
 		host.addInput(cell.EndAttempt{Job: job.id, End: end, TokenCount: tokenCount})
@@ -139,6 +151,7 @@ func (host *host) addDecision(decision cell.Decision) {
 		encoded := &Decision{Serial: job.serial, Action: wireActions[decision.Action], Server: decision.Server}
 		if refusal := decision.Refusal; refusal != nil {
 			encoded.RefusalReason, encoded.RetryAfterNanoseconds = refusal.Reason, int64(refusal.RetryAfter)
+			encoded.RefusalCause = refusal.Cause
 			host.forgetJob(job)
 		}
 		job.server = cmp.Or(decision.Server, job.server)

@@ -12,13 +12,19 @@ import (
 type poolLayout struct {
 	cell.Pool
 	cellCount int
+	// maxSlotCount is the number of slots of the largest server.
+	maxSlotCount int
 	// isRemoved marks a pool that left the topology. It serves its remaining reservations and admits none.
 	isRemoved bool
 }
 
 func newPoolLayout(pool cell.Pool, serversPerCell int) *poolLayout {
 	pool.Servers = slices.Clone(pool.Servers)
-	return &poolLayout{Pool: pool, cellCount: cell.CountCells(len(pool.Servers), serversPerCell)}
+	layout := &poolLayout{Pool: pool, cellCount: cell.CountCells(len(pool.Servers), serversPerCell)}
+	for _, server := range pool.Servers {
+		layout.maxSlotCount = max(layout.maxSlotCount, server.Slots)
+	}
+	return layout
 }
 
 // cellInstance names a cell in one epoch.

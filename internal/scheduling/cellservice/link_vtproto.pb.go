@@ -386,6 +386,24 @@ func (m *ReservationState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChoiceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChoiceCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.PrefixHashes) > 0 {
+		for iNdEx := len(m.PrefixHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PrefixHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrefixHashes)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.LeaseId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseId))
 		i--
@@ -549,6 +567,14 @@ func (m *ReservationUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CachedFraction != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.CachedFraction))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x95
 	}
 	if m.Abandoned {
 		i--
@@ -964,6 +990,15 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RefusalCause) > 0 {
+		i -= len(m.RefusalCause)
+		copy(dAtA[i:], m.RefusalCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusalCause)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.RetryAfterNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterNanoseconds))
 		i--
@@ -1363,6 +1398,12 @@ func (m *ReservationState) SizeVT() (n int) {
 	if m.LeaseId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseId))
 	}
+	if len(m.PrefixHashes) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PrefixHashes)*8)) + len(m.PrefixHashes)*8
+	}
+	if m.ChoiceCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChoiceCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1399,6 +1440,9 @@ func (m *ReservationUpdate) SizeVT() (n int) {
 	}
 	if m.Abandoned {
 		n += 2
+	}
+	if m.CachedFraction != nil {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1550,6 +1594,10 @@ func (m *Decision) SizeVT() (n int) {
 	}
 	if m.RetryAfterNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterNanoseconds))
+	}
+	l = len(m.RefusalCause)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2991,6 +3039,77 @@ func (m *ReservationState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PrefixHashes = append(m.PrefixHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PrefixHashes) == 0 {
+					m.PrefixHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PrefixHashes = append(m.PrefixHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixHashes", wireType)
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChoiceCount", wireType)
+			}
+			m.ChoiceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChoiceCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3216,6 +3335,18 @@ func (m *ReservationUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Abandoned = bool(v != 0)
+		case 50:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CachedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			v2 := float32(math.Float32frombits(v))
+			m.CachedFraction = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4268,6 +4399,38 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusalCause = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -81,7 +81,11 @@ type SlotReservation struct {
 	server, previousServer                string
 	acceptTime, waitStartTime, attachTime time.Time
 	// firstGrantTime is set from the first grant of a new request until its first token or the end of that attempt.
-	firstGrantTime                           time.Time
+	firstGrantTime time.Time
+	// cachedFraction is the result of ReportCachedTokens for the current attempt, or nil.
+	cachedFraction *float32
+	// grantTokenCount is the token count at the start of the attempt, or 0 if another session started it.
+	grantTokenCount                          int
 	reportedTokenCount                       int
 	isContinuable, isLowPriority, hasStarted bool
 	// isInterrupted is set if a failure, not a preemption, ended the last attempt.
@@ -137,6 +141,16 @@ func (reservation *SlotReservation) ReportProgress() {
 	}
 }
 
+// ReportCachedTokens records how many of the attempt's inputTokenCount tokens its engine found in the prefix cache.
+// Call it before EndAttempt or Release if the engine sent its usage, with 0 if that has no count of cached tokens.
+func (reservation *SlotReservation) ReportCachedTokens(cachedTokenCount, inputTokenCount int) {
+	reservation.pool.session.mutex.Lock()
+	defer reservation.pool.session.mutex.Unlock()
+	if reservation.state == stateRunning && inputTokenCount > 0 {
+		reservation.cachedFraction = new(float32(cachedTokenCount) / float32(inputTokenCount))
+	}
+}
+
 // SetLowPriority makes the request yield to all others, or ends that.
 func (reservation *SlotReservation) SetLowPriority(isLowPriority bool) {
 	reservation.pool.session.mutex.Lock()
@@ -180,11 +194,11 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, isAbandoned boo
 	if reservation.isInterrupted = end != cell.EndDisconnected; reservation.isInterrupted {
 		reservation.previousServer = "" // A cell that adopts the reservation would prefer that server.
 	}
-	// After a refusal, or before the first token, the request may have had no slot, so the previous deadline still applies.
-	if (end == cell.EndDisconnected || end == cell.EndFailed || isAbandoned) && reservation.runner.GetTokenCount() > 0 {
+	// An attempt that added no token ended no wait or pause, so the previous deadline still applies.
+	if reservation.runner.GetTokenCount() > reservation.grantTokenCount {
 		reservation.hasStarted, reservation.waitStartTime = true, time.Now()
 	}
-	update := newEndUpdate(ReservationUpdate_REQUEUE, end)
+	update := reservation.newEndUpdate(ReservationUpdate_REQUEUE, end)
 	update.Abandoned = isAbandoned
 	reservation.sendUpdate(update, urgent)
 }
@@ -200,8 +214,12 @@ func (reservation *SlotReservation) Release(end cell.AttemptEnd) {
 	reservation.state = stateReleased
 }
 
-func newEndUpdate(operation ReservationUpdate_Operation, end cell.AttemptEnd) *ReservationUpdate {
-	return &ReservationUpdate{Operation: operation, AttemptEnd: uint32(end), StopReason: int32(end.GetStopReason())}
+func (reservation *SlotReservation) newEndUpdate(
+	operation ReservationUpdate_Operation, end cell.AttemptEnd,
+) *ReservationUpdate {
+	update := &ReservationUpdate{Operation: operation, AttemptEnd: uint32(end), StopReason: int32(end.GetStopReason())}
+	update.CachedFraction, reservation.cachedFraction = reservation.cachedFraction, nil
+	return update
 }
 
 // sendUpdate adds the reservation's state to update. It defers none while a job may wait for a slot of the cell.
@@ -221,7 +239,7 @@ func (reservation *SlotReservation) getWithheldTokenCount() int {
 // withdraw removes the reservation from its cell, if it has one.
 func (reservation *SlotReservation) withdraw(end cell.AttemptEnd) {
 	if reservation.link != nil {
-		reservation.sendUpdate(newEndUpdate(ReservationUpdate_RELEASE, end), deferred)
+		reservation.sendUpdate(reservation.newEndUpdate(ReservationUpdate_RELEASE, end), deferred)
 		reservation.detach()
 	}
 }
@@ -260,6 +278,8 @@ func (reservation *SlotReservation) encodeState() *ReservationState {
 		PromptTokenCount:  reservation.spec.PromptTokenCount,
 		MaxTokenCount:     reservation.spec.MaxTokenCount,
 		AffinityKey:       reservation.spec.AffinityKey,
+		PrefixHashes:      reservation.spec.PrefixHashes,
+		ChoiceCount:       reservation.spec.ChoiceCount,
 		OffersTools:       reservation.spec.OffersTools,
 		Continuable:       reservation.isContinuable,
 		LowPriority:       reservation.isLowPriority,
@@ -287,7 +307,8 @@ func (reservation *SlotReservation) applyDecision(decision *Decision, hasCapacit
 		reservation.wakeReserve()
 	case state == stateReserving && action == Decision_REFUSE:
 		reservation.refusal = &request.RefusedError{
-			Reason: decision.RefusalReason, RetryAfter: time.Duration(decision.RetryAfterNanoseconds),
+			Cause: decision.RefusalCause, Reason: decision.RefusalReason,
+			RetryAfter: time.Duration(decision.RetryAfterNanoseconds),
 		}
 		reservation.refusingLinks = append(reservation.refusingLinks, reservation.link)
 		if hasCapacity {
@@ -307,6 +328,7 @@ func (reservation *SlotReservation) grantSlot(server string) {
 		reservation.firstGrantTime = time.Now()
 	}
 	reservation.state, reservation.server = stateRunning, server
+	reservation.grantTokenCount = reservation.runner.GetTokenCount()
 	reservation.grants <- Grant{Server: server}
 }
 

@@ -22,8 +22,15 @@ func (pool *sessionPool) getAnswerTimeout() time.Duration {
 // Reserve asks a cell to admit job, and a second cell if the first refuses. If a slot is free, the reservation already holds
 // its Grant. The error is a *request.RefusedError, or wraps request.ErrUnavailable if no cell answers before ctx ends.
 func (session *Session) Reserve(ctx context.Context, job Job, runner Runner) (*SlotReservation, error) {
-	if layout := session.service.getPools()[job.Spec.Model]; layout == nil || layout.isRemoved {
+	layout := session.service.getPools()[job.Spec.Model]
+	if layout == nil || layout.isRemoved {
 		return nil, fmt.Errorf("reserve a slot for %s: model %q has no pool: %w", job.ID, job.Spec.Model, request.ErrUnavailable)
+	}
+	// A pool without servers may get some, so its refusal is the cell's.
+	if count := int(job.Spec.ChoiceCount); layout.maxSlotCount > 0 && count > layout.maxSlotCount {
+		return nil, &request.RefusedError{Cause: request.CauseChoiceCount, Reason: fmt.Sprintf(
+			"the request has %d choices (n times the number of prompts), and the largest server of model %q runs %d at once",
+			count, job.Spec.Model, layout.maxSlotCount)}
 	}
 	session.mutex.Lock()
 	reservation := newReservation(session.ensurePool(job.Spec.Model), job, runner, stateReserving)

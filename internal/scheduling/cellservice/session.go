@@ -54,7 +54,9 @@ func (session *Session) Enqueue(job Job, runner Runner) *SlotReservation {
 	pool := session.ensurePool(job.Spec.Model)
 	reservation := newReservation(pool, job, runner, stateWaiting)
 	if job.PreviousAttemptOpen {
-		pool.addPredecessorServer(job.PreviousServer)
+		for range max(1, job.Spec.ChoiceCount) {
+			pool.addPredecessorServer(job.PreviousServer)
+		}
 	}
 	if job.IsRunning {
 		reservation.state, reservation.server = stateRunning, job.PreviousServer
