@@ -36,6 +36,9 @@ func newConfigValidateCommand() *cobra.Command {
 			}
 			output := fmt.Appendf(nil, "%s is valid (replicas: %d, pools: %d)\n",
 				arguments[0], len(configuration.Replicas), len(configuration.Pools))
+			for _, sentence := range configuration.DescribeZoneLosses() {
+				output = fmt.Appendln(output, sentence)
+			}
 			if printEffective {
 				if output, err = configuration.Marshal(); err != nil {
 					return err

@@ -66,6 +66,8 @@ type Replica interface {
 	// ListPools returns the pools as they are in effect. The caller must not modify them.
 	ListPools() []Pool
 	GetSecrets() config.Secrets
+	// MapZones maps the names of the replicas to their configured zones.
+	MapZones() map[string]string
 	// Reload reads the configuration file, the secrets and the certificate again.
 	Reload(ctx context.Context) (ReloadResult, error)
 	// GetReloadResult returns the result of the last reload, which is zero if there was none.
@@ -122,6 +124,7 @@ func (server *Server) buildHandler() http.Handler {
 	protected.Handle("POST /admin/v1/reload", serveJSON(server.reloadCluster))
 	protected.Handle("POST /admin/v1/replicas", serveJSON(server.addReplica))
 	protected.Handle("DELETE /admin/v1/replicas/{name}", serveJSON(server.removeReplica))
+	protected.Handle("POST /admin/v1/upgrade/finalize", serveJSON(server.finalizeUpgrade))
 	protected.Handle("GET /metrics", promhttp.HandlerFor(server.options.Registry, promhttp.HandlerOpts{}))
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
 	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -13,7 +13,10 @@ import (
 
 func (server *Server) gatherClusterStatus() *ClusterStatus {
 	node := server.options.Node.GetStatus()
-	status := mergeReports(server.gatherReports(), server.options.Replica.ListPools(), len(node.Shards))
+	pools := server.options.Replica.ListPools()
+	status := mergeReports(server.gatherReports(), pools, len(node.Shards))
+	status.Versions = server.getVersions()
+	addZones(status, server.options.Replica.MapZones(), pools)
 	status.Replica, status.Time, status.ClusterID = server.name, time.Now().UnixMilli(), node.ClusterID
 	return status
 }

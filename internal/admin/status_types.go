@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"lengthwise/internal/config"
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/telemetry"
 )
@@ -12,6 +13,9 @@ type ClusterStatus struct {
 	Time       int64  `json:"time_ms"`
 	ClusterID  string `json:"cluster_id"`
 	ShardCount int    `json:"shard_count"`
+	Versions
+	// ZoneLoss counts the ready replicas. It is absent if none has a zone.
+	ZoneLoss *config.ZoneLoss `json:"zone_loss,omitempty"`
 	// LeaderlessShardCount counts the shards that no reachable replica leads.
 	LeaderlessShardCount int             `json:"leaderless_shard_count"`
 	Replicas             []ReplicaHealth `json:"replicas"`
@@ -42,6 +46,7 @@ type Member struct {
 // ReplicaHealth is one member's entry in a ClusterStatus. Its figures are zero if it did not answer.
 type ReplicaHealth struct {
 	Member
+	Zone  string       `json:"zone,omitempty"`
 	State ReplicaState `json:"state"`
 	// Reason explains any state but ReplicaReady.
 	Reason        string `json:"reason,omitempty"`
@@ -91,6 +96,8 @@ type PoolStatus struct {
 	Last10Seconds   Statistics  `json:"last_10s"`
 	LastMinute      Statistics  `json:"last_minute"`
 	Servers         ServerTable `json:"servers"`
+	// ZoneLoss counts the slots that are not down. It is absent if no server has a zone.
+	ZoneLoss *config.ZoneLoss `json:"zone_loss,omitempty"`
 }
 
 // Statistics describes the requests that ended in a period. A request's true length is known only then.

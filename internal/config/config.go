@@ -23,8 +23,10 @@ type Config struct {
 	Replicas []Replica `yaml:"replicas"`
 	Pools    []Pool    `yaml:"pools"`
 	// ShardCount is the number of Raft groups. It is fixed when the cluster is founded.
-	ShardCount int       `yaml:"shards,omitempty"`
-	Scheduler  Scheduler `yaml:"scheduler,omitempty"`
+	ShardCount int `yaml:"shards,omitempty"`
+	// Leaders is LeadersAuto, LeadersAll or the number of replicas that lead shards.
+	Leaders   string    `yaml:"leaders,omitempty"`
+	Scheduler Scheduler `yaml:"scheduler,omitempty"`
 	// TLS applies to the client and admin listeners.
 	TLS           ListenerTLS   `yaml:"tls,omitempty"`
 	Retention     Retention     `yaml:"retention,omitempty"`
@@ -40,6 +42,8 @@ type Replica struct {
 	Listen string `yaml:"listen"`
 	Peer   string `yaml:"peer"`
 	Admin  string `yaml:"admin"`
+	// Zone names the machines that can fail together. After parsing it is in lower case.
+	Zone string `yaml:"zone,omitempty"`
 }
 
 func newDefaultConfig() *Config {

@@ -29,9 +29,13 @@ func (p *Pool) DiscoverServers(ctx context.Context, lookupHost LookupHost) ([]Se
 	if err != nil {
 		return nil, fmt.Errorf("pool %q: servers_dns: %w", p.Model, err)
 	}
-	servers := slices.Concat(p.Servers, fileServers, dnsServers)
+	return mergeServers(p.Servers, fileServers, dnsServers), nil
+}
+
+func mergeServers(sources ...[]Server) []Server {
+	servers := slices.Concat(sources...)
 	slices.SortStableFunc(servers, func(left, right Server) int { return cmp.Compare(left.URL, right.URL) })
-	return slices.CompactFunc(servers, func(left, right Server) bool { return left.URL == right.URL }), nil
+	return slices.CompactFunc(servers, func(left, right Server) bool { return left.URL == right.URL })
 }
 
 // LoadServersFile reads servers_file, a YAML or JSON list in the form of the servers key.

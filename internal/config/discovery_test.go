@@ -30,7 +30,7 @@ func TestNormalizeServerURL(t *testing.T) {
 func TestDiscoverServersMergesSources(t *testing.T) {
 	pool := Pool{
 		Slots:       8,
-		Servers:     []Server{{"http://127.0.0.2:8000", 2}},
+		Servers:     []Server{{URL: "http://127.0.0.2:8000", Slots: 2}},
 		ServersFile: writeTestFile(t, "servers.yaml", "- http://A:1/v1\r\n- {url: 'http://b:1', slots: 3}\r\n"),
 		ServersDNS:  "http://engines:8000",
 	}
@@ -39,7 +39,7 @@ func TestDiscoverServersMergesSources(t *testing.T) {
 		return []string{"::1", "127.0.0.2"}, nil
 	})
 	checkEqual(t, "error", nil, err)
-	expected := []Server{{"http://127.0.0.2:8000", 2}, {"http://[::1]:8000", 8}, {"http://a:1", 8}, {"http://b:1", 3}}
+	expected := []Server{{URL: "http://127.0.0.2:8000", Slots: 2}, {URL: "http://[::1]:8000", Slots: 8}, {URL: "http://a:1", Slots: 8}, {URL: "http://b:1", Slots: 3}}
 	checkEqual(t, "servers", expected, actual)
 }
 

@@ -39,11 +39,12 @@ type Pool struct {
 	Scheduler Scheduler `yaml:"scheduler,omitempty"`
 }
 
-// Server is a generation server, written as a URL or as {url, slots}.
+// Server is a generation server, written as a URL or as {url, slots, zone}.
 // After parsing, URL is normalized and Slots is positive.
 type Server struct {
 	URL   string `yaml:"url"`
 	Slots int    `yaml:"slots,omitempty"`
+	Zone  string `yaml:"zone,omitempty"`
 }
 
 // maxStreamInterval keeps the gap between chunks within seconds.

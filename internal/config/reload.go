@@ -8,7 +8,7 @@ import (
 
 // reloadableKeys and reloadablePoolKeys take effect in a running replica, as do ListLiveSchedulerKeys. Every other key needs a restart.
 var (
-	reloadableKeys     = []string{"replicas", "pools", "shutdown_grace", "limits.min_free_disk", "tls.cert_file", "tls.key_file"}
+	reloadableKeys     = []string{"replicas", "leaders", "pools", "shutdown_grace", "limits.min_free_disk", "tls.cert_file", "tls.key_file"}
 	reloadablePoolKeys = []string{"slots", "servers", "servers_file", "servers_dns", "api_key_env", "max_attempts"}
 )
 
@@ -32,7 +32,9 @@ func (c *Config) MergeReload(next *Config) (merged *Config, restartKeys []string
 	// The log holds the membership, so only a changed address of a listed replica is left unapplied.
 	merged.Replicas = slices.Clone(next.Replicas)
 	for index, replica := range merged.Replicas {
-		if current, err := c.FindReplica(replica.Name); err == nil && current != replica {
+		current, err := c.FindReplica(replica.Name)
+		current.Zone = replica.Zone
+		if err == nil && current != replica {
 			merged.Replicas[index], restartKeys = current, append(restartKeys, formatElementKey("replicas", index))
 		}
 	}

@@ -22,6 +22,7 @@ var (
 // validateConfig checks the constraints that decoding does not, and normalizes config in place.
 func (d *document) validateConfig(config *Config) {
 	d.validateReplicas(config.Replicas)
+	d.validatePlacement(config)
 	if config.ShardCount > maxShardCount {
 		d.reportError("shards", "expected 1 to %d, found %d", maxShardCount, config.ShardCount)
 	}
@@ -135,6 +136,7 @@ func (d *document) validateServers(key string, servers []Server, defaultSlots in
 			d.checkUnique(keyByURL, serverKey, server.URL)
 		}
 		d.validateSlots(serverKey+".slots", server.Slots)
+		d.validateZone(serverKey+".zone", &server.Zone)
 		server.Slots = cmp.Or(server.Slots, defaultSlots)
 	}
 }

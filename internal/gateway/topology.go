@@ -77,6 +77,7 @@ func (replica *replica) startTopologyMonitors() {
 	replica.startWorker(func(ctx context.Context) {
 		timing.RunNowAndPeriodically(ctx, settingsInterval, func() { replica.updateTopology(replica.loadSettings) })
 	})
+	replica.startWorker(replica.reportUtilization)
 	replica.startDiscovery()
 }
 
@@ -155,6 +156,7 @@ func (replica *replica) updateTopology(update func(*topologyState) bool) {
 		state.applied.Pools = append(state.applied.Pools, replica.configurePool(state, source))
 	}
 	replica.cells.Configure(state.applied)
+	replica.configurePlacement(state.applied)
 	for _, pool := range replica.pools.listPools() {
 		pool.isServing.Store(state.findSource(pool.model) != nil)
 	}

@@ -47,6 +47,8 @@ type injection struct {
 }
 
 // startHarness runs the gateways from gatewayBinary, or from the current build if that is empty.
+const clusterSecret = "fault-suite-cluster-secret-0123456789"
+
 func startHarness(t *testing.T, gatewayBinary string) *harness {
 	h := &harness{t: t, random: rand.New(rand.NewPCG(*seed, 0)), disks: make([]syncInterceptor, *replicaCount)}
 	directory := h.createOutputDirectory()
@@ -56,7 +58,7 @@ func startHarness(t *testing.T, gatewayBinary string) *harness {
 	h.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Directory: directory, GatewayCount: *replicaCount, ServerCount: *serverCount, ServerHost: serverHost, TimeScale: *timeScale,
 		GatewayBinary: gatewayBinary,
-		ClusterSecret: "fault-suite-cluster-secret-0123456789", APIKeys: "faults:" + apiKey,
+		ClusterSecret: clusterSecret, APIKeys: "faults:" + apiKey,
 		ServerArguments: []string{"--tokens-per-chunk", strconv.Itoa(*tokensPerChunk), "--engine", *engineName},
 		EditConfig: func(generated *config.Config) {
 			generated.Streams.KeepAlive, generated.Limits.MinFreeDisk = keepAliveInterval, minFreeDiskBytes
@@ -79,9 +81,7 @@ func startHarness(t *testing.T, gatewayBinary string) *harness {
 	h.requireNoError(err)
 	t.Cleanup(func() { h.requireNoError(h.Close()) })
 	h.load = newLoadGenerator(t, h.Cluster)
-	if gatewayBinary == "" { // An older gateway may continue only plain text.
-		h.load.kinds = workload.GetMixedKindShares()
-	}
+	h.load.kinds = workload.GetMixedKindShares()
 	return h
 }
 

@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/config"
 	"lengthwise/internal/tools/devcluster"
 )
 
@@ -21,8 +25,9 @@ const checkpointDuration = 10 * time.Second
 
 var oldBinary = flag.String("old-binary", "", "run only the rolling upgrade, from this older lengthwise executable")
 
-// TestRollingUpgrade replaces one replica after another under load, with a crash halfway. At the
-// end every replica restarts, and must still return each result that was completed before the last upgrade.
+// TestRollingUpgrade replaces one replica after another under load, with a crash halfway. It then rolls a majority
+// back, upgrades it again and finalizes. At the end every replica restarts, and must still return each result that
+// was completed before the finalization.
 func TestRollingUpgrade(t *testing.T) {
 	if *oldBinary == "" {
 		t.Skip("-old-binary is not set")
@@ -35,12 +40,26 @@ func TestRollingUpgrade(t *testing.T) {
 	h.load.startReportBurst()
 	time.Sleep(checkpointDuration)
 	killLeader := targetGateways((*harness).selectLeader, (*harness).killGateways)
-	for index, gateway := range selectRandom(h.random, h.Gateways, len(h.Gateways)) {
-		gateway.SetBinary(newBinary)
-		h.runFault(faultKind{"upgrade", func(h *harness) repairFunc { return h.terminateGateways(gatewaySet{gateway}) }, crashStallTarget})
-		if index == len(h.Gateways)/2-1 {
-			h.runFault(faultKind{"kill-leader-in-upgrade", killLeader, crashStallTarget})
+	replaceBinary := func(name, binary string, gateways gatewaySet) {
+		for _, gateway := range gateways {
+			gateway.SetBinary(binary)
+			terminate := func(h *harness) repairFunc { return h.terminateGateways(gatewaySet{gateway}) }
+			h.runFault(faultKind{name, terminate, crashStallTarget})
 		}
+	}
+	gateways, half := selectRandom(h.random, h.Gateways, len(h.Gateways)), len(h.Gateways)/2
+	replaceBinary("upgrade", newBinary, gateways[:half])
+	h.runFault(faultKind{"kill-leader-in-upgrade", killLeader, crashStallTarget})
+	if output, err := h.finalizeUpgrade(newBinary, gateways[0]); err == nil || !strings.Contains(output, "upgrade it") {
+		t.Fatalf("expected a refusal that names an old replica, actual %q", output)
+	}
+	replaceBinary("upgrade", newBinary, gateways[half:])
+	time.Sleep(checkpointDuration)
+	replaceBinary("rollback", *oldBinary, gateways[:half+1])
+	h.checkStoredResults()
+	replaceBinary("upgrade", newBinary, gateways[:half+1])
+	if output, err := h.finalizeUpgrade(newBinary, gateways[0]); err != nil {
+		t.Fatalf("finalize: %v: %s", err, output)
 	}
 	h.load.keepsDigests.Store(false)
 	h.runFault(faultKind{"kill-leader", killLeader, crashStallTarget})
@@ -49,6 +68,13 @@ func TestRollingUpgrade(t *testing.T) {
 	h.checkStoredResults()
 	h.load.runs.Wait()
 	h.checkHistories()
+}
+
+func (h *harness) finalizeUpgrade(binary string, gateway *devcluster.Gateway) (string, error) {
+	command := exec.CommandContext(h.t.Context(), binary, "upgrade", "finalize", "--admin", gateway.AdminURL)
+	command.Env = append(os.Environ(), config.ClusterSecretVariable+"="+clusterSecret)
+	output, err := command.CombinedOutput()
+	return string(output), err
 }
 
 func (h *harness) checkStoredResults() {

@@ -58,7 +58,14 @@ func writeStatus(output io.Writer, status *admin.ClusterStatus) {
 	if problems := listProblems(status); len(problems) > 0 {
 		verdict = "degraded: " + strings.Join(problems, "; ")
 	}
-	writeText(output, "Cluster %s, seen from %s, is %s.\n\n", cmp.Or(status.ClusterID, "(not founded)"), status.Replica, verdict)
+	writeText(output, "Cluster %s, seen from %s, is %s.\n", cmp.Or(status.ClusterID, "(not founded)"), status.Replica, verdict)
+	if status.ClusterID != "" {
+		writePendingUpgrade(output, status.Versions)
+	}
+	if status.ZoneLoss != nil {
+		writeText(output, "%s\n", status.ZoneLoss.DescribeReplicas())
+	}
+	fmt.Fprintln(output)
 	writeReplicas(output, status.Replicas)
 	for _, pool := range status.Pools {
 		writePool(output, pool)
@@ -69,6 +76,9 @@ func writePool(output io.Writer, pool admin.PoolStatus) {
 	slots, recent := pool.Slots, pool.LastMinute
 	writeText(output, "\nModel %s: %d servers, policy %s, max_wait %s, continuation %s, reasoning continuation %s, engine %s\n",
 		pool.Model, len(pool.Servers.URLs), pool.Policy, formatMilliseconds(pool.MaxWait), pool.Continuation, pool.ReasoningContinuation, pool.Engine)
+	if pool.ZoneLoss != nil {
+		writeText(output, "%s\n", pool.ZoneLoss.DescribeSlots(pool.Model))
+	}
 	for _, state := range []cell.ServerState{cell.ServerDown, cell.ServerEjected, cell.ServerHalfOpen, admin.ServerUnknown, cell.ServerDraining} {
 		writeServersInState(output, pool.Servers, state)
 	}

@@ -50,11 +50,11 @@ type testReplica struct {
 	syncDelay atomic.Int64
 	// isPacing makes each round of proposals end with FlushPaced.
 	isPacing atomic.Bool
-	// isFirstRelease makes the next start support only cluster version 1.
-	isFirstRelease bool
-	node           *Node // nil while stopped
-	transport      *transport.Transport
-	clients        sync.WaitGroup
+	// isOldBuild makes the next start support only minClusterVersion.
+	isOldBuild bool
+	node       *Node // nil while stopped
+	transport  *transport.Transport
+	clients    sync.WaitGroup
 }
 
 // testCluster runs replicas in virtual time. Its methods belong to the test goroutine.
@@ -135,8 +135,8 @@ func (r *testReplica) startNode() error {
 		return err
 	}
 	r.node.writer = delayedWriter{r.node.writer, &r.syncDelay}
-	if r.isFirstRelease {
-		r.node.supportedVersion = 1
+	if r.isOldBuild {
+		r.node.supportedVersion = minClusterVersion
 	}
 	r.node.Start(r)
 	r.transport.Start()

@@ -1,22 +1,36 @@
 package replication
 
-import "fmt"
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
 
-// ClusterVersion3 is the first cluster version in which no member is limited to the formats of version 2. Whatever
-// such a member would misread may be proposed, stored or sent only if GetClusterVersion() >= ClusterVersion3.
-const ClusterVersion3 = 3
+// The cluster version selects the formats that replicas may write and send. A new cluster starts at the latest
+// version that all founders support. After an upgrade it rises only with FinalizeUpgrade, so that the previous
+// build can be started again until then. The version only rises, so it needs no consensus: it is the first byte
+// of every envelope, and a recipient stores it ahead of the entries in that message. A log that holds data of
+// a version therefore also holds a record that older builds refuse.
 
-// The cluster version selects the formats that replicas may write and send. A
-// replica raises it once every member has announced support for the next one.
-// The version only rises, so it needs no consensus: it is the first byte of every
-// envelope, and a recipient stores it ahead of the entries in that message. A log
-// that holds data of a version therefore also holds a record that older builds refuse.
+const (
+	// minClusterVersion is the lowest version that this build runs at. It converts data of version 1 when it starts.
+	minClusterVersion = 2
+	// ClusterVersion3 is the first cluster version in which no member is limited to the formats of version 2. Whatever
+	// such a member would misread may be proposed, stored or sent only if GetClusterVersion() >= ClusterVersion3.
+	ClusterVersion3 = 3
+)
+
+// ErrUpgradeIncomplete means that a member may still run an older build.
+var ErrUpgradeIncomplete = errors.New("upgrade is incomplete")
 
 func (e envelope) getSupportedVersion() uint64 {
 	return max(uint64(uint8(e.flags>>supportedVersionShift)), 1)
 }
 
-// GetClusterVersion returns the version whose formats every member knows.
+// GetClusterVersion returns the version whose formats every member knows, which is at least 2.
 // It never falls. Replicas learn of a change at slightly different
 // times, so it decides what to propose, store and send, never how an entry is applied.
 func (n *Node) GetClusterVersion() int { return int(n.clusterVersion.Load()) }
@@ -33,20 +47,48 @@ func (n *Node) raiseClusterVersion(version uint64) {
 	}
 }
 
-// raiseClusterVersionIfSupported raises the version if all members, of any shard, are running a build that supports it.
-func (n *Node) raiseClusterVersionIfSupported() {
-	if n.clusterVersion.Load() == n.supportedVersion {
-		return
+// FinalizeUpgrade raises the cluster version to the latest one of this build, which ends the possibility of a
+// rollback. It wraps ErrUpgradeIncomplete unless every member is reachable and supports that version. It returns
+// once this replica has stored the version and every reachable member uses it. The call is idempotent.
+func (n *Node) FinalizeUpgrade(ctx context.Context) error {
+	var sequence uint64
+	err := n.callOnLoop(func() error {
+		if n.clusterVersion.Load() < n.supportedVersion && n.isRecovering() {
+			return fmt.Errorf("%w: replica %s has not caught up, so it may not know all members",
+				ErrUpgradeIncomplete, n.options.Name)
+		}
+		err := n.raiseClusterVersionIfSupported()
+		sequence = n.lastSequence
+		return err
+	})
+	for isComplete := false; err == nil && !isComplete; {
+		time.Sleep(tickInterval)
+		err = n.callOnLoop(func() error {
+			isComplete = n.syncedSequence >= sequence && !slices.ContainsFunc(slices.Collect(maps.Values(n.peers)),
+				func(p *peer) bool { return p.isReachable() && p.received.clusterVersion < n.supportedVersion })
+			return ctx.Err()
+		})
 	}
-	version := n.supportedVersion
-	for name := range n.peerAddresses {
+	return err
+}
+
+// raiseClusterVersionIfSupported requires that all members, of any shard, are running a build as recent as this one.
+func (n *Node) raiseClusterVersionIfSupported() error {
+	if n.clusterVersion.Load() == n.supportedVersion {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(n.peerAddresses)) {
 		p := n.getPeer(name)
 		if !p.isReachable() {
-			return
+			return fmt.Errorf("%w: replica %s is unreachable; start it or remove it", ErrUpgradeIncomplete, name)
 		}
-		version = min(version, p.received.getSupportedVersion())
+		if version := p.received.getSupportedVersion(); version < n.supportedVersion {
+			return fmt.Errorf("%w: replica %s supports cluster_version=%d, expected %d; upgrade it",
+				ErrUpgradeIncomplete, name, version, n.supportedVersion)
+		}
 	}
-	n.raiseClusterVersion(version)
+	n.raiseClusterVersion(n.supportedVersion)
+	return nil
 }
 
 // exchangeClusterVersion adopts the sender's version, and refuses a sender that does not support the local one.

@@ -24,36 +24,50 @@ func TestNewClusterStartsAtLatestVersion(t *testing.T) {
 	})
 }
 
-func TestRollingRestartUpgradesCluster(t *testing.T) {
+func (c *testCluster) replaceBuild(r *testReplica, isOldBuild bool) {
+	crashReplicas(r)
+	r.isOldBuild = isOldBuild
+	startReplicas(r)
+	c.requireProgress(c.replicas...)
+}
+
+func TestOnlyFinalizationOfCompleteUpgradeRaisesVersion(t *testing.T) {
 	runWithStoppedCluster(t, clusterOptions{replicaCount: 3, shardCount: 3}, func(c *testCluster) {
 		c.options.LogRetention = 20 * time.Second
 		for _, r := range c.replicas {
-			r.isFirstRelease = true
+			r.isOldBuild = true
 		}
 		startReplicas(c.replicas...)
 		c.requireProgress(c.replicas...)
 		outdated, oldDisk := c.replicas[0], c.replicas[0].disk.cloneSynced()
+		finalize := func() error { return c.replicas[1].node.FinalizeUpgrade(c.createContext(time.Second)) }
 		for _, r := range c.replicas {
-			c.requireClusterVersion(1, c.replicas...)
-			crashReplicas(r)
-			time.Sleep(time.Second) // A member that is down may run the first release.
-			r.isFirstRelease = false
-			startReplicas(r)
-			c.requireProgress(c.replicas...)
-			time.Sleep(2 * heartbeatInterval)
+			c.replaceBuild(r, false)
 		}
-		c.requireClusterVersion(ClusterVersion3, c.replicas...)
+		time.Sleep(time.Second)
+		c.replaceBuild(outdated, true)
+		c.requireError(ErrUpgradeIncomplete, finalize())
+		c.replaceBuild(outdated, false)
+		crashReplicas(outdated) // A member that is down may return with the old build.
+		time.Sleep(time.Second)
+		c.requireError(ErrUpgradeIncomplete, finalize())
+		c.replaceBuild(outdated, false)
+		c.requireClusterVersion(minClusterVersion, c.replicas...)
+		for range 2 {
+			c.requireError(nil, finalize())
+			c.requireClusterVersion(ClusterVersion3, c.replicas...)
+		}
 
 		crashReplicas(c.replicas...)
 		startReplicas(c.replicas[1])
 		c.requireClusterVersion(ClusterVersion3, c.replicas[1])
-		outdated.disk, outdated.isFirstRelease = oldDisk, true
+		outdated.disk, outdated.isOldBuild = oldDisk, true
 		startReplicas(c.replicas...)
 		if time.Sleep(3 * partialPollDelay); outdated.node.IsCurrent(0) {
-			c.t.Error("expected the first release to be refused")
+			c.t.Error("expected the old build to be refused")
 		}
 		crashReplicas(outdated)
-		outdated.isFirstRelease = false
+		outdated.isOldBuild = false
 		startReplicas(outdated)
 		c.requireProgress(c.replicas...)
 	})

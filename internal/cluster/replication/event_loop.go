@@ -165,9 +165,6 @@ func (n *Node) computeHeartbeatTime() time.Duration {
 
 func (n *Node) handleHeartbeatTick() {
 	n.advanceRecovery()
-	if !n.isRecovering() {
-		n.raiseClusterVersionIfSupported()
-	}
 	for _, p := range n.peers {
 		n.deferBatch(p)
 		n.pollPeer(p)

@@ -32,12 +32,21 @@ func (n *Node) foundClusterIfAgreed() {
 	if founders.Members[0].Name != n.options.Name || !n.haveAllReported(listNames(founders)) || len(n.listDiscardingReplicas()) > 0 {
 		return
 	}
-	n.raiseClusterVersionIfSupported()
+	if err := n.raiseClusterVersionIfSupported(); err != nil {
+		if slices.ContainsFunc(founders.Members[1:], n.isUnreachable) {
+			return
+		}
+		n.options.Logger.Warn("founding at an earlier cluster version", "reason", err)
+	}
 	n.adoptIdentity(&schema.Identity{ClusterId: generateID(), Founders: founders})
 	n.options.Logger.Info("founded cluster", "members", listNames(founders))
 	for _, member := range founders.Members[1:] {
 		n.sendControlMessage(n.getPeer(member.Name), kindReport, transport.MustMarshal(n.buildReport()))
 	}
+}
+
+func (n *Node) isUnreachable(member *schema.Member) bool {
+	return !n.getPeer(member.Name).isReachable()
 }
 
 // listDiscardingReplicas returns the replicas that prevent a founding.

@@ -153,7 +153,7 @@ func newNode(options Options, disk *wal.Log, replay *logReplay) *Node {
 		n.shards = append(n.shards, newShard(n, number, replay.getLog(uint64(number)), stateMachine))
 	}
 	n.initializePlacement()
-	n.raiseClusterVersion(max(replay.clusterVersion, 1))
+	n.raiseClusterVersion(max(replay.clusterVersion, minClusterVersion))
 	if replay.replica != nil {
 		n.restoreIdentity(replay.replica)
 	}

@@ -31,6 +31,7 @@ type Server struct {
 	URL      string
 	Slots    int
 	Draining bool
+	Zone     string
 }
 
 // Overrides holds the live changes by model.
@@ -104,10 +105,16 @@ func (overrides Overrides) ResolveServers(pool Pool) []Server {
 	for url, override := range overrideByURL {
 		slotsByURL[url] = cmp.Or(override.Slots, slotsByURL[url])
 	}
+	zoneByURL := make(map[string]string, len(pool.Servers))
+	for _, server := range pool.Servers {
+		zoneByURL[server.URL] = server.Zone
+	}
 	var servers []Server
 	for _, url := range slices.Sorted(maps.Keys(slotsByURL)) {
 		if state := overrideByURL[url].State; state != ServerRemoved && slotsByURL[url] > 0 {
-			servers = append(servers, Server{URL: url, Slots: slotsByURL[url], Draining: state == ServerDraining})
+			servers = append(servers, Server{
+				URL: url, Slots: slotsByURL[url], Draining: state == ServerDraining, Zone: zoneByURL[url],
+			})
 		}
 	}
 	return servers

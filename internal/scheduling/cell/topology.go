@@ -26,6 +26,8 @@ type Server struct {
 	URL      string
 	Slots    int
 	Draining bool
+	// Zone is empty if it is unknown.
+	Zone string
 }
 
 // CountCells returns the number of cells of a pool of serverCount servers.

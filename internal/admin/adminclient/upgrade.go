@@ -1,0 +1,28 @@
+package adminclient
+
+import (
+	"context"
+	"io"
+
+	"lengthwise/internal/admin"
+)
+
+// FinalizeUpgrade raises the cluster version and prints it.
+func (console Console) FinalizeUpgrade(ctx context.Context) error {
+	versions, err := console.Client.FinalizeUpgrade(ctx)
+	if err != nil {
+		return err
+	}
+	return printResult(console, versions, func(output io.Writer, versions *admin.Versions) {
+		writeText(output, "The cluster version is %d. Builds that do not support it can no longer start on its data.\n",
+			versions.ClusterVersion)
+	})
+}
+
+func writePendingUpgrade(output io.Writer, versions admin.Versions) {
+	if versions.ClusterVersion < versions.LatestClusterVersion {
+		writeText(output, "The cluster version is %d of %d, so a rollback is possible and newer formats are off. "+
+			"Once every replica is upgraded, run `lengthwise upgrade finalize`.\n",
+			versions.ClusterVersion, versions.LatestClusterVersion)
+	}
+}
