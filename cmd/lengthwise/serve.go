@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lengthwise/internal/base/overload"
 	"lengthwise/internal/base/runtimetuning"
 	"lengthwise/internal/config"
 	"lengthwise/internal/gateway"
@@ -39,6 +40,10 @@ func newServeCommand() *cobra.Command {
 			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
 			options.Logger = slog.New(handler).With("replica", options.Name)
 			context.AfterFunc(command.Context(), func() { signal.Reset(os.Interrupt) }) // A second Ctrl-C skips the drain.
+			gateContext, stopGate := context.WithCancel(context.Background())           // The gate also serves during the drain.
+			defer stopGate()
+			options.Gate = overload.NewGate(overload.SampleSchedulingDelay)
+			go options.Gate.Run(gateContext)
 			go runtimetuning.Run(command.Context())
 			return gateway.Run(command.Context(), options)
 		},

@@ -75,8 +75,9 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
+          # This path ignores the generation servers, whose loss would remove every pod from the Service at once.
           readinessProbe:
-            httpGet: {path: /readyz, port: client}
+            httpGet: {path: /readyz/replica, port: client}
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 2

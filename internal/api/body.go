@@ -7,12 +7,13 @@ import (
 	"net/http"
 	"os"
 	"strings"
+
+	"lengthwise/internal/base/overload"
 )
 
 const (
-	// smallBodyBytes is the largest first reservation. Only bodies within it may use
-	// the last quarter of Limits.MaxBufferedBodyBytes, so large uploads cannot starve them.
-	smallBodyBytes   = 64 << 10
+	// smallBodyBytes is the largest first reservation.
+	smallBodyBytes   = overload.SmallBytes
 	bodyGrowthFactor = 8
 )
 
@@ -62,27 +63,16 @@ func (call *call) newBodySizeError() error {
 
 // reserveBodyBytes raises the call's reservation to byteCount.
 func (call *call) reserveBodyBytes(byteCount int64) error {
-	limit := call.server.options.Limits.MaxBufferedBodyBytes
-	if byteCount > smallBodyBytes {
-		limit -= limit / 4
+	if !call.bodyMemory.TryResize(byteCount) {
+		return call.newCapacityError("body_buffer_full",
+			"This replica has reached its limit of %d bytes of buffered request bodies.", call.server.bodies.Limit)
 	}
-	increase := byteCount - call.reservedBytes
-	for {
-		total := call.server.bufferedBodyBytes.Load()
-		if total+increase > limit {
-			return call.newCapacityError("body_buffer_full", "This replica has reached its limit of %d bytes of buffered request bodies.", limit)
-		}
-		if call.server.bufferedBodyBytes.CompareAndSwap(total, total+increase) {
-			call.reservedBytes = byteCount
-			return nil
-		}
-	}
+	return nil
 }
 
 func (call *call) releaseBody() {
-	if call.reservedBytes > minGatedBytes {
+	if call.bodyMemory.GetSize() > minGatedBytes {
 		call.server.uploadGate.remove(call)
 	}
-	call.server.bufferedBodyBytes.Add(-call.reservedBytes)
-	call.reservedBytes = 0
+	call.bodyMemory.Release()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/base/overload"
 	"lengthwise/internal/request"
 	"lengthwise/internal/telemetry"
 )
@@ -26,7 +27,9 @@ type call struct {
 	// observation also holds the call's caller and request ID.
 	observation   telemetry.Observation
 	hasUnreadBody bool
-	reservedBytes int64
+	bodyMemory    overload.Reservation
+	reader        readerMemory
+	isInGate      bool
 	// isDelivering reports that the call owes the backend an EndDelivery.
 	isDelivering bool
 }
@@ -38,7 +41,10 @@ func (server *Server) adaptHandler(route string, protocol Protocol, handle handl
 			connection:    httpRequest.Context().Value(connectionKey{}).(clientConnection),
 			observation:   telemetry.Observation{Route: route, StartTime: time.Now(), Traceparent: parseTraceparent(httpRequest.Header)},
 			hasUnreadBody: httpRequest.ContentLength != 0,
+			bodyMemory:    server.bodies.NewReservation(),
+			reader:        readerMemory{reservation: server.readers.NewReservation()},
 		}
+		defer call.releaseReader()
 		if call.isMultiplexed() {
 			server.multiplexedCalls.RLock()
 			defer server.multiplexedCalls.RUnlock()
@@ -78,6 +84,9 @@ func (call *call) runHandler(handle handler) {
 	if (call.connection.exceedsLimit || exceedsCallLimit) && call.observation.Route != healthRoute {
 		err = call.newCapacityError("too_many_connections",
 			"This replica has reached its limit of %d connections or HTTP/2 streams, or of open files.", limits.MaxConnections)
+	} else if countHeaderBytes(call.request) > limits.MaxHeaderBytes {
+		err = newError(http.StatusRequestHeaderFieldsTooLarge, "headers_too_large",
+			"The request's URL and headers exceed the limit of %d bytes.", limits.MaxHeaderBytes)
 	} else {
 		err = handle(call)
 	}
@@ -105,10 +114,11 @@ func (call *call) setRequestID(id request.ID) {
 // getView performs a linearizable read of the call's request.
 func (call *call) getView() (request.View, error) {
 	view, err := call.backend.Get(call.request.Context(), call.observation.Caller, call.observation.ID)
-	if err == nil {
-		call.recordView(view)
+	if err != nil {
+		return view, err
 	}
-	return view, err
+	call.recordView(view)
+	return view, call.admitReader(view, call.observation.Stream)
 }
 
 func (call *call) openSubscription() (request.Subscription, error) {

@@ -3,8 +3,13 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
 
 	"lengthwise/internal/base/nonblocking"
 )
@@ -21,14 +26,54 @@ type clientConnection struct {
 type connectionKey struct{}
 
 // clientListener adds the layers below TLS to each connection.
-type clientListener struct{ net.Listener }
+type clientListener struct {
+	net.Listener
+	isEncrypted bool
+}
 
 func (listener clientListener) Accept() (net.Conn, error) {
 	connection, err := listener.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &coalescingConn{DeferringConn: nonblocking.NewDeferringConn(connection)}, nil
+	socket := nonblocking.NewDeferringConn(connection)
+	return &headerTimeoutConn{coalescingConn: coalescingConn{DeferringConn: socket}, isEncrypted: listener.isEncrypted}, nil
+}
+
+// headerTimeoutConn answers a timeout within a request's headers. net/http would parse the truncated line and
+// answer 400, which no client retries.
+type headerTimeoutConn struct {
+	coalescingConn
+	isEncrypted bool
+	// isActive is set from the end of a request's headers to the end of its response.
+	isActive atomic.Bool
+	// hasPartialHeaders is set if data has arrived while isActive was not set.
+	hasPartialHeaders atomic.Bool
+}
+
+const headerTimeoutResponse = "HTTP/1.1 408 Request Timeout\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
+
+func (conn *headerTimeoutConn) Read(buffer []byte) (int, error) {
+	byteCount, err := conn.coalescingConn.Read(buffer)
+	switch {
+	case conn.isActive.Load():
+	case byteCount > 0:
+		conn.hasPartialHeaders.Store(true)
+	case errors.Is(err, os.ErrDeadlineExceeded) && conn.hasPartialHeaders.Load():
+		if !conn.isEncrypted { // Below TLS, closing is the only retryable answer.
+			_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
+			_, _ = io.WriteString(conn, headerTimeoutResponse)
+		}
+		_ = conn.Close()
+	}
+	return byteCount, err
+}
+
+func unwrapConnection(connection net.Conn) *headerTimeoutConn {
+	if encrypted, ok := connection.(*tls.Conn); ok {
+		connection = encrypted.NetConn()
+	}
+	return connection.(*headerTimeoutConn)
 }
 
 func (server *Server) registerConnection(ctx context.Context, connection net.Conn) context.Context {
@@ -41,17 +86,16 @@ func (server *Server) registerConnection(ctx context.Context, connection net.Con
 			_ = connection.Close()
 		}
 	}
-	accepted := connection
-	if encrypted, ok := connection.(*tls.Conn); ok {
-		accepted = encrypted.NetConn()
-	}
-	coalescer := accepted.(*coalescingConn)
+	coalescer := &unwrapConnection(connection).coalescingConn
 	return context.WithValue(ctx, connectionKey{}, clientConnection{
 		Conn: connection, coalescer: coalescer, socket: coalescer.DeferringConn, exceedsLimit: exceedsLimit,
 	})
 }
 
 func (server *Server) trackConnection(connection net.Conn, state http.ConnState) {
+	accepted := unwrapConnection(connection)
+	accepted.isActive.Store(state == http.StateActive)
+	accepted.hasPartialHeaders.Store(false)
 	if state == http.StateClosed {
 		if _, wasRefused := server.refusedConnections.LoadAndDelete(connection); wasRefused {
 			server.refusalCount.Add(-1)

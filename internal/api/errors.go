@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -37,6 +38,7 @@ func (call *call) newCapacityError(code, format string, arguments ...any) *opena
 	if call.request.Method == http.MethodPost && call.request.PathValue("id") == "" && call.request.Header.Get(idempotencyKeyHeader) == "" {
 		status = http.StatusTooManyRequests
 	}
+	call.observation.RefusalCause = code
 	return newError(status, code, format, arguments...)
 }
 
@@ -54,6 +56,11 @@ func (call *call) writeError(err error) error {
 		call.writer.Header().Set("Retry-After-Ms", strconv.FormatInt(max(retryAfter.Milliseconds(), 1), 10))
 	}
 	call.observation.ErrorCode = apiError.Code
+	if call.observation.RefusalCause != "" && call.observation.Model == "" { // The body was not parsed.
+		if models := call.server.options.GetModels(); len(models) == 1 {
+			call.observation.Model = models[0]
+		}
+	}
 	return call.writeJSON(apiError.Status, call.protocol.EncodeError(apiError))
 }
 
@@ -66,6 +73,7 @@ func (call *call) convertError(err error) *openai.Error {
 		if refusal.Cause == request.CauseChoiceCount {
 			return newError(http.StatusBadRequest, "too_many_choices", "The request cannot run: %s.", refusal.Reason)
 		}
+		call.observation.RefusalCause = cmp.Or(refusal.Cause, request.CausePool)
 		return newError(http.StatusTooManyRequests, "overloaded", "The request was refused and nothing was stored: %s.", refusal.Reason)
 	}
 	switch {

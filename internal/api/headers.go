@@ -117,3 +117,17 @@ func parseTracestate(header http.Header) string {
 	}
 	return text
 }
+
+// headerParsingFactor is how far past Limits.MaxHeaderBytes net/http still parses headers. Past its own limit it
+// resets an HTTP/2 connection, with every other stream on it, so the limit that clients meet is checked afterwards.
+const headerParsingFactor = 8
+
+func countHeaderBytes(httpRequest *http.Request) int {
+	byteCount := len(httpRequest.RequestURI)
+	for name, values := range httpRequest.Header {
+		for _, value := range values {
+			byteCount += len(name) + len(": ") + len(value) + len("\r\n")
+		}
+	}
+	return byteCount
+}

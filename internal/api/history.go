@@ -29,7 +29,7 @@ func (call *call) loadHistories(references []responses.Reference) (map[responses
 		if totalSize += size; totalSize > maxBytes {
 			return responses.NewHistorySizeError("input", int(maxBytes))
 		}
-		if err := call.reserveBodyBytes(call.reservedBytes + size); err != nil {
+		if err := call.reserveBodyBytes(call.bodyMemory.GetSize() + size); err != nil {
 			return err
 		}
 		histories[reference] = history

@@ -78,6 +78,6 @@ func TestReferencesCannotExceedBodyLimit(t *testing.T) {
 			response = f.createResponse(`"input":"2","previous_response_id":` + response.Get("id").Raw)
 		}
 		f.sendPost(responsesPath, `{"model":"sim","input":"3","previous_response_id":`+response.Get("id").Raw+`}`).assertError(413, "request_too_large")
-		testutil.ExpectEqual(f, "buffered bytes", 0, f.server.bufferedBodyBytes.Load())
+		testutil.ExpectEqual(f, "buffered bytes", 0, f.server.bodies.GetReservedBytes())
 	})
 }

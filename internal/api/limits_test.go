@@ -84,6 +84,33 @@ func TestHeaderLimits(t *testing.T) {
 	})
 }
 
+func TestTimeoutWithinHeaderLineIsRetryable(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		for _, text := range []string{"POST /v1/chat/compl", "GET /v1/models HTTP/1.1\r\nHos"} {
+			f.readResponse(f.sendRawBytes(text)).readBody(http.StatusRequestTimeout)
+		}
+		reused := f.sendRawBytes("GET /healthz HTTP/1.1\r\nHost: gateway\r\n\r\n")
+		f.readResponse(reused).readBody(http.StatusOK)
+		unsolicited, err := io.ReadAll(reused)
+		testutil.RequireNoError(f, err)
+		testutil.ExpectEqual(f, "data before an idle connection closes", "", string(unsolicited))
+	})
+}
+
+func TestLargeHeadersKeepHTTP2Connection(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		protocols := new(http.Protocols)
+		protocols.SetUnencryptedHTTP2(true)
+		f.client.Transport.(*http.Transport).Protocols = protocols
+		other := f.sendPost(chatPath, streamingChatBody)
+		f.sendGet("/v1/models", "X-Padding: "+strings.Repeat("x", 200<<10)).
+			assertError(http.StatusRequestHeaderFieldsTooLarge, "headers_too_large")
+		f.backend.getLatest().setSuccess()
+		other.readBody(http.StatusOK)
+		testutil.ExpectEqual(f, "connections", 1, f.listener.acceptCount.Load())
+	})
+}
+
 func TestConnectionLimit(t *testing.T) {
 	runWithFixture(t, Options{Limits: Limits{MaxConnections: 1}}, func(f *fixture) {
 		first := f.sendPost(chatPath, streamingChatBody)

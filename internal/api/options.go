@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/base/overload"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/predictor"
 	"lengthwise/internal/telemetry"
@@ -49,6 +50,8 @@ type Options struct {
 	Predict func(model string, input predictor.Input) predictor.Distribution
 	// GetModels returns the configured models. It is called for every request.
 	GetModels func() []string
+	// CheckReplicaReady is Backend.CheckReady without the generation servers. The default is Backend.CheckReady.
+	CheckReplicaReady func() error
 	// APIKeys maps each bearer key to its caller. A caller may have several keys.
 	// Without any, every client is AnonymousCaller and calls from unlisted web pages are refused. See Server.SetAPIKeys.
 	APIKeys map[string]string
@@ -61,6 +64,8 @@ type Options struct {
 	Limits            Limits
 	// Descriptors is charged one descriptor per connection. The default is a budget of the whole process.
 	Descriptors *descriptor.Budget
+	// Gate admits each new submission before its body is parsed. Nil admits all.
+	Gate *overload.Gate
 	// Observer, if set, is called once after every call, on the call's goroutine.
 	Observer func(telemetry.Observation)
 	Logger   *slog.Logger
@@ -73,6 +78,8 @@ type Limits struct {
 	// MaxBufferedBodyBytes bounds the sum of the bodies that are being read or
 	// submitted. The default is 256 MiB, and the minimum twice MaxBodyBytes.
 	MaxBufferedBodyBytes int64
+	// MaxReaderBytes bounds what the calls that read requests hold. The default is 512 MiB.
+	MaxReaderBytes int64
 	// MaxHeaderBytes bounds the request line and headers. The default is 32 KiB.
 	MaxHeaderBytes int
 	// MaxConnections bounds the open client connections. The default follows from Options.Descriptors.
@@ -91,9 +98,13 @@ func (options *Options) applyDefaults() {
 	options.KeepAliveInterval = cmp.Or(options.KeepAliveInterval, time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Descriptors = cmp.Or(options.Descriptors, descriptor.NewBudget(0))
+	if options.CheckReplicaReady == nil {
+		options.CheckReplicaReady = options.Backend.CheckReady
+	}
 	limits := &options.Limits
 	limits.MaxBodyBytes = cmp.Or(limits.MaxBodyBytes, 32<<20)
 	limits.MaxBufferedBodyBytes = max(cmp.Or(limits.MaxBufferedBodyBytes, 256<<20), 2*limits.MaxBodyBytes)
+	limits.MaxReaderBytes = cmp.Or(limits.MaxReaderBytes, 512<<20)
 	limits.MaxHeaderBytes = cmp.Or(limits.MaxHeaderBytes, 32<<10)
 	limits.MaxConnections = cmp.Or(limits.MaxConnections, options.Descriptors.GetClientLimit())
 	limits.HeaderTimeout = cmp.Or(limits.HeaderTimeout, 10*time.Second)
@@ -106,4 +117,5 @@ func (options *Options) applyDefaults() {
 type Status struct {
 	ConnectionCount int64
 	StreamCount     int64
+	ReaderByteCount int64
 }

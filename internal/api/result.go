@@ -56,6 +56,11 @@ func newResultRenderer() *resultRenderer {
 	}
 }
 
+// measureView returns the stored size of what a result repeats.
+func measureView(view request.View) int {
+	return len(view.Output) + len(view.GetSpec().GetPresentation())
+}
+
 // writeView responds with the encoding of the view that readView returns. It may call readView again after a wait.
 func (call *call) writeView(readView func() (request.View, error), encode func(request.ID, request.View) []byte) error {
 	for {
@@ -63,7 +68,7 @@ func (call *call) writeView(readView func() (request.View, error), encode func(r
 		if err != nil {
 			return err
 		}
-		if len(view.Output) < largeOutputBytes {
+		if measureView(view) < largeOutputBytes {
 			return call.writeResult(encode(call.observation.ID, view))
 		}
 		if isWritten, err := call.writeLargeView(view, readView, encode); isWritten || err != nil {
@@ -103,7 +108,7 @@ func (renderer *resultRenderer) produce(
 	ctx context.Context, result *sharedResult, view request.View, readView func() (request.View, error), encode func(request.View) []byte,
 ) (err error) {
 	defer close(result.ready)
-	size := min(renderedSizeFactor*int64(len(view.Output)), maxRenderedBytes)
+	size := min(renderedSizeFactor*int64(measureView(view)), maxRenderedBytes)
 	if renderer.memory.TryAcquire(size) {
 		result.reservedBytes = size
 	} else {
@@ -120,7 +125,7 @@ func (renderer *resultRenderer) produce(
 
 // runRendering calls render, for a large view on at most a quarter of the processors.
 func (renderer *resultRenderer) runRendering(ctx context.Context, view request.View, render func()) error {
-	if len(view.Output) >= largeOutputBytes {
+	if measureView(view) >= largeOutputBytes {
 		if err := renderer.processors.Acquire(ctx, 1); err != nil {
 			return err
 		}

@@ -37,6 +37,7 @@ func (server *Server) buildMux() *http.ServeMux {
 		{"GET /v1/models/{model...}", chat, requireCaller(getModel)},
 		{healthRoute, chat, checkHealth},
 		{"GET /readyz", chat, checkReadiness},
+		{"GET /readyz/replica", chat, checkReplicaReadiness},
 	}
 	mux := http.NewServeMux()
 	methodsByPath, protocolsByPath := map[string][]string{}, map[string]Protocol{}

@@ -12,6 +12,9 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+
+	"lengthwise/internal/base/overload"
+	"lengthwise/internal/request"
 )
 
 // Server is one replica's client API.
@@ -27,6 +30,8 @@ type Server struct {
 	writeQueue    writeQueue
 	batchBuffers  sync.Pool
 	uploadGate    *uploadGate
+	bodies        overload.Budget
+	readers       readerBudget
 
 	// multiplexedCalls is read-locked by each HTTP/2 call, which can outlive its connection.
 	multiplexedCalls sync.RWMutex
@@ -38,7 +43,6 @@ type Server struct {
 	connectionCount      atomic.Int64
 	streamCount          atomic.Int64
 	multiplexedCallCount atomic.Int64
-	bufferedBodyBytes    atomic.Int64
 }
 
 // NewServer returns a server that is not yet listening.
@@ -46,6 +50,8 @@ func NewServer(options Options) *Server {
 	options.applyDefaults()
 	ctx, cancel := context.WithCancel(context.Background())
 	server := &Server{options: options, results: newResultRenderer(), cancelCalls: cancel, uploadGate: newUploadGate()}
+	server.bodies.Limit, server.readers.Limit = options.Limits.MaxBufferedBodyBytes, options.Limits.MaxReaderBytes
+	server.readers.outputs = map[request.ID]*sharedOutput{}
 	server.SetAPIKeys(options.APIKeys)
 	server.batchBuffers.New = func() any { return new(make([]byte, chunkHeaderBytes, 4096)) }
 	server.idleScanner = newIdleScanner(options.KeepAliveInterval)
@@ -53,7 +59,7 @@ func NewServer(options Options) *Server {
 	server.mux = server.buildMux()
 	server.httpServer = &http.Server{
 		Handler:           http.HandlerFunc(server.routeRequest),
-		MaxHeaderBytes:    options.Limits.MaxHeaderBytes,
+		MaxHeaderBytes:    headerParsingFactor * options.Limits.MaxHeaderBytes,
 		ReadHeaderTimeout: options.Limits.HeaderTimeout,
 		IdleTimeout:       options.Limits.IdleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -67,7 +73,7 @@ func NewServer(options Options) *Server {
 
 // Serve accepts connections until Close, and then returns nil. It closes listener.
 func (server *Server) Serve(listener net.Listener) error {
-	listener = clientListener{listener}
+	listener = clientListener{Listener: listener, isEncrypted: server.options.TLS != nil}
 	if server.options.TLS != nil {
 		config := server.options.TLS.Clone()
 		config.NextProtos = []string{"h2", "http/1.1"}
@@ -103,5 +109,6 @@ func (server *Server) GetStatus() Status {
 	return Status{
 		ConnectionCount: server.connectionCount.Load(),
 		StreamCount:     server.streamCount.Load(),
+		ReaderByteCount: server.readers.GetReservedBytes(),
 	}
 }

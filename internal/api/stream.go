@@ -124,12 +124,19 @@ func (stream *stream) writeView(view request.View) error {
 // renderView writes the events that view adds, and calls flush after each batch.
 func (stream *stream) renderView(view request.View, flush func(hasMore bool) error) (err error) {
 	stream.renderedByteCount = len(view.Output)
+	stream.countReader(view)
 	batch := stream.server.batchBuffers.Get().(*[]byte)
 	for hasMore := true; hasMore && err == nil; {
 		*batch, hasMore = stream.cursor.Advance((*batch)[:chunkHeaderBytes], view)
+		if len(*batch) >= eventstream.MaxBatchBytes { // A blocked client keeps it, and a copy in the socket's backlog.
+			stream.countBatch(cap(*batch) + len(*batch))
+		}
 		if err = stream.writeBatch(*batch); err == nil {
 			err = flush(hasMore)
 		}
+	}
+	if !stream.connection.socket.HasBacklog() {
+		stream.countBatch(0)
 	}
 	if cap(*batch) <= 2*eventstream.MaxBatchBytes {
 		stream.server.batchBuffers.Put(batch)

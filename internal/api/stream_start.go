@@ -34,6 +34,12 @@ func (call *call) streamStored(resumeAfter int, buildRenderer rendererBuilder) e
 	if err != nil {
 		return err
 	}
+	// A client without a key would repeat its POST as a second request, so admitNewReader alone decides on that.
+	if call.request.Method != http.MethodPost || call.request.Header.Get(idempotencyKeyHeader) != "" {
+		if err := call.admitReader(view, true); err != nil {
+			return err
+		}
+	}
 	renderer, err := buildRenderer(call.observation.ID, view.GetSpec())
 	if err != nil {
 		return err

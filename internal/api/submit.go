@@ -4,7 +4,9 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/api/responses"
+	"lengthwise/internal/base/overload"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -19,6 +21,7 @@ func createRequest(call *call) error {
 	if err != nil {
 		return err
 	}
+	call.observation.Resumed = resumeAfter != eventstream.FromStart
 	spec, err := call.submitRequest(key)
 	if err != nil {
 		return err
@@ -39,6 +42,7 @@ func createRequest(call *call) error {
 // submitRequest stores the call's request or finds it. It returns the spec without its body, which the call must not retain.
 func (call *call) submitRequest(key string) (*request.Spec, error) {
 	defer call.releaseBody()
+	defer call.leaveGate()
 	isUpgrading := call.backend.GetClusterVersion() < 2
 	submitted, err := call.readSubmission(key, isUpgrading)
 	if err != nil {
@@ -57,6 +61,9 @@ func (call *call) submitRequest(key string) (*request.Spec, error) {
 	if size := spec.SizeVT(); size > maxSpecBytes {
 		return nil, newError(http.StatusRequestEntityTooLarge, "request_too_large",
 			"The request takes %d bytes in stored form; expected at most %d.", size, maxSpecBytes)
+	}
+	if err := call.admitNewReader(key, spec); err != nil {
+		return nil, err
 	}
 	var id request.ID
 	isAttached := false
@@ -90,16 +97,20 @@ func (call *call) readSubmission(key string, isUpgrading bool) (Submission, erro
 	if err != nil {
 		return Submission{}, err
 	}
+	// The gate follows the upload, which is cheap but as slow as the client, and a refusal keeps the connection.
+	if err := call.enterGate(key); err != nil {
+		return Submission{}, err
+	}
 	options := ParseOptions{IsUpgrading: isUpgrading, Responses: responses.Options{MaxBytes: int(call.server.options.Limits.MaxBodyBytes)}}
 	submitted, err := call.parseBody(body, int64(len(body)), options)
 	if err != nil || len(submitted.Missing) == 0 {
 		return submitted, err
 	}
-	reservedForBody := call.reservedBytes
+	reservedForBody := call.bodyMemory.GetSize()
 	if options.Responses.Histories, err = call.loadHistories(submitted.Missing); err != nil {
 		return Submission{}, err
 	}
-	expandedSize := int64(len(body)) + call.reservedBytes - reservedForBody
+	expandedSize := int64(len(body)) + call.bodyMemory.GetSize() - reservedForBody
 	if err := call.admitUpload(key, expandedSize); err != nil {
 		return Submission{}, err
 	}
@@ -130,11 +141,14 @@ func (call *call) waitForSuccess() (request.View, error) {
 		return request.View{}, err
 	}
 	defer subscription.Close()
-	// Only the first output, for its timing, and the end need this goroutine.
+	call.countBatch(0) // The resultRenderer counts the response.
+	// Only the first output, for its timing, much growth, for the reader budget, and the end need this goroutine.
 	var hasSeenOutput atomic.Bool
+	var countedSize atomic.Int64
 	subscription.SetInlineReader(func() bool {
 		view, err := subscription.Read()
-		return err == nil && !view.IsFinished() && hasSeenOutput.Swap(len(view.Output) > 0)
+		hasGrown := int64(len(view.Output)) > countedSize.Load()+overload.SmallBytes
+		return err == nil && !view.IsFinished() && hasSeenOutput.Swap(len(view.Output) > 0) && !hasGrown
 	})
 	for {
 		view, err := subscription.Read()
@@ -148,6 +162,8 @@ func (call *call) waitForSuccess() (request.View, error) {
 		if view.GetResult() != nil {
 			return view, nil
 		}
+		call.countReader(view)
+		countedSize.Store(int64(len(view.Output)))
 		select {
 		case <-subscription.Updates():
 		case <-call.request.Context().Done():

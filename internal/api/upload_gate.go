@@ -22,6 +22,7 @@ const (
 )
 
 var errUploadBacklog = &request.RefusedError{
+	Cause:  "upload_backlog",
 	Reason: "large request bodies arrive faster than the cluster can store them", RetryAfter: time.Second,
 }
 
@@ -81,12 +82,7 @@ func (call *call) admitUpload(key string, byteCount int64) error {
 	if byteCount >= 0 && byteCount <= minGatedBytes || !call.server.uploadGate.isBacklogged() {
 		return nil
 	}
-	if key != "" {
-		if isUnused, err := call.backend.IsKeyUnused(call.request.Context(), call.observation.Caller, key); !isUnused {
-			return err
-		}
-	}
-	return errUploadBacklog
+	return call.refuseUnlessStored(key, errUploadBacklog)
 }
 
 // parseBody enters the gate and waits for a parser. byteCount includes the stored responses that body refers to.

@@ -14,6 +14,8 @@ type Limits struct {
 	MaxOutputBytes   ByteSize `yaml:"max_output_bytes,omitempty"`
 	MaxConnections   int      `yaml:"max_connections,omitempty"`
 	MaxBufferedBytes ByteSize `yaml:"max_buffered_bytes,omitempty"`
+	MaxLiveBytes     ByteSize `yaml:"max_live_bytes,omitempty"`
+	MaxReaderBytes   ByteSize `yaml:"max_reader_bytes,omitempty"`
 	MinFreeDisk      ByteSize `yaml:"min_free_disk,omitempty"`
 }
 

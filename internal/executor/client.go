@@ -42,7 +42,8 @@ func (service *Service) Submit(ctx context.Context, spec *request.Spec, idempote
 		Shard: uint32(shard), SenderDiskFull: service.disks.isLocalFull.Load(), Operation: &Command_Submit{Submit: accept},
 	})
 	if err != nil {
-		service.EndDelivery(id, false)
+		_, isRefused := errors.AsType[*request.RefusedError](err)
+		service.retries.tracker.Release(id, !isRefused)
 		return request.ID{}, err
 	}
 	if existingID := request.ID(reply.Id); existingID != id {
@@ -170,18 +171,6 @@ func (service *Service) cancelWhenStale(ctx context.Context, shard int, cancel c
 			service.cancelWhenStale(ctx, shard, cancel)
 		}
 	})
-}
-
-// IsKeyUnused returns true if nothing is stored or pending under caller's idempotency key, so that a refusal may claim it.
-func (service *Service) IsKeyUnused(ctx context.Context, caller, idempotencyKey string) (bool, error) {
-	if _, isID := request.ParseID(idempotencyKey); isID || !service.hasBodyStore() {
-		return false, nil
-	}
-	digest := request.DigestKey(caller, idempotencyKey)
-	reply, err := service.runCommand(ctx, &Command{
-		Shard: uint32(digest.Shard(len(service.shards))), Operation: &Command_FindKey{FindKey: digest[:]},
-	})
-	return err == nil && len(reply.Id) == 0, err
 }
 
 // GetKeptBody returns the body of caller's request, with the errors of Get, or request.ErrNotFound without Spec.KeepsBody.

@@ -23,7 +23,8 @@ type retryState struct {
 
 func (service *Service) startRetryTracking(ctx context.Context) {
 	service.retries = retryState{
-		tracker: delivery.NewTracker(service.options.Transport), confirmedTerms: make([]atomic.Uint64, len(service.shards)),
+		tracker:        delivery.NewTracker(service.options.Transport, service.isUnfinished),
+		confirmedTerms: make([]atomic.Uint64, len(service.shards)),
 	}
 	service.workers.Go(func() { service.retries.tracker.Run(ctx) })
 }
@@ -51,9 +52,16 @@ func (service *Service) AttachRetry(ctx context.Context, spec *request.Spec) (re
 	return id, true
 }
 
+func (service *Service) isUnfinished(ctx context.Context, caller string, id request.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, maxRetryCatchUp)
+	defer cancel()
+	view, err := service.Get(ctx, caller, id)
+	return err == nil && !view.IsFinished()
+}
+
 // EndDelivery follows AttachRetry, or the Submit of a retriable spec.
 func (service *Service) EndDelivery(id request.ID, isDelivered bool) {
-	service.retries.tracker.Release(id, isDelivered)
+	service.retries.tracker.Release(id, !isDelivered)
 }
 
 // catchUpWithElections applies what a crashed leader accepted last. Within a term the local

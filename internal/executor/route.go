@@ -109,7 +109,7 @@ func (service *Service) executeCommand(ctx context.Context, from string, command
 	if leader == nil || leader.term != command.Term {
 		return &Reply{Status: ReplyStatus_NOT_LEADER}
 	}
-	return leader.executeCommand(ctx, from, command)
+	return service.admitAndExecute(ctx, leader, from, command)
 }
 
 // selectShard picks the shard of a request without a key. A shard led here saves

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/base/overload"
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/replication"
@@ -72,6 +73,10 @@ type Options struct {
 	Transport *transport.Transport
 	// Descriptors is charged one descriptor per running attempt.
 	Descriptors *descriptor.Budget
+	// Gate admits the submissions that other replicas forward. Nil admits all.
+	Gate *overload.Gate
+	// MaxLiveBytes bounds the live requests of the shards that this replica leads. The default is 512 MiB.
+	MaxLiveBytes int64
 	// GetPool returns nil for an unknown model.
 	GetPool func(model string) *Pool
 	// ResultRetention and KeyRetention are counted from the end of a request.
@@ -89,11 +94,14 @@ type Service struct {
 	startTime time.Time
 	shards    []*store.Shard
 	// leaders holds each shard's most recent local leader, which may have been deposed.
-	leaders []atomic.Pointer[leader]
-	pacer   *pacer
-	readers readerSet
-	retries retryState
-	disks   diskTracker
+	leaders    []atomic.Pointer[leader]
+	pacer      *pacer
+	readers    readerSet
+	retries    retryState
+	disks      diskTracker
+	liveMemory overload.Budget
+	// keyBatchers maps a replica to its *keyBatcher.
+	keyBatchers sync.Map
 	// bulkPermits maps a peer to the *semaphore.Weighted of the large submissions that are forwarded to it.
 	bulkPermits     sync.Map
 	recoveryPermits *semaphore.Weighted
@@ -122,6 +130,8 @@ func New(options Options) *Service {
 		recoveryPermits: semaphore.NewWeighted(maxLongRecoveryCount),
 		handoverNotices: make([]atomic.Pointer[handoverNotice], len(shards)),
 	}
+	service.liveMemory.Limit = cmp.Or(options.MaxLiveBytes, 512<<20)
+	service.liveMemory.GetOtherBytes = service.sumLiveBytes
 	service.disks.reportTimes = map[string]time.Time{}
 	service.pacer = newPacer(func(isPaced bool) {
 		for leader := range service.listLeaders {
@@ -132,6 +142,7 @@ func New(options Options) *Service {
 		}
 	})
 	options.Transport.HandleCall(kindCommand, service.handleCommand)
+	options.Transport.HandleCall(kindFindKeys, service.handleFindKeys)
 	options.Transport.HandleMessage(kindDiskFull, service.disks.handleReport)
 	options.Transport.HandleMessage(kindHandoverNotice, service.handleHandoverNotice)
 	options.Transport.HandleCall(kindHandoverFetch, service.handleHandoverFetch)

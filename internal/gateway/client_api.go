@@ -29,9 +29,12 @@ func (replica *replica) startClientAPI() error {
 		TLS:               replica.buildListenerTLS(),
 		KeepAliveInterval: replica.config.Streams.KeepAlive,
 		Descriptors:       replica.options.Descriptors,
+		Gate:              replica.options.Gate,
+		CheckReplicaReady: replica.checkReplicaReady,
 		Limits: api.Limits{
 			MaxBodyBytes:         int64(limits.MaxBodyBytes),
 			MaxBufferedBodyBytes: int64(limits.MaxBufferedBytes),
+			MaxReaderBytes:       int64(limits.MaxReaderBytes),
 			MaxConnections:       limits.MaxConnections,
 		},
 		Observer: replica.recorder.RecordCall,

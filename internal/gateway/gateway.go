@@ -15,6 +15,7 @@ import (
 
 	"lengthwise/internal/base/asynclog"
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/base/overload"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/database"
 	"lengthwise/internal/cluster/replication"
@@ -36,6 +37,10 @@ type Options struct {
 	// The default returns Config, so that only the secrets and certificates change.
 	ReloadConfig  func() (*config.Config, error)
 	ReloadSignals <-chan os.Signal
+
+	// Gate admits new submissions by the load of the process, and the caller runs it. Without one, CPU load refuses
+	// nothing, which suits replicas that share a process or run in virtual time.
+	Gate *overload.Gate
 
 	// Replication, Store and Bodies hold the operator steps and tuning of those packages. The wiring sets their other fields.
 	Replication replication.Options

@@ -33,6 +33,14 @@ func (replica *replica) CheckReady() error {
 	}
 }
 
+// checkReplicaReady returns nil if the replica can read and store requests, whatever the state of the servers.
+func (replica *replica) checkReplicaReady() error {
+	if replica.isDraining.Load() {
+		return errDraining
+	}
+	return replica.executor.CheckReady()
+}
+
 // isEveryPoolProbing ignores single pools, because the probe of a pool without a live server never ends.
 func (replica *replica) isEveryPoolProbing() bool {
 	return !slices.ContainsFunc(replica.pools.listPools(), func(pool *pool) bool { return pool.isServing.Load() && !pool.enginePool.IsProbing() })

@@ -214,6 +214,8 @@ func (replica *replica) startReplication() (err error) {
 		Cells:           replica.cells,
 		Transport:       replica.transport,
 		Descriptors:     replica.options.Descriptors,
+		Gate:            replica.options.Gate,
+		MaxLiveBytes:    int64(replica.config.Limits.MaxLiveBytes),
 		GetPool:         replica.pools.getExecutorPool,
 		ResultRetention: replica.config.Retention.Results,
 		KeyRetention:    replica.config.Retention.Keys,

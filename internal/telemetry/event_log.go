@@ -50,7 +50,7 @@ func (log *eventLog) writeLine(kind *eventKind, attributes ...slog.Attr) {
 func (log *eventLog) recordCall(call *Observation) {
 	var kind *eventKind
 	switch {
-	case call.Status == http.StatusTooManyRequests:
+	case call.Status == http.StatusTooManyRequests || call.RefusalCause != "":
 		kind = log.refusals
 	case call.Status >= http.StatusInternalServerError && call.Summary.GetResult() == nil && strings.Contains(call.Route, "/v1/"):
 		kind = log.callErrors // Neither a failed request, which its leader logs, nor a readiness probe.
@@ -58,6 +58,7 @@ func (log *eventLog) recordCall(call *Observation) {
 		return
 	}
 	log.writeLine(kind, slog.String("route", call.Route), slog.Int("status", call.Status), slog.String("code", call.ErrorCode),
+		slog.String("cause", call.RefusalCause),
 		slog.String("model", call.Model), slog.String("caller", call.Caller), describeTrace(call.Traceparent))
 }
 

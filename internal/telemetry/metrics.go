@@ -40,7 +40,7 @@ func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
 		slotWait:     newHistogram("lengthwise_slot_wait_seconds", "Time from acceptance to the first slot.", latencyBuckets, "model", "length_class"),
 		calls:        newCounter("lengthwise_http_requests_total", "Finished calls of the client API.", "route", "status"),
 		abortedCalls: newCounter("lengthwise_http_aborted_total", "Calls whose response did not reach its end.", "route"),
-		refusals:     newCounter("lengthwise_refusals_total", "Submissions refused with 429.", "model"),
+		refusals:     newCounter("lengthwise_refusals_total", "Calls refused for load or for a budget.", "model", "cause"),
 		results:      newCounter("lengthwise_requests_total", "Accepted requests that ended.", "model", "outcome"),
 		tokens:       newCounter("lengthwise_tokens_total", "Tokens of the requests that ended.", "model", "type"),
 		stops:        newCounter("lengthwise_interrupted_attempts_total", "Interrupted attempts of the requests that ended.", "model", "reason"),
@@ -51,7 +51,7 @@ func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
 
 // addModel creates the series of model: one that first appears with a positive value is invisible to rate and increase.
 func (metrics *requestMetrics) addModel(model string) {
-	metrics.refusals.WithLabelValues(model)
+	metrics.refusals.WithLabelValues(model, request.CausePool)
 	for _, outcome := range []string{outcomeCompleted, outcomeClientError, outcomeFailed} {
 		metrics.results.WithLabelValues(model, outcome)
 	}
@@ -59,6 +59,9 @@ func (metrics *requestMetrics) addModel(model string) {
 
 func (metrics *requestMetrics) recordCall(call *Observation) {
 	metrics.calls.WithLabelValues(call.Route, strconv.Itoa(call.Status)).Inc()
+	if call.RefusalCause != "" {
+		metrics.refusals.WithLabelValues(call.Model, call.RefusalCause).Inc()
+	}
 	if call.Aborted {
 		metrics.abortedCalls.WithLabelValues(call.Route).Inc()
 	}

@@ -13,6 +13,8 @@ type Observation struct {
 	Status int
 	// ErrorCode is the code of the error response or terminal error event, if any.
 	ErrorCode string
+	// RefusalCause is set if the call was refused for load or for a budget, with 429 or 503. It has few values.
+	RefusalCause string
 	// Aborted reports that the response did not reach its end.
 	Aborted bool
 	Stream  bool

@@ -106,8 +106,7 @@ func (recorder *Recorder) RecordCall(call Observation) {
 	ring := (*recorder.ringByModel.Load())[call.Model]
 	switch {
 	case ring == nil:
-	case call.Status == http.StatusTooManyRequests:
-		recorder.metrics.refusals.WithLabelValues(call.Model).Inc()
+	case call.Status == http.StatusTooManyRequests || call.RefusalCause != "":
 		ring.updateWindow(func(window *Window) { window.RefusedCount++ })
 	case call.Status == http.StatusServiceUnavailable:
 		ring.updateWindow(func(window *Window) { window.UnavailableCount++ })

@@ -114,3 +114,41 @@ func TestKeylessRetriesAfterCrashGetTheirOwnRequests(t *testing.T) {
 		c.expectCreation("retry of a refused call", survivors[0].sendAsSDK(1, callTimeout), retryTime, false)
 	})
 }
+
+func TestKeylessRetryLeavesCallOfUnreachableReplicaAlone(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		calls.Go(func() { follower.sendAsSDK(0, callTimeout) })
+		time.Sleep(100 * time.Millisecond)
+		follower.disconnectFromPeers(nil)
+		time.Sleep(time.Second)
+		retryTime := time.Now()
+		c.expectCreation("retry of another call", leader.sendAsSDK(1, callTimeout), retryTime, false)
+	})
+}
+
+func TestKeylessRetryDoesNotRepeatDeliveryOfCrashedReplica(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		c.expectCreation("first call", follower.sendAsSDK(0, callTimeout), time.Time{}, false)
+		follower.killProcess(newRandom(c.Seed))
+		time.Sleep(sdkBackoff)
+		retryTime := time.Now()
+		c.expectCreation("retry of another call", leader.sendAsSDK(1, callTimeout), retryTime, false)
+	})
+}
+
+func TestAbandonedRequestGoesToOneKeylessRetry(t *testing.T) {
+	runScript(t, func(c *cluster, leader, _ *replica) {
+		leader.sendAsSDK(0, time.Second)
+		time.Sleep(sdkBackoff)
+		var calls sync.WaitGroup
+		ids := make([]string, 2*len(c.replicas))
+		for index := range ids {
+			calls.Go(func() { ids[index] = c.replicas[index/2].sendAsSDK(1, 2*callTimeout) })
+		}
+		calls.Wait()
+		slices.Sort(ids)
+		testutil.ExpectEqual(t, "distinct IDs", len(ids), len(slices.Compact(slices.Clone(ids))))
+	})
+}

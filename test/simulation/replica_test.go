@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/base/overload"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/config"
@@ -25,6 +26,8 @@ type replica struct {
 	files      *vfs.MemFS
 	process    *process
 	isTargeted atomic.Bool
+	// gate, if set before the start, is the replica's gateway.Options.Gate.
+	gate *overload.Gate
 }
 
 // process is one run of a replica. Goroutines cannot be killed, so a killed
@@ -73,6 +76,7 @@ func (p *process) buildOptions() gateway.Options {
 		Replication: replication.Options{LogRetention: c.LogRetention},
 		Store:       store.Options{CheckpointInterval: c.CheckpointInterval, MemoryBytes: 2 << 20},
 		Bodies:      c.Bodies,
+		Gate:        p.replica.gate,
 		FS:          p.disk, Listen: p.openListener, Dial: p.openConnection, Descriptors: c.descriptors,
 		Getenv: func(name string) string { return environment[name] },
 	}

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// finishedRetention is the time after its end for which a retry can attach to a request. The SDKs back off for at most 8 s.
+	// finishedRetention is the time after its end for which a retry can attach to a request. The SDKs back off for at
+	// most 8 s.
 	finishedRetention = time.Minute
 	// maxAge bounds a candidate whose end this replica missed. The SDKs give up on a call after 10 minutes.
 	maxAge = 30 * time.Minute
@@ -17,15 +18,18 @@ const (
 	maxCandidateCount = 1024
 )
 
-// state is what one replica knows about a request. The values are part of the peer format.
+// state is what the calls on one replica have done with a request. The values are part of the peer format.
 type state byte
 
 const (
-	unknown state = iota
-	undelivered
-	// held means that a call on the replica waits for the request.
+	// absent means that no call had the request since the replica started, or that one delivered it.
+	absent state = iota
+	// held means that a call waits for the request.
 	held
-	delivered
+	// abandoned means that the last call ended without a response. At most one replica has this state.
+	abandoned
+	// transferred means that a call on another replica has taken the abandoned request.
+	transferred
 )
 
 // bodyKey is equal for the requests of one caller with the same body.
@@ -36,6 +40,8 @@ func newBodyKey(spec *request.Spec) bodyKey { return bodyKey{spec.Caller, string
 type candidate struct {
 	key        bodyKey
 	expiryTime time.Time
+	// isSilentUntilEnd is set while the request is unfinished, if its client gets nothing before the end.
+	isSilentUntilEnd bool
 }
 
 // index is one replica's knowledge of the retriable requests.
@@ -43,25 +49,20 @@ type index struct {
 	mutex      sync.Mutex
 	candidates map[request.ID]candidate
 	idsByKey   map[bodyKey]map[request.ID]struct{}
-	heldIDs    map[request.ID]struct{}
-	// deliveredIDs holds two generations. A notice can arrive before the local log has the request.
-	deliveredIDs [2]map[request.ID]struct{}
+	states     map[request.ID]state
 }
 
 func newIndex() *index {
 	return &index{
 		candidates: map[request.ID]candidate{}, idsByKey: map[bodyKey]map[request.ID]struct{}{},
-		heldIDs: map[request.ID]struct{}{}, deliveredIDs: [2]map[request.ID]struct{}{{}, {}},
+		states: map[request.ID]state{},
 	}
 }
 
-func (index *index) addCandidate(id request.ID, key bodyKey) {
+func (index *index) addCandidate(id request.ID, key bodyKey, isSilentUntilEnd bool) {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	if index.isDeliveredLocked(id) {
-		return
-	}
-	index.candidates[id] = candidate{key: key, expiryTime: id.Time().Add(maxAge)}
+	index.candidates[id] = candidate{key: key, expiryTime: id.Time().Add(maxAge), isSilentUntilEnd: isSilentUntilEnd}
 	if index.idsByKey[key] == nil {
 		index.idsByKey[key] = map[request.ID]struct{}{}
 	}
@@ -75,40 +76,40 @@ func (index *index) recordEnd(id request.ID, summary *request.Summary) {
 	if summary.Status == request.Status_FAILED {
 		index.removeLocked(id)
 	} else if ended, exists := index.candidates[id]; exists {
-		ended.expiryTime = time.UnixMicro(summary.FinishTime).Add(finishedRetention)
-		index.candidates[id] = ended
+		index.candidates[id] = candidate{key: ended.key, expiryTime: time.UnixMicro(summary.FinishTime).Add(finishedRetention)}
 	}
 }
 
-func (index *index) markDelivered(ids ...request.ID) {
+func (index *index) isSilentUntilEnd(id request.ID) bool {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	for _, id := range ids {
-		index.removeLocked(id)
-		index.deliveredIDs[0][id] = struct{}{}
+	return index.candidates[id].isSilentUntilEnd
+}
+
+func (index *index) getState(id request.ID) state {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	return index.states[id]
+}
+
+// swapState changes the state of id to next and returns true if it is expected.
+func (index *index) swapState(id request.ID, expected, next state) bool {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	if index.states[id] != expected {
+		return false
 	}
+	if index.states[id] = next; next == absent {
+		delete(index.states, id)
+	}
+	return true
 }
 
-// tryHold returns false if another local call holds id.
-func (index *index) tryHold(id request.ID) bool {
-	index.mutex.Lock()
-	defer index.mutex.Unlock()
-	_, isHeld := index.heldIDs[id]
-	index.heldIDs[id] = struct{}{}
-	return !isHeld
-}
-
-func (index *index) release(id request.ID) {
-	index.mutex.Lock()
-	defer index.mutex.Unlock()
-	delete(index.heldIDs, id)
-}
-
-// listCandidates returns the newest undelivered requests with key that no local call holds.
+// listCandidates returns the newest requests with key that no local call holds.
 func (index *index) listCandidates(key bodyKey, now time.Time) (ids []request.ID) {
 	index.mutex.Lock()
 	for id := range index.idsByKey[key] {
-		if _, isHeld := index.heldIDs[id]; !isHeld && now.Before(index.candidates[id].expiryTime) {
+		if index.states[id] != held && now.Before(index.candidates[id].expiryTime) {
 			ids = append(ids, id)
 		}
 	}
@@ -117,24 +118,7 @@ func (index *index) listCandidates(key bodyKey, now time.Time) (ids []request.ID
 	return ids[:min(len(ids), maxCandidateCount)]
 }
 
-func (index *index) getState(id request.ID) state {
-	index.mutex.Lock()
-	defer index.mutex.Unlock()
-	_, isHeld := index.heldIDs[id]
-	_, isCandidate := index.candidates[id]
-	switch {
-	case index.isDeliveredLocked(id):
-		return delivered
-	case isHeld:
-		return held
-	case isCandidate:
-		return undelivered
-	default:
-		return unknown
-	}
-}
-
-// removeExpired also forgets the older generation of delivered IDs.
+// removeExpired keeps the state of a recent request that is no candidate, because the local log may still receive it.
 func (index *index) removeExpired(now time.Time) {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
@@ -143,13 +127,11 @@ func (index *index) removeExpired(now time.Time) {
 			index.removeLocked(id)
 		}
 	}
-	index.deliveredIDs = [2]map[request.ID]struct{}{{}, index.deliveredIDs[0]}
-}
-
-func (index *index) isDeliveredLocked(id request.ID) bool {
-	_, isRecent := index.deliveredIDs[0][id]
-	_, isOlder := index.deliveredIDs[1][id]
-	return isRecent || isOlder
+	for id, state := range index.states {
+		if _, isCandidate := index.candidates[id]; !isCandidate && state != held && now.Sub(id.Time()) > finishedRetention {
+			delete(index.states, id)
+		}
+	}
 }
 
 func (index *index) removeLocked(id request.ID) {

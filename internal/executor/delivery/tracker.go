@@ -1,9 +1,13 @@
 // Package delivery lets an SDK's automatic retry, which has no idempotency key, attach to the request of its first try.
 //
-// Every replica indexes the retriable requests in its log by caller and body. The replica that serves a
-// request holds it until it responds, and then tells the others. A retry takes a request that no replica holds
-// and none knows as delivered. All of this is soft state: where it is in doubt, the retry becomes a new request.
-// A first try waits for none of it. See journal/keyless-retries.md.
+// Every replica indexes the retriable requests in its log by caller and body. Deliberate calls can have equal bodies,
+// so a retry takes a request only on proof that no other call has received it or waits for it:
+//
+//   - The replica whose call ended without a response hands the request over, once.
+//   - Every replica either has no call for it or has lost its process, and the request is neither streamed nor finished,
+//     so a lost replica cannot have answered.
+//
+// Otherwise the retry becomes a new request. A first try sends no message. See journal/keyless-retries.md.
 package delivery
 
 import (
@@ -14,23 +18,20 @@ import (
 	"time"
 
 	"lengthwise/internal/base/timing"
-	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
+// Cluster version 2 uses kinds 80 and 81 for another protocol. Each side treats a peer that fails its query as doubt.
 const (
-	kindNotice transport.Kind = 80 + iota // concatenated IDs of delivered requests
-	kindQuery                             // concatenated IDs; the reply has one state for each
+	kindQuery transport.Kind = 82 + iota // concatenated IDs; the reply has one state for each
+	kindTake                             // one ID; the reply is not empty if the request is handed over
 )
 
 const (
-	// witnessCount is the number of peers that learn of a delivery at once, in case this replica crashes before its next broadcast.
-	witnessCount      = 2
-	broadcastInterval = time.Second
-	expiryInterval    = finishedRetention
-	queryTimeout      = time.Second
-	// Concurrent retries of equal bodies can pick the same request. Both then back off and pick again.
+	callTimeout = time.Second
+	// Concurrent retries of equal bodies can pick the same request. Those that fail back off and pick again.
 	maxRoundCount = 10
 	maxBackoff    = 40 * time.Millisecond
 )
@@ -39,59 +40,37 @@ const (
 type Tracker struct {
 	transport *transport.Transport
 	index     *index
-	startTime time.Time
-
-	mutex sync.Mutex
-	// notice holds the IDs delivered here since the last broadcast. The witnesses have its first witnessedSize bytes.
-	notice        []byte
-	witnessedSize int
-	noticeSignals chan struct{}
+	// isUnfinished is a linearizable read. It returns false in doubt.
+	isUnfinished func(ctx context.Context, caller string, id request.ID) bool
 }
 
 // NewTracker registers the tracker's handlers. The caller must call Run.
-func NewTracker(peers *transport.Transport) *Tracker {
-	tracker := &Tracker{transport: peers, index: newIndex(), startTime: time.Now().Truncate(time.Millisecond),
-		noticeSignals: make(chan struct{}, 1)}
-	peers.HandleMessage(kindNotice, func(_ string, payload []byte) { tracker.index.markDelivered(decodeIDs(payload)...) })
+func NewTracker(peers *transport.Transport, isUnfinished func(context.Context, string, request.ID) bool) *Tracker {
+	tracker := &Tracker{transport: peers, index: newIndex(), isUnfinished: isUnfinished}
 	peers.HandleCall(kindQuery, func(_ context.Context, _ string, payload []byte) (states []byte, _ error) {
 		for _, id := range decodeIDs(payload) {
 			states = append(states, byte(tracker.index.getState(id)))
 		}
 		return states, nil
 	})
+	peers.HandleCall(kindTake, func(_ context.Context, _ string, payload []byte) ([]byte, error) {
+		if ids := decodeIDs(payload); len(ids) == 1 && tracker.index.swapState(ids[0], abandoned, transferred) {
+			return []byte{byte(transferred)}, nil
+		}
+		return nil, nil
+	})
 	return tracker
 }
 
-// Run sends the notices of local deliveries until ctx ends.
+// Run removes expired requests until ctx ends.
 func (tracker *Tracker) Run(ctx context.Context) {
-	expiryTicker := time.NewTicker(expiryInterval)
-	defer expiryTicker.Stop()
-	var broadcastTimes <-chan time.Time
-	for {
-		select {
-		case <-tracker.noticeSignals:
-			peers := tracker.listPeers()
-			rand.Shuffle(len(peers), func(left, right int) { peers[left], peers[right] = peers[right], peers[left] })
-			tracker.sendNotice(peers[:min(len(peers), witnessCount)], false)
-			if broadcastTimes == nil {
-				broadcastTimes = time.After(broadcastInterval)
-			}
-		case <-broadcastTimes:
-			broadcastTimes = nil
-			tracker.sendNotice(tracker.listPeers(), true)
-		case now := <-expiryTicker.C:
-			tracker.index.removeExpired(now)
-		case <-ctx.Done():
-			return
-		}
-	}
+	timing.RunPeriodically(ctx, finishedRetention/4, func() { tracker.index.removeExpired(time.Now()) })
 }
 
 // RecordAcceptance indexes a request that the local log has accepted.
-// It ignores those from before the start, whose deliveries this replica has forgotten.
 func (tracker *Tracker) RecordAcceptance(summary *request.Summary) {
-	if id := request.ID(summary.Id); summary.Spec.GetRetriable() && !id.Time().Before(tracker.startTime) {
-		tracker.index.addCandidate(id, newBodyKey(summary.Spec))
+	if spec := summary.Spec; spec.GetRetriable() {
+		tracker.index.addCandidate(request.ID(summary.Id), newBodyKey(spec), openai.HasTrait(spec, openai.TraitUnstreamed))
 	}
 }
 
@@ -103,36 +82,29 @@ func (tracker *Tracker) RecordEnd(summary *request.Summary) {
 }
 
 // Hold reserves a new request for the local call that is about to submit it.
-func (tracker *Tracker) Hold(id request.ID) { tracker.index.tryHold(id) }
+func (tracker *Tracker) Hold(id request.ID) { tracker.index.swapState(id, absent, held) }
 
-// Release ends Hold or Attach. It does not block.
-func (tracker *Tracker) Release(id request.ID, isDelivered bool) {
-	defer tracker.index.release(id)
-	if !isDelivered {
-		return
+// Release ends Hold or Attach. With isAbandoned, a later retry can take the request. It does not block.
+func (tracker *Tracker) Release(id request.ID, isAbandoned bool) {
+	next := absent
+	if isAbandoned {
+		next = abandoned
 	}
-	tracker.index.markDelivered(id)
-	tracker.mutex.Lock()
-	tracker.notice = append(tracker.notice, id[:]...)
-	tracker.mutex.Unlock()
-	wakeup.Send(tracker.noticeSignals)
+	tracker.index.swapState(id, held, next)
 }
 
-// Attach holds and returns an undelivered request with spec's caller and fingerprint. Without a local candidate it sends no message.
+// Attach holds and returns an undelivered request with spec's caller and fingerprint. Without a local candidate it
+// sends no message.
 func (tracker *Tracker) Attach(ctx context.Context, spec *request.Spec) (request.ID, bool) {
-	key := newBodyKey(spec)
 	for range maxRoundCount {
-		available, mayChange := tracker.selectAvailable(ctx, tracker.index.listCandidates(key, time.Now()))
-		if len(available) > 0 {
-			// Holding before asking again keeps two replicas from both taking the request.
-			if id := available[rand.IntN(len(available))]; tracker.index.tryHold(id) {
-				if confirmed, _ := tracker.selectAvailable(ctx, []request.ID{id}); len(confirmed) > 0 {
-					return id, true
-				}
-				tracker.index.release(id)
-			}
-		} else if !mayChange {
+		available := tracker.selectAvailable(ctx, tracker.index.listCandidates(newBodyKey(spec), time.Now()))
+		if len(available) == 0 {
 			break
+		}
+		selected := available[rand.IntN(len(available))]
+		if selected.owner != "" && tracker.takeAbandoned(ctx, selected) ||
+			selected.owner == "" && tracker.takeOrphan(ctx, spec.Caller, selected.id) {
+			return selected.id, true
 		}
 		if !timing.Sleep(ctx, rand.N(maxBackoff)) {
 			break
@@ -141,82 +113,93 @@ func (tracker *Tracker) Attach(ctx context.Context, spec *request.Spec) (request
 	return request.ID{}, false
 }
 
-// selectAvailable returns the ids that no replica holds or knows as delivered, and that most of those that answer
-// have indexed: a replica that missed a notice is outvoted. mayChange reports an ID that failed only that vote.
-func (tracker *Tracker) selectAvailable(ctx context.Context, ids []request.ID) (available []request.ID, mayChange bool) {
-	if len(ids) == 0 {
-		return nil, false
-	}
-	answers, isComplete := tracker.queryPeers(ctx, ids)
-	if !isComplete {
-		return nil, false
-	}
-	for position, id := range ids {
-		var counts [delivered + 1]int
-		for _, states := range answers {
-			counts[min(state(states[position]), delivered)]++
-		}
-		switch {
-		case counts[delivered] > 0:
-			tracker.index.markDelivered(id)
-		case counts[held] > 0 || tracker.index.getState(id) == delivered:
-		case counts[undelivered] >= counts[unknown]: // This replica breaks a tie.
-			available = append(available, id)
-		default:
-			mayChange = true
-		}
-	}
-	return available, mayChange
+// availableRequest is a request that no call waits for.
+type availableRequest struct {
+	id request.ID
+	// owner is the replica on which it is abandoned. It is empty for an orphan, whose call ended with its process.
+	owner string
 }
 
-// queryPeers omits the peers that are disconnected. isComplete is false if a connected one did not answer.
-func (tracker *Tracker) queryPeers(ctx context.Context, ids []request.ID) (answers [][]byte, isComplete bool) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+func (tracker *Tracker) selectAvailable(ctx context.Context, ids []request.ID) (available []availableRequest) {
+	if len(ids) == 0 {
+		return nil
+	}
+	statesByPeer, isComplete := tracker.queryPeers(ctx, ids)
+	for position, id := range ids {
+		owner, isOrphan := "", isComplete && tracker.index.isSilentUntilEnd(id)
+		addState := func(name string, reported state) {
+			if isOrphan = isOrphan && reported == absent; reported == abandoned {
+				owner = name
+			}
+		}
+		addState(tracker.transport.GetName(), tracker.index.getState(id))
+		for name, states := range statesByPeer {
+			addState(name, state(states[position]))
+		}
+		if owner != "" || isOrphan {
+			available = append(available, availableRequest{id, owner})
+		}
+	}
+	return available
+}
+
+func (tracker *Tracker) takeAbandoned(ctx context.Context, selected availableRequest) bool {
+	id := selected.id
+	if selected.owner == tracker.transport.GetName() {
+		return tracker.index.swapState(id, abandoned, held)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if reply, err := tracker.transport.Call(ctx, selected.owner, kindTake, id[:]); err != nil || len(reply) == 0 {
+		return false
+	}
+	return tracker.index.swapState(id, absent, held) || tracker.index.swapState(id, transferred, held)
+}
+
+// takeOrphan holds id before it asks again, so that two replicas cannot both take it. The read comes last: a request
+// that is unfinished then was also unfinished when the peers' calls were gone.
+func (tracker *Tracker) takeOrphan(ctx context.Context, caller string, id request.ID) bool {
+	if !tracker.index.swapState(id, absent, held) {
+		return false
+	}
+	statesByPeer, isOrphan := tracker.queryPeers(ctx, []request.ID{id})
+	for _, states := range statesByPeer {
+		isOrphan = isOrphan && state(states[0]) == absent
+	}
+	if isOrphan && tracker.isUnfinished(ctx, caller, id) {
+		return true
+	}
+	tracker.Release(id, false)
+	return false
+}
+
+// queryPeers returns the answers by peer. isComplete reports that every peer without one has lost its process:
+// a paused or unreachable replica may still serve a call.
+func (tracker *Tracker) queryPeers(ctx context.Context, ids []request.ID) (_ map[string][]byte, isComplete bool) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var payload []byte
 	for _, id := range ids {
 		payload = append(payload, id[:]...)
 	}
-	peers := tracker.listPeers()
+	peers := tracker.transport.GetStatus()
 	replies := make([][]byte, len(peers))
 	var calls sync.WaitGroup
 	for position, peer := range peers {
-		calls.Go(func() { replies[position], _ = tracker.transport.Call(ctx, peer, kindQuery, slices.Clone(payload)) })
+		calls.Go(func() {
+			replies[position], _ = tracker.transport.Call(ctx, peer.Name, kindQuery, slices.Clone(payload))
+		})
 	}
 	calls.Wait()
-	for position, reply := range replies {
-		if len(reply) == len(ids) {
-			answers = append(answers, reply)
-		} else if tracker.transport.GetPeerState(peers[position]) == transport.Connected {
-			return nil, false
+	statesByPeer, isComplete := map[string][]byte{}, true
+	for position, peer := range peers {
+		if len(replies[position]) == len(ids) {
+			statesByPeer[peer.Name] = replies[position]
+		} else if tracker.transport.GetPeerState(peer.Name) != transport.Down {
+			isComplete = false
 		}
 	}
-	return answers, true
-}
-
-// sendNotice sends what the witnesses lack or, as a broadcast, everything since the last one.
-func (tracker *Tracker) sendNotice(peers []string, isBroadcast bool) {
-	tracker.mutex.Lock()
-	notice, send := tracker.notice[tracker.witnessedSize:], tracker.transport.Send
-	if tracker.witnessedSize = len(tracker.notice); isBroadcast {
-		notice, send = tracker.notice, tracker.transport.SendDeferred
-		tracker.notice, tracker.witnessedSize = nil, 0
-	}
-	tracker.mutex.Unlock()
-	for _, peer := range peers {
-		if len(notice) > 0 {
-			send(peer, kindNotice, slices.Clone(notice))
-		}
-	}
-}
-
-func (tracker *Tracker) listPeers() (names []string) {
-	for _, peer := range tracker.transport.GetStatus() {
-		if peer.State == transport.Connected && peer.Name != tracker.transport.GetName() {
-			names = append(names, peer.Name)
-		}
-	}
-	return names
+	return statesByPeer, isComplete
 }
 
 func decodeIDs(payload []byte) (ids []request.ID) {

@@ -1,0 +1,214 @@
+// Package overload keeps a replica's own CPU from being exhausted by new work.
+//
+// A Gate bounds the number of submissions in progress, and adapts that limit to the delay of the Go scheduler. The
+// other submissions wait, which costs no CPU, so heartbeats, commits and accepted streams run first. Waiting absorbs
+// a burst or a pause; only a queue that persists leads to refusals. See journal/overload.md.
+package overload
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"lengthwise/internal/base/wakeup"
+)
+
+const (
+	// targetDelay is the scheduling delay above which the limit falls. It is far below the failure detector's timeouts.
+	// A lower one costs throughput, because the log's batches shrink.
+	targetDelay = 40 * time.Millisecond
+	// minLimit keeps new work flowing on a machine whose delay has another cause, such as other processes.
+	minLimit = 16
+	// Each sample adds 1 and a growthDivisor-th to the limit, or takes a reductionDivisor-th from what is in progress.
+	growthDivisor, reductionDivisor = 64, 10
+	// standingWait is the wait after which a submission in a standing queue is refused.
+	standingWait = 100 * time.Millisecond
+	// maxLimit is far above what any replica has in progress, so a gate that has not seen saturation delays nothing.
+	maxLimit = 1 << 14
+	// burstDuration is the age from which a queue that has not been empty counts as standing.
+	burstDuration = time.Second
+	// maxClockStep is the most that one sample adds to the gate's clock, so that a pause of the process expires nothing.
+	maxClockStep = 100 * time.Millisecond
+)
+
+// ErrSaturated reports that a submission found no capacity.
+var ErrSaturated = errors.New("the replica's CPU is saturated")
+
+// Origin tells where a submission entered the cluster.
+type Origin int
+
+const (
+	// Peer is a submission that another replica has admitted, parsed and forwarded. It goes first, because refusing it
+	// wastes that work. It never waits for a Client submission, which may itself be waiting at the peer's gate.
+	Peer Origin = iota
+	// Client is a submission that has just arrived.
+	Client
+)
+
+type waiter struct {
+	// result has room for the one value that it receives.
+	result      chan error
+	arrivalTime time.Duration
+}
+
+// queue holds the submissions of one Origin.
+type queue struct {
+	activeCount int
+	// waiters holds each *waiter, oldest first.
+	waiters list.List
+	// emptyTime is when the queue was last empty without a refusal in the preceding burstDuration.
+	emptyTime, refusalTime time.Duration
+}
+
+// Gate admits new submissions. A nil Gate admits all.
+type Gate struct {
+	sampleDelay func() time.Duration
+	// activity wakes Run, which takes no samples while the gate is unused.
+	activity chan struct{}
+
+	mutex  sync.Mutex
+	limit  int
+	queues [2]queue
+	// now is the gate's clock, which advances with each sample.
+	now, lastUseTime time.Duration
+}
+
+// NewGate returns a gate whose signal is sampleDelay, such as SampleSchedulingDelay. Each call of it must block for a
+// few milliseconds. The caller must call Run.
+func NewGate(sampleDelay func() time.Duration) *Gate {
+	return &Gate{sampleDelay: sampleDelay, activity: make(chan struct{}, 1), limit: maxLimit, now: burstDuration}
+}
+
+// Enter waits until the submission may proceed. After a nil result the caller must call Leave.
+// The other results are ErrSaturated and the error of ctx.
+func (gate *Gate) Enter(ctx context.Context, origin Origin) error {
+	if gate == nil {
+		return nil
+	}
+	queue := &gate.queues[origin]
+	gate.mutex.Lock()
+	if !gate.isInUse() {
+		wakeup.Send(gate.activity)
+	}
+	gate.lastUseTime = gate.now
+	if gate.hasRoom(origin) { // Then nothing waits.
+		queue.activeCount++
+		gate.mutex.Unlock()
+		return nil
+	}
+	waiting := &waiter{result: make(chan error, 1), arrivalTime: gate.now}
+	element := queue.waiters.PushBack(waiting)
+	gate.mutex.Unlock()
+	select {
+	case err := <-waiting.result:
+		return err
+	case <-ctx.Done():
+	}
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	if len(waiting.result) > 0 {
+		return <-waiting.result
+	}
+	queue.waiters.Remove(element)
+	return ctx.Err()
+}
+
+// Leave ends a submission that Enter has admitted.
+func (gate *Gate) Leave(origin Origin) {
+	if gate == nil {
+		return
+	}
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	gate.queues[origin].activeCount--
+	gate.admitWaiters()
+}
+
+// Run adapts the limit and refuses overdue waiters until ctx ends.
+func (gate *Gate) Run(ctx context.Context) {
+	for {
+		select {
+		case <-gate.activity:
+		case <-ctx.Done():
+			return
+		}
+		for isInUse := true; isInUse && ctx.Err() == nil; {
+			startTime := time.Now()
+			delay := gate.sampleDelay()
+			isInUse = gate.addSample(delay, time.Since(startTime))
+		}
+	}
+}
+
+// addSample reports whether the gate is still in use.
+func (gate *Gate) addSample(delay, elapsed time.Duration) bool {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	gate.now += min(elapsed, maxClockStep)
+	switch activeCount := gate.countActive(); {
+	case delay <= targetDelay:
+		gate.limit = min(gate.limit+1+gate.limit/growthDivisor, maxLimit)
+	case activeCount > minLimit:
+		gate.limit = max(min(gate.limit, activeCount)*(reductionDivisor-1)/reductionDivisor, minLimit)
+	}
+	gate.admitWaiters()
+	for origin := range gate.queues {
+		gate.queues[origin].refuseOverdue(gate.now)
+	}
+	if gate.countActive() > 0 {
+		gate.lastUseTime = gate.now
+	}
+	if !gate.isInUse() {
+		gate.limit = maxLimit
+	}
+	return gate.isInUse()
+}
+
+func (gate *Gate) isInUse() bool { return gate.now-gate.lastUseTime < burstDuration }
+
+func (gate *Gate) countActive() int {
+	return gate.queues[Peer].activeCount + gate.queues[Client].activeCount
+}
+
+func (gate *Gate) hasRoom(origin Origin) bool {
+	if origin == Peer {
+		return gate.queues[Peer].activeCount < gate.limit
+	}
+	return gate.countActive() < gate.limit
+}
+
+// admitWaiters takes the newest waiter of a standing queue, so that the requests that are served stay fast.
+func (gate *Gate) admitWaiters() {
+	for origin := range gate.queues {
+		queue := &gate.queues[origin]
+		for queue.waiters.Len() > 0 && gate.hasRoom(Origin(origin)) {
+			next := queue.waiters.Front()
+			if queue.isStanding(gate.now) {
+				next = queue.waiters.Back()
+			}
+			queue.activeCount++
+			queue.waiters.Remove(next).(*waiter).result <- nil
+		}
+	}
+}
+
+func (queue *queue) isStanding(now time.Duration) bool { return now-queue.emptyTime > burstDuration }
+
+// refuseOverdue refuses in batches, once per standingWait, so that the key lookups of a batch share read barriers.
+func (queue *queue) refuseOverdue(now time.Duration) {
+	if queue.waiters.Len() == 0 && now-queue.refusalTime >= burstDuration {
+		queue.emptyTime = now
+	}
+	if !queue.isStanding(now) || now-queue.refusalTime < standingWait {
+		return
+	}
+	for oldest := queue.waiters.Front(); oldest != nil; oldest = queue.waiters.Front() {
+		if now-oldest.Value.(*waiter).arrivalTime < standingWait {
+			break
+		}
+		queue.refusalTime = now
+		queue.waiters.Remove(oldest).(*waiter).result <- ErrSaturated
+	}
+}

@@ -1,0 +1,176 @@
+package overload
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lengthwise/internal/testing/testutil"
+)
+
+// model is a gate before one processor, which serves the admitted submissions in order, in virtual time.
+type model struct {
+	t    *testing.T
+	gate *Gate
+	// foreignDelay is added to every sample, and pause lengthens the next one.
+	foreignDelay, pause atomic.Int64
+	// commitLatency follows the work of each submission, and uses no CPU.
+	commitLatency time.Duration
+
+	mutex                        sync.Mutex
+	busyUntil                    time.Time
+	maxDelay                     time.Duration
+	completedCount, refusalCount int
+}
+
+const submissionCost = time.Millisecond
+
+func runModel(t *testing.T, test func(*model)) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{t: t}
+		m.gate = NewGate(func() time.Duration {
+			delay := time.Duration(m.pause.Swap(0) + m.foreignDelay.Load())
+			time.Sleep(sampleInterval + delay)
+			return delay + m.useProcessor(0)
+		})
+		var runner sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		runner.Go(func() { m.gate.Run(ctx) })
+		defer runner.Wait()
+		defer cancel()
+		test(m)
+	})
+}
+
+// useProcessor returns the time for which the work waited.
+func (m *model) useProcessor(cost time.Duration) time.Duration {
+	m.mutex.Lock()
+	delay := max(time.Until(m.busyUntil), 0)
+	m.busyUntil, m.maxDelay = time.Now().Add(delay+cost), max(m.maxDelay, delay)
+	m.mutex.Unlock()
+	time.Sleep(delay + cost)
+	return delay
+}
+
+func (m *model) submit() {
+	err := m.gate.Enter(m.t.Context(), Client)
+	if err == nil {
+		m.useProcessor(submissionCost)
+		time.Sleep(m.commitLatency)
+		m.gate.Leave(Client)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if errors.Is(err, ErrSaturated) {
+		m.refusalCount++
+	} else {
+		m.completedCount++
+	}
+}
+
+// offerLoad sends loadFactor times the processor's capacity, and returns once every submission has ended.
+func (m *model) offerLoad(loadFactor float64, duration time.Duration) {
+	m.mutex.Lock()
+	m.completedCount, m.refusalCount, m.maxDelay = 0, 0, 0
+	m.mutex.Unlock()
+	var clients sync.WaitGroup
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); {
+		clients.Go(m.submit)
+		time.Sleep(time.Duration(float64(submissionCost) / loadFactor))
+	}
+	clients.Wait()
+}
+
+func (m *model) fillGate(origin Origin) (leave func()) {
+	const count = 100
+	for range count {
+		testutil.RequireNoError(m.t, m.gate.Enter(m.t.Context(), origin))
+	}
+	m.foreignDelay.Store(int64(2 * targetDelay))
+	time.Sleep(3 * time.Second)
+	return func() {
+		for range count {
+			m.gate.Leave(origin)
+		}
+	}
+}
+
+func TestOverloadKeepsThroughputAndBoundsDelay(t *testing.T) {
+	for _, commitLatency := range []time.Duration{0, 100 * time.Millisecond} {
+		runModel(t, func(m *model) {
+			m.commitLatency = commitLatency
+			m.offerLoad(3, 5*time.Second)
+			testutil.ExpectInRange(t, "completions", 4500, 5500, m.completedCount)
+			m.mutex.Lock()
+			testutil.ExpectInRange(t, "longest scheduling delay", 0, 250*time.Millisecond, m.maxDelay)
+			m.mutex.Unlock()
+			m.offerLoad(0.8, time.Second)
+			m.offerLoad(0.8, time.Second)
+			testutil.ExpectEqual(t, "refusals after the overload", 0, m.refusalCount)
+		})
+	}
+}
+
+func TestTransientDelayRefusesNothing(t *testing.T) {
+	for name, disturb := range map[string]func(*model){
+		"none":          func(*model) {},
+		"process pause": func(m *model) { m.pause.Store(int64(3 * time.Second)) },
+		"long task":     func(m *model) { m.useProcessor(300 * time.Millisecond) },
+		"busy machine":  func(m *model) { m.foreignDelay.Store(int64(3 * targetDelay)) },
+		"burst":         func(m *model) { time.Sleep(time.Millisecond); m.submitAtOnce(400) },
+	} {
+		runModel(t, func(m *model) {
+			m.commitLatency = 10 * time.Millisecond
+			var disturbance sync.WaitGroup
+			disturbance.Go(func() {
+				time.Sleep(2 * time.Second)
+				disturb(m)
+			})
+			m.offerLoad(0.5, 6*time.Second)
+			disturbance.Wait()
+			testutil.ExpectEqual(t, "refusals after "+name, 0, m.refusalCount)
+		})
+	}
+}
+
+func (m *model) submitAtOnce(count int) {
+	var clients sync.WaitGroup
+	for range count {
+		clients.Go(m.submit)
+	}
+	clients.Wait()
+}
+
+func TestSlowCommitsAloneRefuseNothing(t *testing.T) {
+	runModel(t, func(m *model) {
+		m.commitLatency = 3 * time.Second
+		m.offerLoad(0.5, 5*time.Second)
+		testutil.ExpectEqual(t, "refusals", 0, m.refusalCount)
+	})
+}
+
+func TestPeerSubmissionsDoNotWaitForClients(t *testing.T) {
+	runModel(t, func(m *model) {
+		leave := m.fillGate(Client)
+		defer leave()
+		testutil.ExpectEqual(t, "client", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
+		testutil.RequireNoError(t, m.gate.Enter(m.t.Context(), Peer))
+	})
+}
+
+func TestCancelledWaiterHoldsNothing(t *testing.T) {
+	runModel(t, func(m *model) {
+		leave := m.fillGate(Peer)
+		ctx, cancel := context.WithTimeout(m.t.Context(), 100*time.Millisecond)
+		defer cancel()
+		testutil.ExpectEqual(t, "result", context.DeadlineExceeded, m.gate.Enter(ctx, Peer))
+		leave()
+		m.gate.mutex.Lock()
+		defer m.gate.mutex.Unlock()
+		testutil.ExpectEqual(t, "active submissions", 0, m.gate.countActive())
+	})
+}

@@ -1,0 +1,190 @@
+//go:build faults && linux
+
+package overload
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/bench"
+	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/history"
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/workload"
+)
+
+const (
+	// The pool has far more slots than the replicas can fill, so that only their CPU limits the rate.
+	serverCount, slotCount            = 4, 1024
+	inputTokenCount, outputTokenCount = 100, 20
+
+	// The capacity is the highest rate of a rising series at which the replicas behave normally.
+	firstStepRate, stepFactor = 200.0, 1.15
+	stepDuration              = 4 * time.Second
+	// maxNormalWait bounds the 99th percentile of the time to the first token under normal load.
+	maxNormalWait = 500 * time.Millisecond
+
+	minCompletedShare = 0.9
+	recoveryDuration  = 5 * time.Second
+	normalDuration    = 5 * time.Second
+	normalLoadFactor  = 0.5
+)
+
+var (
+	serverCost = simserver.CostModel{Fixed: 20 * time.Millisecond, PerInputToken: time.Microsecond, PerOutputToken: 5 * time.Millisecond}
+
+	knownCapacity    = flag.Float64("capacity", 0, "requests a second that the replicas carry (default: measure it)")
+	overloadFactor   = flag.Float64("factor", 3, "arrival rate during the overload, relative to the capacity")
+	overloadDuration = flag.Duration("duration", time.Minute, "length of the overload")
+	retryCount       = flag.Int("refusal-retries", 2, "retries after a 429; the official SDKs make 2")
+)
+
+// phase is a period of Poisson arrivals.
+type phase struct {
+	rate     float64
+	duration time.Duration
+}
+
+func TestSaturatedReplicasRefuseTheExcess(t *testing.T) {
+	replicaCores := reserveReplicaCores(t)
+	cluster := startCluster(t, devcluster.Options{
+		ServerCount: serverCount, SlotCount: slotCount,
+		ServerArguments: []string{
+			"--fixed-cost", serverCost.Fixed.String(), "--input-token-cost", serverCost.PerInputToken.String(),
+			"--output-token-cost", serverCost.PerOutputToken.String(),
+		},
+		PrepareGatewayThread: func(int) error { return unix.SchedSetaffinity(0, &replicaCores) },
+	})
+	capacity := *knownCapacity
+	if capacity == 0 {
+		capacity = measureCapacity(t, cluster)
+	}
+	sendLoad(t, cluster, 0, phase{normalLoadFactor * capacity, recoveryDuration})
+	termsBefore := readTerms(t, cluster)
+	recorded := sendLoad(t, cluster, *retryCount,
+		phase{*overloadFactor * capacity, *overloadDuration},
+		phase{normalLoadFactor * capacity, recoveryDuration + normalDuration})
+
+	overloaded := summarize(recorded, 0, *overloadDuration)
+	recovered := summarize(recorded, *overloadDuration+recoveryDuration, *overloadDuration+recoveryDuration+normalDuration)
+	t.Logf("capacity %.0f/s; overload: %s; afterwards: %s", capacity, overloaded, recovered)
+	if overloaded.completedRate < minCompletedShare*capacity {
+		t.Errorf("completed %.0f/s, expected at least %.0f/s", overloaded.completedRate, minCompletedShare*capacity)
+	}
+	if overloaded.refusalCount == 0 || overloaded.failureCount > 0 {
+		t.Errorf("overload: %s; expected some 429 and no other failure", overloaded)
+	}
+	if !recovered.isNormal() {
+		t.Errorf("%s after the overload: %s; expected normal operation", recoveryDuration, recovered)
+	}
+	testutil.ExpectEqual(t, "terms of the shards", termsBefore, readTerms(t, cluster))
+	attempts, err := cluster.ReadAttempts()
+	testutil.RequireNoError(t, err)
+	result := checker.Check(recorded, attempts, checker.Options{SlotCount: slotCount})
+	if result.CountViolations()+result.UnloggedCount > 0 {
+		t.Error(result)
+	}
+}
+
+func measureCapacity(t *testing.T, cluster *devcluster.Cluster) (capacity float64) {
+	for rate := firstStepRate; ; rate *= stepFactor {
+		step := summarize(sendLoad(t, cluster, 0, phase{rate, stepDuration}), 0, stepDuration)
+		t.Logf("offered %.0f/s: %s", rate, step)
+		if !step.isNormal() {
+			if capacity == 0 {
+				t.Fatalf("expected normal operation at %.0f/s", rate)
+			}
+			return capacity
+		}
+		capacity = rate
+	}
+}
+
+// sendLoad returns once every client has ended. Each request has a key.
+func sendLoad(t *testing.T, cluster *devcluster.Cluster, refusalRetryCount int, phases ...phase) *history.History {
+	seed := uint64(phases[0].rate)<<8 | uint64(len(phases)) // It makes the keys of each run unique.
+	random := rand.New(rand.NewPCG(seed, 0))
+	var rows []workload.TraceRow
+	var offset, endOffset time.Duration
+	for _, current := range phases {
+		for endOffset += current.duration; offset < endOffset; {
+			rows = append(rows, workload.TraceRow{
+				Offset: offset, InputTokenCount: inputTokenCount, OutputTokenCount: outputTokenCount,
+			})
+			offset += time.Duration(random.ExpFloat64() / current.rate * float64(time.Second))
+		}
+	}
+	recorded, err := bench.Run(t.Context(), bench.Options{
+		Workload: workload.Options{Name: workload.Replay, Seed: seed, Trace: rows}, URLs: cluster.GetURLs(),
+		Cost: serverCost, RefusalRetryCount: refusalRetryCount, RetryTimeout: 20 * time.Second,
+		DuplicateShare: 0.01, MaxDuplicateCount: 2, DisconnectShare: 0.01, DrainTimeout: 30 * time.Second,
+	})
+	if err != nil {
+		t.Error(err)
+	}
+	return recorded
+}
+
+func readTerms(t *testing.T, cluster *devcluster.Cluster) (terms string) {
+	status, err := cluster.Gateways[0].GetStatus(t.Context())
+	testutil.RequireNoError(t, err)
+	for _, shard := range status.Shards {
+		terms += strconv.FormatUint(shard.Term, 10) + " "
+	}
+	return terms
+}
+
+// summary describes one period of a run.
+type summary struct {
+	completedRate float64
+	// refusalCount counts the responses with 429, and failureCount those with neither 200 nor 429, or with none.
+	refusalCount, failureCount int
+	// The waits run from an accepted POST to its first token.
+	medianWait, tailWait time.Duration
+}
+
+func summarize(recorded *history.History, startOffset, endOffset time.Duration) (result summary) {
+	isInPeriod := func(offset int64) bool { return offset >= int64(startOffset) && offset < int64(endOffset) }
+	var waits []time.Duration
+	for _, request := range recorded.Requests {
+		client := request.Clients[0]
+		if client.Ending == history.Ending_COMPLETED && isInPeriod(client.EndTime) {
+			result.completedRate += 1 / (endOffset - startOffset).Seconds()
+		}
+		for _, exchange := range client.Exchanges {
+			switch {
+			case !isInPeriod(exchange.SendTime):
+			case exchange.HttpStatus == http.StatusTooManyRequests:
+				result.refusalCount++
+			case exchange.HttpStatus != http.StatusOK:
+				result.failureCount++
+			case exchange.SendTime < client.FirstTokenTime:
+				waits = append(waits, time.Duration(client.FirstTokenTime-exchange.SendTime))
+			}
+		}
+	}
+	if slices.Sort(waits); len(waits) > 0 {
+		result.medianWait, result.tailWait = waits[len(waits)/2], waits[len(waits)*99/100]
+	}
+	return result
+}
+
+func (result summary) isNormal() bool {
+	return result.completedRate > 0 && result.refusalCount+result.failureCount == 0 && result.tailWait <= maxNormalWait
+}
+
+func (result summary) String() string {
+	return fmt.Sprintf("completed %.0f/s, %d refusals, %d failures, first token p50 %s and p99 %s",
+		result.completedRate, result.refusalCount, result.failureCount,
+		result.medianWait.Round(time.Millisecond), result.tailWait.Round(time.Millisecond))
+}
