@@ -2,12 +2,17 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/request"
 )
 
-const bodyDirectoryName = "bodies"
+const (
+	bodyDirectoryName = "bodies"
+	// presentationTimeout bounds a read's wait for chunks that this replica must fetch from a peer.
+	presentationTimeout = 5 * time.Second
+)
 
 func (replica *replica) openBodies() (err error) {
 	options := replica.options.Bodies
@@ -25,4 +30,11 @@ func (replica *replica) openBodies() (err error) {
 // loadBody is the learners' Options.LoadBody. They start before the body store, but call it only for an applied request.
 func (replica *replica) loadBody(ctx context.Context, spec *request.Spec) ([]byte, error) {
 	return replica.bodies.Load(ctx, spec)
+}
+
+// loadPresentation is the store's Options.LoadPresentation.
+func (replica *replica) loadPresentation(ctx context.Context, spec *request.Spec) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, presentationTimeout)
+	defer cancel()
+	return replica.bodies.LoadPresentation(ctx, spec)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/url"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -22,6 +23,8 @@ const (
 type dataDirectory struct {
 	fs   vfs.FS
 	path string
+	// isDamaged is set from the detection of a damaged log or index until the data is discarded.
+	isDamaged *atomic.Bool
 }
 
 func (directory dataDirectory) getReplicaPath(name string) string {
@@ -47,5 +50,6 @@ func (directory dataDirectory) quarantine() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("move corrupt data to %s: %w", corruptPath, err)
 	}
+	directory.isDamaged.Store(false)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -75,16 +76,16 @@ func (options *Options) applyDefaults() {
 }
 
 // Run serves until ctx ends, hands over its leadership and returns nil, or
-// returns an unrecoverable error. If its data turns out to be corrupt, it moves
-// the data aside and starts again, empty, to catch up from its peers.
+// returns an unrecoverable error. If its log or index turns out to be corrupt and its
+// peers hold the data, it moves its own aside and starts again, empty, to catch up.
 func Run(ctx context.Context, options Options) error {
 	options.applyDefaults()
 	var stopLogger func()
 	options.Logger, stopLogger = asynclog.Start(options.Logger)
 	defer stopLogger()
-	directory := dataDirectory{fs: options.FS, path: options.DataDirectory}
+	directory := dataDirectory{fs: options.FS, path: options.DataDirectory, isDamaged: new(atomic.Bool)}
 	options.Replication.HasDiscardedData = directory.hasQuarantinedData()
-	err := runReplica(ctx, &options, directory)
+	err := runUntilDiscard(ctx, &options, directory)
 	if !errors.Is(err, database.ErrCorrupt) {
 		return err
 	}
@@ -93,5 +94,5 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	options.Replication.HasDiscardedData = true
-	return runReplica(ctx, &options, directory)
+	return runUntilDiscard(ctx, &options, directory)
 }

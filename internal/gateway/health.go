@@ -49,6 +49,7 @@ func (replica *replica) isEveryPoolProbing() bool {
 func (replica *replica) startMonitors() error {
 	replica.startWorker(replica.monitorHealth)
 	replica.startWorker(replica.logReadinessChanges)
+	replica.startRepairs()
 	replica.startTopologyMonitors()
 	replica.startProbeResultExchange()
 	return nil
@@ -65,7 +66,7 @@ func (replica *replica) monitorHealth(ctx context.Context) {
 		wasDiskFull = isDiskFull
 		replica.executor.SetDiskFull(isDiskFull)
 		if !replica.isDraining.Load() {
-			replica.node.SetLeadershipEligible(!isDiskFull && !replica.cells.IsIsolated())
+			replica.node.SetLeadershipEligible(!isDiskFull && !replica.cells.IsIsolated() && !replica.directory.isDamaged.Load())
 		}
 		replica.node.SetClientLoad(replica.executor.GetReaderCount() + replica.executor.CountHandovers())
 		replica.updateCoalescing()

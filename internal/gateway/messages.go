@@ -7,4 +7,5 @@ const (
 	kindProbeResultRequest transport.Kind = 128 + iota // a model name
 	kindProbeResult                                    // a probeResultMessage
 	_                                                  // cluster version 1 sends its CPU pressure with this kind
+	kindDataReport                                     // a stream that returns a dataReport
 )

@@ -50,6 +50,8 @@ type replica struct {
 	isDraining atomic.Bool
 	// serveErrors receives the result of each HTTP server.
 	serveErrors chan error
+	// discards receives a value once the damaged data may be discarded.
+	discards chan error
 	// cleanups run in reverse order when the replica stops.
 	cleanups []func()
 }
@@ -57,6 +59,7 @@ type replica struct {
 // runReplica leaves the last reloaded configuration in options.
 func runReplica(ctx context.Context, options *Options, directory dataDirectory) error {
 	replica := &replica{options: *options, config: options.Config, directory: directory, serveErrors: make(chan error, 2)}
+	replica.discards = make(chan error, 1)
 	replica.reloads.config.Store(options.Config)
 	replica.reloads.requests = make(chan chan admin.ReloadResult)
 	defer func() { options.Config = replica.getConfig() }()
@@ -84,11 +87,13 @@ func runReplica(ctx context.Context, options *Options, directory dataDirectory) 
 		case err := <-replica.serveErrors:
 			return fmt.Errorf("serve HTTP: %w", err)
 		case err := <-replica.node.Failed():
-			return errors.Join(err, replica.store.Err())
+			return errors.Join(err, replica.store.Err(), replica.store.GetIndexDamage())
 		case err := <-replica.executor.Failed():
-			return errors.Join(err, replica.store.Err())
+			return errors.Join(err, replica.store.Err(), replica.store.GetIndexDamage())
 		case <-replica.store.Failed():
-			return replica.store.Err()
+			return errors.Join(replica.store.Err(), replica.store.GetIndexDamage())
+		case err := <-replica.discards:
+			return err
 		}
 	}
 }
@@ -150,6 +155,7 @@ func (replica *replica) openStore() (err error) {
 	options.ShardCount, options.Logger = replica.config.ShardCount, replica.options.Logger
 	options.OnApply = func(shard int, term, sequence uint64) { replica.executor.OnApply(shard, term, sequence) }
 	options.GetClusterVersion = func() int { return replica.node.GetClusterVersion() }
+	options.ListCopies, options.LoadPresentation = replica.listCopies, replica.loadPresentation
 	options.OnProgress = func(progress store.Progress) {
 		replica.executor.OnProgress(progress)
 		replica.recordProgress(progress)

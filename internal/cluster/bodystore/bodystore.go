@@ -1,4 +1,4 @@
-// Package bodystore keeps large request bodies out of the replicated log.
+// Package bodystore keeps large request bodies and presentations out of the replicated log.
 //
 // A body is cut into content-defined chunks, named by a digest that includes
 // the caller, so the turns of a conversation share their common chunks and two
@@ -25,9 +25,10 @@ import (
 )
 
 const (
-	kindPut    transport.Kind = 160 + iota // records; the reply lists the digests that are still missing
-	kindFetch                              // digests; the reply holds the first records that exist
-	kindRepair                             // no payload; the reply follows a complete repair
+	kindPut     transport.Kind = 160 + iota // records; the reply lists the digests that are still missing
+	kindFetch                               // digests; the reply holds the first records that exist
+	kindRepair                              // no payload; the reply follows a complete repair
+	kindRestart                             // no payload; the sender has started, and may have lost the chunks that it confirmed
 )
 
 const (
@@ -35,6 +36,8 @@ const (
 	defaultRetention      = 2 * time.Minute
 	// RequiredClusterVersion is the first version in which every replica has a body store.
 	RequiredClusterVersion = 2
+	// presentationClusterVersion is the first version in which a presentation may be in the body store.
+	presentationClusterVersion = 3
 
 	// maxPayloadBytes is the size at which a call takes no further record.
 	maxPayloadBytes = 1 << 20
@@ -45,6 +48,7 @@ const (
 
 var (
 	// ErrLost reports that every voter has answered and none has one of a body's chunks.
+	// Every other error of Load means that the body is not available yet.
 	ErrLost = errors.New("no replica has the request body")
 
 	errClosed    = errors.New("body store is closed")
@@ -55,6 +59,8 @@ var (
 type Cluster interface {
 	GetClusterVersion() int
 	GetVoters() []string
+	// GetRemainingVoters returns the voters that are not being removed.
+	GetRemainingVoters() []string
 	IsCurrent(shard int) bool
 	ReadBarrier(ctx context.Context, shard int) error
 }
@@ -95,6 +101,8 @@ type Store struct {
 	senders sync.Map
 	// isRepaired is set once the replica has had every body that it needed.
 	isRepaired atomic.Bool
+	// restartCount counts the kindRestart calls that this replica received.
+	restartCount atomic.Uint64
 }
 
 // Open registers handlers on options.Transport, and indexes the existing files in the background.
@@ -114,6 +122,7 @@ func Open(options Options) (*Store, error) {
 	})
 	options.Transport.HandleCall(kindFetch, store.handleFetch)
 	options.Transport.HandleCall(kindRepair, store.handleRepair)
+	options.Transport.HandleCall(kindRestart, store.handleRestart)
 	store.workers.Go(func() {
 		store.chunks.indexFiles()
 		store.runMaintenance()
@@ -132,6 +141,11 @@ func (store *Store) CheckReady() error {
 
 // GetDiskBytes returns the size of the files.
 func (store *Store) GetDiskBytes() uint64 { return store.chunks.getDiskBytes() }
+
+// GetDamageCounts returns the number of chunks that were found damaged, and the bytes that scrubs have verified.
+func (store *Store) GetDamageCounts() (chunkCount, scrubbedByteCount int64) {
+	return store.chunks.damagedCount.Load(), store.chunks.scrubbedByteCount.Load()
+}
 
 // Close waits for the running write. No call of Commit may be running.
 func (store *Store) Close() {

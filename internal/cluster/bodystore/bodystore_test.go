@@ -1,6 +1,7 @@
 package bodystore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -14,12 +15,33 @@ import (
 	"lengthwise/internal/testing/testutil"
 )
 
-func TestSmallBodyAndOldClusterUseLog(t *testing.T) {
+func TestSmallBodyUsesLog(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		testutil.ExpectEqual(t, "small body in the log", defaultMaxInlineBytes, len(c.a.commit("caller", generateBody(1, defaultMaxInlineBytes)).Body))
-		c.a.version = 1
-		testutil.ExpectEqual(t, "large body in the log", 1<<20, len(c.a.commit("caller", generateBody(1, 1<<20)).Body))
+		logged := c.a.commit("caller", generateBody(1, defaultMaxInlineBytes))
+		testutil.ExpectEqual(t, "small body in the log", defaultMaxInlineBytes, len(logged.Body))
 		testutil.ExpectEqual(t, "stored bytes", 0, c.a.GetDiskBytes())
+	})
+}
+
+func TestLargePresentationLeavesLogFromVersion3(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		presentation := generateBody(1, 1<<20)
+		commit := func() (logged *request.Spec) {
+			spec := &request.Spec{Body: []byte("small"), Presentation: presentation}
+			testutil.RequireNoError(t, c.a.Commit(c.Context(), spec, func(spec *request.Spec) error {
+				logged = spec
+				return nil
+			}))
+			return logged
+		}
+		logged := commit()
+		testutil.ExpectEqual(t, "content in the log", "small", string(logged.Body)+string(logged.Presentation))
+		testutil.ExpectEqual(t, "chunked bytes", 1<<20, logged.ChunkedByteCount)
+		actual, err := c.b.LoadPresentation(c.Context(), logged)
+		testutil.RequireNoError(t, err)
+		testutil.ExpectEqual(t, "the loaded presentation is equal", true, bytes.Equal(presentation, actual))
+		c.a.version = 2
+		testutil.ExpectEqual(t, "presentation in the log at version 2", 1<<20, len(commit().Presentation))
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lengthwise/internal/cluster/database"
 	"lengthwise/internal/cluster/packfile"
 )
 
@@ -31,6 +30,8 @@ type chunkStore struct {
 	// existingFiles were written before this start. isIndexed is set once index covers them.
 	existingFiles []uint32
 	isIndexed     atomic.Bool
+	// damagedCount counts the chunks that were found damaged after they had been indexed.
+	damagedCount, scrubbedByteCount atomic.Int64
 
 	mutex sync.Mutex
 	// index holds only chunks that are durable.
@@ -74,29 +75,6 @@ func openChunkStore(ctx context.Context, directory packfile.Directory, logger *s
 }
 
 func (chunks *chunkStore) readClock() time.Duration { return time.Since(chunks.startTime) }
-
-func (chunks *chunkStore) indexFiles() {
-	for _, file := range chunks.existingFiles {
-		if chunks.ctx.Err() != nil {
-			return
-		}
-		var found []storedChunk
-		isClean, err := chunks.directory.Scan(file, func(location packfile.Location, data []byte) {
-			if len(data) > digestSize {
-				found = append(found, storedChunk{record(data).getDigest(), location})
-			}
-		})
-		if err != nil {
-			chunks.logger.Warn("request bodies are unreadable and will be fetched again", "file", file, "error", err)
-			found = nil
-		}
-		chunks.addChunks(found)
-		if err != nil || !isClean || len(found) == 0 {
-			chunks.markDamaged(file)
-		}
-	}
-	chunks.isIndexed.Store(true)
-}
 
 // getFile requires that the caller holds mutex.
 func (chunks *chunkStore) getFile(file uint32) *fileState {
@@ -219,7 +197,7 @@ func (chunks *chunkStore) readRecord(name digest) (record, error) {
 		data, err := chunks.directory.ReadRecord(entry.location)
 		if err == nil {
 			return data, nil
-		} else if !errors.Is(err, database.ErrCorrupt) {
+		} else if !errors.Is(err, packfile.ErrDamaged) {
 			return nil, err
 		}
 		chunks.mutex.Lock()
@@ -229,6 +207,7 @@ func (chunks *chunkStore) readRecord(name digest) (record, error) {
 		}
 		chunks.mutex.Unlock()
 		if isDamaged {
+			chunks.damagedCount.Add(1)
 			chunks.logger.Warn("a chunk of a request body is damaged and will be fetched again", "error", err)
 		}
 	}

@@ -34,6 +34,7 @@ type testCluster struct {
 	a, b, c  *testReplica
 	mutex    sync.Mutex
 	accepted [][]byte
+	leaving  string
 }
 
 type testReplica struct {
@@ -44,14 +45,16 @@ type testReplica struct {
 	stop    func()
 	// isLagging hides every request, and fails read barriers.
 	isLagging, isDiskFailing atomic.Bool
-	version                  int
+	// beforeOpen, if set, runs before a file is opened for reading, and can fail that.
+	beforeOpen func(path string) error
+	version    int
 }
 
 func runCluster(t *testing.T, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{T: t, network: memnet.New(memnet.Options{Latency: time.Millisecond})}
 		for index, replica := range []**testReplica{&c.a, &c.b, &c.c} {
-			*replica = &testReplica{cluster: c, name: voterNames[index], files: vfs.NewCrashableMem(), version: RequiredClusterVersion}
+			*replica = &testReplica{cluster: c, name: voterNames[index], files: vfs.NewCrashableMem(), version: presentationClusterVersion}
 			(*replica).start()
 			defer func() { (*replica).stop() }()
 		}
@@ -71,6 +74,9 @@ func (r *testReplica) start() {
 	disk := errorfs.Wrap(r.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if r.isDiskFailing.Load() && operation.Kind == errorfs.OpFileSyncData {
 			return errorfs.ErrInjected
+		}
+		if operation.Kind == errorfs.OpOpen && r.beforeOpen != nil {
+			return r.beforeOpen(operation.Path)
 		}
 		return nil
 	}))
@@ -99,6 +105,12 @@ func (r *testReplica) waitUntilReady() {
 func (r *testReplica) GetClusterVersion() int { return r.version }
 func (r *testReplica) GetVoters() []string    { return slices.Clone(voterNames) }
 func (r *testReplica) IsCurrent(int) bool     { return true }
+
+func (r *testReplica) GetRemainingVoters() []string {
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	return slices.DeleteFunc(r.GetVoters(), func(voter string) bool { return voter == r.cluster.leaving })
+}
 
 func (r *testReplica) ReadBarrier(context.Context, int) error {
 	if r.isLagging.Load() {

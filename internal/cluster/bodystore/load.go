@@ -24,10 +24,15 @@ func (store *Store) Load(ctx context.Context, spec *request.Spec) ([]byte, error
 		if missing, err = store.fetchChunks(ctx, missing, collect); errors.Is(err, ErrLost) {
 			return nil, err
 		} else if err != nil && !timing.Sleep(ctx, retryInterval) {
-			return nil, errors.Join(context.Cause(ctx), err)
+			return nil, errors.Join(request.ErrUnavailable, context.Cause(ctx), err)
 		}
 	}
 	return assembleBody(spec, records)
+}
+
+// LoadPresentation is Load for Spec.PresentationChunks.
+func (store *Store) LoadPresentation(ctx context.Context, spec *request.Spec) ([]byte, error) {
+	return store.Load(ctx, &request.Spec{Caller: spec.Caller, BodyChunks: spec.PresentationChunks})
 }
 
 // assembleBody takes the records of all chunks of spec, in any order.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/cluster/packfile"
 )
 
 const (
@@ -21,7 +22,14 @@ const (
 
 func (store *Store) runMaintenance() {
 	store.workers.Go(func() { timing.RunPeriodically(store.ctx, store.getCollectionInterval(), store.collectGarbage) })
-	for !store.isCurrent() || store.repairAll(store.ctx) != nil {
+	store.workers.Go(func() { timing.RunPeriodically(store.ctx, packfile.ScrubInterval, store.chunks.scrubFiles) })
+	for !store.isCurrent() {
+		if !timing.Sleep(store.ctx, retryInterval) {
+			return
+		}
+	}
+	store.revokeConfirmations()
+	for store.waitForBarriers(store.ctx) != nil || store.repairAll(store.ctx) != nil {
 		if !timing.Sleep(store.ctx, retryInterval) {
 			return
 		}
@@ -124,12 +132,9 @@ func (store *Store) collectGarbage() {
 	_ = store.fetchMissing(ctx, missing) // The next collection repeats it.
 }
 
-// WaitUntilReplicated returns once a majority of the current voters has every body that
-// was accepted before the call. That must hold before each change of the membership.
+// WaitUntilReplicated returns once a majority of the voters, with and without those that are being removed, has
+// every body that was accepted before the call. That must hold before each change of the membership.
 func (store *Store) WaitUntilReplicated(ctx context.Context) error {
-	if store.options.Cluster.GetClusterVersion() < RequiredClusterVersion {
-		return nil
-	}
 	return store.runOnMajority(ctx, uploadTimeout, func(ctx context.Context, voter string) error {
 		_, err := store.options.Transport.Call(ctx, voter, kindRepair, nil)
 		return err

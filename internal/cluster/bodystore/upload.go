@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,63 +25,86 @@ const (
 // ErrNotStored reports that no majority stored a body, so its request was not proposed.
 var ErrNotStored = errors.New("no majority of replicas stored the request body")
 
-// upload is one body on its way to the voters.
+// upload is one request's chunks on their way to the voters.
 type upload struct {
-	// digests names every chunk in order.
-	digests []byte
 	// payloads hold each distinct chunk once, as a reference if this replica already had it.
 	payloads [][]byte
-	// references builds the record of each reference, for a peer that lacks the chunk.
-	references map[digest]func() record
+	// records builds the record of each chunk, for a peer that lacks one that was sent as a reference.
+	records map[digest]func() record
 }
 
-// Commit calls propose with the spec to put in the log, and returns its error or ErrNotStored. A large
-// body is first synced on a majority, and replaced by its digests. propose returns once the spec is applied.
+// Commit calls propose with the spec to put in the log, and returns its error or ErrNotStored. A large body or
+// presentation is first synced on a majority, and replaced by its digests. propose returns once the spec is applied.
 func (store *Store) Commit(ctx context.Context, spec *request.Spec, propose func(*request.Spec) error) error {
-	if len(spec.Body) <= store.options.MaxInlineBytes || store.options.Cluster.GetClusterVersion() < RequiredClusterVersion {
+	isBodyLarge := len(spec.Body) > store.options.MaxInlineBytes
+	isPresentationLarge := len(spec.Presentation) > store.options.MaxInlineBytes &&
+		store.options.Cluster.GetClusterVersion() >= presentationClusterVersion
+	if !isBodyLarge && !isPresentationLarge {
 		return propose(spec)
 	}
-	startTime, prepared := time.Now(), store.prepareUpload(spec.Caller, spec.Body)
-	if err := store.replicate(ctx, prepared); err != nil {
+	logged, prepared := spec.WithBody(spec.Body), &upload{records: map[digest]func() record{}}
+	if isBodyLarge {
+		logged.Body, logged.BodyChunks = nil, store.addContent(prepared, spec.Caller, spec.Body)
+		logged.ChunkedByteCount += uint64(len(spec.Body))
+	}
+	if isPresentationLarge {
+		logged.Presentation, logged.PresentationChunks = nil, store.addContent(prepared, spec.Caller, spec.Presentation)
+		logged.ChunkedByteCount += uint64(len(spec.Presentation))
+	}
+	confirmed, err := store.replicate(ctx, prepared)
+	if err == nil && !store.isValid(confirmed) {
+		// The check after the commit protects the client. This one protects a request whose leader fails before it.
+		confirmed, err = store.replicate(ctx, prepared.convertToReferences())
+	}
+	if err != nil {
 		return err
 	}
-	logged := spec.WithBody(nil)
-	logged.BodyChunks, logged.ChunkedByteCount = prepared.digests, uint64(len(spec.Body))
-	if err := propose(logged); err != nil || time.Since(startTime) < store.options.Retention/2 {
+	if err := propose(logged); err != nil || store.isValid(confirmed) {
 		return err
 	}
-	// The commit took so long that replicas may have erased the chunks, to which nothing referred.
-	for ctx.Err() == nil && store.replicate(ctx, store.prepareUpload(spec.Caller, spec.Body)) != nil {
+	// This also restores chunks that replicas erased during a long commit, because nothing referred to them.
+	for ctx.Err() == nil {
+		if _, err := store.replicate(ctx, prepared.convertToReferences()); err == nil {
+			return nil
+		}
 		timing.Sleep(ctx, retryInterval)
 	}
 	return context.Cause(ctx)
 }
 
-func (store *Store) prepareUpload(caller string, body []byte) *upload {
-	prepared, isAdded := &upload{references: map[digest]func() record{}}, map[digest]bool{}
+// addContent adds the chunks of content to prepared, and returns their digests in order.
+func (store *Store) addContent(prepared *upload, caller string, content []byte) (digests []byte) {
 	store.preparations <- struct{}{}
 	defer func() { <-store.preparations }()
 	turnByteCount := 0
-	for chunk := range splitBody(body) {
+	for chunk := range splitBody(content) {
 		if turnByteCount += len(chunk); turnByteCount > preparationTurnBytes { // An image takes turns with smaller bodies.
 			<-store.preparations
 			store.preparations <- struct{}{}
 			turnByteCount = 0
 		}
 		name := computeDigest(caller, chunk)
-		if prepared.digests = append(prepared.digests, name[:]...); isAdded[name] {
+		if digests = append(digests, name[:]...); prepared.records[name] != nil {
 			continue
 		}
-		isAdded[name] = true
+		prepared.records[name] = sync.OnceValue(func() record { return compressChunk(name, chunk) })
 		// Every chunk goes to every voter, so the peers nearly always have what this replica has.
 		if store.chunks.markUsed(name[:]) == nil {
-			prepared.references[name] = sync.OnceValue(func() record { return compressChunk(name, chunk) })
 			prepared.payloads = appendToPayloads(prepared.payloads, name[:])
 		} else {
 			prepared.payloads = appendToPayloads(prepared.payloads, compressChunk(name, chunk))
 		}
 	}
-	return prepared
+	return digests
+}
+
+// convertToReferences returns an upload that sends a voter only the chunks that it lacks.
+func (prepared *upload) convertToReferences() *upload {
+	converted := &upload{records: prepared.records}
+	for name := range prepared.records {
+		converted.payloads = appendToPayloads(converted.payloads, name[:])
+	}
+	return converted
 }
 
 func appendToPayloads(payloads [][]byte, added record) [][]byte {
@@ -91,24 +115,26 @@ func appendToPayloads(payloads [][]byte, added record) [][]byte {
 	return payloads
 }
 
-func (store *Store) replicate(ctx context.Context, prepared *upload) error {
+func (store *Store) replicate(ctx context.Context, prepared *upload) (confirmation, error) {
+	confirmed := store.beginConfirmation()
 	err := store.runOnMajority(ctx, uploadTimeout, func(ctx context.Context, voter string) error {
 		return store.sendUpload(ctx, voter, prepared)
 	})
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNotStored, err)
+		return confirmed, fmt.Errorf("%w: %w", ErrNotStored, err)
 	}
-	return nil
+	return confirmed, nil
 }
 
-// runOnMajority repeats run for each voter until it has succeeded for a majority. Calls that are running then get stragglerTimeout.
+// runOnMajority repeats run for each voter until it has succeeded for a majority, both of the voters and of those
+// that remain after the pending removals. Calls that are running then get stragglerTimeout.
 func (store *Store) runOnMajority(ctx context.Context, timeout time.Duration, run func(ctx context.Context, voter string) error) error {
 	ctx, stopRetries := context.WithTimeout(ctx, timeout)
 	defer stopRetries()
 	callContext, stopCalls := context.WithCancel(store.ctx)
 	defer func() { time.AfterFunc(stragglerTimeout, stopCalls) }()
-	voters := store.options.Cluster.GetVoters()
-	successes, failures := make(chan struct{}, len(voters)), make(chan error, 1)
+	voters, remaining := store.options.Cluster.GetVoters(), store.options.Cluster.GetRemainingVoters()
+	successes, failures := make(chan string, len(voters)), make(chan error, 1)
 	for _, voter := range voters {
 		go func() {
 			err := run(callContext, voter)
@@ -120,15 +146,17 @@ func (store *Store) runOnMajority(ctx context.Context, timeout time.Duration, ru
 				err = run(callContext, voter)
 			}
 			if err == nil {
-				successes <- struct{}{}
+				successes <- voter
 			}
 		}()
 	}
 	var lastError error
-	for successCount := 0; 2*successCount <= len(voters); {
+	for successCount, remainingCount := 0, 0; 2*successCount <= len(voters) || 2*remainingCount <= len(remaining); {
 		select {
-		case <-successes:
-			successCount++
+		case voter := <-successes:
+			if successCount++; slices.Contains(remaining, voter) {
+				remainingCount++
+			}
 		case lastError = <-failures:
 		case <-ctx.Done():
 			return fmt.Errorf("%d of %d replicas confirmed: %w", successCount, len(voters), errors.Join(context.Cause(ctx), lastError))
@@ -146,7 +174,7 @@ func (store *Store) sendUpload(ctx context.Context, voter string, prepared *uplo
 			return err
 		}
 		for name := range splitDigests(missing) {
-			if buildRecord := prepared.references[name]; buildRecord != nil { // The others belong to the rest of the batch.
+			if buildRecord := prepared.records[name]; buildRecord != nil { // The others belong to the rest of the batch.
 				completions = appendToPayloads(completions, buildRecord())
 			}
 		}

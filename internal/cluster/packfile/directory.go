@@ -5,7 +5,6 @@
 package packfile
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +25,9 @@ const (
 	// bufferBytes is the size of one read of a scan and of one write.
 	bufferBytes = 1 << 20
 )
+
+// ErrDamaged reports a record that is missing, erased, unreadable or fails its checksum. Other records are unaffected.
+var ErrDamaged = errors.New("stored record is damaged")
 
 // Directory holds one series of files. It is created by the first write. A
 // Directory keeps no file open between calls, and is safe for concurrent use.
@@ -75,30 +78,36 @@ func (directory Directory) ReadRecord(location Location) ([]byte, error) {
 	return records[0], nil
 }
 
-// ReadRecords returns the data of the records at locations. It wraps database.ErrCorrupt if one is missing, damaged or erased.
+// ReadRecords returns the data of the records at locations. It wraps ErrDamaged if one is not intact.
 func (directory Directory) ReadRecords(locations ...Location) (records [][]byte, err error) {
 	err = visitByFile(locations, func(file uint32, locations []Location) error {
 		handle, err := directory.FS.Open(directory.buildPath(file))
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: %w", database.ErrCorrupt, err)
-		} else if err != nil {
-			return err
+		if err != nil {
+			return classifyError(err)
 		}
 		defer handle.Close()
 		for _, location := range locations {
 			record := make([]byte, location.Size)
 			count, err := handle.ReadAt(record, int64(location.Offset))
 			if err != nil && !errors.Is(err, io.EOF) {
-				return err
+				return classifyError(err)
 			}
 			if !isIntact(record[:count]) {
-				return fmt.Errorf("%w: file %s has no intact record at offset=%d", database.ErrCorrupt, directory.buildPath(file), location.Offset)
+				return fmt.Errorf("%w: file %s, offset=%d", ErrDamaged, directory.buildPath(file), location.Offset)
 			}
 			records = append(records, record[HeaderSize:])
 		}
 		return nil
 	})
 	return records, err
+}
+
+// classifyError wraps ErrDamaged for a missing file and for an unreadable sector.
+func classifyError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
 }
 
 // visitByFile calls visit for each run of locations in one file.
@@ -114,42 +123,6 @@ func visitByFile(locations []Location, visit func(file uint32, locations []Locat
 		locations = locations[count:]
 	}
 	return nil
-}
-
-// Scan syncs a file, which a killed process may not have done, and calls visit for each intact record. data is
-// valid only during the call. Scan returns false if the file also has bytes that are neither intact nor erased.
-func (directory Directory) Scan(file uint32, visit func(location Location, data []byte)) (isClean bool, err error) {
-	fileSize, err := directory.GetFileSize(file)
-	if err != nil {
-		return false, err
-	}
-	isClean = true
-	err = directory.modifyFile(file, func(handle vfs.File) error {
-		reader := bufio.NewReaderSize(io.NewSectionReader(handle, 0, fileSize), int(min(fileSize, bufferBytes)))
-		var record []byte
-		for offset := int64(0); offset < fileSize; offset += int64(len(record)) {
-			header, err := reader.Peek(HeaderSize)
-			if err != nil && !errors.Is(err, io.EOF) {
-				return err
-			}
-			if err != nil || decodeDataSize(header) == 0 || offset+int64(HeaderSize+decodeDataSize(header)) > fileSize {
-				isClean = false
-				return nil
-			}
-			size := HeaderSize + decodeDataSize(header)
-			record = slices.Grow(record[:0], size)[:size]
-			if _, err := io.ReadFull(reader, record); err != nil {
-				return err
-			}
-			if isIntact(record) {
-				visit(Location{File: file, Offset: uint32(offset), Size: uint32(size)}, record[HeaderSize:])
-			} else if !slices.Equal(record, buildErasedRecord(uint32(size))) {
-				isClean = false
-			}
-		}
-		return nil
-	})
-	return isClean, err
 }
 
 // modifyFile opens a file for modify and syncs it afterwards. It does nothing if the file has been removed.

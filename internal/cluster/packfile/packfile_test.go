@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"lengthwise/internal/cluster/database"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -24,7 +23,7 @@ func addTexts(t *testing.T, writer *Writer, texts ...string) (locations []Locati
 }
 
 func scanTexts(t *testing.T, directory Directory, file uint32) (texts string, isClean bool) {
-	isClean, err := directory.Scan(file, func(_ Location, data []byte) { texts += string(data) })
+	isClean, err := directory.Scan(file, WholeFile, func(_ Location, data []byte) { texts += string(data) })
 	testutil.RequireNoError(t, err)
 	return texts, isClean
 }
@@ -54,7 +53,7 @@ func TestErasedRecordIsGoneAndSkipped(t *testing.T) {
 	testutil.ExpectEqual(t, "scanned records", "onetwo", texts)
 	testutil.ExpectEqual(t, "isClean", true, isClean)
 	_, err := directory.ReadRecord(locations[1])
-	testutil.ExpectEqual(t, "reading it is corruption", true, errors.Is(err, database.ErrCorrupt))
+	testutil.ExpectEqual(t, "reading it is corruption", true, errors.Is(err, ErrDamaged))
 }
 
 func TestEveryDamagedByteIsDetected(t *testing.T) {
@@ -72,8 +71,8 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 			testutil.RequireNoError(t, errors.Join(err, file.Close()))
 			_, err = directory.ReadRecords(locations...)
 			texts, isClean := scanTexts(t, directory, 1)
-			endsAtRecord := len(content) == 0 || len(content) == int(locations[1].Offset)
-			if !errors.Is(err, database.ErrCorrupt) || isClean != endsAtRecord || !slices.Contains([]string{"", "one", "two"}, texts) {
+			endsAtRecord := len(content) == int(locations[1].Offset)
+			if !errors.Is(err, ErrDamaged) || isClean != endsAtRecord || !slices.Contains([]string{"", "one", "two"}, texts) {
 				t.Errorf("content %q: expected corruption, actual error %v, isClean=%t, records %q", content, err, isClean, texts)
 			}
 		}

@@ -60,15 +60,18 @@ func (writer *Writer) writeBuffer() {
 	*writer.buffer = buffered[:0]
 	offset := int64(writer.size) - int64(len(buffered))
 	if writer.err == nil && writer.handle == nil {
-		writer.err = writer.openFile(offset == 0)
+		writer.err = writer.openFile()
 	}
 	if writer.err == nil {
 		_, writer.err = writer.handle.WriteAt(buffered, offset)
 	}
 }
 
-func (writer *Writer) openFile(isNew bool) error {
+func (writer *Writer) openFile() error {
 	directory := writer.directory
+	// A file that already has records is created again if something else has removed it.
+	_, err := directory.FS.Stat(directory.buildPath(writer.file))
+	isNew := err != nil
 	if isNew {
 		if err := database.CreateDirectory(directory.FS, directory.Path); err != nil {
 			return err

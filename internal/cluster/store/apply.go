@@ -193,7 +193,9 @@ func (shard *Shard) applyFinish(entry *request.Entry, record *request.Finish, st
 	state.expiryClock = shard.computeExpiry(record.ResultRetention)
 	delete(shard.live, view.Serial)
 	shard.liveByteCount -= state.byteCount
-	if !view.Spec.KeepsBody {
+	if chunks := listChunks(view.Spec); len(chunks) > 0 {
+		shard.bodyChunks[request.ID(view.Id)] = chunks
+	} else {
 		delete(shard.bodyChunks, request.ID(view.Id))
 	}
 	if len(view.KeyDigest) > 0 {

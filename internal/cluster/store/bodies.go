@@ -27,36 +27,41 @@ func (shard *Shard) ReadKeptBody(caller string, id request.ID) (*request.Spec, e
 	case len(body) > 0 || len(spec.BodyChunks) > 0:
 		return spec.WithBody(body), nil
 	}
-	err = shard.runLoad(reader, func() error {
-		stored, err := reader.readSegments(id)
-		if err != nil {
-			return err
+	err = shard.runLoad(reader, id, func() error {
+		first, err := reader.readFirstSegment(id)
+		if err == nil {
+			body, err = reader.readBody(first, false)
 		}
-		if len(stored.segments) == 0 || stored.segments[0].Deleted {
-			return request.ErrExpired
-		}
-		body, err = reader.readBody(stored.segments[0], false)
 		return err
 	})
 	return spec.WithBody(body), err
 }
 
-// ListRecentBodies returns Spec.BodyChunks of the live requests, and of those with
-// Spec.KeepsBody that finished since the last checkpoint.
+// listChunks returns the digests of the chunks that spec needs. A request's end removes those of its body from the spec,
+// unless it has Spec.KeepsBody.
+func listChunks(spec *request.Spec) []byte {
+	if len(spec.PresentationChunks) == 0 {
+		return spec.BodyChunks
+	}
+	return slices.Concat(spec.BodyChunks, spec.PresentationChunks)
+}
+
+// ListRecentBodies returns the chunk digests of the live requests, and of those that finished since the last checkpoint.
 func (shard *Shard) ListRecentBodies() [][]byte {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	return slices.Collect(maps.Values(shard.bodyChunks))
 }
 
-// VisitBodies calls visit with Spec.BodyChunks of every request that needs its body. The argument is valid only during the call.
+// VisitBodies calls visit with the chunk digests of every request that needs some.
+// The argument is valid only during the call.
 func (shard *Shard) VisitBodies(visit func(chunks []byte)) error {
 	reader := shard.getReader()
 	// A request leaves memory only after the database has it.
 	for _, chunks := range shard.ListRecentBodies() {
 		visit(chunks)
 	}
-	return shard.runLoad(reader, func() error {
+	return shard.runLoad(reader, request.ID{}, func() error {
 		lower, upper := reader.space.buildTableKey(keptBodyTable), reader.space.buildTableKey(keptBodyTable+1)
 		return scanRange(reader.database, lower, upper, func(_, chunks []byte) error {
 			visit(chunks)

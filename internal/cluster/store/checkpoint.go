@@ -16,6 +16,8 @@ type capture struct {
 	// live includes the requests that did not change.
 	live    []*requestState
 	changes []requestChange
+	// rewrites names the stored requests whose records move to the current files.
+	rewrites []rewrite
 	// keys holds the key records of finished requests.
 	keys map[request.KeyDigest]*KeyRecord
 }
@@ -33,18 +35,20 @@ type requestChange struct {
 
 // writeCheckpoint writes the shard's changes in one batch, then releases their
 // memory. It returns the position that the next flush makes durable.
-// The caller holds writePermit.
-func (shard *Shard) writeCheckpoint(writer *writeBatch) (position, error) {
-	captured, applied, err := shard.captureChanges()
+// copies holds a peer's copy of each damaged request to repair. The caller holds writePermit.
+func (shard *Shard) writeCheckpoint(writer *writeBatch, copies map[request.ID]*Segment) (position, error) {
+	captured, applied, err := shard.captureChanges(copies)
 	if captured == nil {
 		return applied, err
 	}
 	// Removals come first, so that a key that expired and was used again keeps its new record.
 	writer.recordError(captured.removeExpired(writer))
+	shard.rewriteRequests(writer, captured)
 	captured.writeRequests(writer)
 	captured.writeKeys(writer)
 	writer.setMessage(captured.space.buildTableKey(checkpointTable), captured.checkpoint)
-	captured.packs.commit(writer, captured.space, captured.live)
+	captured.packs.commit(writer, captured.space, slices.Values(captured.live))
+	shard.writtenBatchCount.Add(1)
 
 	// A removed result must answer "expired" from the moment that the batch is visible.
 	shard.mutex.Lock()
@@ -60,11 +64,11 @@ func (shard *Shard) writeCheckpoint(writer *writeBatch) (position, error) {
 	return applied, nil
 }
 
-// captureChanges returns a nil capture if no entry was applied since the last checkpoint.
-func (shard *Shard) captureChanges() (*capture, position, error) {
+// captureChanges returns a nil capture if no entry was applied since the last checkpoint and copies is empty.
+func (shard *Shard) captureChanges(copies map[request.ID]*Segment) (*capture, position, error) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if err := shard.store.Err(); err != nil || shard.appliedIndex == shard.written.index {
+	if err := shard.store.Err(); err != nil || shard.appliedIndex == shard.written.index && len(copies) == 0 {
 		return nil, shard.written, err
 	}
 	shard.flushAllBuffers()
@@ -85,6 +89,7 @@ func (shard *Shard) captureChanges() (*capture, position, error) {
 		keys:    map[request.KeyDigest]*KeyRecord{},
 	}
 	shard.unwrittenByteCount = 0
+	captured.rewrites = shard.selectRewrites(copies)
 	for id, state := range shard.requests {
 		captured.addRequest(id, state)
 	}
@@ -104,6 +109,9 @@ func (captured *capture) addRequest(id request.ID, state *requestState) {
 		captured.live = append(captured.live, state)
 	}
 	if !state.isDirty {
+		if state.evictedSegmentCount < state.segmentCount { // Its last subscriber has left.
+			state.evict()
+		}
 		return
 	}
 	state.isDirty = false
@@ -161,6 +169,9 @@ func (captured *capture) writeChange(writer *writeBatch, change *requestChange) 
 		Deleted:     change.isDeleted,
 	}
 	writer.recordError(captured.packs.moveContent(segment))
+	if isFirst {
+		files.writeClock = captured.checkpoint.Clock
+	}
 	files.addSegment(segment)
 	writer.setMessage(captured.space.buildSegmentKey(id, change.segmentIndex), segment)
 }
@@ -169,16 +180,20 @@ func (captured *capture) writeChange(writer *writeBatch, change *requestChange) 
 type expiryGroup struct {
 	list        ExpiryList
 	expiryClock int64
-	// firstFile is the first result file that its requests need, or 0.
-	firstFile uint32
+	// files lists the result files that its requests need.
+	files []uint32
 }
 
 func (captured *capture) addResult(writer *writeBatch, group *expiryGroup, change *requestChange) {
 	group.list.Ids = append(group.list.Ids, change.view.Id)
 	group.list.SegmentCounts = append(group.list.SegmentCounts, change.segmentIndex+1)
 	group.expiryClock = max(group.expiryClock, change.expiryClock)
-	group.firstFile = selectEarlierFile(group.firstFile, change.state.files.firstResultFile)
-	if chunks := change.view.Spec.BodyChunks; len(chunks) > 0 {
+	for _, file := range change.state.files.resultFiles {
+		if !slices.Contains(group.files, file) {
+			group.files = append(group.files, file)
+		}
+	}
+	if chunks := listChunks(change.view.Spec); len(chunks) > 0 {
 		writer.setBytes(captured.space.buildKeptBodyKey(change.id), chunks)
 		group.list.KeptBodyIds = append(group.list.KeptBodyIds, change.view.Id)
 	}
@@ -197,7 +212,7 @@ func (captured *capture) writeKeys(writer *writeBatch) {
 func (captured *capture) writeExpiryGroup(writer *writeBatch, table byte, group *expiryGroup) {
 	if group.expiryClock != 0 {
 		writer.setMessage(captured.space.buildExpiryKey(group.expiryClock, captured.checkpoint.AppliedIndex, table), &group.list)
-		captured.packs.results.addHold(group.firstFile, group.expiryClock)
+		captured.packs.results.addHolds(group.files, group.expiryClock)
 	}
 }
 

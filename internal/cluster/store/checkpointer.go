@@ -52,20 +52,21 @@ func (store *Store) checkpointShards(wait func(*Shard)) error {
 		store.fail(fmt.Errorf("write state in %s: not complete after %s", store.options.Directory, flushTimeout))
 	})
 	defer watchdog.Stop()
-	written := make([]position, len(store.shards))
+	written, batchCounts := make([]position, len(store.shards)), make([]uint64, len(store.shards))
 	writer, hasChanges := newWriteBatch(store.database), false
 	for index, shard := range store.shards {
 		watchdog.Stop()
 		wait(shard)
 		watchdog.Reset(flushTimeout)
 		err := shard.runUnlessBusy(func() (err error) {
-			written[index], err = shard.writeCheckpoint(writer)
+			written[index], err = shard.writeCheckpoint(writer, nil)
+			batchCounts[index] = shard.writtenBatchCount.Load()
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		hasChanges = hasChanges || written[index].index > shard.GetDurableIndex()
+		hasChanges = hasChanges || batchCounts[index] > shard.flushedBatchCount.Load()
 	}
 	if hasChanges {
 		if err := store.flush(); err != nil {
@@ -74,6 +75,7 @@ func (store *Store) checkpointShards(wait func(*Shard)) error {
 	}
 	for index, shard := range store.shards {
 		shard.advanceDurablePosition(written[index])
+		shard.flushedBatchCount.Store(max(batchCounts[index], shard.flushedBatchCount.Load()))
 		if err := shard.runUnlessBusy(shard.cleanUpPacks); err != nil {
 			return fmt.Errorf("free the pack files of shard %d: %w", index, err)
 		}
@@ -94,7 +96,7 @@ func (shard *Shard) runUnlessBusy(write func() error) error {
 
 // cleanUpPacks requires that the caller holds writePermit. It does nothing while a restart or an open snapshot could need the data.
 func (shard *Shard) cleanUpPacks() error {
-	if shard.written.index > shard.GetDurableIndex() || shard.packs.snapshotCount.Load() > 0 {
+	if shard.writtenBatchCount.Load() > shard.flushedBatchCount.Load() || shard.packs.snapshotCount.Load() > 0 {
 		return nil
 	}
 	return shard.packs.cleanUp()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lengthwise/internal/cluster/database"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -44,7 +43,7 @@ func TestPrivateDataIsOverwritten(t *testing.T) {
 		"a checkpoint that was not flushed": func(replica *testReplica, log *testLog) {
 			log.addText(" private again", 2)
 			replica.catchUp(log)
-			_, err := replica.writeCheckpoint(newWriteBatch(replica.store.database))
+			_, err := replica.writeCheckpoint(newWriteBatch(replica.store.database), nil)
 			testutil.RequireNoError(replica.t, err)
 			replica.losePower()
 		},
@@ -151,22 +150,4 @@ func TestKeptBodyLastsAsLongAsResult(t *testing.T) {
 	target.applyAndCheckpoint(&log)
 	target.expectOnDisk(false, testBody)
 	testutil.ExpectEqual(t, "needed bodies after the expiry", "", listBodies(target))
-}
-
-func TestDamagedPackFileIsCorruption(t *testing.T) {
-	var log testLog
-	replica := newTestReplica(t)
-	id := log.addAccept("")
-	log.addText("reply", 1)
-	replica.applyAndCheckpoint(&log)
-	testutil.VisitFiles(t, replica.fs, replica.store.getPackRoot(), func(path, content string) {
-		if offset := strings.Index(content, "reply"); offset >= 0 {
-			file, err := replica.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-			testutil.RequireNoError(t, err)
-			_, err = file.WriteAt([]byte("R"), int64(offset))
-			testutil.RequireNoError(t, errors.Join(err, file.Close()))
-		}
-	})
-	replica.expectError(id, request.ErrUnavailable)
-	testutil.ExpectEqual(t, "the store reports corruption", true, errors.Is(replica.store.Err(), database.ErrCorrupt))
 }

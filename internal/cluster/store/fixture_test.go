@@ -1,12 +1,17 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"iter"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -79,6 +84,8 @@ type testReplica struct {
 	t              testing.TB
 	fs             *vfs.MemFS
 	clusterVersion int
+	// peers supply the copies of damaged requests.
+	peers atomic.Pointer[[]*testReplica]
 }
 
 func buildTestOptions(fs vfs.FS) Options {
@@ -98,10 +105,28 @@ func newTestReplica(t testing.TB) *testReplica {
 func (replica *testReplica) open() {
 	options := buildTestOptions(replica.fs)
 	options.GetClusterVersion = func() int { return replica.clusterVersion }
+	options.ListCopies = replica.listCopies
+	options.LoadPresentation = func(_ context.Context, spec *request.Spec) ([]byte, error) {
+		return append([]byte("content of "), spec.PresentationChunks...), nil
+	}
 	opened, err := Open(options)
 	testutil.RequireNoError(replica.t, err)
 	replica.Shard = opened.GetShards()[0]
 }
+
+func (replica *testReplica) setPeers(peers ...*testReplica) { replica.peers.Store(&peers) }
+
+func (replica *testReplica) listCopies(_ context.Context, _ int, id request.ID) iter.Seq[*Segment] {
+	return func(yield func(*Segment) bool) {
+		for _, peer := range *cmp.Or(replica.peers.Load(), new([]*testReplica)) {
+			if segment, err := peer.ReadCopy(id); err == nil && !yield(segment.clone()) {
+				return
+			}
+		}
+	}
+}
+
+func (segment *Segment) clone() *Segment { return proto.CloneOf(segment) }
 
 // losePower discards unsynced writes and reopens the store.
 func (replica *testReplica) losePower() {

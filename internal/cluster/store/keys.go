@@ -12,7 +12,7 @@ import (
 //
 //	v                                       format version
 //	g shard                                 the shard's current generation
-//	s shard generation b id                 Spec.BodyChunks of a finished request that keeps its body
+//	s shard generation b id                 the chunk digests that a finished request needs
 //	s shard generation c                    Checkpoint
 //	s shard generation e clock index table  ExpiryList
 //	s shard generation k digest             KeyRecord of a finished request
@@ -95,6 +95,16 @@ func isBodyKey(key []byte) bool {
 
 // isSegmentKey takes a key without the keyspace prefix.
 func isSegmentKey(suffix []byte) bool { return suffix[0] == requestTable && !isBodyKey(suffix) }
+
+type segmentName struct {
+	id    request.ID
+	index uint32
+}
+
+// parseSegmentKey takes a key for which isSegmentKey is true.
+func parseSegmentKey(suffix []byte) segmentName {
+	return segmentName{request.ID(suffix[1:]), binary.BigEndian.Uint32(suffix[len(suffix)-4:])}
+}
 
 // parseResultListKey returns the clock of an ExpiryList of requests. It takes a key without the keyspace prefix.
 func parseResultListKey(suffix []byte) (clock int64, isResultList bool) {

@@ -12,14 +12,14 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/cluster/packfile"
 	"lengthwise/internal/request"
 )
 
 const (
 	// maxConcurrentLoads bounds the threads, descriptors and temporary memory of reading requests from disk.
 	maxConcurrentLoads = 16
-	// minSharedBytes is the size from which a loaded output is shared for as long as anything refers to it.
+	// minSharedBytes is the size from which a loaded output or presentation is shared for as long as anything refers to it.
 	minSharedBytes = 64 << 10
 )
 
@@ -42,7 +42,7 @@ func (loader *loader) initialize() {
 	loader.permits, loader.outputs = semaphore.NewWeighted(maxConcurrentLoads), map[string]sharedOutput{}
 }
 
-func (loader *loader) findOutput(key string) request.Output {
+func (loader *loader) findShared(key string) []byte {
 	loader.mutex.Lock()
 	defer loader.mutex.Unlock()
 	shared := loader.outputs[key]
@@ -52,7 +52,10 @@ func (loader *loader) findOutput(key string) request.Output {
 	return nil
 }
 
-func (loader *loader) shareOutput(key string, output request.Output) {
+func (loader *loader) share(key string, output []byte) {
+	if len(output) < minSharedBytes {
+		return
+	}
 	loader.mutex.Lock()
 	defer loader.mutex.Unlock()
 	maps.DeleteFunc(loader.outputs, func(_ string, shared sharedOutput) bool { return shared.start.Value() == nil })
@@ -67,33 +70,26 @@ func (shard *Shard) getReader() requestReader {
 
 // runLoad calls read with a permit. A cleanup can remove a record between the reads of its location
 // and of its data. The location is then gone too, so only an error that repeats means damage.
-func (shard *Shard) runLoad(reader requestReader, read func() error) error {
+// Reads of request id then fail with request.ErrUnavailable until it is repaired.
+func (shard *Shard) runLoad(reader requestReader, id request.ID, read func() error) error {
 	store := shard.store
 	if store.loader.permits.Acquire(store.failure, 1) != nil {
 		return errors.Join(request.ErrUnavailable, store.Err())
 	}
 	defer store.loader.permits.Release(1)
 	err, previousMessage := store.guardRead(read), ""
-	for errors.Is(err, database.ErrCorrupt) && err.Error() != previousMessage {
+	for errors.Is(err, packfile.ErrDamaged) && err.Error() != previousMessage {
 		previousMessage, err = err.Error(), store.guardRead(read)
 	}
 	switch {
-	case !shard.checkRead(reader, err):
+	case reader.space != shard.getReader().space:
 		return errStateReplaced
 	case err == nil || errors.Is(err, request.ErrExpired):
 		return err
-	default:
-		return errors.Join(request.ErrUnavailable, err)
+	case errors.Is(err, packfile.ErrDamaged):
+		store.damage.report(shard.index, id, err)
 	}
-}
-
-// checkRead returns false if a snapshot has replaced the state of reader. Otherwise it stops the store if err reports damage.
-func (shard *Shard) checkRead(reader requestReader, err error) bool {
-	isCurrent := reader.space == shard.getReader().space
-	if isCurrent && errors.Is(err, database.ErrCorrupt) {
-		shard.store.fail(err)
-	}
-	return isCurrent
+	return errors.Join(request.ErrUnavailable, err)
 }
 
 // findRequest looks in memory, then on disk. It also returns the reader of the request's keyspace.
@@ -105,7 +101,7 @@ func (shard *Shard) findRequest(id request.ID) (*requestState, requestReader, er
 		if state != nil {
 			return state, reader, nil
 		}
-		err := shard.runLoad(reader, func() (err error) {
+		err := shard.runLoad(reader, id, func() (err error) {
 			state, err = reader.readState(id)
 			return err
 		})
@@ -134,16 +130,16 @@ func (shard *Shard) explainAbsence(id request.ID) error {
 func (shard *Shard) loadContent(reader requestReader, id request.ID, segmentCount uint32) (content, error) {
 	loader, key := &shard.store.loader, fmt.Sprint(id, reader.space.generation, segmentCount)
 	result, err, _ := loader.flights.Do(key, func() (any, error) {
-		loaded := content{output: loader.findOutput(key)}
+		loaded := content{output: loader.findShared(key)}
 		if loaded.output != nil {
 			return loaded, nil
 		}
-		err := shard.runLoad(reader, func() (err error) {
+		err := shard.runLoad(reader, id, func() (err error) {
 			loaded, err = reader.readContent(id, segmentCount)
 			return err
 		})
-		if err == nil && loaded.body == nil && len(loaded.output) >= minSharedBytes {
-			loader.shareOutput(key, loaded.output)
+		if err == nil && loaded.body == nil {
+			loader.share(key, loaded.output)
 		}
 		return loaded, err
 	})

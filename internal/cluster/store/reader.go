@@ -47,6 +47,16 @@ func (reader requestReader) readSegments(id request.ID) (stored storedRequest, e
 	return stored, nil
 }
 
+// readFirstSegment returns request.ErrExpired if the request has been removed or deleted.
+func (reader requestReader) readFirstSegment(id request.ID) (*Segment, error) {
+	first := &Segment{}
+	isFound, err := readValue(reader.database, reader.space.buildSegmentKey(id, 0), first.UnmarshalVT)
+	if err == nil && (!isFound || first.Deleted) {
+		err = request.ErrExpired
+	}
+	return first, err
+}
+
 // readRecord returns nil for an empty location.
 func readRecord(series *packSeries, encodedLocation []byte) ([]byte, error) {
 	if len(encodedLocation) == 0 {
@@ -107,6 +117,7 @@ func (reader requestReader) readState(id request.ID) (*requestState, error) {
 		outputSize, _ := segment.getOutputSize()
 		state.byteCount += int64(outputSize)
 	}
+	state.evictPresentation()
 	return state, nil
 }
 

@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 )
 
 const restoreBatchBytes = 1 << 20
+
+var errSnapshotIncomplete = errors.New("the sender of a snapshot had no intact copy")
 
 // Restore implements replication.StateMachine. Subscriptions to live requests fail afterwards.
 func (shard *Shard) Restore(index uint64, source io.Reader) error {
@@ -28,7 +29,7 @@ func (shard *Shard) replaceState(index uint64, source io.Reader) error {
 	store, previousSpace := shard.store, shard.space
 	writer := newWriteBatch(store.database)
 	// Nothing else would release this shard's part of the backlog during the transfer.
-	if _, err := shard.writeCheckpoint(writer); err != nil {
+	if _, err := shard.writeCheckpoint(writer, nil); err != nil {
 		return err
 	}
 	restored, err := store.receiveSnapshot(previousSpace.withGeneration(previousSpace.generation+1), source)
@@ -56,7 +57,10 @@ func (store *Store) receiveSnapshot(space keyspace, source io.Reader) (shardStat
 	reader := bufio.NewReaderSize(source, snapshotBufferBytes)
 	writer, packs := newWriteBatch(store.database), store.openPacks(space, nil)
 	writer.deleteRange(space.buildBounds())
-	var item SnapshotItem
+	var (
+		item            SnapshotItem
+		lastExpiryClock int64
+	)
 	readItem := func() { writer.recordError(protodelim.UnmarshalOptions{MaxSize: -1}.UnmarshalFrom(reader, &item)) }
 	readItem()
 	writer.recordError(checkFormat(item.Value))
@@ -64,6 +68,9 @@ func (store *Store) receiveSnapshot(space keyspace, source io.Reader) (shardStat
 		if isSegmentKey(item.Key) {
 			var segment Segment
 			if writer.recordError(segment.UnmarshalVT(item.Value)); writer.err == nil {
+				if !segment.isComplete() {
+					store.damage.report(space.shard, parseSegmentKey(item.Key).id, errSnapshotIncomplete)
+				}
 				writer.recordError(packs.moveContent(&segment))
 				writer.setMessage(space.buildKey(item.Key), &segment)
 			}
@@ -71,7 +78,7 @@ func (store *Store) receiveSnapshot(space keyspace, source io.Reader) (shardStat
 			writer.setBytes(space.buildKey(item.Key), item.Value)
 		}
 		if clock, isResultList := parseResultListKey(item.Key); isResultList {
-			packs.results.addHold(1, clock)
+			lastExpiryClock = max(lastExpiryClock, clock)
 		}
 		if writer.batch.Len() >= restoreBatchBytes {
 			writer.recordError(writer.commit())
@@ -81,11 +88,14 @@ func (store *Store) receiveSnapshot(space keyspace, source io.Reader) (shardStat
 	if err := writer.commit(); err != nil {
 		return shardState{}, err
 	}
+	if lastExpiryClock != 0 {
+		packs.results.addHolds(packs.results.files, lastExpiryClock)
+	}
 	restored, err := loadShardState(store.database, space, packs)
 	if err != nil {
 		return restored, err
 	}
-	packs.commit(writer, space, slices.Collect(maps.Values(restored.live)))
+	packs.commit(writer, space, maps.Values(restored.live))
 	return restored, writer.commit()
 }
 

@@ -49,9 +49,6 @@ func (captured *capture) removeExpired(writer *writeBatch) error {
 // scheduleErasure makes the next cleanup overwrite the pack records of a request whose segments are being removed.
 func (captured *capture) scheduleErasure(id request.ID) error {
 	stored, err := captured.readSegments(id)
-	for _, segment := range stored.segments {
-		captured.packs.results.addErasures(segment.SummaryLocation, segment.OutputLocation, segment.KeptBodyLocation)
-		captured.packs.prompts.addErasures(segment.PromptLocation)
-	}
+	captured.packs.addErasures(stored.segments)
 	return err
 }

@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/cluster/packfile"
 	"lengthwise/internal/request"
 )
 
@@ -24,6 +27,8 @@ type Shard struct {
 	publishedLiveBytes atomic.Int64
 	// writePermit admits one checkpoint or restore at a time.
 	writePermit chan struct{}
+	// writtenBatchCount counts the checkpoints. The first flushedBatchCount of them are durable.
+	writtenBatchCount, flushedBatchCount atomic.Uint64
 	// codec and pendingUpdates belong to the goroutine that calls Apply.
 	codec          request.EntryCodec
 	pendingUpdates []*Subscription
@@ -66,7 +71,7 @@ type shardState struct {
 	// writtenKeys holds the keys of the last checkpoint. Keys of requests that finished by evictedKeyIndex are only on disk.
 	writtenKeys     map[request.KeyDigest]*KeyRecord
 	evictedKeyIndex uint64
-	// bodyChunks holds Spec.BodyChunks of those requests that need a body in the body store.
+	// bodyChunks holds the result of listChunks for those requests, unless it is empty.
 	bodyChunks map[request.ID][]byte
 }
 
@@ -95,14 +100,19 @@ func loadShardState(reader pebble.Reader, space keyspace, packs *packSet) (shard
 	}
 	for _, id := range checkpoint.LiveIds {
 		state, err := requestReader{reader, space, packs}.readState(request.ID(id))
-		if err != nil {
+		if errors.Is(err, packfile.ErrDamaged) {
+			// The log is applied to the summary as of this checkpoint, which no peer has.
+			return shardState{}, fmt.Errorf("%w: live request %s: %w", database.ErrCorrupt, request.ID(id), err)
+		} else if err != nil {
 			return shardState{}, err
 		}
 		if state == nil {
 			return shardState{}, fmt.Errorf("%w: live request %s has no segment", database.ErrCorrupt, request.ID(id))
 		}
+		state.files.writeClock = loaded.clock
 		loaded.addLive(state)
 	}
+	packs.markNeeded(maps.Values(loaded.live))
 	loaded.buffers.reset(len(loaded.live))
 	return loaded, nil
 }
@@ -115,8 +125,8 @@ func (shard *shardState) addLive(state *requestState) {
 	if len(summary.KeyDigest) > 0 {
 		shard.keys[request.KeyDigest(summary.KeyDigest)] = &KeyRecord{Id: summary.Id, Fingerprint: summary.Spec.Fingerprint}
 	}
-	if len(summary.Spec.BodyChunks) > 0 {
-		shard.bodyChunks[request.ID(summary.Id)] = summary.Spec.BodyChunks
+	if chunks := listChunks(summary.Spec); len(chunks) > 0 {
+		shard.bodyChunks[request.ID(summary.Id)] = chunks
 	}
 }
 
@@ -129,7 +139,7 @@ func (shard *shardState) visitLive(visit func(*requestState)) {
 	}
 }
 
-// ListLive returns the unfinished requests in acceptance order. Their specs may lack the body.
+// ListLive returns the unfinished requests in acceptance order. Their specs may lack the body and the presentation.
 func (shard *Shard) ListLive() []request.View {
 	shard.mutex.Lock()
 	views := make([]request.View, 0, len(shard.live))

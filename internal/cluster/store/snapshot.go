@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"lengthwise/internal/cluster/packfile"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/request"
 )
@@ -21,13 +22,16 @@ type snapshot struct {
 	index uint64
 	// liveIDs is filled from the checkpoint, whose key precedes the segments.
 	liveIDs map[request.ID]bool
+	// filled is the last damaged request, with what the peers could supply.
+	filled   inlineRequest
+	filledID request.ID
 }
 
 // OpenSnapshot implements replication.StateMachine. It writes a checkpoint, and may run concurrently with Apply.
 func (shard *Shard) OpenSnapshot() (replication.Snapshot, error) {
 	shard.writePermit <- struct{}{}
 	defer func() { <-shard.writePermit }()
-	written, err := shard.writeCheckpoint(newWriteBatch(shard.store.database))
+	written, err := shard.writeCheckpoint(newWriteBatch(shard.store.database), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +67,6 @@ func (source *snapshot) WriteTo(destination io.Writer) (int64, error) {
 		}
 		value, err := source.convertValue(key, value)
 		if err != nil {
-			source.shard.checkRead(source.requestReader, err)
 			return err
 		}
 		return writeItem(key, value)
@@ -94,16 +97,32 @@ func (source *snapshot) convertValue(key, value []byte) ([]byte, error) {
 	if err := stored.UnmarshalVT(value); err != nil || len(stored.SummaryLocation) == 0 {
 		return value, err
 	}
-	output, err := source.readOutput(stored)
-	if err := errors.Join(err, source.readSummary(stored)); err != nil {
+	name := parseSegmentKey(key)
+	inline, err := source.readInline(stored, source.liveIDs[name.id])
+	if errors.Is(err, packfile.ErrDamaged) {
+		inline, err = source.replaceDamaged(name, err)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if spec := stored.Summary.Spec; spec != nil {
-		if spec.Body, err = source.readBody(stored, source.liveIDs[request.ID(stored.Summary.Id)]); err != nil {
+	return inline.MarshalVT()
+}
+
+// replaceDamaged takes a segment's damaged records from a peer. Those that no peer has are sent as lostLocation,
+// so that one request cannot keep a replica from catching up. The recipient goes on asking for them.
+func (source *snapshot) replaceDamaged(name segmentName, damage error) (_ *Segment, err error) {
+	shard := source.shard
+	if source.filledID != name.id {
+		shard.store.damage.report(shard.index, name.id, damage)
+		if source.filled, err = source.readInlineRequest(name.id); err != nil {
 			return nil, err
 		}
+		source.filledID = name.id
+		shard.fillFromPeers(name.id, source.filled, false)
 	}
-	return (&Segment{
-		Summary: stored.Summary, Output: output, TokenCount: stored.TokenCount, ExpiryClock: stored.ExpiryClock, Deleted: stored.Deleted,
-	}).MarshalVT()
+	inline := source.filled.segments[name.index]
+	if !inline.isComplete() && shard.store.options.GetClusterVersion() < replication.ClusterVersion3 {
+		return nil, damage
+	}
+	return inline, nil
 }

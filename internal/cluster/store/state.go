@@ -22,9 +22,11 @@ type requestState struct {
 	// isReplaced reports that a snapshot replaced the shard's state, so view no longer advances.
 	isReplaced bool
 	// isOutputShared reports that a subscriber may have a View of the array of view.Output.
-	isOutputShared      bool
-	segmentCount        uint32
-	evictedSegmentCount uint32
+	isOutputShared bool
+	// isPresentationEvicted reports that only the first segment has Spec.Presentation.
+	isPresentationEvicted bool
+	segmentCount          uint32
+	evictedSegmentCount   uint32
 	// storedByteCount is the size of the prefix of view.Output that segments hold.
 	storedByteCount int
 	expiryClock     int64
@@ -36,13 +38,6 @@ type requestState struct {
 	files requestFiles
 }
 
-// requestFiles names the pack files that a stored request needs. Each field is 0 if there is no such file.
-type requestFiles struct {
-	firstResultFile, promptFile uint32
-	// hasBodyKey reports a body that was stored in format 1.
-	hasBodyKey bool
-}
-
 // wakeSubscribers requires that the caller holds mutex.
 func (state *requestState) wakeSubscribers() {
 	for _, subscriber := range state.subscribers {
@@ -50,9 +45,10 @@ func (state *requestState) wakeSubscribers() {
 	}
 }
 
-// evict releases the body and the stored output, unless the request has a subscriber.
+// evict releases a large presentation and, unless the request has a subscriber, the body and the stored output.
 // The caller holds mutex, and the request has at least one segment.
 func (state *requestState) evict() {
+	state.evictPresentation()
 	if len(state.subscribers) > 0 {
 		return
 	}

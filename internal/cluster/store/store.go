@@ -15,8 +15,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -68,6 +70,10 @@ type Options struct {
 	MemoryBytes int64
 	// GetClusterVersion selects what a snapshot may hold. It is not called during Open. The default returns 2.
 	GetClusterVersion func() int
+	// ListCopies supplies the data of damaged records. It is not called before the first Apply, Restore, read or scrub.
+	ListCopies CopySource
+	// LoadPresentation reads Spec.PresentationChunks from the body store. It is required if a spec has them.
+	LoadPresentation func(ctx context.Context, spec *request.Spec) ([]byte, error)
 	// OnApply receives the term and sequence number of each applied proposal. It must not block.
 	OnApply func(shard int, term, sequence uint64)
 	// OnProgress is called during Apply. It must neither block nor call the store.
@@ -82,12 +88,15 @@ type Store struct {
 	backlog  backlog
 	codec    outputCodec
 	loader   loader
+	damage   damageList
+	// indexDamage is cancelled, with the cause, when Pebble finds a damaged block.
+	indexDamage context.Context
 	// failure is cancelled, with the cause, by the first unrecoverable error or by Close.
 	failure context.Context
 	fail    context.CancelCauseFunc
 	// closeMutex is read-locked during each database read, which Pebble forbids after Close.
-	closeMutex   sync.RWMutex
-	checkpointer sync.WaitGroup
+	closeMutex sync.RWMutex
+	workers    sync.WaitGroup
 }
 
 // Open loads the last checkpoint of every shard. It wraps database.ErrCorrupt if the files are damaged.
@@ -98,6 +107,9 @@ func Open(options Options) (*Store, error) {
 	if options.GetClusterVersion == nil {
 		options.GetClusterVersion = func() int { return packFormat }
 	}
+	if options.ListCopies == nil {
+		options.ListCopies = func(context.Context, int, request.ID) iter.Seq[*Segment] { return slices.Values([]*Segment{}) }
+	}
 	if options.OnApply == nil {
 		options.OnApply = func(int, uint64, uint64) {}
 	}
@@ -107,16 +119,23 @@ func Open(options Options) (*Store, error) {
 	store := &Store{options: options}
 	store.backlog.initialize(options.MemoryBytes)
 	store.loader.initialize()
+	store.damage.initialize(options.Logger)
 	store.codec = newOutputCodec()
 	store.failure, store.fail = context.WithCancelCause(context.Background())
+	indexDamage, reportDamage := context.WithCancelCause(context.Background())
+	store.indexDamage = indexDamage
 	var err error
-	if store.database, err = database.Open(options.Directory, buildDatabaseOptions(options), options.Logger, store.fail); err != nil {
+	store.database, err = database.Open(options.Directory, buildDatabaseOptions(options), options.Logger, reportDamage)
+	if err != nil {
 		return nil, err
 	}
 	if err := store.loadShards(); err != nil {
-		return nil, errors.Join(fmt.Errorf("load state from %s: %w", options.Directory, err), store.Err(), store.database.Close())
+		err = fmt.Errorf("load state from %s: %w", options.Directory, err)
+		return nil, errors.Join(err, store.GetIndexDamage(), store.database.Close())
 	}
-	store.checkpointer.Go(store.runCheckpoints)
+	store.workers.Go(store.runCheckpoints)
+	store.workers.Go(store.runRepairs)
+	store.workers.Go(store.runScrubs)
 	return store, nil
 }
 
@@ -211,6 +230,13 @@ func (store *Store) Failed() <-chan struct{} { return store.failure.Done() }
 // Err returns the reason why Failed is closed, or nil.
 func (store *Store) Err() error { return context.Cause(store.failure) }
 
+// IndexDamaged is closed once the database has a damaged block. The reads that need it fail, and a checkpoint
+// that needs it stops the store. Only a new copy of the whole state repairs that.
+func (store *Store) IndexDamaged() <-chan struct{} { return store.indexDamage.Done() }
+
+// GetIndexDamage returns an error that wraps database.ErrCorrupt if IndexDamaged is closed, and otherwise nil.
+func (store *Store) GetIndexDamage() error { return context.Cause(store.indexDamage) }
+
 func (store *Store) guardRead(read func() error) error {
 	if !store.closeMutex.TryRLock() {
 		return errClosed
@@ -242,7 +268,7 @@ func (store *Store) flush() error {
 // the log, as it does after a crash. Replication must have stopped.
 func (store *Store) Close() error {
 	store.fail(errClosed)
-	store.checkpointer.Wait()
+	store.workers.Wait()
 	store.closeMutex.Lock()
 	defer store.closeMutex.Unlock()
 	return store.database.Close()

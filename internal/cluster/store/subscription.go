@@ -19,11 +19,23 @@ type Subscription struct {
 	inlineReader atomic.Pointer[func() bool]
 	// isUpdatePending is set from a change until its delivery begins.
 	isUpdatePending atomic.Bool
+	// presentation is Spec.Presentation, which state may lack. summary is bareSummary with it.
+	presentation         []byte
+	bareSummary, summary *request.Summary
 }
 
 // Subscribe follows caller's request as of the locally applied log. It returns
 // request.ErrNotFound or request.ErrExpired if there is none.
 func (shard *Shard) Subscribe(caller string, id request.ID) (*Subscription, error) {
+	return shard.subscribe(caller, id, true)
+}
+
+// SubscribeWithoutPresentation is Subscribe for a caller that renders nothing. Its views may lack Spec.Presentation.
+func (shard *Shard) SubscribeWithoutPresentation(caller string, id request.ID) (*Subscription, error) {
+	return shard.subscribe(caller, id, false)
+}
+
+func (shard *Shard) subscribe(caller string, id request.ID, needsPresentation bool) (*Subscription, error) {
 	state, reader, err := shard.findRequest(id)
 	if err != nil {
 		return nil, err
@@ -32,6 +44,12 @@ func (shard *Shard) Subscribe(caller string, id request.ID) (*Subscription, erro
 	evictedSegmentCount, err := shard.attach(subscription, caller)
 	if err != nil {
 		return nil, err
+	}
+	if needsPresentation {
+		if subscription.presentation, err = shard.loadPresentation(reader, id, state); err != nil {
+			subscription.Close()
+			return nil, err
+		}
 	}
 	if evictedSegmentCount > 0 {
 		evicted, err := shard.loadContent(reader, id, evictedSegmentCount)
@@ -103,7 +121,7 @@ func (subscription *Subscription) Read() (request.View, error) {
 		return request.View{}, errStateReplaced
 	}
 	view := state.view
-	view.Output = slices.Clip(view.Output)
+	view.Summary, view.Output = subscription.addPresentation(view.Summary), slices.Clip(view.Output)
 	return view, nil
 }
 

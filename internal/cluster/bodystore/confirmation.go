@@ -1,0 +1,56 @@
+package bodystore
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/cluster/transport"
+)
+
+// A replica can confirm a body and lose its disk before the request is committed. The repair at its next start then
+// finds no request that needs the body, and the replica would report that it is ready without it. So a start revokes
+// the replica's confirmations before that repair, and a leader whose confirmations were revoked or have expired by the
+// time of the commit sends the body again before it answers.
+
+// confirmationLifetime is how long a starting replica waits if it cannot tell every voter.
+const confirmationLifetime = 2 * time.Second
+
+// confirmation describes the start of an upload that a majority has confirmed.
+type confirmation struct {
+	startTime    time.Time
+	restartCount uint64
+}
+
+func (store *Store) beginConfirmation() confirmation {
+	return confirmation{time.Now(), store.restartCount.Load()}
+}
+
+func (store *Store) isValid(confirmed confirmation) bool {
+	return time.Since(confirmed.startTime) < confirmationLifetime && confirmed.restartCount == store.restartCount.Load()
+}
+
+func (store *Store) handleRestart(context.Context, string, []byte) ([]byte, error) {
+	store.restartCount.Add(1)
+	return nil, nil
+}
+
+// revokeConfirmations returns once no leader counts a confirmation from before this replica's start.
+func (store *Store) revokeConfirmations() {
+	ctx, cancel := context.WithTimeout(store.ctx, confirmationLifetime-store.chunks.readClock())
+	defer cancel()
+	peers := store.options.Transport
+	var calls sync.WaitGroup
+	for _, voter := range store.options.Cluster.GetVoters() {
+		calls.Go(func() {
+			// A process that has ended holds no confirmation.
+			for voter != peers.GetName() && peers.GetPeerState(voter) != transport.Down {
+				if _, err := peers.Call(ctx, voter, kindRestart, nil); err == nil || !timing.Sleep(ctx, retryInterval) {
+					return
+				}
+			}
+		})
+	}
+	calls.Wait()
+}

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/request"
+)
+
+const (
+	// kindCopy is a stream: a shard index of 2 bytes and a request ID, and in return a delimited Segment or nothing.
+	// A call would limit the size of the reply.
+	kindCopy transport.Kind = 176
+	// copyTimeout bounds the transfer of one request.
+	copyTimeout = 30 * time.Second
+)
+
+// ServeCopies lets the peers repair their damaged records from this store.
+func (store *Store) ServeCopies(peers *transport.Transport) {
+	peers.HandleStream(kindCopy, func(_ string, stream net.Conn) {
+		var query [2 + len(request.ID{})]byte
+		_ = stream.SetDeadline(time.Now().Add(copyTimeout)) // A closed stream also fails the read.
+		_, err := io.ReadFull(stream, query[:])
+		if index := int(binary.BigEndian.Uint16(query[:])); err == nil && index < len(store.shards) {
+			if segment, err := store.shards[index].ReadCopy(request.ID(query[2:])); err == nil {
+				_, _ = protodelim.MarshalTo(stream, segment) // After an error the peer asks another replica.
+			}
+		}
+	})
+}
+
+// FetchCopies is a CopySource that asks the connected peers in random order.
+func FetchCopies(ctx context.Context, peers *transport.Transport, shard int, id request.ID) iter.Seq[*Segment] {
+	return func(yield func(*Segment) bool) {
+		statuses := peers.GetStatus()
+		for _, index := range rand.Perm(len(statuses)) {
+			if statuses[index].State != transport.Connected {
+				continue
+			}
+			if segment, err := fetchCopy(ctx, peers, statuses[index].Name, shard, id); err == nil && !yield(segment) {
+				return
+			}
+		}
+	}
+}
+
+func fetchCopy(
+	ctx context.Context, peers *transport.Transport, peer string, shard int, id request.ID,
+) (*Segment, error) {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	stream, err := peers.OpenStream(ctx, peer, kindCopy)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	if _, err := stream.Write(append(binary.BigEndian.AppendUint16(nil, uint16(shard)), id[:]...)); err != nil {
+		return nil, err
+	}
+	segment := &Segment{}
+	return segment, protodelim.UnmarshalOptions{MaxSize: -1}.UnmarshalFrom(bufio.NewReader(stream), segment)
+}

@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/cluster/transport"
+)
+
+// A damaged log or index can only be replaced as a whole. A replica does that only once the peers with intact data
+// intersect every majority, so that one of them has each entry that this replica acknowledged. It reports its own
+// data as damaged before it asks, so two replicas cannot each rely on the other. See journal/damaged-data.md.
+
+const (
+	dataReportTimeout  = 3 * time.Second
+	dataReportInterval = 100 * time.Millisecond
+	// reopenInterval separates the attempts to run on damaged data that may not be discarded.
+	reopenInterval = 10 * time.Second
+)
+
+var errPeersHoldData = fmt.Errorf("%w, and the other replicas hold the data", database.ErrCorrupt)
+
+// dataReport is the JSON content of a kindDataReport stream.
+type dataReport struct {
+	IsIntact bool     `json:"intact"`
+	Voters   []string `json:"voters"`
+	// PeerAddresses includes members that the asking replica's configuration may lack.
+	PeerAddresses map[string]string `json:"peer_addresses"`
+}
+
+// runUntilDiscard repeats runReplica while that fails on damaged data that the peers may not hold.
+// An error that wraps database.ErrCorrupt means that the data may be discarded.
+func runUntilDiscard(ctx context.Context, options *Options, directory dataDirectory) error {
+	for {
+		err := runReplica(ctx, options, directory)
+		if !errors.Is(err, database.ErrCorrupt) || errors.Is(err, errPeersHoldData) {
+			return err
+		}
+		directory.isDamaged.Store(true)
+		stopped := &replica{options: *options, config: options.Config}
+		stopped.reloads.config.Store(options.Config)
+		if err := stopped.loadIdentity(); err != nil {
+			return err
+		}
+		if stopped.waitUntilPeersHoldData(ctx, err) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+// monitorDamage keeps the replica running on a damaged index until the peers are known to hold the data.
+func (replica *replica) monitorDamage(ctx context.Context) {
+	if !replica.directory.isDamaged.Load() {
+		select {
+		case <-replica.store.IndexDamaged():
+			replica.directory.isDamaged.Store(true)
+		case <-ctx.Done():
+		}
+	}
+	for ctx.Err() == nil {
+		if damage := replica.store.GetIndexDamage(); replica.waitUntilPeersHoldData(ctx, damage) {
+			replica.discards <- errors.Join(errPeersHoldData, damage)
+			return
+		}
+	}
+}
+
+// waitUntilPeersHoldData returns false, and logs what the operator can do, after reopenInterval.
+func (replica *replica) waitUntilPeersHoldData(ctx context.Context, damage error) bool {
+	addresses := map[string]string{}
+	for _, member := range replica.getConfig().Replicas {
+		addresses[member.Name] = member.Peer
+	}
+	var intact []string
+	for startTime := time.Now(); time.Since(startTime) < reopenInterval; {
+		reports := replica.fetchDataReports(ctx, addresses)
+		maps.DeleteFunc(reports, func(_ string, report dataReport) bool { return !report.IsIntact })
+		if intersectsEveryMajority(reports) {
+			return true
+		}
+		for _, report := range reports {
+			for name, address := range report.PeerAddresses {
+				if addresses[name] == "" {
+					addresses[name] = address
+				}
+			}
+		}
+		if intact = slices.Sorted(maps.Keys(reports)); !timing.Sleep(ctx, dataReportInterval) {
+			return false
+		}
+	}
+	replica.options.Logger.Error("the data directory is damaged, and is kept because too few replicas have intact "+
+		"data; start the other replicas, or see \"Damaged data\" in docs/operations.md",
+		"intact_replicas", intact, "error", damage)
+	return false
+}
+
+// intersectsEveryMajority takes the reports of the intact peers. Each may know of another set of voters.
+func intersectsEveryMajority(reports map[string]dataReport) bool {
+	for _, report := range reports {
+		otherCount := 0
+		for _, voter := range report.Voters {
+			if !reports[voter].IsIntact {
+				otherCount++
+			}
+		}
+		if 2*otherCount > len(report.Voters) {
+			return false
+		}
+	}
+	return len(reports) > 0
+}
+
+// unusedListener is the listener of a transport that is never started.
+type unusedListener struct{ net.Listener }
+
+func (unusedListener) Close() error { return nil }
+
+// fetchDataReports only dials, so a stopped replica's peer port stays closed and its peers see it as down.
+func (replica *replica) fetchDataReports(ctx context.Context, addresses map[string]string) map[string]dataReport {
+	secrets, reports := replica.GetSecrets(), map[string]dataReport{}
+	dialer, err := transport.New(transport.Options{
+		Name: replica.addresses.Name, Peers: addresses, Listener: unusedListener{}, Dial: replica.options.Dial,
+		Secret: secrets.ClusterSecret, SecondarySecret: secrets.SecondarySecret,
+	})
+	if err != nil {
+		return reports
+	}
+	defer dialer.Close()
+	ctx, cancel := context.WithTimeout(ctx, dataReportTimeout)
+	defer cancel()
+	var (
+		fetches sync.WaitGroup
+		mutex   sync.Mutex
+	)
+	for name := range addresses {
+		fetches.Go(func() {
+			stream, err := dialer.OpenStream(ctx, name, kindDataReport) // It refuses this replica's own name.
+			if err != nil {
+				return
+			}
+			defer stream.Close()
+			defer context.AfterFunc(ctx, func() { stream.Close() })()
+			var report dataReport
+			if json.NewDecoder(stream).Decode(&report) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				reports[name] = report
+			}
+		})
+	}
+	fetches.Wait()
+	return reports
+}
+
+func (replica *replica) sendDataReport(_ string, stream net.Conn) {
+	report := dataReport{Voters: replica.node.GetVoters(), PeerAddresses: map[string]string{}}
+	for _, member := range replica.node.GetMembers() {
+		report.PeerAddresses[member.Name] = member.PeerAddress
+	}
+	report.IsIntact = replica.node.IsInitialized() && !replica.directory.isDamaged.Load()
+	_ = stream.SetDeadline(time.Now().Add(dataReportTimeout)) // A closed stream also fails the write.
+	_ = json.NewEncoder(stream).Encode(report)                // The peer asks again.
+}
