@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/json"
 	"flag"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,11 +19,11 @@ import (
 	"lengthwise/internal/tools/devcluster"
 )
 
-var updateFormatFixture = flag.Bool("update-format-fixture", false, "rewrite "+currentFormatFixture+" with the current binary")
+var updateFormatFixture = flag.Bool("update-format-fixture", false, "rewrite the fixtures of the current format")
 
 const (
 	// currentFormatFixture is never rewritten once its format is released. A new format gets a new file.
-	currentFormatFixture = "testdata/format-2.tar.zst"
+	currentFormatFixture = "testdata/format-3.tar.zst"
 	maxFixtureBytes      = 200_000
 	manifestName         = "requests.json"
 	storedMaxWait        = "47s"
@@ -50,40 +51,76 @@ func startFormatCluster(t *testing.T) fixture {
 	return startFixture(t, devcluster.Options{EditConfig: func(c *config.Config) { c.ShardCount = 4 }})
 }
 
-func TestDataDirectoriesOfEveryFormatAreReadable(t *testing.T) {
+// visitFixtures calls verify for each archive that matches pattern. With -update-format-fixture it first calls write.
+func visitFixtures(t *testing.T, pattern string, write func(*testing.T), verify func(*testing.T, string)) {
 	t.Parallel()
 	// The outer subtest returns only after the parallel one has ended.
-	if *updateFormatFixture && !t.Run("update", func(t *testing.T) { t.Run("write", writeFormatFixture) }) {
+	if *updateFormatFixture && !t.Run("update", func(t *testing.T) { t.Run("write", write) }) {
 		return
 	}
-	archivePaths, err := filepath.Glob("testdata/format-*.tar.zst")
+	archivePaths, err := filepath.Glob(pattern)
 	if len(archivePaths) == 0 {
-		t.Fatalf("expected at least %s, actual no fixture and error %v", currentFormatFixture, err)
+		t.Fatalf("expected a file that matches %s, actual none and error %v", pattern, err)
 	}
 	for _, archivePath := range archivePaths {
-		t.Run(filepath.Base(archivePath), func(t *testing.T) { verifyFormatFixture(t, archivePath) })
+		t.Run(filepath.Base(archivePath), func(t *testing.T) { verify(t, archivePath) })
 	}
 }
 
-func verifyFormatFixture(t *testing.T, archivePath string) {
+// startOnFixture starts a cluster on the data directories of an archive, and decodes its manifest.
+func startOnFixture(t *testing.T, archivePath string, manifest any) fixture {
 	f := startFormatCluster(t)
 	for _, gateway := range f.Gateways {
 		testutil.RequireNoError(t, gateway.WipeData())
 	}
 	extractArchive(t, archivePath, f.Directory)
-	manifest, err := os.ReadFile(filepath.Join(f.Directory, manifestName))
+	encoded, err := os.ReadFile(filepath.Join(f.Directory, manifestName))
 	testutil.RequireNoError(t, err)
-	var requests []storedRequest
-	testutil.RequireNoError(t, json.Unmarshal(manifest, &requests))
+	testutil.RequireNoError(t, json.Unmarshal(encoded, manifest))
 	f.restartGateways()
+	return f
+}
 
+// writeFixture kills the replicas, and archives their data directories with manifest.
+func (f fixture) writeFixture(archivePath string, manifest any) {
+	t, paths := f.t, []string{manifestName}
+	for _, gateway := range f.Gateways {
+		gateway.Kill()
+		paths = append(paths, gateway.Name)
+	}
+	encoded, err := json.Marshal(manifest)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.Directory, manifestName), encoded, 0o600))
+	archive := createArchive(t, f.Directory, paths)
+	if t.Failed() || len(archive) > maxFixtureBytes {
+		t.Fatalf("fixture not written: it has %d bytes, expected at most %d and no earlier failure",
+			len(archive), maxFixtureBytes)
+	}
+	testutil.RequireNoError(t, os.WriteFile(archivePath, archive, 0o644))
+}
+
+// expectDataKept fails for a replica that discarded or repaired its data. Its peers' copy would give correct answers.
+func (f fixture) expectDataKept(gateway *devcluster.Gateway) {
+	_, err := os.Stat(filepath.Join(gateway.DataDirectory, "corrupt"))
+	testutil.ExpectEqual(f.t, gateway.Name+" kept its data", true, os.IsNotExist(err))
+	metrics, err := io.ReadAll(sendRequest(f.t, http.MethodGet, gateway.AdminURL+"/metrics", "", nil).body)
+	testutil.RequireNoError(f.t, err)
+	testutil.ExpectEqual(f.t, gateway.Name+" found no damage", true,
+		strings.Contains(string(metrics), "\nlengthwise_damaged_requests_total 0\n"))
+}
+
+func TestDataDirectoriesOfEveryFormatAreReadable(t *testing.T) {
+	visitFixtures(t, "testdata/format-*.tar.zst", writeFormatFixture, verifyFormatFixture)
+}
+
+func verifyFormatFixture(t *testing.T, archivePath string) {
+	var requests []storedRequest
+	f := startOnFixture(t, archivePath, &requests)
 	for _, gateway := range f.Gateways {
 		for _, stored := range requests {
 			f.verifyStoredRequest(gateway, stored)
 		}
-		// A replica that cannot read its data discards it, and would still answer correctly from its peers' copy.
-		_, err := os.Stat(filepath.Join(gateway.DataDirectory, "corrupt"))
-		testutil.ExpectEqual(t, gateway.Name+" kept its data", true, os.IsNotExist(err))
+		f.expectDataKept(gateway)
 	}
 	if settings := f.runSettingsCommand("show"); !strings.Contains(settings, storedMaxWait) {
 		t.Errorf("expected max_wait=%s, actual settings:\n%s", storedMaxWait, settings)
@@ -142,19 +179,7 @@ func writeFormatFixture(t *testing.T) {
 			t.Fatalf("request %s: expected to be live at the crash, actual status %s", stored.ID, status)
 		}
 	}
-	paths := []string{manifestName}
-	for _, gateway := range f.Gateways {
-		gateway.Kill()
-		paths = append(paths, gateway.Name)
-	}
-	manifest, err := json.Marshal(requests)
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.Directory, manifestName), manifest, 0o600))
-	archive := createArchive(t, f.Directory, paths)
-	if t.Failed() || len(archive) > maxFixtureBytes {
-		t.Fatalf("fixture not written: it has %d bytes, expected at most %d and no earlier failure", len(archive), maxFixtureBytes)
-	}
-	testutil.RequireNoError(t, os.WriteFile(currentFormatFixture, archive, 0o644))
+	f.writeFixture(currentFormatFixture, requests)
 }
 
 // waitForCheckpoints waits until every replica's state database has flushed a new table.
