@@ -73,8 +73,7 @@ type LeadershipObserver interface {
 
 // Delivery says who waits for a proposal.
 type Delivery struct {
-	// IsUrgent commits the entry, and all before it, in one round trip. Other entries
-	// share packets and syncs with other traffic, and reach all replicas within about 50 ms.
+	// IsUrgent commits the entry, and all before it, with the next round. Other entries wait for a flush.
 	IsUrgent bool
 	// Readers are the replicas that learn of an urgent entry's commit at once.
 	Readers []string

@@ -48,8 +48,8 @@ type testReplica struct {
 	name      string
 	disk      testDisk
 	syncDelay atomic.Int64
-	// isPacing makes each round of proposals end with FlushPaced.
-	isPacing atomic.Bool
+	// isBusy makes the replica propose faster than it commits, so that its rounds overlap and wait.
+	isBusy atomic.Bool
 	// isOldBuild makes the next start support only minClusterVersion.
 	isOldBuild bool
 	node       *Node // nil while stopped
@@ -228,16 +228,20 @@ func (r *testReplica) sleepUnlessClosed(duration time.Duration) bool {
 }
 
 func (r *testReplica) proposeUntilClosed() {
-	for round := 0; r.sleepUnlessClosed(proposalInterval); round++ {
+	for round := 0; r.sleepUnlessClosed(r.getProposalDelay(round)); round++ {
 		for shard := range r.cluster.histories {
 			if !r.cluster.idle.Load() {
 				r.proposeIfLeader(shard, Delivery{IsUrgent: (round+shard)%3 == 0, Readers: []string{r.selectReader(round)}})
 			}
 		}
-		if r.isPacing.Load() {
-			r.node.FlushPaced()
-		}
 	}
+}
+
+func (r *testReplica) getProposalDelay(round int) time.Duration {
+	if r.isBusy.Load() && round%4 != 0 {
+		return time.Millisecond / 2
+	}
+	return proposalInterval
 }
 
 func (r *testReplica) selectReader(round int) string {

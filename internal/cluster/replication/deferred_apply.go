@@ -9,34 +9,39 @@ import (
 // Waking a goroutine costs more than applying a typical entry. Entries that nobody awaits
 // are therefore collected across shards, and one goroutine applies them in a row.
 const (
-	// deferredApplyInterval is the least time between two wake-ups. No timer enforces it:
-	// entries wait for the next iteration after it, or for the next flush.
-	deferredApplyInterval = 4 * time.Millisecond
+	// deferredApplyInterval is the least time between two wake-ups.
+	deferredApplyInterval = flushInterval / 4
 	// maxSerialApplyDuration is the time after which a goroutine wakes another for the remaining shards.
 	maxSerialApplyDuration = time.Millisecond
 )
 
 type deferredAppliers struct {
-	queue    chan *applier
-	signal   chan struct{}
-	wakeTime time.Duration // belongs to the event loop
+	queue  chan *applier
+	signal chan struct{}
+	// A wake-up happens at dueTime if isRequested. Both belong to the event loop.
+	isRequested bool
+	dueTime     time.Duration
 }
 
 func (n *Node) deferTask(a *applier, task applyTask) {
 	a.tasks.pushWithoutSignal(task)
 	if !a.isDeferred.Swap(true) {
 		n.deferredAppliers.queue <- a // It has room for every shard.
+		n.deferredAppliers.isRequested = true
 	}
 }
 
-func (n *Node) wakeDeferredAppliers() {
-	switch d := &n.deferredAppliers; {
-	case len(d.queue) == 0:
-	case n.now >= min(d.wakeTime+deferredApplyInterval, n.flush.dueTime):
-		d.wakeTime = n.now
+// expediteDeferredTasks applies at once the entries up to index that were committed before anybody waited for them.
+func (s *shard) expediteDeferredTasks(index uint64) {
+	if s.applier.isDeferred.Load() && s.applier.appliedIndex.Load() < index {
+		wakeup.Send(s.applier.tasks.signal)
+	}
+}
+
+func (n *Node) wakeDeferredAppliersIfDue() {
+	if d := &n.deferredAppliers; d.isRequested && n.now >= d.dueTime {
+		d.isRequested, d.dueTime = false, n.now+deferredApplyInterval
 		wakeup.Send(d.signal)
-	default:
-		n.requestFlush(flushInterval)
 	}
 }
 

@@ -36,19 +36,24 @@ func (c *testCluster) countBatches() (count uint64) {
 	return count
 }
 
-func TestUrgentEntryReachesItsReaderInTwoNetworkDelays(t *testing.T) {
+func TestUrgentEntryCommitsInOneRoundTripAndReachesItsReaderOneDelayLater(t *testing.T) {
 	runWithIdleCluster(t, 20, func(c *testCluster, leader *testReplica) {
 		for _, reader := range []*testReplica{leader, c.replicas[1], c.replicas[19]} {
-			c.requireWithin("delivery to "+reader.name, leader.measureDelivery(reader, true), 2*networkDelay+networkDelay/5)
+			limit := 3*networkDelay + networkDelay/5
+			if reader == leader {
+				limit -= networkDelay
+			}
+			c.requireWithin("delivery to "+reader.name, leader.measureDelivery(reader, true), limit)
 			time.Sleep(time.Second)
 		}
 	})
 }
 
-func TestDeferredEntryReachesEveryReplicaWithinThreeFlushes(t *testing.T) {
+func TestDeferredEntryReachesEveryReplicaWithOneFlush(t *testing.T) {
 	runWithIdleCluster(t, 5, func(c *testCluster, leader *testReplica) {
 		for index := range 40 {
-			c.requireWithin("delivery", leader.measureDelivery(c.replicas[index%5], false), 3*flushInterval)
+			limit := flushInterval + 4*networkDelay + deferredApplyInterval
+			c.requireWithin("delivery", leader.measureDelivery(c.replicas[index%5], false), limit)
 			time.Sleep(time.Duration(index) * time.Millisecond)
 		}
 	})
@@ -91,25 +96,10 @@ func TestDeferredEntriesShareOnePacketPerPeerAndFlush(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		batchCount, syncCount = c.countBatches()-batchCount, c.replicas[1].node.GetStatus().SyncCount-syncCount
-		// The leader and each follower exchange 50 batches, and the followers 10 heartbeats.
-		if expected := uint64(2*4*50 + 4*3*10); batchCount > expected || syncCount > 50 {
-			c.t.Errorf("expected at most %d batches and 50 syncs, actual %d and %d", expected, batchCount, syncCount)
-		}
-	})
-}
-
-// The leader's acknowledgements are late, so the reader has applied an entry that the leader has not committed.
-func TestReadBarrierCoversEntryThatOnlyItsReaderHasCommitted(t *testing.T) {
-	runWithIdleCluster(t, 3, func(c *testCluster, leader *testReplica) {
-		reader := c.replicas[1]
-		leader.syncDelay.Store(int64(300 * time.Millisecond))
-		c.network.PartitionOneWay(getNames(c.replicas[2]), getNames(leader))
-		c.requireWithin("delivery", leader.measureDelivery(reader, true), 3*networkDelay)
-		if leader.getAppliedIndex() == reader.getAppliedIndex() {
-			c.t.Fatal("expected the reader to be ahead of the leader")
-		}
-		if err := leader.node.ReadBarrier(c.createContext(time.Second), 0); err != nil || leader.getAppliedIndex() != reader.getAppliedIndex() {
-			c.t.Errorf("expected applied index %d, actual %d and error %v", reader.getAppliedIndex(), leader.getAppliedIndex(), err)
+		// In each flush a follower gets entries and a commit index, and answers once. The followers exchange 10 heartbeats.
+		const flushCount = uint64(time.Second/flushInterval) + 1
+		if expected := 3*4*flushCount + 4*3*10; batchCount > expected || syncCount > flushCount {
+			c.t.Errorf("expected at most %d batches and %d syncs, actual %d and %d", expected, flushCount, batchCount, syncCount)
 		}
 	})
 }

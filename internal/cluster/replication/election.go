@@ -177,9 +177,6 @@ func (s *shard) handleLostPeer(p *peer) {
 // updateRole follows a change of Raft's term, role or leader.
 func (s *shard) updateRole(termChanged bool) {
 	status := s.raft.BasicStatus()
-	if termChanged {
-		clear(s.acknowledged)
-	}
 	isLeader := status.RaftState == raft.StateLeader
 	if s.leadership != nil && (!isLeader || termChanged) {
 		s.leadership = nil
@@ -189,7 +186,7 @@ func (s *shard) updateRole(termChanged bool) {
 		}
 	}
 	if isLeader && s.leadership == nil {
-		s.leadership = &leadership{term: s.log.term, heartbeatCommit: s.log.commit, urgent: urgentState{fallbackTime: never}}
+		s.leadership = &leadership{term: s.log.term, heartbeatCommit: s.log.commit, watch: commitWatch{fallbackTime: never}}
 		s.resetFollowers()
 	}
 	if status.Lead != s.leaderID || termChanged {

@@ -102,24 +102,37 @@ func (n *Node) handleEvents(events []event) {
 	if n.now >= n.tickTime {
 		n.handleTick()
 	}
-	for _, s := range n.pendingShards {
-		s.processReady()
-	}
-	n.pendingShards = n.pendingShards[:0]
-	n.wakeDeferredAppliers()
-	n.flushIfDue()
+	n.processPendingShards()
+	n.replicateIfDue()
+	n.wakeDeferredAppliersIfDue()
 	n.scheduleTimer()
 	n.sendScheduledBatches()
 	n.submitWrite()
 }
 
-// scheduleTimer checks the urgent entries and sets the timer to the earliest deadline.
+func (n *Node) processPendingShards() {
+	for _, s := range n.pendingShards {
+		s.processReady()
+	}
+	n.pendingShards = n.pendingShards[:0]
+}
+
+// scheduleTimer checks the open rounds and sets the timer to the earliest deadline.
 func (n *Node) scheduleTimer() {
-	deadline := min(n.tickTime, n.flush.dueTime)
+	deadline := n.tickTime
+	if n.round.isRequested {
+		deadline = min(deadline, n.round.nextTime)
+	}
+	if n.flush.isRequested || n.flush.isOpen {
+		deadline = min(deadline, n.flush.dueTime)
+	}
+	if n.deferredAppliers.isRequested {
+		deadline = min(deadline, n.deferredAppliers.dueTime)
+	}
 	for _, s := range n.shards {
 		if s.leadership != nil {
-			s.checkUrgentCommit()
-			deadline = min(deadline, s.leadership.urgent.fallbackTime)
+			s.checkOpenRound()
+			deadline = min(deadline, s.leadership.watch.fallbackTime)
 		}
 	}
 	if deadline != n.timerDeadline {

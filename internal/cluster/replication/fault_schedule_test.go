@@ -124,9 +124,9 @@ func (f *faultSchedule) drawDuration(limit time.Duration) time.Duration {
 // that committed proposals form a prefix and that reads are linearizable.
 func TestFaultSchedules(t *testing.T) { runFaultSchedules(t, *scheduleCount, 0) }
 
-func TestFaultSchedulesWithPacingLeaders(t *testing.T) { runFaultSchedules(t, *scheduleCount/2, 3) }
+func TestFaultSchedulesWithBusyLeaders(t *testing.T) { runFaultSchedules(t, *scheduleCount/2, 3) }
 
-func runFaultSchedules(t *testing.T, seedCount, pacingReplicaCount int) {
+func runFaultSchedules(t *testing.T, seedCount, busyReplicaCount int) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
@@ -135,7 +135,7 @@ func runFaultSchedules(t *testing.T, seedCount, pacingReplicaCount int) {
 				f := &faultSchedule{testCluster: c, random: rand.New(rand.NewPCG(seed, 0)), backups: make(map[*testReplica]testDisk)}
 				for index, r := range c.replicas {
 					f.backups[r] = r.disk.cloneSynced()
-					r.isPacing.Store(index < pacingReplicaCount)
+					r.isBusy.Store(index < busyReplicaCount)
 				}
 				for range faultsPerSchedule {
 					f.injectFault()

@@ -18,26 +18,15 @@ type leadership struct {
 	// announced is true once the term's first entry has been passed to the applier.
 	announced bool
 	queued    proposalQueue
-	urgent    urgentState
-	// readerCommitIndex is the last index that a reader may commit before this replica does.
-	readerCommitIndex uint64
-	heldReads         []heldRead
-	followers         map[uint64]*follower
+	watch     commitWatch
+	// flushIndex is the last entry of the latest flush.
+	flushIndex uint64
+	followers  map[uint64]*follower
 	// voters are the followers that vote, fastest first.
 	voters []*follower
 	// heartbeatCommit is the commit index at the previous heartbeat.
 	heartbeatCommit  uint64
 	nextTransferTime time.Duration
-}
-
-// proposalQueue holds the proposals that Raft has not yet accepted.
-type proposalQueue struct {
-	entries   []*raftpb.Entry
-	byteCount int
-	isUrgent  bool
-	readers   []string
-	// isRefused suspends attempts until the next tick, because Raft copies entries before it refuses them.
-	isRefused bool
 }
 
 type follower struct {
@@ -46,10 +35,10 @@ type follower struct {
 	sentCommit uint64
 	// The follower learns of commits at once until notifiedCommit reaches noticeIndex.
 	notifiedCommit, noticeIndex uint64
-	// urgentIndex is the last index that was sent urgently. awaitedIndex, unless 0,
-	// was sent urgently at awaitedTime and exceeds acknowledgedIndex.
-	urgentIndex, awaitedIndex, acknowledgedIndex uint64
-	awaitedTime                                  time.Duration
+	// requestedIndex is the last index whose immediate acknowledgement was requested.
+	// awaitedIndex, unless 0, was requested at awaitedTime and exceeds acknowledgedIndex.
+	requestedIndex, awaitedIndex, acknowledgedIndex uint64
+	awaitedTime                                     time.Duration
 	// isProbing is true until the follower accepts an append, and again after each rejection.
 	isProbing bool
 	// probeExpected lets one empty append pass, with which Raft detects lost messages.
@@ -108,43 +97,6 @@ func (s *shard) resetFollowers() {
 	}
 }
 
-func (s *shard) queueProposal(term uint64, data []byte, delivery Delivery) {
-	if s.leadership == nil || s.leadership.term != term {
-		return
-	}
-	q := &s.leadership.queued
-	if q.byteCount += len(data); len(data) > MaxProposalBytes || q.byteCount > maxUncommittedBytes {
-		s.logger.Error("ending term: a proposal or the proposals that await a commit are too large",
-			"size", len(data), "size_limit", MaxProposalBytes, "queued_bytes", q.byteCount, "queued_bytes_limit", maxUncommittedBytes)
-		s.endTerm()
-		return
-	}
-	q.entries = append(q.entries, &raftpb.Entry{Data: data})
-	if delivery.IsUrgent {
-		q.isUrgent, q.readers = true, append(q.readers, delivery.Readers...)
-	}
-	s.markPending()
-}
-
-// submitProposals appends the queued proposals with one message per follower. Raft refuses them
-// during a transfer and above maxUncommittedBytes. They then stay queued, so that no gap arises.
-func (s *shard) submitProposals() {
-	l := s.leadership
-	if l == nil || len(l.queued.entries) == 0 || l.queued.isRefused {
-		return
-	}
-	q := l.queued
-	if l.queued.isRefused = s.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: q.entries}) != nil; l.queued.isRefused {
-		return
-	}
-	if s.drainReady(); q.isUrgent && s.leadership == l {
-		s.replicateUrgently()
-		s.requestReaderCommits(q.readers)
-	}
-	clear(q.entries)
-	l.queued = proposalQueue{entries: q.entries[:0], readers: q.readers[:0]}
-}
-
 func (s *shard) handleLeaderTick(isHeartbeatTick bool) {
 	l := s.leadership
 	l.queued.isRefused = false
@@ -199,7 +151,7 @@ func (n *Node) loadMessages(loads []messageLoad) {
 
 // notifyReaders sends a batch, and with it a commit notice, to the followers that wait for one.
 func (s *shard) notifyReaders() {
-	if s.leadership == nil || s.node.isPacing() {
+	if s.leadership == nil {
 		return
 	}
 	for _, f := range s.leadership.followers {

@@ -40,7 +40,7 @@ type recordWriter interface{ WriteRecords([]wal.Record) error }
 // queueRecord adds a record to the pending atomic write and returns its sequence.
 func (n *Node) queueRecord(header, body []byte) uint64 {
 	n.lastSequence++
-	n.requestFlush(flushInterval)
+	n.requestFlush()
 	n.pendingWrite.records = append(n.pendingWrite.records, wal.Record{Sequence: n.lastSequence, Header: header, Body: body})
 	n.retention.addRecord(n.lastSequence, len(header)+len(body), n.now)
 	return n.lastSequence
@@ -74,7 +74,7 @@ func (s *shard) holdResponse(response *raftpb.Message) {
 	n, write := s.node, &s.node.pendingWrite
 	write.responses = append(write.responses, heldResponse{shardMessage{s, response}, n.now})
 	write.isUrgent = write.isUrgent || response.GetType() != raftpb.MsgAppResp || response.GetReject()
-	n.requestFlush(flushInterval)
+	n.requestFlush()
 }
 
 func (n *Node) submitWrite() {
@@ -126,7 +126,6 @@ func (n *Node) completeWrite(write logWrite) {
 		}
 	}
 	if write.endsFlush {
-		n.sendDeferredBatches()
 		n.flush.isSyncing = false
 	}
 }

@@ -64,7 +64,7 @@ type Node struct {
 	heartbeatTime  time.Duration
 	heartbeatCount uint64
 	flush          flushState
-	pacing         pacingState
+	round          roundState
 	identity       *schema.Identity // nil until the cluster is founded or joined
 	flags          uint64
 	peers          map[uint64]*peer
@@ -137,7 +137,7 @@ func newNode(options Options, disk *wal.Log, replay *logReplay) *Node {
 	}
 	n.deferredAppliers = deferredAppliers{queue: make(chan *applier, options.ShardCount), signal: make(chan struct{}, 1)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.timer, n.flush.gatherTimer = time.AfterFunc(never, n.handleTimer), time.AfterFunc(never, n.finishGathering)
+	n.timer = time.AfterFunc(never, n.handleTimer)
 	n.closeOnce = sync.OnceValue(func() error {
 		n.cancel()
 		n.loopMutex.Lock() // No iteration starts after the cancellation.
@@ -205,20 +205,6 @@ func (n *Node) reportFailure(err error) {
 	select {
 	case n.failures <- err:
 	default:
-	}
-}
-
-// ProposeEntry appends data to the shard's log if this replica leads it in term. It
-// never blocks and takes ownership of data and delivery.Readers. The committed proposals
-// of a term are a prefix of those made; a proposal over MaxProposalBytes
-// therefore ends the term.
-func (n *Node) ProposeEntry(shard int, term uint64, data []byte, delivery Delivery) {
-	s := n.shards[shard]
-	proposal := event{run: func() { s.queueProposal(term, data, delivery) }}
-	if delivery.IsUrgent {
-		n.postEvent(proposal)
-	} else if n.ctx.Err() == nil {
-		n.gatherProposal(proposal)
 	}
 }
 

@@ -4,21 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"lengthwise/internal/cluster/replication/schema"
 	"lengthwise/internal/cluster/transport"
 )
 
-const (
-	maxBatchBytes   = 1 << 20
-	warningInterval = 30 * time.Second
-)
-
-type shardMessage struct {
-	shard   *shard
-	message *raftpb.Message
-}
+const warningInterval = 30 * time.Second
 
 // peer is the event loop's state for another replica.
 type peer struct {
@@ -46,7 +36,9 @@ type peer struct {
 	batchScheduled, isBatchUrgent, hasDeferredMessages bool
 	// acknowledgementLatency is the moving average of the time that the peer takes to acknowledge an urgent batch.
 	acknowledgementLatency time.Duration
-	nextWarningTime        time.Duration
+	// expectedLatency orders the peers for the latest round.
+	expectedLatency time.Duration
+	nextWarningTime time.Duration
 }
 
 func (p *peer) isReachable() bool { return p != nil && p.connected && p.confirmed }
@@ -104,12 +96,8 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 	case kind == kindMembershipChange:
 		return n.handleMembershipChange(p, input.remaining)
 	default:
-		// The first release expects every acknowledgement at once.
-		if header.flags&flagUrgent != 0 || header.getSupportedVersion() == 1 {
+		if header.flags&(flagUrgent|flagPaced) != 0 {
 			n.pendingWrite.addWaitingPeer(p)
-		}
-		if header.flags&flagPaced != 0 {
-			n.expectPacedBatch()
 		}
 		return n.handleBatch(p, &input)
 	}
@@ -120,7 +108,6 @@ func (n *Node) recordEnvelope(p *peer, header envelope) {
 	if header.incarnation != p.received.incarnation {
 		p.restartTime, p.confirmed, p.report = n.now, false, nil
 		for _, s := range n.shards {
-			delete(s.acknowledged, p.id)
 			if s.leadership != nil {
 				s.resetProgress(p.id)
 			}
@@ -178,62 +165,6 @@ func (n *Node) handleBatch(p *peer, input *decoder) error {
 	return nil
 }
 
-func (n *Node) queueMessage(p *peer, item shardMessage) {
-	size := getMaxEncodedSize(item.message)
-	if len(p.batch) > 0 && p.batchBytes+size > maxBatchBytes {
-		n.sendBatch(p)
-	}
-	p.batch = append(p.batch, item)
-	p.batchBytes += size
-	switch message := item.message; {
-	case len(message.Context) > 0 || message.GetReject():
-		n.scheduleBatch(p)
-	case message.GetType() == raftpb.MsgHeartbeatResp: // This replica's next heartbeat carries it.
-	case message.GetType() == raftpb.MsgApp, message.GetType() == raftpb.MsgAppResp, message.GetType() == raftpb.MsgHeartbeat:
-		n.deferBatch(p)
-	case (message.GetType() == messageReaderRequest || message.GetType() == messageReaderAcknowledgement) && item.shard.isPaced():
-		n.deferBatch(p)
-	default:
-		n.scheduleBatch(p)
-	}
-}
-
-func (n *Node) scheduleUrgentBatch(p *peer) {
-	p.isBatchUrgent = true
-	n.scheduleBatch(p)
-}
-
-// scheduleBatch sends p a batch, even an empty one, at the end of the iteration.
-func (n *Node) scheduleBatch(p *peer) {
-	if !p.batchScheduled {
-		p.batchScheduled = true
-		n.pendingPeers = append(n.pendingPeers, p)
-	}
-}
-
-func (n *Node) sendScheduledBatches() {
-	for _, p := range n.pendingPeers {
-		n.addCommitNotices(p)
-		n.sendBatch(p)
-		p.batchScheduled, p.isBatchUrgent, p.hasDeferredMessages = false, false, false
-	}
-	n.pendingPeers = n.pendingPeers[:0]
-}
-
-// sendBatch ignores a dropped batch: Raft detects the gap with the next message.
-func (n *Node) sendBatch(p *peer) {
-	payload := n.encodeEnvelope(p, p.batchBytes)
-	for _, item := range p.batch {
-		payload = appendMessage(payload, item.shard.number, item.message)
-	}
-	if n.options.Transport.Send(p.name, kindBatch, payload) {
-		n.counters.sentMessages.Add(uint64(len(p.batch)))
-		n.counters.sentBatches.Add(1)
-	}
-	clear(p.batch)
-	p.batch, p.batchBytes = p.batch[:0], 0
-}
-
 func (n *Node) sendControlMessage(p *peer, kind transport.Kind, body []byte) {
 	n.options.Transport.Send(p.name, kind, append(n.encodeEnvelope(p, len(body)), body...))
 }
@@ -244,9 +175,6 @@ func (n *Node) encodeEnvelope(p *peer, bodySize int) []byte {
 		encodeDuration(n.placement.report.Latency, latencyShift) | encodeDuration(max(n.now-p.receiveTime, 1), echoDelayShift)
 	if p.isBatchUrgent {
 		flags |= flagUrgent
-	}
-	if n.isPacing() {
-		flags |= flagPaced
 	}
 	return appendEnvelope(make([]byte, 0, maxEnvelopeSize+bodySize), envelope{
 		clusterVersion: n.clusterVersion.Load(), flags: flags,

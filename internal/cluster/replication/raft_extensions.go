@@ -39,8 +39,7 @@ func (f *follower) filterAppend(message *raftpb.Message, now time.Duration) (isN
 var noticeContext = []byte{0}
 
 // commitAsFollower commits up to index in the log of the leader of term. By log
-// matching, this log equals that one up to any entry of that term. It fabricates a
-// heartbeat, and index may exceed the leader's commit index.
+// matching, this log equals that one up to any entry of that term. It fabricates a heartbeat.
 func (s *shard) commitAsFollower(index, term uint64) {
 	index = min(index, s.log.getLastIndex())
 	if index > s.log.commit && s.log.getTerm(index) == term && s.log.term == term && s.leaderID != raft.None && s.leadership == nil {

@@ -69,12 +69,7 @@ func (s *shard) requestReadIndex() {
 		return
 	}
 	r.retryTime = s.node.now + readRetryInterval
-	request := &raftpb.Message{Type: raftpb.MsgReadIndex.Enum(), Entries: []*raftpb.Entry{{Data: r.requested.context}}}
-	if s.leadership != nil {
-		s.receiveReadRequest(request)
-	} else {
-		s.stepMessage(request)
-	}
+	s.stepMessage(&raftpb.Message{Type: raftpb.MsgReadIndex.Enum(), Entries: []*raftpb.Entry{{Data: r.requested.context}}})
 }
 
 // confirmReads records the leader's answers and queues the completion of rounds

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/replication/schema"
 )
 
@@ -52,10 +51,9 @@ type shard struct {
 	awaitedIndex    uint64 // last index that is applied urgently
 	appliedIndex    uint64 // last index that the applier has confirmed
 
-	election     electionState
-	reads        readState
-	acknowledged readerState
-	freshness    freshnessState
+	election  electionState
+	reads     readState
+	freshness freshnessState
 
 	snapshotRecipients map[uint64]context.CancelFunc
 	installing         bool
@@ -66,7 +64,7 @@ type shard struct {
 func newShard(n *Node, number int, log *shardLog, stateMachine StateMachine) *shard {
 	s := &shard{
 		node: n, number: number, log: log, logger: n.options.Logger.With("shard", number),
-		snapshotRecipients: make(map[uint64]context.CancelFunc), acknowledged: make(readerState),
+		snapshotRecipients: make(map[uint64]context.CancelFunc),
 	}
 	s.applier = newApplier(s, stateMachine)
 	s.published.leader.Store(&leaderTerm{term: log.term})
@@ -112,9 +110,7 @@ func (s *shard) stepMessage(message *raftpb.Message) {
 
 // stepResponse drops votes that arrive after the candidacy's earlier votes have expired.
 func (s *shard) stepResponse(message *raftpb.Message) {
-	if message.GetType() == messageReaderAcknowledgement {
-		s.receiveReaderAcknowledgement(message)
-	} else if message.GetType() != raftpb.MsgVoteResp || s.node.now-s.election.termTime <= acknowledgementLifetime {
+	if message.GetType() != raftpb.MsgVoteResp || s.node.now-s.election.termTime <= acknowledgementLifetime {
 		s.stepMessage(message)
 	}
 }
@@ -122,13 +118,9 @@ func (s *shard) stepResponse(message *raftpb.Message) {
 func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 	switch message.GetType() {
 	case messageCommitNotice:
-		s.receiveCommitNotice(p, message)
+		s.receiveCommitNotice(message)
 	case messageCandidacyLost:
 		s.receiveLostCandidacy(message)
-	case messageReaderRequest:
-		s.acknowledgeToReader(message)
-	case messageReaderAcknowledgement:
-		s.receiveReaderAcknowledgement(message)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		// A leader that can send but not receive, or only with a long delay, must not prevent an election.
 		if p.connected {
@@ -160,20 +152,16 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 	case raftpb.MsgReadIndex:
 		if s.canServeReads() {
 			message.Term = nil
-			s.receiveReadRequest(message)
+			s.stepMessage(message)
 		}
 	case raftpb.MsgReadIndexResp:
 		s.stepMessage(message)
 	}
 }
 
-func (s *shard) receiveCommitNotice(p *peer, notice *raftpb.Message) {
-	if s.awaitedIndex = max(s.awaitedIndex, notice.GetIndex()); p.received.getSupportedVersion() == 1 {
-		s.awaitedIndex = notice.GetCommit()
-	}
-	if s.applier.isDeferred.Load() && s.applier.appliedIndex.Load() < notice.GetIndex() {
-		wakeup.Send(s.applier.tasks.signal) // An earlier append has carried the commit index.
-	}
+func (s *shard) receiveCommitNotice(notice *raftpb.Message) {
+	s.awaitedIndex = max(s.awaitedIndex, notice.GetIndex())
+	s.expediteDeferredTasks(notice.GetIndex()) // An earlier append may have carried the commit index.
 	s.drainReady()
 	s.commitAsFollower(notice.GetCommit(), notice.GetTerm())
 }
@@ -203,9 +191,8 @@ func (s *shard) requestTickIfWaiting() {
 }
 
 func (s *shard) processReady() {
-	s.submitProposals()
 	s.drainReady()
-	s.releaseReadRequests()
+	s.requestRoundIfNeeded()
 	s.notifyReaders()
 	s.requestTickIfWaiting()
 	s.pending = false
@@ -232,7 +219,7 @@ func (s *shard) persistReady(ready *raft.Ready) {
 	if state := ready.HardState; state != nil {
 		voteChanged = state.GetTerm() != s.log.term || state.GetVote() != s.log.vote
 		if s.leadership != nil {
-			s.node.requestFlush(flushInterval) // for the commit notices
+			s.node.requestFlush() // for the commit notices
 		}
 		s.log.term, s.log.vote, s.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 		s.published.commitIndex.Store(s.log.commit)

@@ -6,11 +6,8 @@ import (
 	"lengthwise/internal/testing/testutil"
 )
 
-func TestShardsOfACrashedPacingLeaderMoveToDifferentReplicas(t *testing.T) {
+func TestShardsOfACrashedLeaderMoveToDifferentReplicas(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 7, shardCount: 14}, func(c *testCluster) {
-		for _, r := range c.replicas {
-			r.isPacing.Store(true)
-		}
 		c.waitUntilBalanced()
 		crashReplicas(c.replicas[0])
 		c.requireProgress(c.replicas[1:]...)

@@ -26,9 +26,7 @@ const (
 const (
 	// messageCommitNotice carries a leader's commit index and has no response. The recipient has a reader up to Index.
 	messageCommitNotice raftpb.MessageType = 100
-	// messageReaderRequest asks for a messageReaderAcknowledgement of Index, sent to the replica with the ID in RejectHint.
-	messageReaderRequest         raftpb.MessageType = 101
-	messageReaderAcknowledgement raftpb.MessageType = 102
+	// Types 101 and 102 are reserved: release f307751 sends them, and works without an answer.
 	// messageCandidacyLost says that the sender cannot win the election, because its log is behind.
 	messageCandidacyLost raftpb.MessageType = 103
 )
@@ -44,7 +42,7 @@ const (
 	flagSlow                        // the sender's round trips are far longer than the others'
 	flagReadyForRemoval             // the sender's removal would end no reply
 	flagHolding                     // the sender has shed a shard because it was slow, and takes none
-	flagPaced                       // the sender paces: the recipient syncs at once, and acknowledges with its next flush
+	flagPaced                       // sent only by release f307751, in place of flagUrgent
 )
 
 // The higher bits of envelope.flags hold numbers, which are 0 from the first release.

@@ -1,0 +1,123 @@
+package replication
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// ProposalSource collects the proposals of one shard in one term until a round can take them, so
+// that everything that has accumulated becomes one entry.
+type ProposalSource interface {
+	// TakeEntries removes the waiting entries, and returns them in order with the replicas that must learn of
+	// their commit at once. It runs on the event loop, and must not block or wait for the Node.
+	TakeEntries() (entries [][]byte, readers []string)
+}
+
+// proposalQueue holds the proposals that Raft has not yet accepted.
+type proposalQueue struct {
+	// source is nil unless it has entries.
+	source    ProposalSource
+	entries   []*raftpb.Entry
+	byteCount int
+	isUrgent  bool
+	readers   []string
+	// isRefused suspends attempts until the next tick, because Raft copies entries before it refuses them.
+	isRefused bool
+}
+
+// RequestReplication makes a later round take the entries of source, if this replica leads the shard in term. An urgent
+// request starts a round as soon as possible, and any other waits for a flush. A term has one source. It never blocks.
+//
+// The committed entries of a term are a prefix of those taken. An entry over MaxProposalBytes therefore ends the term.
+func (n *Node) RequestReplication(shard int, term uint64, source ProposalSource, isUrgent bool) {
+	s := n.shards[shard]
+	n.postFunction(func() {
+		if l := s.leadership; l != nil && l.term == term {
+			l.queued.source, l.queued.isUrgent = source, l.queued.isUrgent || isUrgent
+			s.markPending()
+		}
+	})
+}
+
+// ProposeEntry is RequestReplication for a caller without a source. It takes ownership of data and delivery.Readers.
+func (n *Node) ProposeEntry(shard int, term uint64, data []byte, delivery Delivery) {
+	s := n.shards[shard]
+	n.postFunction(func() { s.queueProposal(term, data, delivery) })
+}
+
+// FlushPaced does nothing: rounds adapt to the load by themselves.
+func (n *Node) FlushPaced() {}
+
+// MaxPacingInterval is the longest time that an urgent proposal waits for its round.
+const MaxPacingInterval = maxRoundInterval
+
+func (s *shard) queueProposal(term uint64, data []byte, delivery Delivery) {
+	if s.leadership == nil || s.leadership.term != term {
+		return
+	}
+	q := &s.leadership.queued
+	q.byteCount += len(data)
+	if len(data) > MaxProposalBytes || q.byteCount > maxUncommittedBytes {
+		s.logger.Error("ending term: a proposal or the proposals that await a commit are too large",
+			"size", len(data), "size_limit", MaxProposalBytes,
+			"queued_bytes", q.byteCount, "queued_bytes_limit", maxUncommittedBytes)
+		s.endTerm()
+		return
+	}
+	q.entries = append(q.entries, &raftpb.Entry{Data: data})
+	if delivery.IsUrgent {
+		q.isUrgent, q.readers = true, append(q.readers, delivery.Readers...)
+	}
+	s.markPending()
+}
+
+func (s *shard) hasWaitingProposals() bool {
+	l := s.leadership
+	return l != nil && !l.queued.isRefused && (l.queued.source != nil || len(l.queued.entries) > 0)
+}
+
+// requestRoundIfNeeded also covers the entries that Raft appends by itself, such as the first of a term.
+func (s *shard) requestRoundIfNeeded() {
+	l := s.leadership
+	if l == nil {
+		return
+	}
+	hasUnsentEntries := s.log.getLastIndex() > l.watch.lastIndex
+	switch {
+	case hasUnsentEntries || l.queued.isUrgent && s.hasWaitingProposals():
+		l.queued.isUrgent, s.node.round.isRequested = true, true
+	case s.hasWaitingProposals():
+		s.node.requestFlush()
+	}
+}
+
+// submitProposals appends the waiting proposals with one message per follower. Raft refuses them
+// during a transfer and above maxUncommittedBytes. They then stay queued, so that no gap arises.
+func (s *shard) submitProposals() {
+	l := s.leadership
+	q := &l.queued
+	if q.isRefused {
+		return
+	}
+	if q.source != nil {
+		entries, readers := q.source.TakeEntries()
+		q.source, q.readers = nil, append(q.readers, readers...)
+		for _, data := range entries {
+			s.queueProposal(l.term, data, Delivery{})
+		}
+	}
+	if s.leadership == l && len(q.entries) > 0 {
+		q.isRefused = s.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: q.entries}) != nil
+		if q.isRefused {
+			return
+		}
+		s.drainReady()
+	}
+	if q.isUrgent || len(q.readers) > 0 {
+		s.awaitedIndex = s.log.getLastIndex()
+		for _, name := range q.readers {
+			l.requestNotice(computeRaftID(name), s.awaitedIndex)
+		}
+		s.expediteDeferredTasks(s.awaitedIndex)
+		s.markPending()
+	}
+	clear(q.entries)
+	*q = proposalQueue{entries: q.entries[:0], readers: q.readers[:0]}
+}

@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lengthwise/internal/testing/testutil"
+)
+
+// One replica leads five shards, and proposes 20 urgent entries per round trip.
+func TestBusyLeaderSendsOneRoundPerRoundTripToAQuorumAndItsSpares(t *testing.T) {
+	const replicaCount, shardCount, proposalCount = 20, 5, 4000
+	runWithCluster(t, clusterOptions{replicaCount: replicaCount, shardCount: shardCount}, func(c *testCluster) {
+		c.network.SetLatency(networkDelay, 0)
+		leader := c.replicas[0]
+		for _, r := range c.replicas[1:] {
+			r.node.SetLeadershipEligible(false)
+		}
+		c.waitUntil("one replica leads all shards", func() bool { return leader.countLedShards() == shardCount })
+		c.pauseClients()
+		initial, initialLength, startTime := leader.node.GetStatus(), c.histories[0].getLength(), time.Now()
+		for index := range proposalCount {
+			leader.proposeIfLeader(index%shardCount, Delivery{IsUrgent: true})
+			time.Sleep(networkDelay / 10)
+		}
+		roundCount, flushCount := uint64(time.Since(startTime)/(2*networkDelay)), uint64(time.Since(startTime)/earlyFlushInterval)
+		status := leader.node.GetStatus()
+		testutil.ExpectInRange(t, "syncs", roundCount*9/10, roundCount*6/5, status.SyncCount-initial.SyncCount)
+		const selectedCount = 13
+		maxBatchCount := (status.SyncCount-initial.SyncCount)*selectedCount + (flushCount+1)*(replicaCount-1)
+		testutil.ExpectInRange(t, "batches", 0, maxBatchCount, status.SentBatchCount-initial.SentBatchCount)
+		time.Sleep(4 * networkDelay) // The last proposal waits for one round, and commits with the next.
+		testutil.ExpectEqual(t, "committed entries", proposalCount/shardCount, c.histories[0].getLength()-initialLength)
+	})
+}
+
+func TestSecondUrgentEntryOfAnIdleLeaderDoesNotWaitForTheFirst(t *testing.T) {
+	runWithIdleCluster(t, 3, func(c *testCluster, leader *testReplica) {
+		leader.proposeIfLeader(0, Delivery{IsUrgent: true})
+		time.Sleep(networkDelay / 10)
+		expected := leader.getAppliedIndex() + 2
+		leader.proposeIfLeader(0, Delivery{IsUrgent: true})
+		time.Sleep(2*networkDelay + networkDelay/10)
+		testutil.ExpectEqual(t, "applied index", expected, leader.getAppliedIndex())
+	})
+}
+
+func TestFollowersOutsideTheFastestQuorumSyncOncePerFlush(t *testing.T) {
+	runWithIdleCluster(t, 5, func(c *testCluster, leader *testReplica) {
+		slow := c.replicas[4]
+		slow.syncDelay.Store(int64(5 * time.Millisecond))
+		proposeForOneSecond := func() {
+			for range 500 {
+				leader.proposeIfLeader(0, Delivery{IsUrgent: true})
+				time.Sleep(2 * time.Millisecond)
+			}
+		}
+		proposeForOneSecond()
+		initialCount := slow.node.GetStatus().SyncCount
+		proposeForOneSecond()
+		// The leader tries the slow follower again when its estimate has decayed.
+		maxCount := uint64(time.Second/flushInterval) + 5
+		testutil.ExpectInRange(t, "syncs", 1, maxCount, slow.node.GetStatus().SyncCount-initialCount)
+		time.Sleep(2 * flushInterval)
+		testutil.ExpectEqual(t, "applied index", leader.getAppliedIndex(), slow.getAppliedIndex())
+	})
+}
+
+func TestStalledDiskDoesNotStopHeartbeats(t *testing.T) {
+	runWithIdleCluster(t, 3, func(c *testCluster, leader *testReplica) {
+		setSyncDelay(3*electionTimeout/2, c.replicas...)
+		leader.proposeIfLeader(0, Delivery{})
+		for range 14 {
+			initialCount := leader.node.GetStatus().SentBatchCount
+			time.Sleep(heartbeatInterval + 2*flushInterval)
+			if leader.node.GetStatus().SentBatchCount == initialCount {
+				t.Fatal("expected a heartbeat, actual no batch")
+			}
+		}
+		if slices.ContainsFunc(c.replicas, func(r *testReplica) bool { return r.node.GetStatus().Shards[0].Term != 1 }) {
+			t.Error("expected no election")
+		}
+	})
+}
