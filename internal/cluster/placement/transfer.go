@@ -145,10 +145,16 @@ func (p *Planner) isShedDue(view *View, shard int) bool {
 			return false
 		}
 	}
-	// The slowest replica goes first, so that the others see its transfer.
-	slowerCount := view.countPeers(func(r Report) bool { return r.IsSlow && r.Latency > p.health.latency })
+	// The slowest replica goes first, so that the others see its transfer. Reports are stale, so a replica
+	// waits for those of the others, and similar latencies are ordered by ID.
+	slowerCount := 0
+	for id, r := range view.Peers {
+		if r.IsSlow && (r.Latency > 2*p.health.latency || 2*r.Latency >= p.health.latency && id > p.id) {
+			slowerCount++
+		}
+	}
 	holdingCount := view.countPeers(func(r Report) bool { return r.IsHolding })
-	startTime := max(p.transfers.leaderChangeTime+ShedInterval, p.health.slowNetwork.startTime)
+	startTime := max(p.transfers.leaderChangeTime+ShedInterval, p.health.slowNetwork.startTime+shedStagger/2)
 	return view.Now >= startTime+time.Duration(slowerCount)*shedStagger &&
 		holdingCount < max(len(view.Orders[shard])/replicasPerShedder, 2)
 }
