@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"text/tabwriter"
 
@@ -19,13 +20,14 @@ func init() { rootCommand.AddCommand(newDevCommand()) }
 
 func newDevCommand() *cobra.Command {
 	var policy string
-	var useRandomPorts, playDemo bool
+	var useRandomPorts, useSidecars, playDemo bool
 	options := devcluster.Options{EditConfig: func(generated *config.Config) { generated.Scheduler.Policy = policy }}
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster with simulated servers",
-		Long: "Run gateway replicas and simulated servers as separate processes on loopback, until Ctrl-C or SIGTERM.\n" +
-			"Ports start at 8081 (clients), 7081 (peers), 9081 (admin) and 10001 (servers). A busy port is replaced by a free one.",
+		Long: "Run gateway replicas, simulated servers and their sidecars as separate processes on loopback,\n" +
+			"until Ctrl-C or SIGTERM. Ports start at 8081 (clients), 7081 (peers), 9081 (admin), 10001 (servers)\n" +
+			"and 11001 (sidecars). A busy port is replaced by a free one.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.PreferDefaultPorts = !useRandomPorts
@@ -35,6 +37,9 @@ func newDevCommand() *cobra.Command {
 			}
 			if options.Binary, err = os.Executable(); err != nil {
 				return err
+			}
+			if useSidecars {
+				options.SidecarCount = math.MaxInt
 			}
 			if playDemo {
 				return runDemo(command, options)
@@ -46,6 +51,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.GatewayCount, "gateways", devcluster.DefaultGatewayCount, "number of gateway replicas")
 	flags.IntVar(&options.ServerCount, "servers", devcluster.DefaultServerCount, "number of simulated servers")
 	flags.IntVar(&options.SlotCount, "slots", simserver.DefaultSlotCount, "concurrent generations per server")
+	flags.BoolVar(&useSidecars, "sidecars", true, "run a sidecar beside each server; --sidecars=false uses plain servers")
 	flags.Float64Var(&options.TimeScale, "time-scale", 1, "speed up the simulated servers by this factor")
 	flags.StringVar(&policy, "policy", "", "scheduling policy, as scheduler.policy in the configuration")
 	flags.BoolVar(&useRandomPorts, "random-ports", false, "use random free ports even if the default ports are free")

@@ -24,8 +24,11 @@ func NormalizeServerURL(text string) (string, error) {
 		return "", errors.New("URL must not contain credentials; set api_key_env instead")
 	}
 	parsed, err := url.Parse(strings.TrimSpace(text))
+	if err == nil && parsed.Scheme == sidecarScheme {
+		return normalizeSidecarURL(parsed)
+	}
 	if err != nil || defaultPortByScheme[parsed.Scheme] == "" || parsed.Hostname() == "" {
-		return "", fmt.Errorf("invalid URL %q, expected http://host:port or https://host:port", text)
+		return "", fmt.Errorf("invalid URL %q, expected http://host:port or https://host:port, or sidecar://host:port", text)
 	}
 	if parsed.RawQuery != "" || parsed.Fragment != "" {
 		return "", errors.New("URL must not contain a query or a fragment")

@@ -34,6 +34,7 @@ type Secrets struct {
 	ReadToken string
 	// APIKeys maps each bearer key to its caller. A caller may have several keys.
 	APIKeys map[string]string
+	Sidecar SidecarSecrets
 }
 
 // ReadSecret returns the value of variable, or the content of the file that the variable with FileVariableSuffix names.
@@ -70,15 +71,18 @@ func readVariableOrFile(getenv func(string) string, variable string) (string, er
 // LoadSecrets reads the variables through getenv, usually os.Getenv, and the files that they name.
 // Its errors never contain a secret.
 func LoadSecrets(getenv func(string) string) (secrets Secrets, err error) {
-	var problems [4]error
+	var problems [5]error
 	secrets.ClusterSecret, problems[0] = ReadSecret(getenv, ClusterSecretVariable)
 	// The files of the optional secrets may be empty: that only removes access.
 	secrets.SecondarySecret, problems[1] = readVariableOrFile(getenv, SecondarySecretVariable)
 	secrets.ReadToken, problems[2] = readVariableOrFile(getenv, ReadTokenVariable)
 	secrets.APIKeys, problems[3] = loadAPIKeys(getenv)
+	secrets.Sidecar, problems[4] = LoadSidecarSecrets(getenv)
 	switch err := errors.Join(problems[:]...); {
 	case err != nil:
 		return Secrets{}, err
+	case secrets.Sidecar.containsAny(secrets.ClusterSecret, secrets.SecondarySecret, secrets.ReadToken):
+		return Secrets{}, fmt.Errorf("%s equals a secret of the cluster, which every sidecar's host would then have", SidecarSecretVariable)
 	case secrets.ClusterSecret == "" && secrets.SecondarySecret+secrets.ReadToken != "":
 		return Secrets{}, fmt.Errorf("%s and %s require %s", SecondarySecretVariable, ReadTokenVariable, ClusterSecretVariable)
 	case secrets.ReadToken != "" && (secrets.ReadToken == secrets.ClusterSecret || secrets.ReadToken == secrets.SecondarySecret):

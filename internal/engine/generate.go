@@ -160,9 +160,7 @@ func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Requ
 	headers := jsonHeader + "Accept: text/event-stream\r\n"
 	traceparent := attempt.Spec.Traceparent
 	if !attempt.isProbe() {
-		if build := pool.options.BuildTraceparent; build != nil {
-			traceparent = build(attempt.ID, attempt.Number, traceparent)
-		}
+		traceparent = pool.BuildTraceparent(attempt.ID, attempt.Number, attempt.Spec)
 		headers += "X-Request-Id: " + attempt.ID.String() + "\r\nX-Lengthwise-Attempt: " + strconv.Itoa(attempt.Number) + "\r\n"
 	}
 	if traceparent != "" && httpguts.ValidHeaderFieldValue(traceparent) {

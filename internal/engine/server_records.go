@@ -38,6 +38,8 @@ type serverRecords struct {
 	changed chan struct{}
 	// common is the adapter of all identified servers, or adapter.Generic.
 	common atomic.Pointer[adapter.Adapter]
+	// remote is set in a sidecar, and stands for the pool's other servers.
+	remote atomic.Pointer[RemoteState]
 
 	mutex    sync.RWMutex
 	adapters map[string]expiring[*adapter.Adapter]
@@ -89,6 +91,9 @@ func (records *serverRecords) setAdapter(server string, identified *adapter.Adap
 
 func (records *serverRecords) updateCommonAdapter() {
 	var common *adapter.Adapter
+	if remote := records.remote.Load(); remote != nil {
+		common = cmp.Or(records.configured, adapter.Find(remote.CommonAdapter), adapter.Generic)
+	}
 	for _, entry := range records.adapters {
 		if common = cmp.Or(common, entry.value); common != entry.value {
 			common = adapter.Generic
@@ -122,6 +127,9 @@ func (records *serverRecords) addProfile(server string, profile Profile) {
 
 // hasServer reports whether a listed server has an eligible profile. It is true without servers.
 func (records *serverRecords) hasServer(isEligible func(Profile) bool) bool {
+	if remote := records.remote.Load(); remote != nil && isEligible(remote.BestProfile) {
+		return true
+	}
 	servers := *records.servers.Load()
 	return len(servers) == 0 || slices.ContainsFunc(servers, func(server string) bool { return isEligible(records.getProfile(server)) })
 }

@@ -19,7 +19,7 @@ func (replica *replica) newCellService() *cellservice.Service {
 		GetLeader:      replica.node.GetLeader,
 		CheckServer:    replica.checkServer,
 		IsReachable:    replica.isServerReachable,
-		WarmConnection: func(model, serverURL string) { replica.pools.findPool(model).enginePool.WarmConnection(serverURL) },
+		WarmConnection: replica.runners.Warm,
 		LoadViewDelay:  replica.config.Scheduler.LoadViewDelay,
 		Logger:         replica.options.Logger,
 	})

@@ -50,6 +50,7 @@ func (replica *replica) startMonitors() error {
 	replica.startWorker(replica.monitorHealth)
 	replica.startWorker(replica.logReadinessChanges)
 	replica.startRepairs()
+	replica.startWorker(replica.runners.Run)
 	replica.startTopologyMonitors()
 	replica.startProbeResultExchange()
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/config"
+	"lengthwise/internal/sidecar"
 )
 
 // reloadState holds what a reload replaces. Only the goroutine of runReplica stores it.
@@ -25,7 +26,8 @@ type credentials struct {
 	// listenerTLS is nil without a certificate.
 	listenerTLS *tls.Config
 	// poolKeys maps each model to its servers' bearer key.
-	poolKeys map[string]string
+	poolKeys    map[string]string
+	sidecarKeys sidecar.Credentials
 }
 
 func (replica *replica) getConfig() *config.Config { return replica.reloads.config.Load() }
@@ -44,6 +46,9 @@ func (replica *replica) loadCredentials(configuration *config.Config) (*credenti
 	loaded := &credentials{Secrets: secrets, poolKeys: map[string]string{}}
 	if previous := replica.reloads.credentials.Load(); previous != nil { // A removed pool finishes its requests.
 		maps.Copy(loaded.poolKeys, previous.poolKeys)
+	}
+	if loaded.sidecarKeys, err = sidecar.DeriveCredentials(secrets.Sidecar); err != nil {
+		return nil, err
 	}
 	loaded.listenerTLS, err = configuration.TLS.LoadConfig()
 	for _, pool := range configuration.Pools {

@@ -1,18 +1,73 @@
 package gateway
 
 import (
+	"context"
+	"net"
+	"time"
+
+	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/config"
+	"lengthwise/internal/config/settings"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/runner"
+	"lengthwise/internal/sidecar"
 )
 
+// kindRunner is the stream on which a new leader attaches to the attempts of this replica's runner.
+const kindRunner transport.Kind = 144
+
+// runnerPacketRate is the number of packets with tokens per second that a replica takes from all other runners.
+const runnerPacketRate = 2000
+
 func (replica *replica) openRunners() error {
+	peers := replica.transport
 	replica.runners = runner.NewDirectory(runner.DirectoryOptions{
-		Name:        replica.addresses.Name,
-		GetPool:     replica.pools.findEnginePool,
-		Descriptors: replica.options.Descriptors,
+		Name:         replica.addresses.Name,
+		GetPool:      replica.pools.findEnginePool,
+		GetClusterID: func() string { return replica.node.GetStatus().ClusterID },
+		Descriptors:  replica.options.Descriptors,
+		DialSidecar:  replica.newServerDialer().DialRunner,
+		DialReplica: func(ctx context.Context, name string) (net.Conn, error) {
+			return peers.OpenStream(ctx, name, kindRunner)
+		},
+		IsConnected:          func(name string) bool { return peers.GetPeerState(name) == transport.Connected },
+		IsIsolated:           func() bool { return replica.cells.IsIsolated() },
+		ComputeBatchInterval: replica.computeRunnerBatchInterval,
+		RunPollCycle:         func(cycle func()) { replica.executor.RunPollCycle(cycle) },
 	})
 	replica.addCleanup(replica.runners.Close)
+	peers.HandleStream(kindRunner, func(peer string, stream net.Conn) {
+		err := replica.runners.GetLocalRunner().Serve(stream)
+		replica.options.Logger.Debug("a leader disconnected from the runner", "peer", peer, "error", err)
+	})
 	return nil
+}
+
+func (replica *replica) newServerDialer() sidecar.Dialer {
+	return sidecar.Dialer{
+		Dial:           replica.options.Dial,
+		GetCredentials: func() sidecar.Credentials { return replica.reloads.credentials.Load().sidecarKeys },
+	}
+}
+
+// computeRunnerBatchInterval trades the smoothness of streams for packets, in proportion to this replica's load.
+func (replica *replica) computeRunnerBatchInterval(runnerCount int) time.Duration {
+	switch replica.config.Streams.Coalescing {
+	case config.CoalescingNever:
+		return 0
+	case config.CoalescingAuto:
+		return time.Duration(runnerCount) * time.Second / runnerPacketRate
+	default:
+		return runner.MaxBatchInterval
+	}
+}
+
+func (replica *replica) configureRunners(model string, servers []settings.Server) {
+	slotCounts := make(map[string]int, len(servers))
+	for _, server := range servers {
+		slotCounts[server.URL] = server.Slots
+	}
+	replica.runners.SetServers(model, slotCounts)
 }
 
 // findEnginePool returns nil for an unknown model.

@@ -174,6 +174,7 @@ func (replica *replica) configurePool(state *topologyState, source settings.Pool
 		urls[index], cellServers[index] = server.URL, cell.Server(server)
 	}
 	pool.enginePool.SetServers(urls)
+	replica.configureRunners(source.Model, servers)
 	maxWait := scheduler.MaxWait
 	if previous := pool.executorPool.Load(); previous != nil && !state.propagationEndTime.IsZero() {
 		maxWait = max(maxWait, previous.MaxWait) // A cell on another replica may still admit by the previous bound.

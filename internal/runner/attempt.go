@@ -126,8 +126,9 @@ func (attempt *attempt) tryPreemptLocked() bool {
 	if attempt.end != nil || attempt.isStopping {
 		return true
 	}
-	state := attempt.state
-	if state.isPinned || state.refusesPreemption || !attempt.job.pool.CanPreempt(attempt.job.start.Spec) ||
+	state, job := attempt.state, &attempt.job
+	if state.isPinned || state.refusesPreemption ||
+		!job.pool.CanPreemptAfter(job.start.Spec, int(attempt.output.getEnd().tokenCount)) ||
 		state.withheldTokenCount > maxDiscardedTokenCount || state.withheldTokenCount > 0 && attempt.hasDiscarded {
 		return false
 	}

@@ -1,48 +1,163 @@
 package runner
 
 import (
+	"context"
+	"maps"
+	"net"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/httpstream"
+	"lengthwise/internal/request"
 )
 
-// IsSidecar reports whether server, a normalized URL, names a sidecar.
-func IsSidecar(server string) bool { return strings.HasPrefix(server, "sidecar://") }
+const sidecarPrefix = httpstream.SidecarScheme + "://"
 
-// DirectoryOptions configures a Directory.
+// IsSidecar reports whether server, a normalized URL, names a sidecar.
+func IsSidecar(server string) bool { return strings.HasPrefix(server, sidecarPrefix) }
+
+func (target *Target) getID() request.ID { return request.ID(target.Id) }
+
+// DirectoryOptions configures a Directory. All fields but Descriptors are required.
 type DirectoryOptions struct {
 	// Name is this replica's name.
 	Name string
-	// GetPool returns nil for an unknown model.
-	GetPool     func(model string) *engine.Pool
+	// GetPool returns nil for an unknown model. A model that it has returned never becomes unknown.
+	GetPool      func(model string) *engine.Pool
+	GetClusterID func() string
+	// Descriptors is charged one descriptor per local attempt and one per connection to a sidecar.
 	Descriptors *descriptor.Budget
+	// DialSidecar and DialReplica return an authenticated connection whose other end is passed to Runner.Serve.
+	DialSidecar func(ctx context.Context, address string) (net.Conn, error)
+	DialReplica func(ctx context.Context, name string) (net.Conn, error)
+	// IsConnected reports whether another replica answers.
+	IsConnected func(name string) bool
+	// IsIsolated reports whether this replica is cut off from the servers.
+	IsIsolated func() bool
+	// ComputeBatchInterval returns the time for which runners may hold output, given the number that send some.
+	ComputeBatchInterval func(runnerCount int) time.Duration
+	// RunPollCycle is httpstream.Options.RunPollCycle.
+	RunPollCycle func(cycle func())
 }
 
 // Directory leads a replica's shard leaders to the runner of each attempt. It is safe for concurrent use.
 // Its methods do not block, and never call Observer.OnUpdate themselves.
 type Directory struct {
-	options DirectoryOptions
-	local   *Runner
+	options       DirectoryOptions
+	local         *Runner
+	ctx           context.Context
+	stop          context.CancelFunc
+	goroutines    sync.WaitGroup
+	batchInterval atomic.Int64
+	// remoteStreamCount is the number of attempts on other runners at the last tick.
+	remoteStreamCount atomic.Int64
+
+	mutex sync.Mutex
+	// links is keyed by a sidecar's URL or a replica's name.
+	links map[string]*link
+	// slotCounts maps each model to the slots of its sidecars.
+	slotCounts map[string]map[string]int
 }
 
-// NewDirectory starts the replica's own runner. The caller must call Close.
+// NewDirectory starts the replica's own runner. The caller must call Run, and finally Close.
 func NewDirectory(options DirectoryOptions) *Directory {
-	return &Directory{options: options, local: New(Options{Descriptors: options.Descriptors})}
+	directory := &Directory{
+		options: options, local: New(Options{Descriptors: options.Descriptors}),
+		links: map[string]*link{}, slotCounts: map[string]map[string]int{},
+	}
+	directory.ctx, directory.stop = context.WithCancel(context.Background())
+	return directory
 }
 
 // GetLocalRunner returns the runner of the replica's plain servers.
 func (directory *Directory) GetLocalRunner() *Runner { return directory.local }
 
+// SetServers takes a pool's servers with their slots. It keeps a connection to each
+// sidecar among them, so that neither a first Start nor a new leader waits for a handshake.
+func (directory *Directory) SetServers(model string, slotCounts map[string]int) {
+	sidecars := maps.Clone(slotCounts)
+	maps.DeleteFunc(sidecars, func(server string, _ int) bool { return !IsSidecar(server) })
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	directory.slotCounts[model] = sidecars
+	for server := range sidecars {
+		directory.ensureLinkLocked(server, true)
+	}
+}
+
+// getSlotCount returns 0 for a server that is not listed.
+func (directory *Directory) getSlotCount(target *Target) int {
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	return directory.slotCounts[target.Model][target.Server]
+}
+
+func (directory *Directory) ensureLinkLocked(name string, isSidecar bool) *link {
+	if found := directory.links[name]; found != nil {
+		return found
+	}
+	created := &link{
+		directory: directory, name: name, isSidecar: isSidecar,
+		redial: make(chan struct{}, 1), streams: map[uint64]*remoteStream{},
+	}
+	created.ctx, created.cancel = context.WithCancel(directory.ctx)
+	directory.links[name] = created
+	if directory.ctx.Err() == nil {
+		directory.goroutines.Go(func() {
+			if descriptors := directory.options.Descriptors; descriptors != nil && isSidecar {
+				if descriptors.Acquire(created.ctx) != nil {
+					return
+				}
+				defer descriptors.Release()
+			}
+			created.maintainConnection()
+		})
+	}
+	return created
+}
+
+func (directory *Directory) dialRunner(ctx context.Context, dialed *link) (net.Conn, error) {
+	if dialed.isSidecar {
+		return directory.options.DialSidecar(ctx, strings.TrimPrefix(dialed.name, sidecarPrefix))
+	}
+	return directory.options.DialReplica(ctx, dialed.name)
+}
+
+func (directory *Directory) openStream(name string, stream *remoteStream, byteOffset uint64) Handle {
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	directory.ensureLinkLocked(name, IsSidecar(name)).addStream(stream, byteOffset)
+	return stream
+}
+
 // Start runs an attempt on its server's sidecar, or else on this replica's runner. start must not change afterwards.
 func (directory *Directory) Start(start *Start, observer Observer) Handle {
+	target := start.Target
+	pool := directory.options.GetPool(target.Model)
+	if IsSidecar(target.Server) && pool != nil {
+		stream := &remoteStream{target: target, observer: observer, start: start}
+		return directory.openStream(target.Server, stream, uint64(len(start.Output)))
+	}
 	follower := &follower{observer: observer}
-	directory.local.startAttempt(job{start: start, pool: directory.options.GetPool(start.Target.Model)}, follower)
+	directory.local.startAttempt(job{start: start, pool: pool}, follower)
 	return follower
 }
 
 // Attach follows an attempt that an earlier leader has started.
 func (directory *Directory) Attach(attach *Attach, observer Observer) Handle {
+	name := attach.Replica
+	if IsSidecar(attach.Target.Server) {
+		name = attach.Target.Server
+	}
+	if name != "" && name != directory.options.Name {
+		return directory.openStream(name, &remoteStream{target: attach.Target, observer: observer}, attach.ByteOffset)
+	}
 	follower := &follower{observer: observer}
 	directory.local.attachAttempt(attach, follower)
 	return follower
@@ -50,14 +165,18 @@ func (directory *Directory) Attach(attach *Attach, observer Observer) Handle {
 
 // Warm prepares a connection for a Start on server.
 func (directory *Directory) Warm(model, server string) {
-	if pool := directory.options.GetPool(model); pool != nil {
+	if IsSidecar(server) {
+		directory.mutex.Lock()
+		defer directory.mutex.Unlock()
+		directory.ensureLinkLocked(server, true).warmConnection()
+	} else if pool := directory.options.GetPool(model); pool != nil {
 		pool.WarmConnection(server)
 	}
 }
 
 // IsReachable is false if attaching to the runner of replica is known to be pointless.
 func (directory *Directory) IsReachable(replica string) bool {
-	return replica == directory.options.Name
+	return replica == directory.options.Name || directory.options.IsConnected(replica)
 }
 
 // HasDetachedAttempts reports whether this replica's runner holds a connection of shard that no leader follows.
@@ -65,5 +184,72 @@ func (directory *Directory) HasDetachedAttempts(shard int) bool {
 	return directory.local.hasDetachedAttempts(shard)
 }
 
+// Run supervises the connections to other runners until ctx ends.
+func (directory *Directory) Run(ctx context.Context) {
+	var cycles sync.WaitGroup
+	defer cycles.Wait()
+	var isCycling atomic.Bool
+	timing.RunPeriodically(ctx, tickInterval, func() {
+		directory.checkLinks()
+		if directory.options.IsIsolated() { // Only the successor can start these attempts again where they can run.
+			directory.local.abortInheritedAttempts("the replica that held the connection is cut off from the servers")
+		}
+		if directory.isBusy() && isCycling.CompareAndSwap(false, true) {
+			cycles.Go(func() {
+				defer isCycling.Store(false)
+				directory.runEmptyPollCycles(ctx)
+			})
+		}
+	})
+}
+
+func (directory *Directory) isBusy() bool {
+	return directory.remoteStreamCount.Load() >= httpstream.MinPolledStreamCount
+}
+
+// runEmptyPollCycles makes the leaders propose the output of many remote attempts at the pace of polled ones.
+func (directory *Directory) runEmptyPollCycles(ctx context.Context) {
+	for directory.isBusy() && timing.Sleep(ctx, httpstream.PollInterval) {
+		directory.options.RunPollCycle(func() {})
+	}
+}
+
+func (directory *Directory) checkLinks() {
+	directory.mutex.Lock()
+	links := slices.Collect(maps.Values(directory.links))
+	directory.mutex.Unlock()
+	streamCount, runnerCount := 0, 0
+	for _, checked := range links {
+		if count := checked.checkLiveness(); count > 0 {
+			streamCount, runnerCount = streamCount+count, runnerCount+1
+		} else {
+			directory.closeIfUnused(checked)
+		}
+	}
+	directory.remoteStreamCount.Store(int64(streamCount))
+	directory.batchInterval.Store(int64(directory.options.ComputeBatchInterval(runnerCount)))
+}
+
+// closeIfUnused closes the link to a replica or to an unlisted sidecar, once it has no call left to send.
+func (directory *Directory) closeIfUnused(checked *link) {
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	for _, sidecars := range directory.slotCounts {
+		if _, isListed := sidecars[checked.name]; isListed {
+			return
+		}
+	}
+	if checked.isUnused() {
+		checked.cancel()
+		delete(directory.links, checked.name)
+	}
+}
+
 // Close stops the attempts of this replica's runner. Those of other runners wait for another leader.
-func (directory *Directory) Close() { directory.local.Close() }
+func (directory *Directory) Close() {
+	directory.mutex.Lock()
+	directory.stop()
+	directory.mutex.Unlock()
+	directory.goroutines.Wait()
+	directory.local.Close()
+}

@@ -1,6 +1,10 @@
 package runner
 
-import "lengthwise/internal/request"
+import (
+	"time"
+
+	"lengthwise/internal/request"
+)
 
 const offsetMismatchCause = "the runner does not have the output at the leader's offset"
 
@@ -8,9 +12,11 @@ const offsetMismatchCause = "the runner does not have the output at the leader's
 // calls have no effect once another follower has replaced it, or a higher term has fenced it.
 type follower struct {
 	// session is nil for a leader in this process, which receives observer.OnUpdate.
-	session  *session
-	cluster  string
-	observer Observer
+	session      *session
+	streamNumber uint64
+	evidence     *remoteEvidence
+	cluster      string
+	observer     Observer
 	// attempt is nil if the term was fenced from the start. Its mutex guards the remaining fields.
 	attempt *attempt
 
@@ -21,6 +27,9 @@ type follower struct {
 	// hasProgressed is set by the first update with events or withheld tokens.
 	hasProgressed, hasEnded bool
 	isDelivering            bool
+	// isScheduled is set while the session has the follower for its next packet. sendTime is that of its last one.
+	isScheduled bool
+	sendTime    time.Time
 	// update is reused for each OnUpdate call.
 	update Update
 }

@@ -2,12 +2,14 @@ package runner
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
 )
 
@@ -27,6 +29,8 @@ type Options struct {
 	IsSidecar bool
 	// Descriptors, if set, is charged one descriptor per running attempt.
 	Descriptors *descriptor.Budget
+	// OpenPool returns the pool for a Start from another process. Without it, such a process can only attach.
+	OpenPool func(server string, settings *engine.RemoteSettings) *engine.Pool
 }
 
 // Status is a snapshot of a Runner's state and counters.
@@ -38,6 +42,9 @@ type Status struct {
 	RetainedBytes int
 	// StartCount and AttachCount count successful calls, and ExpiredCount the attempts that no leader came for.
 	StartCount, AttachCount, ExpiredCount uint64
+	// SessionCount is the number of connected replicas, and PacketCount that of the writes to them.
+	SessionCount int
+	PacketCount  uint64
 }
 
 // shardKey names the scope of a term. A sidecar can outlive a cluster, and the next one counts its terms from 1 again.
@@ -55,6 +62,10 @@ type Runner struct {
 	isDraining atomic.Bool
 	// runningCount rises only under mutex.
 	runningCount atomic.Int64
+	packetCount  atomic.Uint64
+	// incarnation is random and not 0. The keys of sessions are *session.
+	incarnation uint64
+	sessions    sync.Map
 
 	// mutex precedes the mutex of an attempt.
 	mutex                                 sync.Mutex
@@ -67,7 +78,15 @@ type Runner struct {
 func New(options Options) *Runner {
 	runner := &Runner{options: options, attempts: map[request.ID]*attempt{}, terms: map[shardKey]uint64{}}
 	runner.ctx, runner.stop = context.WithCancel(context.Background())
-	runner.goroutines.Go(func() { timing.RunPeriodically(runner.ctx, tickInterval, runner.expireDetachedAttempts) })
+	runner.incarnation = rand.Uint64() | 1
+	runner.goroutines.Go(func() {
+		timing.RunPeriodically(runner.ctx, tickInterval, func() {
+			for session := range runner.listSessions {
+				session.checkLiveness(getDetachTickCount(options.IsSidecar))
+			}
+			runner.expireDetachedAttempts()
+		})
+	})
 	return runner
 }
 
@@ -251,7 +270,10 @@ func (runner *Runner) GetStatus() (status Status) {
 	})
 	runner.mutex.Lock()
 	defer runner.mutex.Unlock()
-	status.RunningCount = int(runner.runningCount.Load())
+	for range runner.listSessions {
+		status.SessionCount++
+	}
+	status.RunningCount, status.PacketCount = int(runner.runningCount.Load()), runner.packetCount.Load()
 	status.StartCount, status.AttachCount, status.ExpiredCount = runner.startCount, runner.attachCount, runner.expiredCount
 	return status
 }

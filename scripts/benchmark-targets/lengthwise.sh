@@ -16,7 +16,7 @@ print_gateway_config() {
   printf 'pools:\n  - model: sim\n    slots: %d\n    continuation: prefill\n' "$slot_count"
   [[ $workload != mixed ]] || echo '    reasoning_continuation: field'
   echo '    servers:'
-  printf '      - http://127.0.0.1:%d\n' "${server_ports[@]}"
+  printf "      - $server_scheme://127.0.0.1:%d\n" "${server_ports[@]}"
   [[ $workload != herd ]] || scheduler+=", load_view_delay: $(evaluate_expression "200 / $time_scale")ms"
   echo "scheduler: {$scheduler${scheduler_config:+, $scheduler_config}}"
   ! $tls || echo "tls: {cert_file: certificate.pem, key_file: certificate.pem.key}"

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/engine/httpstream"
 )
 
 const (
@@ -48,9 +49,10 @@ type Options struct {
 
 // Checker is safe for concurrent use. Each method takes a server's base URL and returns when ctx ends, or earlier.
 type Checker struct {
-	transport          *http.Transport
-	getAPIKey          func() string
-	reachabilityChecks *semaphore.Weighted
+	// sidecarTransport dials the network httpstream.SidecarScheme.
+	transport, sidecarTransport *http.Transport
+	getAPIKey                   func() string
+	reachabilityChecks          *semaphore.Weighted
 }
 
 // NewChecker returns a Checker, which the caller must close.
@@ -62,19 +64,28 @@ func NewChecker(options Options) *Checker {
 	if options.GetAPIKey == nil {
 		options.GetAPIKey = func() string { return "" }
 	}
-	return &Checker{getAPIKey: options.GetAPIKey, reachabilityChecks: semaphore.NewWeighted(maxReachabilityCheckCount), transport: &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, connectionTimeout)
-			defer cancel()
-			return dial(ctx, network, address)
-		},
-		TLSClientConfig: options.TLS.Clone(), TLSHandshakeTimeout: connectionTimeout,
-		MaxIdleConns: options.MaxIdleCount, MaxIdleConnsPerHost: 1, IdleConnTimeout: connectionTimeout,
-	}}
+	newTransport := func(network string) *http.Transport {
+		return &http.Transport{
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				ctx, cancel := context.WithTimeout(ctx, connectionTimeout)
+				defer cancel()
+				return dial(ctx, network, address)
+			},
+			TLSClientConfig: options.TLS.Clone(), TLSHandshakeTimeout: connectionTimeout,
+			MaxIdleConns: options.MaxIdleCount, MaxIdleConnsPerHost: 1, IdleConnTimeout: connectionTimeout,
+		}
+	}
+	return &Checker{
+		getAPIKey: options.GetAPIKey, reachabilityChecks: semaphore.NewWeighted(maxReachabilityCheckCount),
+		transport: newTransport("tcp"), sidecarTransport: newTransport(httpstream.SidecarScheme),
+	}
 }
 
 // Close closes the idle connections.
-func (checker *Checker) Close() { checker.transport.CloseIdleConnections() }
+func (checker *Checker) Close() {
+	checker.transport.CloseIdleConnections()
+	checker.sidecarTransport.CloseIdleConnections()
+}
 
 // CheckHealth returns nil if GET /health answers with status 200. source is that of the server's last Load, if any.
 // SGLang answers /health only between two steps of its scheduler, so it is asked for /ready if it has that.
@@ -121,7 +132,11 @@ func (checker *Checker) fetchPath(ctx context.Context, server, path string) (sta
 	if key := strings.TrimSpace(checker.getAPIKey()); key != "" {
 		request.Header.Set("Authorization", "Bearer "+key)
 	}
-	response, err := checker.transport.RoundTrip(request)
+	transport := checker.transport
+	if request.URL.Scheme == httpstream.SidecarScheme {
+		transport, request.URL.Scheme = checker.sidecarTransport, "http"
+	}
+	response, err := transport.RoundTrip(request)
 	if err == nil {
 		defer response.Body.Close()
 		status = response.StatusCode

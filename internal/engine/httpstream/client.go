@@ -13,6 +13,10 @@ import (
 // maxWarmingCount bounds the concurrent dials of WarmConnection, which no descriptor budget covers.
 const maxWarmingCount = 64
 
+// SidecarScheme is the URL scheme of a server behind a sidecar. Such a server speaks plain HTTP
+// on the connection that Options.Dial returns when it is called with this value as the network.
+const SidecarScheme = "sidecar"
+
 // Options configures a Client. Zero values select the defaults.
 type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)

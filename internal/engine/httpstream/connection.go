@@ -84,14 +84,18 @@ func newConnectionPool(options Options) *connectionPool {
 
 func (pool *connectionPool) dialServer(ctx context.Context, server string) (*connection, error) {
 	address, err := url.Parse(server)
-	if err != nil || address.Host == "" || address.Scheme != "http" && address.Scheme != "https" {
+	if err != nil || address.Host == "" || !slices.Contains([]string{"http", "https", SidecarScheme}, address.Scheme) {
 		return nil, fmt.Errorf("invalid server URL %q: expected http://host:port or https://host:port", server)
 	}
 	port := cmp.Or(address.Port(), map[string]string{"http": "80", "https": "443"}[address.Scheme])
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	pool.dialCount.Add(1)
-	conn, err := pool.dial(dialContext, "tcp", net.JoinHostPort(address.Hostname(), port))
+	network := "tcp"
+	if address.Scheme == SidecarScheme {
+		network = SidecarScheme
+	}
+	conn, err := pool.dial(dialContext, network, net.JoinHostPort(address.Hostname(), port))
 	if err != nil {
 		return nil, err
 	}

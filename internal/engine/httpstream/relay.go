@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// minPolledStreamCount is the number of streams from which polling saves enough CPU to justify its delay.
-	minPolledStreamCount = 16
+	// MinPolledStreamCount is the number of streams from which polling saves enough CPU to justify its delay.
+	MinPolledStreamCount = 16
 	// maxReadsPerPoll keeps one fast stream from delaying the others.
 	maxReadsPerPoll = 64
 	// maxEmptyPollCount is the number of consecutive empty reads that cost more than waking the stream's goroutine.
@@ -58,7 +58,7 @@ func (response *Response) Relay(ctx context.Context, consumer Consumer) (err err
 			if !timing.Sleep(ctx, PollInterval) {
 				return context.Cause(ctx)
 			}
-		case mayPoll && !pace.IsUrgent && (pace.Interval > 0 || client.streamCount.Load() >= minPolledStreamCount):
+		case mayPoll && !pace.IsUrgent && (pace.Interval > 0 || client.streamCount.Load() >= MinPolledStreamCount):
 			if err = response.relayByPolling(ctx, consumer, watchDeadline); errors.Is(err, errStreamSparse) {
 				err = response.relayWhileSparse(consumer)
 			} else {

@@ -30,10 +30,11 @@ const (
 
 // The ports of the first gateway and the first server under Options.PreferDefaultPorts.
 const (
-	defaultListenPort = 8081
-	defaultPeerPort   = 7081
-	defaultAdminPort  = 9081
-	defaultServerPort = 10001
+	defaultListenPort  = 8081
+	defaultPeerPort    = 7081
+	defaultAdminPort   = 9081
+	defaultServerPort  = 10001
+	defaultSidecarPort = 11001
 )
 
 const startTimeout = time.Minute
@@ -49,6 +50,8 @@ type Options struct {
 	GatewayCount int
 	// ServerCount is the number of simulated servers, one process each. Its default is 0 if ServerURLs is set.
 	ServerCount int
+	// SidecarCount is the number of simulated servers, the first ones, that get a sidecar process.
+	SidecarCount int
 	// ServerURLs are external servers of the pool.
 	ServerURLs []string
 	// ServerHost is the IP address of the simulated servers. The default is loopback.
@@ -59,10 +62,10 @@ type Options struct {
 	TimeScale float64
 	// ServerArguments are additional flags of `lengthwise sim-server`.
 	ServerArguments []string
-	// PreferDefaultPorts uses the documented ports (8081, 7081, 9081, 10001 and up) where they are free.
+	// PreferDefaultPorts uses the documented ports (8081, 7081, 9081, 10001, 11001 and up) where they are free.
 	PreferDefaultPorts bool
-	// ClusterSecret and APIKeys replace the inherited environment variables, even when empty.
-	ClusterSecret, APIKeys string
+	// ClusterSecret, SidecarSecret and APIKeys replace the inherited environment variables, even when empty.
+	ClusterSecret, SidecarSecret, APIKeys string
 	// Environment holds additional NAME=value pairs for every process.
 	Environment []string
 	// EditConfig may change the generated configuration, including the replicas' addresses.
@@ -76,6 +79,7 @@ type Options struct {
 type Cluster struct {
 	Gateways   []*Gateway
 	Servers    []*Server
+	Sidecars   []*Sidecar
 	Directory  string
 	ConfigPath string
 	// Config is what WriteConfig writes to ConfigPath.
@@ -131,6 +135,9 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	if err := startAndWait(ctx, c.Servers); err != nil {
 		return err
 	}
+	if err := startAndWait(ctx, c.Sidecars); err != nil {
+		return err
+	}
 	return startAndWait(ctx, c.Gateways)
 }
 
@@ -162,7 +169,12 @@ func (c *Cluster) generateConfig() error {
 			return err
 		}
 		c.Servers = append(c.Servers, c.newServer(index, port))
-		pool.Servers = append(pool.Servers, config.Server{URL: c.Servers[index].URL})
+		if index < c.options.SidecarCount {
+			if err := c.addSidecar(index, c.Servers[index]); err != nil {
+				return err
+			}
+		}
+		pool.Servers = append(pool.Servers, config.Server{URL: c.Servers[index].GetPoolURL()})
 	}
 	for _, url := range c.options.ServerURLs {
 		pool.Servers = append(pool.Servers, config.Server{URL: url})
@@ -205,12 +217,16 @@ func (c *Cluster) reservePort(defaultPort int) (int, error) {
 }
 
 func (c *Cluster) newProcess(name string, arguments ...string) *Process {
-	secrets := []string{config.ClusterSecretVariable + "=" + c.options.ClusterSecret, config.APIKeysVariable + "=" + c.options.APIKeys}
+	secrets := []string{
+		config.ClusterSecretVariable + "=" + c.options.ClusterSecret, config.APIKeysVariable + "=" + c.options.APIKeys,
+		config.SidecarSecretVariable + "=" + c.options.SidecarSecret,
+	}
 	// An operator's shell may hold another cluster's read token or secret files, which would keep a replica from starting.
 	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
 		return slices.Contains([]string{
 			config.ClusterSecretVariable, config.SecondarySecretVariable, config.ReadTokenVariable, config.APIKeysVariable,
+			config.SidecarSecretVariable, config.SidecarSecondarySecretVariable,
 		}, strings.TrimSuffix(name, config.FileVariableSuffix))
 	})
 	return &Process{
@@ -245,7 +261,7 @@ func (c *Cluster) GetURLs() []string {
 	return urls
 }
 
-// ListProcesses returns the gateways' processes and then the servers'.
+// ListProcesses returns the gateways' processes, then the servers' and then the sidecars'.
 func (c *Cluster) ListProcesses() []*Process {
 	var processes []*Process
 	for _, gateway := range c.Gateways {
@@ -253,6 +269,9 @@ func (c *Cluster) ListProcesses() []*Process {
 	}
 	for _, server := range c.Servers {
 		processes = append(processes, server.Process)
+	}
+	for _, sidecar := range c.Sidecars {
+		processes = append(processes, sidecar.Process)
 	}
 	return processes
 }

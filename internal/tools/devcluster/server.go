@@ -17,6 +17,8 @@ import (
 type Server struct {
 	*Process
 	URL string
+	// Sidecar is nil for a plain server.
+	Sidecar *Sidecar
 	// AttemptLogPath accumulates the attempt records of every start.
 	AttemptLogPath string
 	cluster        *Cluster

@@ -1,0 +1,66 @@
+package sidecar
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"syscall"
+
+	"lengthwise/internal/engine/httpstream"
+	"lengthwise/internal/runner"
+)
+
+// DialFunc opens a connection, like net.Dialer.DialContext.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Dialer opens a replica's connections to servers of both kinds.
+type Dialer struct {
+	// Dial defaults to the operating system's.
+	Dial           DialFunc
+	GetCredentials func() Credentials
+}
+
+// DialRunner returns a connection to the runner of the sidecar at address.
+func (dialer Dialer) DialRunner(ctx context.Context, address string) (net.Conn, error) {
+	return dialer.dialSidecar(ctx, address, purposeRunner)
+}
+
+// DialServer is an engine.Options.Dial. For a sidecar it returns a tunnel to the engine.
+func (dialer Dialer) DialServer(ctx context.Context, network, address string) (net.Conn, error) {
+	switch {
+	case network == httpstream.SidecarScheme:
+		return dialer.dialSidecar(ctx, address, purposeTunnel)
+	case dialer.Dial == nil:
+		return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address) // The callers detect silent servers.
+	default:
+		return dialer.Dial(ctx, network, address)
+	}
+}
+
+func (dialer Dialer) dialSidecar(ctx context.Context, address string, requested purpose) (net.Conn, error) {
+	dial := dialer.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext // Its keep-alive probes replace an idle connection to a host that has restarted.
+	}
+	socket, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return dialer.GetCredentials().runHandshake(ctx, socket, tls.Client, func(connection net.Conn) error {
+		if _, err := connection.Write([]byte{byte(requested)}); err != nil {
+			return err
+		}
+		answer, err := readByte(connection)
+		switch {
+		case err != nil || status(answer) == statusAccepted:
+			return err
+		case status(answer) == statusEngineDown: // The replica then treats the server as one that is down.
+			return fmt.Errorf("the sidecar cannot connect to its engine: %w", syscall.ECONNREFUSED)
+		case status(answer) == statusDraining:
+			return fmt.Errorf("the sidecar is shutting down: %w", syscall.ECONNREFUSED)
+		default:
+			return fmt.Errorf("%w: status=%d for purpose=%d", runner.ErrRejected, answer, requested)
+		}
+	})
+}

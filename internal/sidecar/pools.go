@@ -1,0 +1,86 @@
+package sidecar
+
+import (
+	"slices"
+	"sync"
+
+	"lengthwise/internal/engine"
+)
+
+// maxPoolCount bounds the pools of one sidecar. It has several only if the replicas list it
+// under several names or models, or while they restart one by one with other options.
+const maxPoolCount = 8
+
+type pool struct {
+	*engine.Pool
+	server  string
+	options engine.RemoteOptions
+}
+
+// poolSet holds one engine.Pool for each set of options with which the replicas have started attempts.
+type poolSet struct {
+	mutex sync.Mutex
+	// pools ends with the one that was used last.
+	pools []*pool
+	// closedStallCount counts the stalls of the pools that were evicted.
+	closedStallCount uint64
+}
+
+// openPool implements runner.Options.OpenPool.
+func (sidecar *Sidecar) openPool(server string, settings *engine.RemoteSettings) *engine.Pool {
+	set := &sidecar.pools
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	index := slices.IndexFunc(set.pools, func(other *pool) bool {
+		return other.server == server && other.options == settings.Options
+	})
+	if index >= 0 {
+		found := set.pools[index]
+		set.pools = append(slices.Delete(set.pools, index, index+1), found)
+		found.SetRemoteState(settings.State)
+		return found.Pool
+	}
+	if len(set.pools) == maxPoolCount { // Its attempts run on, without stall detection.
+		set.pools[0].Close()
+		set.closedStallCount += set.pools[0].GetStatus().StallCount
+		set.pools = slices.Delete(set.pools, 0, 1)
+	}
+	model := settings.Options.Model
+	opened := engine.NewRemotePool(server, settings, engine.Options{
+		Dial: sidecar.dialEngine, Logger: sidecar.options.Logger,
+		ShareServerProfile: func(server string, profile engine.Profile) {
+			sidecar.runner.ShareServerProfile(model, server, profile)
+		},
+	})
+	set.pools = append(set.pools, &pool{Pool: opened, server: server, options: settings.Options})
+	return opened
+}
+
+func (set *poolSet) listPools() []*pool {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return slices.Clone(set.pools)
+}
+
+// reportServerDown forgets what is known about the engine, since another may start at its address.
+func (set *poolSet) reportServerDown() {
+	for _, listed := range set.listPools() {
+		listed.ReportServerDown(listed.server)
+	}
+}
+
+func (set *poolSet) countStalls() uint64 {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	count := set.closedStallCount
+	for _, listed := range set.pools {
+		count += listed.GetStatus().StallCount
+	}
+	return count
+}
+
+func (set *poolSet) close() {
+	for _, listed := range set.listPools() {
+		listed.Close()
+	}
+}

@@ -1,0 +1,215 @@
+// Package sidecar runs a runner beside one generation server, so that a generation outlives any replica. It stores
+// nothing and has no configuration: each replica sends the pool's options with its attempts. The package also
+// holds the replicas' side of the handshake.
+package sidecar
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"lengthwise/internal/base/timing"
+	"lengthwise/internal/runner"
+)
+
+const (
+	// DefaultShutdownGrace fits Kubernetes' default termination grace period of 30 s.
+	DefaultShutdownGrace = 25 * time.Second
+	// maxHandshakeCount bounds the memory that unauthenticated connections can take. Further ones wait in the backlog.
+	maxHandshakeCount    = 256
+	engineDialTimeout    = time.Second
+	acceptRetryDelay     = 100 * time.Millisecond
+	drainPollInterval    = 10 * time.Millisecond
+	rejectionLogInterval = 10 * time.Second
+)
+
+// Options configures a Sidecar. EngineAddress is required.
+type Options struct {
+	// EngineAddress is the host:port at which the engine serves plain HTTP.
+	EngineAddress string
+	Credentials   Credentials
+	// ShutdownGrace bounds the drain. The default is DefaultShutdownGrace, and a negative value skips the drain.
+	ShutdownGrace time.Duration
+	// Dial defaults to the operating system's.
+	Dial   DialFunc
+	Logger *slog.Logger
+}
+
+// Status is a snapshot of a Sidecar's state and counters.
+type Status struct {
+	runner.Status
+	IsDraining                 bool
+	StallCount, RejectionCount uint64
+}
+
+// Sidecar serves the replicas for one engine.
+type Sidecar struct {
+	options Options
+	runner  *runner.Runner
+	pools   poolSet
+
+	handshakes     *semaphore.Weighted
+	rejectionCount atomic.Uint64
+	rejectionLog   rate.Sometimes
+	isDraining     atomic.Bool
+}
+
+// New returns a Sidecar. The caller must call Serve, once.
+func New(options Options) *Sidecar {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.ShutdownGrace = cmp.Or(options.ShutdownGrace, DefaultShutdownGrace)
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	sidecar := &Sidecar{
+		options: options, handshakes: semaphore.NewWeighted(maxHandshakeCount),
+		rejectionLog: rate.Sometimes{Interval: rejectionLogInterval},
+	}
+	sidecar.runner = runner.New(runner.Options{IsSidecar: true, OpenPool: sidecar.openPool})
+	return sidecar
+}
+
+// Serve accepts the replicas' connections until ctx ends. It then drains, closes listener and returns nil.
+// If listener is closed earlier, it stops every attempt at once and returns that error.
+func (sidecar *Sidecar) Serve(ctx context.Context, listener net.Listener) error {
+	serving, stopServing := context.WithCancel(context.Background())
+	var goroutines sync.WaitGroup
+	acceptError := make(chan error, 1)
+	goroutines.Go(func() {
+		acceptError <- sidecar.acceptConnections(serving, listener, func(socket net.Conn) {
+			goroutines.Go(func() { sidecar.serveSocket(ctx, serving, socket) })
+		})
+	})
+	var err error
+	select {
+	case <-ctx.Done():
+		sidecar.drain() // The listener stays open, because a new leader may have to attach.
+	case err = <-acceptError:
+	}
+	stopServing()
+	_ = listener.Close()
+	sidecar.runner.Close()
+	goroutines.Wait()
+	sidecar.pools.close()
+	return err
+}
+
+func (sidecar *Sidecar) drain() {
+	sidecar.isDraining.Store(true)
+	sidecar.runner.BeginDrain()
+	deadline := time.Now().Add(sidecar.options.ShutdownGrace)
+	for sidecar.runner.GetStatus().AttemptCount > 0 && time.Now().Before(deadline) {
+		time.Sleep(drainPollInterval)
+	}
+	if runningCount := sidecar.runner.GetStatus().RunningCount; runningCount > 0 {
+		sidecar.options.Logger.Warn("the shutdown grace period has ended", "stopped_attempt_count", runningCount)
+	}
+}
+
+// acceptConnections passes each socket to serve with a permit of sidecar.handshakes.
+func (sidecar *Sidecar) acceptConnections(ctx context.Context, listener net.Listener, serve func(net.Conn)) error {
+	for sidecar.handshakes.Acquire(ctx, 1) == nil {
+		socket, err := listener.Accept()
+		if err == nil {
+			serve(socket)
+			continue
+		}
+		if sidecar.handshakes.Release(1); errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		sidecar.options.Logger.Warn("cannot accept a connection", "error", err)
+		timing.Sleep(ctx, acceptRetryDelay)
+	}
+	return nil
+}
+
+// serveSocket ends a tunnel with running, so that health checks fail during the drain, and anything else with serving.
+func (sidecar *Sidecar) serveSocket(running, serving context.Context, socket net.Conn) {
+	var engineSocket net.Conn
+	answer := statusAccepted
+	connection, err := sidecar.options.Credentials.runHandshake(serving, socket, tls.Server, func(connection net.Conn) error {
+		requested, err := readByte(connection)
+		if err != nil {
+			return err
+		}
+		switch purpose(requested) {
+		case purposeRunner:
+		case purposeTunnel:
+			engineSocket, answer = sidecar.openTunnel(running)
+		default:
+			answer = statusUnknownPurpose
+		}
+		_, err = connection.Write([]byte{byte(answer)})
+		return err
+	})
+	sidecar.handshakes.Release(1)
+	defer socket.Close()
+	if engineSocket != nil {
+		defer engineSocket.Close()
+	}
+	switch {
+	case errors.Is(err, runner.ErrRejected):
+		sidecar.rejectionCount.Add(1)
+		sidecar.rejectionLog.Do(func() {
+			sidecar.options.Logger.Error("rejected a connection", "address", socket.RemoteAddr().String(), "error", err)
+		})
+	case err != nil || answer != statusAccepted:
+	case engineSocket != nil:
+		relayTunnel(running, socket, connection, engineSocket)
+	default:
+		err := sidecar.runner.Serve(connection)
+		sidecar.options.Logger.Debug("a replica disconnected", "address", socket.RemoteAddr().String(), "error", err)
+	}
+}
+
+func (sidecar *Sidecar) dialEngine(ctx context.Context, _, _ string) (net.Conn, error) {
+	return sidecar.options.Dial(ctx, "tcp", sidecar.options.EngineAddress)
+}
+
+func (sidecar *Sidecar) openTunnel(running context.Context) (net.Conn, status) {
+	if running.Err() != nil {
+		return nil, statusDraining
+	}
+	ctx, cancel := context.WithTimeout(running, engineDialTimeout)
+	defer cancel()
+	engineSocket, err := sidecar.dialEngine(ctx, "", "")
+	if err != nil {
+		sidecar.pools.reportServerDown()
+		return nil, statusEngineDown
+	}
+	return engineSocket, statusAccepted
+}
+
+// relayTunnel copies in both directions until one end closes or ctx ends. connection is socket, or TLS over it.
+func relayTunnel(ctx context.Context, socket, connection, engineSocket net.Conn) {
+	const bufferBytes = 4096
+	closeSockets := func() { _, _ = socket.Close(), engineSocket.Close() }
+	defer context.AfterFunc(ctx, closeSockets)()
+	copyBytes := func(destination io.Writer, source io.Reader) {
+		// The wrappers hide the sockets' own copy methods, which take two more descriptors each for splice.
+		_, _ = io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, make([]byte, bufferBytes))
+		closeSockets()
+	}
+	var requests sync.WaitGroup
+	requests.Go(func() { copyBytes(engineSocket, connection) })
+	copyBytes(connection, engineSocket)
+	requests.Wait()
+}
+
+// GetStatus returns a snapshot of the sidecar's state.
+func (sidecar *Sidecar) GetStatus() Status {
+	return Status{
+		Status: sidecar.runner.GetStatus(), IsDraining: sidecar.isDraining.Load(),
+		StallCount: sidecar.pools.countStalls(), RejectionCount: sidecar.rejectionCount.Load(),
+	}
+}
