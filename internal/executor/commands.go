@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
 )
 
@@ -43,38 +44,41 @@ func (leader *leader) executeCommand(ctx context.Context, sender string, command
 // submit returns the ID of the stored request: duplicate check, admission, commit, in that order.
 func (leader *leader) submit(ctx context.Context, sender string, command *Command) ([]byte, error) {
 	accept := command.GetSubmit()
-	releaseClaim, err := leader.claim(ctx, accept)
+	unlockKey, err := leader.lockKey(ctx, accept)
 	if err != nil {
 		return nil, err
 	}
 	if id, err := leader.findDuplicate(sender, command); id != nil || err != nil {
-		releaseClaim()
+		unlockKey()
 		return id, err
 	}
 	job, err := leader.admit(ctx, sender, command)
 	if err != nil {
-		releaseClaim()
+		unlockKey()
 		return nil, err
+	}
+	if !leader.addJob(job) {
+		unlockKey()
+		return nil, errLeadershipLost
 	}
 	// From here the request no longer depends on the client: once proposed, it must run.
-	accepted := make(chan struct{})
-	var acceptError error
-	leader.startJob(job, func() error {
-		return job.acceptAndRun(accept, func(err error) {
-			acceptError = err
-			releaseClaim()
-			close(accepted)
-		})
-	})
-	if err := leader.waitFor(ctx, accepted); err != nil {
+	stored := make(chan struct{})
+	var storeError error
+	job.submission = &submission{accept: accept, onStored: func(err error) {
+		storeError = err
+		unlockKey()
+		close(stored)
+	}}
+	job.queue.start(func() { job.step(lifecycle.Admitted{}) })
+	if err := leader.waitFor(ctx, stored); err != nil {
 		return nil, err
 	}
-	return accept.Id, acceptError
+	return accept.Id, storeError
 }
 
-// claim serializes the submissions of one key, or of one ID without a key, so
+// lockKey serializes the submissions of one key, or of one ID without a key, so
 // that a duplicate check also covers proposals that are not applied yet.
-func (leader *leader) claim(ctx context.Context, accept *request.Accept) (release func(), err error) {
+func (leader *leader) lockKey(ctx context.Context, accept *request.Accept) (release func(), err error) {
 	name := string(accept.KeyDigest)
 	if name == "" {
 		name = string(accept.Id)
@@ -82,9 +86,9 @@ func (leader *leader) claim(ctx context.Context, accept *request.Accept) (releas
 	released := make(chan struct{})
 	for {
 		leader.mutex.Lock()
-		holder := leader.claims[name]
+		holder := leader.keyLocks[name]
 		if holder == nil {
-			leader.claims[name] = released
+			leader.keyLocks[name] = released
 		}
 		leader.mutex.Unlock()
 		if holder == nil {
@@ -97,7 +101,7 @@ func (leader *leader) claim(ctx context.Context, accept *request.Accept) (releas
 	return func() {
 		leader.mutex.Lock()
 		defer leader.mutex.Unlock()
-		delete(leader.claims, name)
+		delete(leader.keyLocks, name)
 		close(released)
 	}, nil
 }
@@ -128,11 +132,6 @@ func (leader *leader) findDuplicate(sender string, command *Command) ([]byte, er
 func (leader *leader) admit(ctx context.Context, sender string, command *Command) (*job, error) {
 	// An earlier leader can have received only a keyed or a repeated command.
 	mayBeDuplicate := command.Repeated || len(command.GetSubmit().KeyDigest) > 0
-	if mayBeDuplicate {
-		if err := leader.waitForEarlierLeases(ctx); err != nil {
-			return nil, err
-		}
-	}
 	job, err := leader.reserve(ctx, sender, command)
 	var refusal *request.RefusedError
 	if errors.As(err, &refusal) && mayBeDuplicate {
@@ -160,13 +159,21 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 	case leader.service.options.Node.IsLeaving() && !pool.EnginePool.CanRecover(accept.Spec):
 		return nil, errDraining
 	}
-	view := request.NewView(&request.Entry{Clock: leader.proposer.readClock()}, accept, 0)
-	job := leader.newJob(view, pool, sender)
-	var err error
-	if job.reservation, err = leader.session.Reserve(ctx, job.describe(view), job); err != nil {
-		job.cancel(err)
+	// The command may be repeated, so its spec stays unchanged.
+	spec := accept.Spec.WithBody(accept.Spec.Body)
+	spec.MaxWait = pool.MaxWait.Microseconds()
+	entry := &request.Entry{Clock: leader.proposer.readClock()}
+	view := request.NewView(entry, &request.Accept{Id: accept.Id, Spec: spec, KeyDigest: accept.KeyDigest}, 0)
+	job := leader.newJob(view)
+	job.machine = lifecycle.New(job, view)
+	job.reader.Store(&sender)
+	slotRequest := job.buildSlotRequest(lifecycle.ClaimSlot{CanPreempt: job.CanPreempt(spec)})
+	reservation, err := leader.session.Reserve(ctx, slotRequest, job)
+	if err != nil {
+		job.cancel()
 		return nil, err
 	}
+	job.reservation.Store(reservation)
 	return job, nil
 }
 
@@ -182,8 +189,8 @@ func (leader *leader) confirmLeadership(ctx context.Context) error {
 
 func (leader *leader) cancelRequest(ctx context.Context, sender string, cancel *Cancel) error {
 	if job := leader.findJob(request.ID(cancel.Id)); job != nil {
-		job.abort(newCancelledFailure())
-		if err := leader.waitFor(ctx, job.done); err != nil {
+		job.post(lifecycle.Aborted{Failure: lifecycle.NewCancelledFailure()})
+		if err := leader.waitFor(ctx, job.ctx.Done()); err != nil {
 			return err
 		}
 	}
@@ -196,12 +203,12 @@ func (leader *leader) cancelRequest(ctx context.Context, sender string, cancel *
 }
 
 func (leader *leader) findKey(ctx context.Context, digest []byte) ([]byte, error) {
-	releaseClaim, err := leader.claim(ctx, &request.Accept{KeyDigest: digest})
+	unlockKey, err := leader.lockKey(ctx, &request.Accept{KeyDigest: digest})
 	if err != nil {
 		return nil, err
 	}
 	record, err := leader.state.FindKey(request.KeyDigest(digest))
-	if releaseClaim(); record != nil || err != nil {
+	if unlockKey(); record != nil || err != nil {
 		return record.GetId(), err
 	}
 	return nil, leader.confirmLeadership(ctx)

@@ -432,331 +432,11 @@ func (x *ReaderReport) GetIds() [][]byte {
 	return nil
 }
 
-// HandoverFetch asks the leader of term for the progress of the attempts that it has kept after a planned transfer.
-// With only shard and term, it is that leader's notice that the transfer is about to start.
-type HandoverFetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	SuccessorTerm uint64                 `protobuf:"varint,3,opt,name=successor_term,json=successorTerm,proto3" json:"successor_term,omitempty"`
-	// The requests whose attempts must end.
-	StoppedIds    [][]byte `protobuf:"bytes,4,rep,name=stopped_ids,json=stoppedIds,proto3" json:"stopped_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HandoverFetch) Reset() {
-	*x = HandoverFetch{}
-	mi := &file_internal_executor_executor_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HandoverFetch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HandoverFetch) ProtoMessage() {}
-
-func (x *HandoverFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HandoverFetch.ProtoReflect.Descriptor instead.
-func (*HandoverFetch) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *HandoverFetch) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *HandoverFetch) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *HandoverFetch) GetSuccessorTerm() uint64 {
-	if x != nil {
-		return x.SuccessorTerm
-	}
-	return 0
-}
-
-func (x *HandoverFetch) GetStoppedIds() [][]byte {
-	if x != nil {
-		return x.StoppedIds
-	}
-	return nil
-}
-
-// HandoverReply holds what the previous reply did not.
-type HandoverReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempts      []*KeptAttempt         `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
-	Updates       []*AttemptUpdate       `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HandoverReply) Reset() {
-	*x = HandoverReply{}
-	mi := &file_internal_executor_executor_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HandoverReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HandoverReply) ProtoMessage() {}
-
-func (x *HandoverReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HandoverReply.ProtoReflect.Descriptor instead.
-func (*HandoverReply) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *HandoverReply) GetAttempts() []*KeptAttempt {
-	if x != nil {
-		return x.Attempts
-	}
-	return nil
-}
-
-func (x *HandoverReply) GetUpdates() []*AttemptUpdate {
-	if x != nil {
-		return x.Updates
-	}
-	return nil
-}
-
-type KeptAttempt struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Number uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// The replica that received the request, if known.
-	Reader        string `protobuf:"bytes,3,opt,name=reader,proto3" json:"reader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeptAttempt) Reset() {
-	*x = KeptAttempt{}
-	mi := &file_internal_executor_executor_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeptAttempt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeptAttempt) ProtoMessage() {}
-
-func (x *KeptAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeptAttempt.ProtoReflect.Descriptor instead.
-func (*KeptAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *KeptAttempt) GetId() []byte {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *KeptAttempt) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *KeptAttempt) GetReader() string {
-	if x != nil {
-		return x.Reader
-	}
-	return ""
-}
-
-// AttemptUpdate is one step of a kept attempt.
-type AttemptUpdate struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Number uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// The size of the request's output before this step.
-	ByteOffset         uint64  `protobuf:"varint,3,opt,name=byte_offset,json=byteOffset,proto3" json:"byte_offset,omitempty"`
-	TokenOffset        uint64  `protobuf:"varint,4,opt,name=token_offset,json=tokenOffset,proto3" json:"token_offset,omitempty"`
-	Events             []byte  `protobuf:"bytes,5,opt,name=events,proto3" json:"events,omitempty"`
-	TokenCount         uint32  `protobuf:"varint,6,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
-	Pinned             bool    `protobuf:"varint,7,opt,name=pinned,proto3" json:"pinned,omitempty"`
-	WithheldTokenCount *uint32 `protobuf:"varint,8,opt,name=withheld_token_count,json=withheldTokenCount,proto3,oneof" json:"withheld_token_count,omitempty"`
-	// The last step. With a result, events is the final output. Without one, the request needs another attempt.
-	Ended            bool            `protobuf:"varint,9,opt,name=ended,proto3" json:"ended,omitempty"`
-	Result           *request.Result `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`
-	Interrupted      bool            `protobuf:"varint,11,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
-	PromptTokenCount uint32          `protobuf:"varint,12,opt,name=prompt_token_count,json=promptTokenCount,proto3" json:"prompt_token_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *AttemptUpdate) Reset() {
-	*x = AttemptUpdate{}
-	mi := &file_internal_executor_executor_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AttemptUpdate) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AttemptUpdate) ProtoMessage() {}
-
-func (x *AttemptUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AttemptUpdate.ProtoReflect.Descriptor instead.
-func (*AttemptUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *AttemptUpdate) GetId() []byte {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *AttemptUpdate) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *AttemptUpdate) GetByteOffset() uint64 {
-	if x != nil {
-		return x.ByteOffset
-	}
-	return 0
-}
-
-func (x *AttemptUpdate) GetTokenOffset() uint64 {
-	if x != nil {
-		return x.TokenOffset
-	}
-	return 0
-}
-
-func (x *AttemptUpdate) GetEvents() []byte {
-	if x != nil {
-		return x.Events
-	}
-	return nil
-}
-
-func (x *AttemptUpdate) GetTokenCount() uint32 {
-	if x != nil {
-		return x.TokenCount
-	}
-	return 0
-}
-
-func (x *AttemptUpdate) GetPinned() bool {
-	if x != nil {
-		return x.Pinned
-	}
-	return false
-}
-
-func (x *AttemptUpdate) GetWithheldTokenCount() uint32 {
-	if x != nil && x.WithheldTokenCount != nil {
-		return *x.WithheldTokenCount
-	}
-	return 0
-}
-
-func (x *AttemptUpdate) GetEnded() bool {
-	if x != nil {
-		return x.Ended
-	}
-	return false
-}
-
-func (x *AttemptUpdate) GetResult() *request.Result {
-	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
-func (x *AttemptUpdate) GetInterrupted() bool {
-	if x != nil {
-		return x.Interrupted
-	}
-	return false
-}
-
-func (x *AttemptUpdate) GetPromptTokenCount() uint32 {
-	if x != nil {
-		return x.PromptTokenCount
-	}
-	return 0
-}
-
 var File_internal_executor_executor_proto protoreflect.FileDescriptor
 
 const file_internal_executor_executor_proto_rawDesc = "" +
 	"\n" +
-	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/record.proto\x1a\x1einternal/request/request.proto\"\xcc\x02\n" +
+	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/record.proto\"\xcc\x02\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -781,37 +461,7 @@ const file_internal_executor_executor_proto_rawDesc = "" +
 	"\rrefusal_cause\x18\x06 \x01(\tR\frefusalCause\"6\n" +
 	"\fReaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\fR\x03ids\"\x81\x01\n" +
-	"\rHandoverFetch\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
-	"\x0esuccessor_term\x18\x03 \x01(\x04R\rsuccessorTerm\x12\x1f\n" +
-	"\vstopped_ids\x18\x04 \x03(\fR\n" +
-	"stoppedIds\"\x8b\x01\n" +
-	"\rHandoverReply\x12<\n" +
-	"\battempts\x18\x01 \x03(\v2 .lengthwise.executor.KeptAttemptR\battempts\x12<\n" +
-	"\aupdates\x18\x02 \x03(\v2\".lengthwise.executor.AttemptUpdateR\aupdates\"M\n" +
-	"\vKeptAttempt\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\x12\x16\n" +
-	"\x06reader\x18\x03 \x01(\tR\x06reader\"\xb6\x03\n" +
-	"\rAttemptUpdate\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1f\n" +
-	"\vbyte_offset\x18\x03 \x01(\x04R\n" +
-	"byteOffset\x12!\n" +
-	"\ftoken_offset\x18\x04 \x01(\x04R\vtokenOffset\x12\x16\n" +
-	"\x06events\x18\x05 \x01(\fR\x06events\x12\x1f\n" +
-	"\vtoken_count\x18\x06 \x01(\rR\n" +
-	"tokenCount\x12\x16\n" +
-	"\x06pinned\x18\a \x01(\bR\x06pinned\x125\n" +
-	"\x14withheld_token_count\x18\b \x01(\rH\x00R\x12withheldTokenCount\x88\x01\x01\x12\x14\n" +
-	"\x05ended\x18\t \x01(\bR\x05ended\x122\n" +
-	"\x06result\x18\n" +
-	" \x01(\v2\x1a.lengthwise.request.ResultR\x06result\x12 \n" +
-	"\vinterrupted\x18\v \x01(\bR\vinterrupted\x12,\n" +
-	"\x12prompt_token_count\x18\f \x01(\rR\x10promptTokenCountB\x17\n" +
-	"\x15_withheld_token_count*W\n" +
+	"\x03ids\x18\x02 \x03(\fR\x03ids*W\n" +
 	"\vReplyStatus\x12\x11\n" +
 	"\rINDETERMINATE\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x0e\n" +
@@ -833,34 +483,26 @@ func file_internal_executor_executor_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_executor_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_executor_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_executor_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_executor_executor_proto_goTypes = []any{
 	(ReplyStatus)(0),         // 0: lengthwise.executor.ReplyStatus
 	(*Command)(nil),          // 1: lengthwise.executor.Command
 	(*Cancel)(nil),           // 2: lengthwise.executor.Cancel
 	(*Reply)(nil),            // 3: lengthwise.executor.Reply
 	(*ReaderReport)(nil),     // 4: lengthwise.executor.ReaderReport
-	(*HandoverFetch)(nil),    // 5: lengthwise.executor.HandoverFetch
-	(*HandoverReply)(nil),    // 6: lengthwise.executor.HandoverReply
-	(*KeptAttempt)(nil),      // 7: lengthwise.executor.KeptAttempt
-	(*AttemptUpdate)(nil),    // 8: lengthwise.executor.AttemptUpdate
-	(*request.Accept)(nil),   // 9: lengthwise.request.Accept
-	(*request.Settings)(nil), // 10: lengthwise.request.Settings
-	(*request.Result)(nil),   // 11: lengthwise.request.Result
+	(*request.Accept)(nil),   // 5: lengthwise.request.Accept
+	(*request.Settings)(nil), // 6: lengthwise.request.Settings
 }
 var file_internal_executor_executor_proto_depIdxs = []int32{
-	9,  // 0: lengthwise.executor.Command.submit:type_name -> lengthwise.request.Accept
-	2,  // 1: lengthwise.executor.Command.cancel:type_name -> lengthwise.executor.Cancel
-	10, // 2: lengthwise.executor.Command.settings:type_name -> lengthwise.request.Settings
-	0,  // 3: lengthwise.executor.Reply.status:type_name -> lengthwise.executor.ReplyStatus
-	7,  // 4: lengthwise.executor.HandoverReply.attempts:type_name -> lengthwise.executor.KeptAttempt
-	8,  // 5: lengthwise.executor.HandoverReply.updates:type_name -> lengthwise.executor.AttemptUpdate
-	11, // 6: lengthwise.executor.AttemptUpdate.result:type_name -> lengthwise.request.Result
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5, // 0: lengthwise.executor.Command.submit:type_name -> lengthwise.request.Accept
+	2, // 1: lengthwise.executor.Command.cancel:type_name -> lengthwise.executor.Cancel
+	6, // 2: lengthwise.executor.Command.settings:type_name -> lengthwise.request.Settings
+	0, // 3: lengthwise.executor.Reply.status:type_name -> lengthwise.executor.ReplyStatus
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_executor_executor_proto_init() }
@@ -874,14 +516,13 @@ func file_internal_executor_executor_proto_init() {
 		(*Command_Settings)(nil),
 		(*Command_FindKey)(nil),
 	}
-	file_internal_executor_executor_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_executor_executor_proto_rawDesc), len(file_internal_executor_executor_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

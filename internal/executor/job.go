@@ -2,192 +2,145 @@ package executor
 
 import (
 	"context"
-	"errors"
-	"math/rand/v2"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/cluster/store"
-	"lengthwise/internal/engine/stall"
+	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
-	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cellservice"
 )
 
-const (
-	// maxLongRecoveryCount bounds the inherited long replies that a replica resumes per commit. All at
-	// once, their disk reads and prefixes would delay the short replies and the new requests by seconds.
-	maxLongRecoveryCount = 24
-	// maxRecoveryDelay bounds their wait if commits are slow. The timeouts are spread over its second half.
-	maxRecoveryDelay = 5 * time.Second
-)
-
-// job is the leader's side of one live request. Its goroutine proposes the
-// request's records, and decides each step from the committed state.
+// job connects one live request's lifecycle.Machine to the log, the cell and the runner. It decides nothing itself:
+// it turns what they report into events, and carries out the machine's effects. Tokens bypass the machine.
 type job struct {
 	leader *leader
 	id     request.ID
-	caller string
-	// pool and reservation are nil for an inherited request whose model was removed.
-	pool        *Pool
-	reservation *cellservice.SlotReservation
-	// reader is the replica that received the request, or empty for an inherited one.
-	reader     string
-	acceptance acceptance
-	readers    readership
-	tokenCount atomic.Int64
-	// spec is for the goroutines that cannot use view.
+	// spec may lack the body.
 	spec *request.Spec
-	// isPinned reports that the request's output rules out a continuation.
-	isPinned atomic.Bool
-	// isRecovering is set from a start that no preemption caused until its first output.
-	isRecovering atomic.Bool
-	// sink belongs to the latest attempt of this term.
-	sink atomic.Pointer[attemptSink]
-	// ctx ends with an abortError, or with the term unless the attempt is kept.
+	// ctx ends when the machine is Done.
 	ctx    context.Context
-	cancel context.CancelCauseFunc
-	done   chan struct{}
+	cancel context.CancelFunc
+	queue  serialQueue
 
-	// view is the committed state as of the job's last record. Only the job's goroutine uses these fields.
-	view         request.View
+	// reader is the replica at which a client waits, or nil if none is known.
+	reader atomic.Pointer[string]
+	// tokenCount counts the proposed tokens, and withheldTokenCount those that an interruption would discard.
+	tokenCount, withheldTokenCount atomic.Int64
+	// reservation is nil while the request claims no slot.
+	reservation atomic.Pointer[cellservice.SlotReservation]
+	// attempt is nil unless this leader follows an attempt whose end has not committed.
+	attempt     atomic.Pointer[followedAttempt]
+	subscribers subscriberState
+	// isPinned is set once the output rules out a continuation.
+	isPinned atomic.Bool
+
+	// Only the functions of queue use the remaining fields.
+	machine      *lifecycle.Machine
 	subscription *store.Subscription
-	// adopted is the open attempt, from its inheritance until it runs.
-	adopted *adoptedAttempt
-	// body is the request's body, which the committed state lacks if it is in the body store.
-	body []byte
-	// attemptError explains why the last attempt ended.
-	attemptError error
-	// misconfiguredCount is engine.Attempt.MisconfiguredCount.
-	misconfiguredCount int
-	// finalFragment is the output that commits with the result, or nil.
-	finalFragment *request.Fragment
-	stallHistory  stall.History
-	// promptTokenCount is the first count that a server reported in this term, or 0.
-	promptTokenCount uint32
-
-	preemption
+	// submission is set until a new request is stored.
+	submission *submission
+	// body is the request's body if that is in the body store.
+	body    []byte
+	history *runner.History
+	timer   *time.Timer
+	// releaseRecoveryPermit is nil unless the job holds one of Service.recoveryPermits.
+	releaseRecoveryPermit func()
 }
 
-func (leader *leader) newJob(view request.View, pool *Pool, reader string) *job {
-	created := &job{
-		leader:       leader,
-		id:           request.ID(view.Id),
-		caller:       view.Spec.Caller,
-		spec:         view.Spec,
-		pool:         pool,
-		reader:       reader,
-		done:         make(chan struct{}),
-		acceptance:   acceptance{done: make(chan struct{})},
-		attemptError: errLeadershipLost,
-	}
-	created.readers.initialize(view.Summary)
+func (leader *leader) newJob(view request.View) *job {
+	created := &job{leader: leader, id: request.ID(view.Id), spec: view.Spec}
+	created.subscribers.initialize(view.Summary)
 	created.tokenCount.Store(int64(view.TokenCount))
 	created.isPinned.Store(view.Pinned)
-	created.ctx, created.cancel = context.WithCancelCause(context.Background())
+	created.ctx, created.cancel = context.WithCancel(context.Background())
 	return created
 }
 
-// describe returns the job as a cell schedules it.
-func (job *job) describe(view request.View) cellservice.Job {
-	description := cellservice.Job{
-		ID:                  job.id,
-		Spec:                view.Spec,
-		Continuable:         job.canPreempt(),
-		LowPriority:         view.Spec.LowPriority,
-		TokenCount:          view.TokenCount,
-		Started:             view.FirstTokenTime != 0,
-		Age:                 job.leader.proposer.measureSince(view.AcceptClock),
-		PreviousServer:      view.GetLastAttempt().GetServer(),
-		PreviousAttemptOpen: view.Status == request.Status_RUNNING,
-		PreviousStopReason:  view.GetLastAttempt().GetStopReason(),
+// post passes event to the machine on another goroutine. It may be called under any lock.
+func (job *job) post(event lifecycle.Event) { job.queue.post(func() { job.step(event) }) }
+
+// step must run on the job's queue.
+func (job *job) step(event lifecycle.Event) {
+	for _, effect := range job.machine.Step(job.leader.proposer.readElapsed(), event) {
+		job.applyEffect(effect)
 	}
-	switch {
-	case job.adopted != nil:
-		description.PreviousAttemptOpen, description.IsRunning = false, true
-	case !description.Started: // A committed attempt without output may never have reached a server.
-		description.Waited = description.Age
-	case !description.PreviousAttemptOpen:
-		description.Waited = job.leader.proposer.measureSince(view.WaitClock)
+	job.returnRecoveryPermit()
+	if job.machine.GetState() == lifecycle.Done && job.ctx.Err() == nil {
+		job.close()
 	}
-	return description
 }
 
-// abort makes failure the request's result, unless it ends otherwise first.
-func (job *job) abort(failure *request.Failure) { job.cancel(&abortError{failure}) }
-
-// recoverState loads an inherited request and closes the attempt that an earlier leader left open, unless it is adopted.
-func (job *job) recoverState() error {
-	if job.pool != nil && job.adopted == nil && !job.isInFirstQuantum() {
-		ctx, cancel := context.WithTimeout(job.ctx, maxRecoveryDelay/2+rand.N(maxRecoveryDelay/2))
-		defer cancel()
-		if permits := job.leader.service.recoveryPermits; permits.Acquire(ctx, 1) == nil {
-			defer permits.Release(1)
-		}
+func (job *job) applyEffect(effect lifecycle.Effect) {
+	switch effect := effect.(type) {
+	case lifecycle.StoreRequest:
+		job.storeRequest(effect.Server)
+	case lifecycle.CommitStart:
+		job.commitStart(effect)
+	case lifecycle.CommitStop:
+		job.commit(effect.IsUrgent, &request.Record{Operation: &request.Record_Stop{Stop: effect.Stop}})
+	case lifecycle.CommitFinish:
+		job.commitFinish(effect)
+	case lifecycle.Recover:
+		job.recoverState(effect.IsAttaching)
+	case lifecycle.LoadBody:
+		job.loadBody()
+	case lifecycle.StartAttempt:
+		job.startAttempt(effect.RemainingWait)
+	case lifecycle.AttachAttempt:
+		job.attachAttempt()
+	case lifecycle.PreemptAttempt:
+		job.attempt.Load().handle.Preempt()
+	case lifecycle.StopAttempt:
+		job.attempt.Load().handle.Stop()
+	case lifecycle.ReleaseAttempt:
+		job.leaveAttempt(runner.Handle.Release)
+	case lifecycle.DetachAttempt:
+		job.leaveAttempt(runner.Handle.Detach)
+	case lifecycle.ClaimSlot:
+		job.reservation.Store(job.leader.session.Enqueue(job.buildSlotRequest(effect), job))
+	case lifecycle.PinSlot:
+		job.reservation.Load().Pin()
+	case lifecycle.ReturnSlot:
+		job.reservation.Load().EndAttempt(effect.End)
+	case lifecycle.AbandonSlot:
+		job.reservation.Load().AbandonAttempt(job.machine.GetView().GetLastAttempt())
+	case lifecycle.ReleaseSlot:
+		job.reservation.Swap(nil).Release(effect.End)
+	case lifecycle.SetTimer:
+		job.stopTimer()
+		job.timer = time.AfterFunc(effect.Delay, func() { job.queue.run(func() { job.step(lifecycle.DeadlineExpired{}) }) })
 	}
-	if err := job.subscribe(); err != nil {
-		return err
-	}
-	if err := job.refreshView(); err != nil || job.view.Status != request.Status_RUNNING || job.adopted != nil {
-		return err
-	}
-	return job.commitStop(request.StopReason_LEADER_CHANGED, false)
 }
 
-// resumeAndRun runs an inherited request.
-func (job *job) resumeAndRun() error {
-	defer job.unsubscribe()
-	if job.adopted != nil {
-		defer job.adopted.stop() // The job may end before it relays.
+func (job *job) stopTimer() {
+	if job.timer != nil {
+		job.timer.Stop()
 	}
-	if err := job.recoverState(); err != nil {
-		return err
-	}
-	job.loadBody()
-	if job.pool != nil && len(job.view.Output) == 0 { // Reasoning that starts before the probe has a result pins the request for good.
-		job.pool.EnginePool.WaitForProbe(job.ctx, operationTimeout/2)
-	}
-	return job.run()
 }
 
-// run alternates between waiting for a slot and running an attempt until the result is committed.
-func (job *job) run() error {
-	for !job.view.IsFinished() {
-		err := context.Cause(job.leader.ctx)
-		if err != nil {
-			return err
-		}
-		switch failure := job.findFailure(); {
-		case failure != nil:
-			// If an attempt was running, this side closed it, so the server frees its slot late.
-			err = job.finish(&request.Result{Failure: failure}, cell.EndDisconnected)
-		case job.view.Status == request.Status_RUNNING:
-			err = job.runAttempt()
-		case job.readers.isSuspended.Load():
-			job.waitForReader()
-		default:
-			err = job.waitForSlot()
-		}
-		if err != nil {
-			return err
-		}
+func (job *job) close() {
+	if job.stopTimer(); job.subscription != nil {
+		job.subscription.Close()
 	}
-	return nil
+	job.leader.removeJob(job)
+	job.cancel()
 }
 
-// findFailure returns the reason why the request must end now, or nil.
-func (job *job) findFailure() *request.Failure {
-	if abort, ok := errors.AsType[*abortError](context.Cause(job.ctx)); ok {
-		return abort.failure
+// reportError stops the replica after an error of the local store, unless the term has ended anyway.
+// A Raft leader without an executor would block its shard for good.
+func (job *job) reportError(err error) {
+	if leader := job.leader; leader.ctx.Err() == nil {
+		leader.service.reportFailure(fmt.Errorf("run request %s: %w", job.id, err))
+		leader.cancel(err)
 	}
-	switch {
-	case job.view.Status == request.Status_RUNNING:
-		return nil
-	case !job.canResume():
-		return newServerLostFailure(job.view.Summary, job.attemptError)
-	case job.view.CountSuspectFailures() >= job.pool.MaxAttempts:
-		return newAttemptLimitFailure(job.view.Summary, job.attemptError)
-	default:
-		return nil
+}
+
+func (job *job) getReader() string {
+	if reader := job.reader.Load(); reader != nil {
+		return *reader
 	}
+	return ""
 }

@@ -44,7 +44,7 @@ type keyBatcher struct {
 // IsKeyUnused returns true if nothing is stored or pending under caller's idempotency key, so that a refusal may
 // claim it.
 func (service *Service) IsKeyUnused(ctx context.Context, caller, idempotencyKey string) (bool, error) {
-	if _, isID := request.ParseID(idempotencyKey); isID || !service.hasBodyStore() {
+	if _, isID := request.ParseID(idempotencyKey); isID {
 		return false, nil
 	}
 	digest := request.DigestKey(caller, idempotencyKey)
@@ -114,12 +114,12 @@ func (service *Service) handleFindKeys(ctx context.Context, _ string, payload []
 			continue
 		}
 		// The batch does not wait for a pending submission. That key stays undecided.
-		releaseClaim, err := leader.claim(expired, &request.Accept{KeyDigest: digest[:]})
+		unlockKey, err := leader.lockKey(expired, &request.Accept{KeyDigest: digest[:]})
 		if err != nil {
 			continue
 		}
 		record, err := leader.state.FindKey(digest)
-		if releaseClaim(); record != nil {
+		if unlockKey(); record != nil {
 			states[index] = byte(keyUsed)
 		} else if err == nil {
 			absentIndexes[leader] = append(absentIndexes[leader], index)

@@ -3,15 +3,15 @@ package executor
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
+	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cellservice"
 )
 
@@ -19,38 +19,32 @@ var errLeadershipLost = errors.New("shard leadership lost")
 
 // leader runs the requests of one shard during one Raft term.
 type leader struct {
-	service *Service
-	shard   int
-	term    uint64
-	// electionTime is at or after the election.
-	electionTime time.Time
-	state        *store.Shard
-	proposer     *proposer
-	session      *cellservice.Session
-	early        earlyDispatches
-	// handover is set from just before a planned transfer until its kept attempts have ended.
-	handover atomic.Pointer[handover]
+	service  *Service
+	shard    int
+	term     uint64
+	state    *store.Shard
+	proposer *proposer
+	session  *cellservice.Session
 	// ctx ends with the term.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// isRecovered is set once every live request of earlier terms has a job.
 	isRecovered atomic.Bool
-	// done is closed once every job without a kept attempt has ended and the session is closed.
+	// done is closed once every job has ended and the session is closed.
 	done chan struct{}
 
 	mutex sync.Mutex
 	jobs  map[request.ID]*job
-	// claims maps each key or ID that is being submitted to a channel that is closed afterwards.
-	claims map[string]chan struct{}
+	// keyLocks maps each key or ID that is being submitted to a channel that is closed afterwards.
+	keyLocks map[string]chan struct{}
 }
 
 func newLeader(service *Service, shard int, term uint64) *leader {
 	created := &leader{
-		service:      service,
-		shard:        shard,
-		term:         term,
-		electionTime: time.Now(),
-		state:        service.shards[shard],
+		service: service,
+		shard:   shard,
+		term:    term,
+		state:   service.shards[shard],
 		proposer: &proposer{
 			propose: func(data []byte, delivery replication.Delivery) {
 				service.options.Node.ProposeEntry(shard, term, data, delivery)
@@ -58,9 +52,9 @@ func newLeader(service *Service, shard int, term uint64) *leader {
 			pacer:       service.pacer,
 			clockOrigin: service.shards[shard].GetClockOrigin(),
 		},
-		done:   make(chan struct{}),
-		jobs:   map[request.ID]*job{},
-		claims: map[string]chan struct{}{},
+		done:     make(chan struct{}),
+		jobs:     map[request.ID]*job{},
+		keyLocks: map[string]chan struct{}{},
 	}
 	created.ctx, created.cancel = context.WithCancelCause(context.Background())
 	return created
@@ -71,99 +65,66 @@ func (leader *leader) run() {
 	defer close(leader.done)
 	leader.session = leader.service.options.Cells.OpenSession(leader.shard, leader.term)
 	defer leader.session.Close()
-	adopted := leader.adoptAttempts()
 	views := leader.state.ListLive()
 	slices.SortStableFunc(views, func(left, right request.View) int { return left.TokenCount - right.TokenCount })
 	for _, view := range views {
-		id := request.ID(view.Id)
-		if attempt := adopted[id]; attempt != nil && view.Status == request.Status_RUNNING && view.AttemptCount == attempt.Number {
-			delete(adopted, id)
-			leader.inherit(view, attempt)
-		} else {
-			leader.inherit(view, nil)
-		}
-	}
-	for _, attempt := range adopted {
-		attempt.stop()
+		leader.inherit(view)
 	}
 	leader.session.MarkRecovered()
 	leader.isRecovered.Store(true)
 
 	<-leader.ctx.Done()
-	// Taking the mutex orders depose and every successful startJob before the visit.
+	// Taking the mutex orders every successful addJob before the visit.
 	var ending []*job
-	hasKeptAttempts := false
 	leader.visitJobs(func(job *job) {
-		if sink := job.sink.Load(); sink != nil && sink.isKept.Load() {
-			hasKeptAttempts = true
-		} else {
-			job.cancel(errLeadershipLost)
-			ending = append(ending, job)
-		}
+		job.post(lifecycle.Fenced{})
+		ending = append(ending, job)
 	})
 	for _, job := range ending {
-		<-job.done
-	}
-	if hasKeptAttempts {
-		leader.session.KeepSlots()
+		<-job.ctx.Done()
 	}
 }
 
-// depose ends the term.
-func (leader *leader) depose() {
-	leader.mutex.Lock() // No job can leave until the kept attempts are selected.
-	defer leader.mutex.Unlock()
-	leader.cancel(errLeadershipLost)
-	if handover := leader.handover.Load(); handover != nil {
-		if leader.proposer.isFull.Load() { // The backlog may never commit, so a kept attempt would never be read again.
-			handover.close()
+// inherit starts the job of an earlier term's request. The session has its claim on return.
+func (leader *leader) inherit(view request.View) {
+	job := leader.newJob(view)
+	if job.machine = lifecycle.NewInherited(job, view); !leader.addJob(job) {
+		return
+	}
+	job.queue.start(func() {
+		if job.getPool() == nil {
+			job.step(lifecycle.Aborted{Failure: lifecycle.NewUnknownModelFailure(view.Spec.Model)})
 		}
-		handover.keepAttempts()
-	}
+		job.step(lifecycle.Inherited{CanAttach: leader.canAttach(view.GetLastAttempt())})
+	})
 }
 
-// inherit starts the job of an earlier term's request. adopted may be nil.
-func (leader *leader) inherit(view request.View, adopted *adoptedAttempt) {
-	pool := leader.service.options.GetPool(view.Spec.Model)
-	job := leader.newJob(view, pool, "")
-	if job.adopted = adopted; adopted != nil {
-		job.reader = adopted.Reader
+// canAttach reports whether the runner of attempt, which may be nil, is worth asking.
+func (leader *leader) canAttach(attempt *request.Attempt) bool {
+	if replica := attempt.GetRunner().GetReplica(); replica != "" {
+		return leader.service.options.Runners.IsReachable(replica)
 	}
-	job.acceptance.complete(view.Serial)
-	if pool == nil {
-		job.abort(newUnknownModelFailure(view.Spec.Model))
-	} else {
-		job.reservation = leader.session.Enqueue(job.describe(view), job)
-	}
-	if !leader.startJob(job, job.resumeAndRun) && adopted != nil {
-		adopted.stop()
-	}
+	return runner.IsSidecar(attempt.GetServer())
 }
 
-// startJob calls run on the job's own goroutine, or returns false if the term has ended.
-func (leader *leader) startJob(job *job, run func() error) bool {
+// addJob returns false if the term has ended.
+func (leader *leader) addJob(job *job) bool {
 	leader.mutex.Lock()
 	defer leader.mutex.Unlock()
 	if leader.ctx.Err() != nil {
+		job.cancel()
 		return false
 	}
 	leader.jobs[job.id] = job
-	leader.service.workers.Go(func() {
-		err := run()
-		if err != nil && leader.ctx.Err() == nil {
-			// A Raft leader without an executor would block its shard for good.
-			leader.service.reportFailure(fmt.Errorf("run request %s: %w", job.id, err))
-			leader.cancel(err)
-		}
-		job.cancel(err)
-		leader.mutex.Lock()
-		if leader.jobs[job.id] == job { // A request that was not accepted can return under its ID.
-			delete(leader.jobs, job.id)
-		}
-		leader.mutex.Unlock()
-		close(job.done)
-	})
 	return true
+}
+
+func (leader *leader) removeJob(job *job) {
+	leader.mutex.Lock()
+	defer leader.mutex.Unlock()
+	if leader.jobs[job.id] == job { // A request that was not accepted can return under its ID.
+		delete(leader.jobs, job.id)
+	}
 }
 
 func (leader *leader) findJob(id request.ID) *job {
@@ -182,7 +143,9 @@ func (leader *leader) visitJobs(visit func(*job)) {
 
 // commit proposes record and blocks until it is applied locally.
 func (leader *leader) commit(ctx context.Context, record *request.Record, reader string) error {
-	return leader.waitFor(ctx, leader.proposer.addRecord(record, reader, urgent))
+	applied := make(chan struct{})
+	leader.proposer.addRecords([]*request.Record{record}, reader, urgent, func() { close(applied) })
+	return leader.waitFor(ctx, applied)
 }
 
 // waitFor blocks until signal is closed, and returns an error if ctx or the term ends first.

@@ -29,13 +29,13 @@ const (
 )
 
 // urgency tells who waits for a record.
-type urgency uint8
+type urgency bool
 
 const (
 	// deferred records share the packets and syncs of a poll cycle, which takes up to about 50 ms.
-	deferred urgency = iota
+	deferred urgency = false
 	// urgent records are replicated at once.
-	urgent
+	urgent urgency = true
 )
 
 // proposer batches the records of one shard leader in one term. Records are
@@ -46,8 +46,6 @@ type proposer struct {
 	clockOrigin time.Time
 	// isFull is set while the uncommitted proposals exceed maxUnappliedBytes.
 	isFull atomic.Bool
-	// leaseEndClock is the shard clock at which the leader's lease ends.
-	leaseEndClock atomic.Int64
 
 	mutex        sync.Mutex
 	batch        batch
@@ -70,36 +68,29 @@ type batch struct {
 	byteCount int
 	// isScheduled is set once a flush is due.
 	isScheduled bool
-	// applied is nil unless a caller waits for the batch.
-	applied chan struct{}
+	onApplied   []func()
 }
 
 type proposal struct {
 	sequence  uint64
 	clock     int64
 	byteCount int
-	applied   chan struct{}
+	onApplied []func()
 }
 
-// addRecord proposes record as soon as the pacer allows. reader names a replica
-// that waits for it, or is empty. The returned channel is closed once the record
-// is applied locally; if leadership is lost, it may never be.
-// The preceding records commit in the same entry.
-func (proposer *proposer) addRecord(record *request.Record, reader string, urgency urgency, preceding ...*request.Record) <-chan struct{} {
+// addRecords proposes records in one entry, as soon as the pacer allows. reader names a replica that waits for them,
+// or is empty. onApplied, which must not block, is called once they are applied locally; if leadership is lost, it may never be.
+func (proposer *proposer) addRecords(records []*request.Record, reader string, urgency urgency, onApplied func()) {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
 	batch := &proposer.batch
-	if batch.applied == nil {
-		batch.applied = make(chan struct{})
-	}
-	applied := batch.applied
-	batch.records = append(append(batch.records, preceding...), record)
-	for _, added := range batch.records[len(batch.records)-len(preceding)-1:] {
-		batch.byteCount += added.SizeVT()
+	batch.records, batch.onApplied = append(batch.records, records...), append(batch.onApplied, onApplied)
+	for _, record := range records {
+		batch.byteCount += record.SizeVT()
 	}
 	// A result that a poll cycle has just read shares that cycle's proposal.
-	proposer.requestFlush(reader, urgency, record.GetFinish() != nil && proposer.pacer.cycleCount.Load() > 0)
-	return applied
+	isResult := records[len(records)-1].GetFinish() != nil
+	proposer.requestFlush(reader, urgency, isResult && proposer.pacer.cycleCount.Load() > 0)
 }
 
 // addFragment adds output to the batch.
@@ -115,13 +106,6 @@ func (proposer *proposer) addFragment(fragment request.Fragment, reader string, 
 	batch.records[len(batch.records)-1].GetOutputs().Append(fragment)
 	batch.byteCount += len(fragment.Events)
 	proposer.requestFlush(reader, urgency, false)
-}
-
-// expedite makes the records that have been added urgent, by an empty entry if they are already proposed.
-func (proposer *proposer) expedite(reader string) {
-	proposer.mutex.Lock()
-	defer proposer.mutex.Unlock()
-	proposer.requestFlush(reader, urgent, false)
 }
 
 // requestFlush proposes the batch, or makes sure that it is proposed in time. awaitsCycle rules out the former.
@@ -183,14 +167,18 @@ func (proposer *proposer) flushLocked() {
 			proposer.fragmentBuffer = fragments[:0]
 		}
 	}
-	proposer.unapplied = append(proposer.unapplied, proposal{sequence: proposer.lastSequence, clock: clock, byteCount: flushed.byteCount, applied: flushed.applied})
+	proposer.unapplied = append(proposer.unapplied, proposal{
+		sequence: proposer.lastSequence, clock: clock, byteCount: flushed.byteCount, onApplied: flushed.onApplied,
+	})
 	proposer.unappliedByteCount += flushed.byteCount
 	proposer.isFull.Store(proposer.unappliedByteCount > maxUnappliedBytes)
 	proposer.propose(data, flushed.delivery)
 }
 
-// readClock returns the shard clock (see request.Entry).
-func (proposer *proposer) readClock() int64 { return time.Since(proposer.clockOrigin).Microseconds() }
+// readElapsed returns the shard clock (see request.Entry), and readClock the same in microseconds.
+func (proposer *proposer) readElapsed() time.Duration { return time.Since(proposer.clockOrigin) }
+
+func (proposer *proposer) readClock() int64 { return proposer.readElapsed().Microseconds() }
 
 // measureSince returns the time elapsed since the shard clock had the given value.
 func (proposer *proposer) measureSince(clock int64) time.Duration {
@@ -206,9 +194,8 @@ func (proposer *proposer) markApplied(sequence uint64) {
 		oldest := proposer.unapplied[0]
 		proposer.unapplied = proposer.unapplied[1:]
 		proposer.unappliedByteCount -= oldest.byteCount
-		proposer.leaseEndClock.Store(oldest.clock + leaseDuration.Microseconds())
-		if oldest.applied != nil {
-			close(oldest.applied)
+		for _, onApplied := range oldest.onApplied {
+			onApplied()
 		}
 	}
 	proposer.isFull.Store(proposer.unappliedByteCount > maxUnappliedBytes)

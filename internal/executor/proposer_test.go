@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lengthwise/internal/cluster/replication"
+	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -55,6 +56,13 @@ func (recorder *recordingProposer) listSerials() (serials []uint64) {
 		}
 	}
 	return serials
+}
+
+// addRecord returns a channel that is closed once record is applied.
+func (recorder *recordingProposer) addRecord(record *request.Record, reader string, urgency urgency) <-chan struct{} {
+	applied := make(chan struct{})
+	recorder.addRecords([]*request.Record{record}, reader, urgency, func() { close(applied) })
+	return applied
 }
 
 func newStopRecord(serial uint64) *request.Record {
@@ -243,15 +251,13 @@ func TestUncommittedOutputSuspendsReading(t *testing.T) {
 	})
 }
 
-func TestLeaseCountsFromTheProposal(t *testing.T) {
+func TestWithheldOutputSharesEntryWithResult(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := newRecordingProposer(t)
-		recorder.addRecord(newStopRecord(1), "", urgent)
-		time.Sleep(leaseDuration / 2)
-		testutil.ExpectEqual(t, "lease before the commit", false, recorder.holdsLease())
-		recorder.markApplied(1)
-		testutil.ExpectEqual(t, "lease after the commit", true, recorder.holdsLease())
-		time.Sleep(leaseDuration / 2)
-		testutil.ExpectEqual(t, "lease after leaseDuration", false, recorder.holdsLease())
+		events := request.Output{}.Append(request.TextEvent, make([]byte, 2*fullBatchBytes))
+		effect := lifecycle.CommitFinish{Finish: &request.Finish{}, FinalFragment: &request.Fragment{Events: events}}
+		recorder.addRecords(listFinalRecords(effect), "", urgent, func() {})
+		entries := recorder.listEntries()
+		testutil.ExpectEqual(t, "one entry with two records", true, len(entries) == 1 && len(entries[0].Records) == 2)
 	})
 }

@@ -6,16 +6,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/base/timing"
-	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
-	"lengthwise/internal/scheduling/cell"
-	"lengthwise/internal/scheduling/cellservice"
 )
 
 // kindPollReport carries a ReaderReport of the requests that were only polled.
@@ -116,31 +113,18 @@ func buildReaderReports(ids iter.Seq[request.ID]) map[int]*ReaderReport {
 	return reports
 }
 
-// readership is what a job's leader knows about its clients.
-type readership struct {
-	isAbandonable, isFlex bool
-	missedReportCount     atomic.Int32
+// subscriberState is what a job's leader knows about its clients. The leader's mutex guards it.
+type subscriberState struct {
+	isAbandonable     bool
+	missedReportCount int32
 	// isPolled reports that the last client only polled. It may do so as rarely as AbandonAfter allows.
-	isPolled atomic.Bool
-	// isSuspended keeps an abandonable request from a slot until a client returns.
-	isSuspended atomic.Bool
-	// changes receives a value after isSuspended has changed.
-	changes chan struct{}
+	isPolled bool
+	// isLost is set while the job has been told that it has no reader.
+	isLost bool
 }
 
-func (readers *readership) initialize(summary *request.Summary) {
-	readers.isAbandonable, readers.isFlex = summary.IsAbandonable(), summary.Spec.LowPriority
-	readers.isPolled.Store(summary.Spec.Background)
-	readers.changes = make(chan struct{}, 1)
-}
-
-// setSuspended reports whether it changed the state.
-func (readers *readership) setSuspended(isSuspended bool) bool {
-	if readers.isSuspended.Swap(isSuspended) == isSuspended {
-		return false
-	}
-	wakeup.Send(readers.changes)
-	return true
+func (subscribers *subscriberState) initialize(summary *request.Summary) {
+	subscribers.isAbandonable = summary.IsAbandonable()
 }
 
 func (service *Service) startReaderTracking(ctx context.Context) {
@@ -176,25 +160,32 @@ func (service *Service) sendReaderReports(kind transport.Kind, reports map[int]*
 	}
 }
 
-// checkReaders makes the led requests that nobody reads yield. It suspends the abandonable ones, and later cancels them.
+// checkReaders makes the abandonable requests that nobody reads yield, then suspends them, and later cancels them.
 func (service *Service) checkReaders(graceReportCount int32) {
-	hasCompleteReports := service.GetClusterVersion() >= 2 // Version 1 reports rarely, and only abandonable requests.
 	for leader := range service.listLeaders {
 		leader.visitJobs(func(job *job) {
-			readers := &job.readers
-			missedCount := readers.missedReportCount.Add(1)
-			if readers.isAbandonable && missedCount > graceReportCount {
-				job.abort(newAbandonedFailure(service.options.AbandonAfter))
-			}
-			isReaderless := hasCompleteReports && (missedCount > graceReportCount || missedCount >= readerlessReportCount && !readers.isPolled.Load())
-			if job.reservation != nil {
-				job.reservation.SetLowPriority(isReaderless || readers.isFlex)
-			}
-			// A request without a token keeps its claim, so that it starts within max_wait.
-			if isReaderless && readers.isAbandonable && job.GetTokenCount() > 0 && job.canPreempt() && readers.setSuspended(true) {
-				job.Preempt()
+			if job.acknowledgeOutput(); job.subscribers.isAbandonable {
+				job.checkReaders(graceReportCount)
 			}
 		})
+	}
+}
+
+func (job *job) checkReaders(graceReportCount int32) {
+	subscribers := &job.subscribers
+	subscribers.missedReportCount++
+	isAbandoned := subscribers.missedReportCount > graceReportCount
+	if isAbandoned {
+		job.post(lifecycle.Aborted{Failure: lifecycle.NewAbandonedFailure(job.leader.service.options.AbandonAfter)})
+	}
+	isReaderless := isAbandoned || subscribers.missedReportCount >= readerlessReportCount && !subscribers.isPolled
+	if reservation := job.reservation.Load(); reservation != nil {
+		reservation.SetLowPriority(isReaderless || job.spec.LowPriority)
+	}
+	// A request without a token keeps its claim, so that it starts within max_wait.
+	if isReaderless && job.GetTokenCount() > 0 {
+		subscribers.isLost = true
+		job.post(lifecycle.ReaderLost{})
 	}
 }
 
@@ -208,33 +199,22 @@ func (service *Service) handleReaderReport(from string, payload []byte, isPoll b
 	if leader == nil {
 		return
 	}
+	leader.mutex.Lock()
+	defer leader.mutex.Unlock()
 	for _, id := range report.Ids {
-		if job := leader.findJob(request.ID(id)); job != nil {
-			job.readers.missedReportCount.Store(0)
-			job.readers.isPolled.Store(isPoll)
-			job.readers.setSuspended(false)
+		if job := leader.jobs[request.ID(id)]; job != nil {
+			job.recordReader(from, isPoll)
 		}
 	}
 }
 
-// waitForReader gives up a suspended job's reservation until a client returns or the job is aborted.
-func (job *job) waitForReader() {
-	job.reservation.Release(cell.EndUnused)
-	for job.readers.isSuspended.Load() {
-		select {
-		case <-job.readers.changes:
-		case <-job.ctx.Done():
-			job.replaceReservation(nil)
-			return
-		}
+func (job *job) recordReader(replica string, isPoll bool) {
+	subscribers := &job.subscribers
+	if subscribers.isLost {
+		job.post(lifecycle.ReaderReturned{})
 	}
-	job.endAttempt()
-	job.replaceReservation(job.leader.session.Enqueue(job.describe(job.view), job))
-}
-
-// replaceReservation orders the write with checkReaders.
-func (job *job) replaceReservation(reservation *cellservice.SlotReservation) {
-	job.leader.mutex.Lock()
-	defer job.leader.mutex.Unlock()
-	job.reservation = reservation
+	subscribers.missedReportCount, subscribers.isPolled, subscribers.isLost = 0, isPoll, false
+	if !isPoll && job.getReader() != replica {
+		job.reader.Store(&replica)
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lengthwise/internal/base/timing"
-	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
 )
@@ -156,14 +155,9 @@ func computeUploadTime(command *Command) time.Duration {
 	return time.Duration(len(command.GetSubmit().GetSpec().GetBody())>>20) * uploadTimePerMiB
 }
 
-// hasBodyStore reports whether every replica has the bulk lane and knows Command.FindKey.
-func (service *Service) hasBodyStore() bool {
-	return service.options.Node.GetClusterVersion() >= bodystore.RequiredClusterVersion
-}
-
 // callLeader sends an encoded command, on the bulk lane if it is large.
 func (service *Service) callLeader(ctx context.Context, name string, command []byte) ([]byte, error) {
-	if len(command) <= maxControlBytes || !service.hasBodyStore() {
+	if len(command) <= maxControlBytes {
 		return service.options.Transport.Call(ctx, name, kindCommand, command)
 	}
 	value, _ := service.bulkPermits.LoadOrStore(name, semaphore.NewWeighted(maxBulkCommands))

@@ -1,12 +1,12 @@
 // Package executor runs requests. On every replica it routes client operations
 // to the shard leaders and reads from the local store. On a shard's leader it
-// admits each request, obtains slots from the cells, runs the attempts and
-// proposes their records.
+// admits each request, and drives its lifecycle: it obtains slots from the
+// cells, has runners run the attempts, and proposes their records.
 //
-// Nothing is delivered before its record is committed, and only a leader with a
-// lease dispatches a request before then.
-// Preemption, server failure and the loss of a leader share one path: close the
-// attempt, wait for a slot, and continue from the committed output.
+// Nothing reaches a server or a client before its record is committed. A new leader
+// attaches to the attempts that the log shows as open. Preemption and the loss of a
+// generation share one path: close the attempt, wait for a slot, and continue from
+// the committed output.
 package executor
 
 import (
@@ -27,8 +27,8 @@ import (
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
-	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
+	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cellservice"
 )
 
@@ -43,8 +43,7 @@ const (
 	kindCommand transport.Kind = 64 + iota
 	kindReaderReport
 	kindDiskFull
-	kindHandoverNotice
-	kindHandoverFetch
+	// Cluster version 2 used the next two kinds.
 )
 
 // monitorInterval bounds the time that a stream outlives its replica's contact with the shard.
@@ -53,17 +52,6 @@ const monitorInterval = 100 * time.Millisecond
 // clockStepsPerRetention is the number of entries per ResultRetention with which an idle shard advances its clock.
 const clockStepsPerRetention = 60
 
-// Pool is what the executor needs to run one model's requests.
-type Pool struct {
-	EnginePool *engine.Pool
-	// MaxWait bounds the time from acceptance to the start.
-	MaxWait time.Duration
-	// MaxAttempts bounds Summary.CountSuspectFailures.
-	MaxAttempts int
-	// QuantumTokenCount is the length up to which a planned transfer does not interrupt a reply.
-	QuantumTokenCount int
-}
-
 // Options configures a Service. All fields but Logger are required.
 type Options struct {
 	Node      *replication.Node
@@ -71,7 +59,8 @@ type Options struct {
 	Bodies    *bodystore.Store
 	Cells     *cellservice.Service
 	Transport *transport.Transport
-	// Descriptors is charged one descriptor per running attempt.
+	Runners   *runner.Directory
+	// Descriptors is the budget that the local runner charges.
 	Descriptors *descriptor.Budget
 	// Gate admits the submissions that other replicas forward. Nil admits all.
 	Gate *overload.Gate
@@ -105,9 +94,6 @@ type Service struct {
 	// bulkPermits maps a peer to the *semaphore.Weighted of the large submissions that are forwarded to it.
 	bulkPermits     sync.Map
 	recoveryPermits *semaphore.Weighted
-	// handovers maps a shardTerm to its open *handover.
-	handovers       sync.Map
-	handoverNotices []atomic.Pointer[handoverNotice]
 	ctx             context.Context
 	stop            context.CancelFunc
 	workers         sync.WaitGroup
@@ -128,7 +114,6 @@ func New(options Options) *Service {
 		leaders:   make([]atomic.Pointer[leader], len(shards)),
 
 		recoveryPermits: semaphore.NewWeighted(maxLongRecoveryCount),
-		handoverNotices: make([]atomic.Pointer[handoverNotice], len(shards)),
 	}
 	service.liveMemory.Limit = cmp.Or(options.MaxLiveBytes, 512<<20)
 	service.liveMemory.GetOtherBytes = service.sumLiveBytes
@@ -144,8 +129,6 @@ func New(options Options) *Service {
 	options.Transport.HandleCall(kindCommand, service.handleCommand)
 	options.Transport.HandleCall(kindFindKeys, service.handleFindKeys)
 	options.Transport.HandleMessage(kindDiskFull, service.disks.handleReport)
-	options.Transport.HandleMessage(kindHandoverNotice, service.handleHandoverNotice)
-	options.Transport.HandleCall(kindHandoverFetch, service.handleHandoverFetch)
 
 	ctx, stop := context.WithCancel(context.Background())
 	service.ctx, service.stop = ctx, stop
@@ -179,7 +162,7 @@ func (service *Service) OnLeadershipAcquired(shard int, term uint64) {
 
 // OnLeadershipLost implements replication.LeadershipObserver.
 func (service *Service) OnLeadershipLost(shard int, _ uint64) {
-	service.leaders[shard].Load().depose()
+	service.leaders[shard].Load().cancel(errLeadershipLost)
 }
 
 // OnApply is the store's Options.OnApply.
@@ -212,13 +195,19 @@ func (service *Service) listLeaders(yield func(*leader) bool) {
 	}
 }
 
-// IsTransferSafe reports whether every generation that this replica runs for shard would survive a leader change.
+// IsTransferSafe reports whether every generation of shard would survive a leader change. From cluster
+// version 3 on the successor attaches to all of them. An earlier release can only continue them.
 func (service *Service) IsTransferSafe(shard int) bool {
 	isSafe := true
-	if leader := service.getLeader(shard); leader != nil {
+	if leader := service.getLeader(shard); leader != nil && service.GetClusterVersion() < replication.ClusterVersion3 {
 		leader.visitJobs(func(job *job) { isSafe = isSafe && job.canRecover() })
 	}
 	return isSafe
+}
+
+// CountHandovers returns the number of attempts that this replica's runner holds.
+func (service *Service) CountHandovers() int {
+	return service.options.Runners.GetLocalRunner().GetStatus().AttemptCount
 }
 
 // CheckReady returns nil if this replica follows every shard and has disk space. An election changes
@@ -262,12 +251,9 @@ func (service *Service) abortStaleStreams() {
 	}
 }
 
-// Close waits until every attempt has ended. The replication node must be closed first, which deposes the leaders.
+// Close waits until every job has left its attempt to the runner. The replication node must be closed first, which deposes the leaders.
 func (service *Service) Close() {
 	service.stop()
-	for handover := range service.listHandovers {
-		handover.close()
-	}
 	service.workers.Wait()
 	service.pacer.timer.Stop()
 }

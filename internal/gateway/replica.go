@@ -191,7 +191,6 @@ func (replica *replica) buildReplicationOptions() replication.Options {
 	options := replica.options.Replication
 	options.Directory, options.FS = replica.directory.getReplicaPath(logDirectoryName), replica.directory.fs
 	options.Name, options.Transport, options.Logger = replica.addresses.Name, replica.transport, replica.options.Logger
-	options.PrepareTransfer = func(shard int) bool { return replica.executor.PrepareTransfer(shard) }
 	options.IsTransferSafe = func(shard int) bool { return replica.executor.IsTransferSafe(shard) }
 	for _, member := range replica.config.Replicas {
 		options.Members = append(options.Members, replication.Member{
@@ -218,6 +217,7 @@ func (replica *replica) startReplication() (err error) {
 		Store:           replica.store,
 		Bodies:          replica.bodies,
 		Cells:           replica.cells,
+		Runners:         replica.runners,
 		Transport:       replica.transport,
 		Descriptors:     replica.options.Descriptors,
 		Gate:            replica.options.Gate,

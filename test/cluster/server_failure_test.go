@@ -108,8 +108,8 @@ func TestProbeDecidesWhetherCrashedReplyContinues(t *testing.T) {
 				s.requireIntactReply()
 				return
 			}
-			if s.requireExplicitError(); !strings.Contains(s.errorObject.Get("message").Str, strings.TrimPrefix(server.URL, "http://")) {
-				t.Errorf("expected an error that names %s, actual %s", server.URL, s.errorObject.Raw)
+			if s.requireExplicitError(); strings.Contains(s.errorObject.Get("message").Str, strings.TrimPrefix(server.URL, "http://")) {
+				t.Errorf("expected an error without the address %s, actual %s", server.URL, s.errorObject.Raw)
 			}
 		})
 	}
@@ -129,11 +129,11 @@ func TestRejectedPromptsAreNotRetriedAndEjectNoServer(t *testing.T) {
 	openStream(t, f.Gateways[0], chatRequest{tokenCount: 20}).requireIntactReply()
 }
 
-func TestPromptThatCrashesServersFailsAfterMaxAttempts(t *testing.T) {
-	f := startFixture(t, devcluster.Options{GatewayCount: 1, ServerCount: 5, EditConfig: func(c *config.Config) { c.Pools[0].MaxAttempts = 3 }})
+func TestPromptThatCrashesServersReachesOnlyTwo(t *testing.T) {
+	f := startFixture(t, devcluster.Options{GatewayCount: 1, ServerCount: 5})
 	f.setServerFaults(simserver.Faults{CrashText: "crash"})
 	s := openStream(t, f.Gateways[0], chatRequest{tokenCount: 20, prompt: "crash"})
 	s.requireExplicitError()
-	testutil.ExpectEqual(t, "attempts", 3, len(f.listAttempts(s)))
+	testutil.ExpectEqual(t, "attempts", 2, len(f.listAttempts(s)))
 	openStream(t, f.Gateways[0], chatRequest{tokenCount: 20}).requireIntactReply()
 }

@@ -75,7 +75,7 @@ func TestReaderlessAndFlexRequestsYield(t *testing.T) {
 	}
 	// By length alone the scheduler would pause the other reply, which has run longer and has more left.
 	starters := map[string]func(c *cluster){
-		"readerless": func(c *cluster) { c.submitAndDisconnect("a", 400, "key") },
+		"readerless": func(c *cluster) { c.submitAndDisconnect("a", 400, "") },
 		"flex": func(c *cluster) {
 			c.processes.Go(func() {
 				c.readText(http.MethodPost, chatPath, buildBody(`"max_tokens":400,"service_tier":"flex",`, 400))

@@ -14,8 +14,8 @@ type cellLink struct {
 	pool         *sessionPool
 	key          cellKey
 	reservations map[uint64]*SlotReservation
-	// predecessorServers lists the server of each attempt in the cell that the previous leader left open.
-	predecessorServers []string
+	// orphans lists those on the servers of the cell, for a cell of a later epoch.
+	orphans []*Orphan
 
 	// host is zero until the first snapshot is sent.
 	host                                      leadership
@@ -70,12 +70,11 @@ func (link *cellLink) sendSnapshot() {
 	link.host, link.generation = session.service.getCellLeader(link.key), session.lastGeneration
 	link.nextOutboundSequence, link.nextInboundSequence, link.isResponsive, link.leases = 0, 0, false, nil
 	if time.Since(session.recoveryTime) > cell.EvidenceLifetime {
-		link.predecessorServers = nil
+		link.orphans = nil
 	}
-	message := &SessionMessage{Snapshot: &Snapshot{
-		CellCount: uint32(len(pool.links)), PredecessorReplica: session.predecessor.replica, PredecessorTerm: session.predecessor.term,
-		PredecessorServers: link.predecessorServers, Health: link.health,
-	}}
+	message := &SessionMessage{
+		Snapshot: &Snapshot{CellCount: uint32(len(pool.links)), Orphans: link.orphans, Health: link.health},
+	}
 	for _, serial := range slices.Sorted(maps.Keys(link.reservations)) {
 		message.Reservations = append(message.Reservations, link.reservations[serial].encodeState())
 	}
@@ -105,7 +104,7 @@ func (link *cellLink) sendHeartbeat(urgency urgency) {
 		if reservation.state != stateRunning {
 			continue
 		}
-		tokenCount, withheldCount := reservation.runner.GetTokenCount(), reservation.getWithheldTokenCount()
+		tokenCount, withheldCount := reservation.claimant.GetTokenCount(), reservation.getWithheldTokenCount()
 		if tokenCount != reservation.reportedTokenCount {
 			reservation.reportedTokenCount, hasWithheldTokens = tokenCount, hasWithheldTokens || withheldCount > 0
 			message.ProgressSerials = append(message.ProgressSerials, serial)

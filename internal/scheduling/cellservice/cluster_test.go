@@ -64,8 +64,9 @@ type testCluster struct {
 
 type testReplica struct {
 	*transport.Transport
-	cluster *testCluster
-	service *Service
+	cluster             *testCluster
+	service             *Service
+	hasDetachedAttempts atomic.Bool
 }
 
 func (replica *testReplica) Send(to string, kind transport.Kind, payload []byte) bool {
@@ -168,7 +169,8 @@ func (cluster *testCluster) startReplica(index int) {
 		CheckServer: func(ctx context.Context, _ string, check cell.Check) cell.CheckResult {
 			return cell.CheckResult{Server: check.Server, Status: cluster.checkHealth(ctx, name, check.Server)}
 		},
-		WarmConnection: func(_, url string) { go cluster.warmConnection(index, url) },
+		HasDetachedAttempts: func(int) bool { return replica.hasDetachedAttempts.Load() },
+		WarmConnection:      func(_, url string) { go cluster.warmConnection(index, url) },
 		IsReachable: func(ctx context.Context, _, url string) bool {
 			return cluster.checkHealth(ctx, name, url) == capacity.CheckPassed
 		},

@@ -110,7 +110,7 @@ func (cluster *testCluster) checkHealth(ctx context.Context, replica, url string
 	return status
 }
 
-// testRequest implements Runner.
+// testRequest implements Claimant.
 type testRequest struct {
 	length                             int64
 	choiceCount                        uint32
@@ -128,11 +128,14 @@ type testRequest struct {
 	err                               error
 	isAccepted, isStarted, isFinished bool
 	openServer, lastServer            string
+	runner                            *request.Runner
 	failureCount, preemptionCount     int
 	// interruptTime is the time at which a fault took the request's slot, and maxStall the longest wait after one.
 	interruptTime time.Time
 	maxStall      time.Duration
 }
+
+func (*testRequest) OnGrant() {}
 
 func (live *testRequest) Preempt() {
 	live.isPreemptRequested.Store(true)
@@ -143,13 +146,17 @@ func (live *testRequest) GetTokenCount() int { return int(live.tokenCount.Load()
 func (live *testRequest) isRejected() bool   { return live.err != nil }
 
 func (live *testRequest) buildJob() Job {
+	var lostAttempt *request.Attempt
+	if live.openServer != "" {
+		lostAttempt = &request.Attempt{Server: live.openServer, Runner: live.runner}
+	}
 	return Job{
 		Spec: &request.Spec{
 			Model: testModel, MaxTokenCount: uint32(live.length), PromptTokenCount: 1000,
 			AffinityKey: live.affinityKey, StartsConversation: live.isFirstTurn, ChoiceCount: live.choiceCount,
 		},
 		Continuable: !live.isPinned, TokenCount: live.GetTokenCount(), Started: live.isStarted, Age: time.Since(live.submitTime),
-		PreviousServer: live.lastServer, PreviousAttemptOpen: live.openServer != "",
+		PreviousServer: live.lastServer, LostAttempt: lostAttempt,
 	}
 }
 
@@ -250,6 +257,7 @@ func (leader *testLeader) runAttempt(live *testRequest, reservation *SlotReserva
 		cluster.overflowCount++
 		return cell.EndBusy
 	}
+	live.runner = &request.Runner{Replica: formatReplicaName(leader.replicaIndex), Term: leader.session.key.term}
 	if live.openServer, live.lastServer = url, url; !live.isStarted {
 		live.isStarted, live.startDelay = true, time.Since(live.submitTime)
 	}

@@ -33,11 +33,11 @@ type host struct {
 
 	// links holds the link to the latest known session of each shard.
 	links []*sessionLink
-	// deposedReplicas holds the replica of each session that has a successor or is unreachable, and may still hold slots.
-	deposedReplicas map[sessionKey]string
-	jobs            map[scheduler.JobID]*hostedJob
-	leases          map[scheduler.JobID]*hostedLease
-	lastJobID       scheduler.JobID
+	// holderReplicas holds the replica of each session that has left orphans or is unreachable.
+	holderReplicas map[sessionKey]string
+	jobs           map[scheduler.JobID]*hostedJob
+	leases         map[scheduler.JobID]*hostedLease
+	lastJobID      scheduler.JobID
 	// health is immutable, and replaced when it changes.
 	health *HealthReport
 
@@ -57,7 +57,7 @@ func newHost(ctx context.Context, service *Service, instance cellInstance, layou
 		statusRequests:   make(chan chan cell.CellStatus),
 		tickTime:         cell.ComputeTickTime(now),
 		recoveryDeadline: now.Add(silenceTimeout),
-		deposedReplicas:  map[sessionKey]string{},
+		holderReplicas:   map[sessionKey]string{},
 		jobs:             map[scheduler.JobID]*hostedJob{},
 		leases:           map[scheduler.JobID]*hostedLease{},
 		layout:           layout,
@@ -138,7 +138,7 @@ func (host *host) runStep(now time.Time) time.Time {
 	}
 	if isTickDue {
 		host.refreshHealthReport()
-		host.probeDeposedSessions()
+		host.probeHolders()
 	}
 	host.flushLinks()
 	wakeTimes := []time.Time{output.WakeTime, host.tickTime}

@@ -101,8 +101,8 @@ func (host *host) applyUpdate(job *hostedJob, update *ReservationUpdate) {
 	end := cmp.Or(cell.AttemptEnd(update.AttemptEnd), cell.ConvertStopReason(request.StopReason(update.StopReason)))
 	switch tokenCount := int(update.TokenCount); update.Operation {
 	case ReservationUpdate_REQUEUE:
-		if predecessor := job.link.predecessor; update.Abandoned && job.server != "" && predecessor.term != 0 {
-			host.holdSlots(sessionKey{job.link.key.shard, predecessor.term}, predecessor.replica, job.listSlots())
+		if update.Orphan != nil {
+			host.holdOrphans(job.link.key.shard, update.Orphan)
 		}
 		job.server = ""
 		host.addInput(cell.EndAttempt{Job: job.id, End: end, TokenCount: tokenCount})

@@ -75,7 +75,7 @@ func (x ReservationUpdate_Operation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReservationUpdate_Operation.Descriptor instead.
 func (ReservationUpdate_Operation) EnumDescriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Decision_Action int32
@@ -131,7 +131,7 @@ func (x Decision_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decision_Action.Descriptor instead.
 func (Decision_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Header names a link and a message's position in it.
@@ -250,7 +250,7 @@ type SessionMessage struct {
 	RequestsLease    bool     `protobuf:"varint,9,opt,name=requests_lease,json=requestsLease,proto3" json:"requests_lease,omitempty"`
 	HasNoLease       bool     `protobuf:"varint,10,opt,name=has_no_lease,json=hasNoLease,proto3" json:"has_no_lease,omitempty"`
 	ReturnedLeaseIds []uint64 `protobuf:"varint,11,rep,packed,name=returned_lease_ids,json=returnedLeaseIds,proto3" json:"returned_lease_ids,omitempty"`
-	// v2. With closed: attempts are still running, and the successor's snapshot lists them.
+	// v2. With closed: attempts may still be running, and the successor's snapshot lists them.
 	KeepsSlots    bool `protobuf:"varint,20,opt,name=keeps_slots,json=keepsSlots,proto3" json:"keeps_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -375,12 +375,13 @@ type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Number of cells among which the session divides the pool's servers.
 	CellCount uint32 `protobuf:"varint,1,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
-	// The shard's previous leader, and the server of each attempt that it left open.
+	// Only a session of cluster version 2 sets these: the shard's previous leader, and the servers of its orphans.
 	PredecessorReplica string   `protobuf:"bytes,2,opt,name=predecessor_replica,json=predecessorReplica,proto3" json:"predecessor_replica,omitempty"`
 	PredecessorTerm    uint64   `protobuf:"varint,3,opt,name=predecessor_term,json=predecessorTerm,proto3" json:"predecessor_term,omitempty"`
 	PredecessorServers []string `protobuf:"bytes,4,rep,name=predecessor_servers,json=predecessorServers,proto3" json:"predecessor_servers,omitempty"`
 	// The last CellMessage.health that the link received.
 	Health        *HealthReport `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
+	Orphans       []*Orphan     `protobuf:"bytes,6,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +451,83 @@ func (x *Snapshot) GetHealth() *HealthReport {
 	return nil
 }
 
+func (x *Snapshot) GetOrphans() []*Orphan {
+	if x != nil {
+		return x.Orphans
+	}
+	return nil
+}
+
+// Orphan is an attempt that no leader follows, although a replica may still hold its connection.
+type Orphan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica that started it, and its term as the shard's leader.
+	Replica       string `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Server        string `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
+	SlotCount     uint32 `protobuf:"varint,4,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Orphan) Reset() {
+	*x = Orphan{}
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Orphan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Orphan) ProtoMessage() {}
+
+func (x *Orphan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Orphan.ProtoReflect.Descriptor instead.
+func (*Orphan) Descriptor() ([]byte, []int) {
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Orphan) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
+}
+
+func (x *Orphan) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Orphan) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *Orphan) GetSlotCount() uint32 {
+	if x != nil {
+		return x.SlotCount
+	}
+	return 0
+}
+
 // ReservationState is all that a cell needs to schedule a reservation.
 type ReservationState struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -483,7 +561,7 @@ type ReservationState struct {
 
 func (x *ReservationState) Reset() {
 	*x = ReservationState{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[3]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +573,7 @@ func (x *ReservationState) String() string {
 func (*ReservationState) ProtoMessage() {}
 
 func (x *ReservationState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[3]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +586,7 @@ func (x *ReservationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationState.ProtoReflect.Descriptor instead.
 func (*ReservationState) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{3}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReservationState) GetSerial() uint64 {
@@ -659,8 +737,8 @@ type ReservationUpdate struct {
 	// v2. Set once: the time from the first grant to the first token, and whether the request continues a conversation.
 	FirstTokenNanoseconds int64 `protobuf:"varint,7,opt,name=first_token_nanoseconds,json=firstTokenNanoseconds,proto3" json:"first_token_nanoseconds,omitempty"`
 	IsLaterTurn           bool  `protobuf:"varint,8,opt,name=is_later_turn,json=isLaterTurn,proto3" json:"is_later_turn,omitempty"`
-	// v2. With REQUEUE: the session's predecessor ran the attempt, and may still hold its slot.
-	Abandoned bool `protobuf:"varint,9,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// With REQUEUE: the attempt's runner has stopped answering.
+	Orphan *Orphan `protobuf:"bytes,10,opt,name=orphan,proto3" json:"orphan,omitempty"`
 	// v3. With REQUEUE or RELEASE: the part of the attempt's input that its engine found in the prefix cache, if it told.
 	CachedFraction *float32 `protobuf:"fixed32,50,opt,name=cached_fraction,json=cachedFraction,proto3,oneof" json:"cached_fraction,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -669,7 +747,7 @@ type ReservationUpdate struct {
 
 func (x *ReservationUpdate) Reset() {
 	*x = ReservationUpdate{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[4]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +759,7 @@ func (x *ReservationUpdate) String() string {
 func (*ReservationUpdate) ProtoMessage() {}
 
 func (x *ReservationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[4]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +772,7 @@ func (x *ReservationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationUpdate.ProtoReflect.Descriptor instead.
 func (*ReservationUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{4}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReservationUpdate) GetSerial() uint64 {
@@ -753,11 +831,11 @@ func (x *ReservationUpdate) GetIsLaterTurn() bool {
 	return false
 }
 
-func (x *ReservationUpdate) GetAbandoned() bool {
+func (x *ReservationUpdate) GetOrphan() *Orphan {
 	if x != nil {
-		return x.Abandoned
+		return x.Orphan
 	}
-	return false
+	return nil
 }
 
 func (x *ReservationUpdate) GetCachedFraction() float32 {
@@ -803,7 +881,7 @@ type CellMessage struct {
 
 func (x *CellMessage) Reset() {
 	*x = CellMessage{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[5]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +893,7 @@ func (x *CellMessage) String() string {
 func (*CellMessage) ProtoMessage() {}
 
 func (x *CellMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[5]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +906,7 @@ func (x *CellMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellMessage.ProtoReflect.Descriptor instead.
 func (*CellMessage) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{5}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CellMessage) GetHeader() *Header {
@@ -956,7 +1034,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1046,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1059,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{6}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1017,7 +1095,7 @@ type HealthReport struct {
 
 func (x *HealthReport) Reset() {
 	*x = HealthReport{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1107,7 @@ func (x *HealthReport) String() string {
 func (*HealthReport) ProtoMessage() {}
 
 func (x *HealthReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1120,7 @@ func (x *HealthReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
 func (*HealthReport) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{7}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HealthReport) GetDownServers() []string {
@@ -1075,7 +1153,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1165,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1178,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{8}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decision) GetSerial() uint64 {
@@ -1156,7 +1234,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1246,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1259,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{9}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Announcement) GetShard() uint32 {
@@ -1208,7 +1286,7 @@ type ServerSample struct {
 
 func (x *ServerSample) Reset() {
 	*x = ServerSample{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1298,7 @@ func (x *ServerSample) String() string {
 func (*ServerSample) ProtoMessage() {}
 
 func (x *ServerSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1311,7 @@ func (x *ServerSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerSample.ProtoReflect.Descriptor instead.
 func (*ServerSample) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{10}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServerSample) GetTargets() []*ServerSample_Target {
@@ -1253,7 +1331,7 @@ type ReadinessQuery struct {
 
 func (x *ReadinessQuery) Reset() {
 	*x = ReadinessQuery{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1343,7 @@ func (x *ReadinessQuery) String() string {
 func (*ReadinessQuery) ProtoMessage() {}
 
 func (x *ReadinessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1356,7 @@ func (x *ReadinessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadinessQuery.ProtoReflect.Descriptor instead.
 func (*ReadinessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{11}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadinessQuery) GetIsAnswer() bool {
@@ -1298,7 +1376,7 @@ type ServerSample_Target struct {
 
 func (x *ServerSample_Target) Reset() {
 	*x = ServerSample_Target{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1388,7 @@ func (x *ServerSample_Target) String() string {
 func (*ServerSample_Target) ProtoMessage() {}
 
 func (x *ServerSample_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1401,7 @@ func (x *ServerSample_Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerSample_Target.ProtoReflect.Descriptor instead.
 func (*ServerSample_Target) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *ServerSample_Target) GetModel() string {
@@ -1371,14 +1449,21 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"hasNoLease\x12,\n" +
 	"\x12returned_lease_ids\x18\v \x03(\x04R\x10returnedLeaseIds\x12\x1f\n" +
 	"\vkeeps_slots\x18\x14 \x01(\bR\n" +
-	"keepsSlots\"\xed\x01\n" +
+	"keepsSlots\"\xa0\x02\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\rR\tcellCount\x12/\n" +
 	"\x13predecessor_replica\x18\x02 \x01(\tR\x12predecessorReplica\x12)\n" +
 	"\x10predecessor_term\x18\x03 \x01(\x04R\x0fpredecessorTerm\x12/\n" +
 	"\x13predecessor_servers\x18\x04 \x03(\tR\x12predecessorServers\x125\n" +
-	"\x06health\x18\x05 \x01(\v2\x1d.lengthwise.cell.HealthReportR\x06health\"\xaf\x05\n" +
+	"\x06health\x18\x05 \x01(\v2\x1d.lengthwise.cell.HealthReportR\x06health\x121\n" +
+	"\aorphans\x18\x06 \x03(\v2\x17.lengthwise.cell.OrphanR\aorphans\"m\n" +
+	"\x06Orphan\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06server\x18\x03 \x01(\tR\x06server\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18\x04 \x01(\rR\tslotCount\"\xaf\x05\n" +
 	"\x10ReservationState\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12'\n" +
 	"\x0fneeds_admission\x18\x02 \x01(\bR\x0eneedsAdmission\x12\x1a\n" +
@@ -1400,7 +1485,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\flow_priority\x18\x15 \x01(\bR\vlowPriority\x12\x19\n" +
 	"\blease_id\x18\x16 \x01(\x04R\aleaseId\x12#\n" +
 	"\rprefix_hashes\x182 \x03(\x06R\fprefixHashes\x12!\n" +
-	"\fchoice_count\x183 \x01(\rR\vchoiceCountJ\x04\b\x0f\x10\x10\"\xf5\x03\n" +
+	"\fchoice_count\x183 \x01(\rR\vchoiceCountJ\x04\b\x0f\x10\x10\"\x8e\x04\n" +
 	"\x11ReservationUpdate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12J\n" +
 	"\toperation\x18\x02 \x01(\x0e2,.lengthwise.cell.ReservationUpdate.OperationR\toperation\x12\x1f\n" +
@@ -1412,8 +1497,9 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"attemptEnd\x12!\n" +
 	"\flow_priority\x18\x06 \x01(\bR\vlowPriority\x126\n" +
 	"\x17first_token_nanoseconds\x18\a \x01(\x03R\x15firstTokenNanoseconds\x12\"\n" +
-	"\ris_later_turn\x18\b \x01(\bR\visLaterTurn\x12\x1c\n" +
-	"\tabandoned\x18\t \x01(\bR\tabandoned\x12,\n" +
+	"\ris_later_turn\x18\b \x01(\bR\visLaterTurn\x12/\n" +
+	"\x06orphan\x18\n" +
+	" \x01(\v2\x17.lengthwise.cell.OrphanR\x06orphan\x12,\n" +
 	"\x0fcached_fraction\x182 \x01(\x02H\x00R\x0ecachedFraction\x88\x01\x01\":\n" +
 	"\tOperation\x12\v\n" +
 	"\aRELEASE\x10\x00\x12\v\n" +
@@ -1421,7 +1507,8 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x03PIN\x10\x02\x12\n" +
 	"\n" +
 	"\x06REPORT\x10\x03B\x12\n" +
-	"\x10_cached_fraction\"\xdd\x05\n" +
+	"\x10_cached_fractionJ\x04\b\t\x10\n" +
+	"\"\xdd\x05\n" +
 	"\vCellMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x127\n" +
@@ -1489,42 +1576,45 @@ func file_internal_scheduling_cellservice_link_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_scheduling_cellservice_link_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_scheduling_cellservice_link_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_scheduling_cellservice_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_scheduling_cellservice_link_proto_goTypes = []any{
 	(ReservationUpdate_Operation)(0), // 0: lengthwise.cell.ReservationUpdate.Operation
 	(Decision_Action)(0),             // 1: lengthwise.cell.Decision.Action
 	(*Header)(nil),                   // 2: lengthwise.cell.Header
 	(*SessionMessage)(nil),           // 3: lengthwise.cell.SessionMessage
 	(*Snapshot)(nil),                 // 4: lengthwise.cell.Snapshot
-	(*ReservationState)(nil),         // 5: lengthwise.cell.ReservationState
-	(*ReservationUpdate)(nil),        // 6: lengthwise.cell.ReservationUpdate
-	(*CellMessage)(nil),              // 7: lengthwise.cell.CellMessage
-	(*Lease)(nil),                    // 8: lengthwise.cell.Lease
-	(*HealthReport)(nil),             // 9: lengthwise.cell.HealthReport
-	(*Decision)(nil),                 // 10: lengthwise.cell.Decision
-	(*Announcement)(nil),             // 11: lengthwise.cell.Announcement
-	(*ServerSample)(nil),             // 12: lengthwise.cell.ServerSample
-	(*ReadinessQuery)(nil),           // 13: lengthwise.cell.ReadinessQuery
-	(*ServerSample_Target)(nil),      // 14: lengthwise.cell.ServerSample.Target
+	(*Orphan)(nil),                   // 5: lengthwise.cell.Orphan
+	(*ReservationState)(nil),         // 6: lengthwise.cell.ReservationState
+	(*ReservationUpdate)(nil),        // 7: lengthwise.cell.ReservationUpdate
+	(*CellMessage)(nil),              // 8: lengthwise.cell.CellMessage
+	(*Lease)(nil),                    // 9: lengthwise.cell.Lease
+	(*HealthReport)(nil),             // 10: lengthwise.cell.HealthReport
+	(*Decision)(nil),                 // 11: lengthwise.cell.Decision
+	(*Announcement)(nil),             // 12: lengthwise.cell.Announcement
+	(*ServerSample)(nil),             // 13: lengthwise.cell.ServerSample
+	(*ReadinessQuery)(nil),           // 14: lengthwise.cell.ReadinessQuery
+	(*ServerSample_Target)(nil),      // 15: lengthwise.cell.ServerSample.Target
 }
 var file_internal_scheduling_cellservice_link_proto_depIdxs = []int32{
 	2,  // 0: lengthwise.cell.SessionMessage.header:type_name -> lengthwise.cell.Header
 	4,  // 1: lengthwise.cell.SessionMessage.snapshot:type_name -> lengthwise.cell.Snapshot
-	5,  // 2: lengthwise.cell.SessionMessage.reservations:type_name -> lengthwise.cell.ReservationState
-	6,  // 3: lengthwise.cell.SessionMessage.update:type_name -> lengthwise.cell.ReservationUpdate
-	9,  // 4: lengthwise.cell.Snapshot.health:type_name -> lengthwise.cell.HealthReport
-	0,  // 5: lengthwise.cell.ReservationUpdate.operation:type_name -> lengthwise.cell.ReservationUpdate.Operation
-	2,  // 6: lengthwise.cell.CellMessage.header:type_name -> lengthwise.cell.Header
-	10, // 7: lengthwise.cell.CellMessage.decisions:type_name -> lengthwise.cell.Decision
-	9,  // 8: lengthwise.cell.CellMessage.health:type_name -> lengthwise.cell.HealthReport
-	8,  // 9: lengthwise.cell.CellMessage.leases:type_name -> lengthwise.cell.Lease
-	1,  // 10: lengthwise.cell.Decision.action:type_name -> lengthwise.cell.Decision.Action
-	14, // 11: lengthwise.cell.ServerSample.targets:type_name -> lengthwise.cell.ServerSample.Target
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 2: lengthwise.cell.SessionMessage.reservations:type_name -> lengthwise.cell.ReservationState
+	7,  // 3: lengthwise.cell.SessionMessage.update:type_name -> lengthwise.cell.ReservationUpdate
+	10, // 4: lengthwise.cell.Snapshot.health:type_name -> lengthwise.cell.HealthReport
+	5,  // 5: lengthwise.cell.Snapshot.orphans:type_name -> lengthwise.cell.Orphan
+	0,  // 6: lengthwise.cell.ReservationUpdate.operation:type_name -> lengthwise.cell.ReservationUpdate.Operation
+	5,  // 7: lengthwise.cell.ReservationUpdate.orphan:type_name -> lengthwise.cell.Orphan
+	2,  // 8: lengthwise.cell.CellMessage.header:type_name -> lengthwise.cell.Header
+	11, // 9: lengthwise.cell.CellMessage.decisions:type_name -> lengthwise.cell.Decision
+	10, // 10: lengthwise.cell.CellMessage.health:type_name -> lengthwise.cell.HealthReport
+	9,  // 11: lengthwise.cell.CellMessage.leases:type_name -> lengthwise.cell.Lease
+	1,  // 12: lengthwise.cell.Decision.action:type_name -> lengthwise.cell.Decision.Action
+	15, // 13: lengthwise.cell.ServerSample.targets:type_name -> lengthwise.cell.ServerSample.Target
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_scheduling_cellservice_link_proto_init() }
@@ -1532,15 +1622,15 @@ func file_internal_scheduling_cellservice_link_proto_init() {
 	if File_internal_scheduling_cellservice_link_proto != nil {
 		return
 	}
-	file_internal_scheduling_cellservice_link_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_scheduling_cellservice_link_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_scheduling_cellservice_link_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_scheduling_cellservice_link_proto_rawDesc), len(file_internal_scheduling_cellservice_link_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

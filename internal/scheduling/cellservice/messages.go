@@ -89,7 +89,7 @@ func (service *Service) routeCellMessage(from string, message *CellMessage) {
 	session := service.sessions[message.Header.getSessionKey()]
 	service.mutex.RUnlock()
 	if session == nil {
-		if !service.isolation.isCutOffFromServers.Load() { // Otherwise they have not seen its connections close.
+		if !service.mayHoldConnections(int(message.Header.GetShard())) {
 			service.send(from, kindSessionMessage, &SessionMessage{Header: message.Header, Closed: true}, urgent)
 		}
 		return

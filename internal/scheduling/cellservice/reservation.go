@@ -21,26 +21,29 @@ type Job struct {
 	Started     bool
 	// Age is the time since acceptance, and Waited the duration of the current wait or pause.
 	Age, Waited time.Duration
-	// PreviousServer ran the last attempt. PreviousAttemptOpen is set if an earlier leader did not close that attempt.
-	PreviousServer      string
-	PreviousAttemptOpen bool
+	// PreviousServer ran the last attempt.
+	PreviousServer string
+	// LostAttempt is that attempt if an earlier leader left it open and this one cannot follow it.
+	LostAttempt *request.Attempt
 	// PreviousStopReason ended that attempt, if it is closed.
 	PreviousStopReason request.StopReason
 	// IsRunning is set if the last attempt goes on in this session, and so keeps its slot of PreviousServer.
 	IsRunning bool
 }
 
-// Runner runs a reservation's attempts. Its methods are called under the session's
+// Claimant is the request behind a reservation. Its methods are called under the session's
 // mutex, so they must neither block nor call the session or its reservations.
-type Runner interface {
+type Claimant interface {
+	// OnGrant reports that Grants has a value.
+	OnGrant()
 	// Preempt requests the end of the attempt. The answer is EndAttempt or Pin.
 	Preempt()
 	// GetTokenCount returns the number of tokens of all attempts. It may fall just before EndAttempt.
 	GetTokenCount() int
 }
 
-// withholdingRunner is a Runner that would discard a part of its tokens if it were preempted now.
-type withholdingRunner interface{ GetWithheldTokenCount() int }
+// withholdingClaimant is a Claimant that would discard a part of its tokens if it were preempted now.
+type withholdingClaimant interface{ GetWithheldTokenCount() int }
 
 // Grant is the right to use one slot of Server until EndAttempt or Release.
 type Grant struct{ Server string }
@@ -56,9 +59,9 @@ const (
 
 // SlotReservation is an admitted request's claim on a slot. No method blocks.
 type SlotReservation struct {
-	pool   *sessionPool
-	runner Runner
-	grants chan Grant
+	pool     *sessionPool
+	claimant Claimant
+	grants   chan Grant
 	// answered wakes Reserve after an admission, a refusal or a crash of the cell's host.
 	answered            chan struct{}
 	serverProgressCount atomic.Uint64
@@ -92,15 +95,15 @@ type SlotReservation struct {
 	isInterrupted bool
 }
 
-func newReservation(pool *sessionPool, job Job, runner Runner, state reservationState) *SlotReservation {
+func newReservation(pool *sessionPool, job Job, claimant Claimant, state reservationState) *SlotReservation {
 	now, stopReason := time.Now(), job.PreviousStopReason
 	// A request that lost its slot to a fault precedes the paused ones, however often its leader changes before it gets another.
-	isInterrupted := job.PreviousAttemptOpen || stopReason != request.StopReason_NOT_STOPPED && stopReason != request.StopReason_PREEMPTED
+	isInterrupted := job.LostAttempt != nil || stopReason != request.StopReason_NOT_STOPPED && stopReason != request.StopReason_PREEMPTED
 	if stopReason == request.StopReason_SERVER_FAILED || stopReason == request.StopReason_SERVER_BUSY {
 		job.PreviousServer = "" // The cell would prefer that server.
 	}
 	return &SlotReservation{
-		pool: pool, runner: runner, grants: make(chan Grant, 1), answered: make(chan struct{}, 1),
+		pool: pool, claimant: claimant, grants: make(chan Grant, 1), answered: make(chan struct{}, 1),
 		spec: job.Spec, state: state, previousServer: job.PreviousServer,
 		acceptTime: now.Add(-job.Age), waitStartTime: now.Add(-job.Waited),
 		isContinuable: job.Continuable, isLowPriority: job.LowPriority, hasStarted: job.Started, isInterrupted: isInterrupted,
@@ -172,12 +175,14 @@ func (reservation *SlotReservation) Pin() {
 }
 
 // EndAttempt frees the granted slot and waits for another.
-func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) { reservation.requeue(end, false) }
+func (reservation *SlotReservation) EndAttempt(end cell.AttemptEnd) { reservation.requeue(end, nil) }
 
-// AbandonAttempt ends an attempt whose connection belongs to the previous leader. The cell withholds its slot until that leader answers.
-func (reservation *SlotReservation) AbandonAttempt() { reservation.requeue(cell.EndUnused, true) }
+// AbandonAttempt ends an attempt whose runner has stopped answering. The cell withholds its slot until that answers.
+func (reservation *SlotReservation) AbandonAttempt(attempt *request.Attempt) {
+	reservation.requeue(cell.EndUnused, attempt)
+}
 
-func (reservation *SlotReservation) requeue(end cell.AttemptEnd, isAbandoned bool) {
+func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *request.Attempt) {
 	reservation.pool.session.mutex.Lock()
 	defer reservation.pool.session.mutex.Unlock()
 	if reservation.state != stateRunning {
@@ -195,11 +200,13 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, isAbandoned boo
 		reservation.previousServer = "" // A cell that adopts the reservation would prefer that server.
 	}
 	// An attempt that added no token ended no wait or pause, so the previous deadline still applies.
-	if reservation.runner.GetTokenCount() > reservation.grantTokenCount {
+	if reservation.claimant.GetTokenCount() > reservation.grantTokenCount {
 		reservation.hasStarted, reservation.waitStartTime = true, time.Now()
 	}
 	update := reservation.newEndUpdate(ReservationUpdate_REQUEUE, end)
-	update.Abandoned = isAbandoned
+	if abandoned != nil {
+		update.Orphan = reservation.pool.recordOrphan(abandoned, reservation.spec)
+	}
 	reservation.sendUpdate(update, urgent)
 }
 
@@ -225,13 +232,13 @@ func (reservation *SlotReservation) newEndUpdate(
 // sendUpdate adds the reservation's state to update. It defers none while a job may wait for a slot of the cell.
 func (reservation *SlotReservation) sendUpdate(update *ReservationUpdate, minUrgency urgency) {
 	update.Serial, update.LowPriority = reservation.serial, reservation.isLowPriority
-	update.TokenCount = uint32(reservation.runner.GetTokenCount())
+	update.TokenCount = uint32(reservation.claimant.GetTokenCount())
 	reservation.link.send(&SessionMessage{Update: update}, minUrgency || urgency(!reservation.link.hasSpareSlots))
 }
 
 func (reservation *SlotReservation) getWithheldTokenCount() int {
-	if runner, withholds := reservation.runner.(withholdingRunner); withholds {
-		return runner.GetWithheldTokenCount()
+	if claimant, withholds := reservation.claimant.(withholdingClaimant); withholds {
+		return claimant.GetWithheldTokenCount()
 	}
 	return 0
 }
@@ -285,7 +292,7 @@ func (reservation *SlotReservation) encodeState() *ReservationState {
 		LowPriority:       reservation.isLowPriority,
 		AgeNanoseconds:    int64(now.Sub(reservation.acceptTime)),
 		WaitedNanoseconds: int64(now.Sub(reservation.waitStartTime)),
-		TokenCount:        uint32(reservation.runner.GetTokenCount()),
+		TokenCount:        uint32(reservation.claimant.GetTokenCount()),
 		Started:           reservation.hasStarted,
 		Interrupted:       reservation.isInterrupted,
 		Server:            reservation.server,
@@ -319,7 +326,7 @@ func (reservation *SlotReservation) applyDecision(decision *Decision, hasCapacit
 	case state == stateWaiting && action == Decision_GRANT:
 		reservation.grantSlot(decision.Server)
 	case state == stateRunning && action == Decision_PREEMPT && reservation.isContinuable:
-		reservation.runner.Preempt()
+		reservation.claimant.Preempt()
 	}
 }
 
@@ -328,8 +335,9 @@ func (reservation *SlotReservation) grantSlot(server string) {
 		reservation.firstGrantTime = time.Now()
 	}
 	reservation.state, reservation.server = stateRunning, server
-	reservation.grantTokenCount = reservation.runner.GetTokenCount()
+	reservation.grantTokenCount = reservation.claimant.GetTokenCount()
 	reservation.grants <- Grant{Server: server}
+	reservation.claimant.OnGrant()
 }
 
 func (reservation *SlotReservation) wakeReserve() {

@@ -21,7 +21,7 @@ func (pool *sessionPool) getAnswerTimeout() time.Duration {
 
 // Reserve asks a cell to admit job, and a second cell if the first refuses. If a slot is free, the reservation already holds
 // its Grant. The error is a *request.RefusedError, or wraps request.ErrUnavailable if no cell answers before ctx ends.
-func (session *Session) Reserve(ctx context.Context, job Job, runner Runner) (*SlotReservation, error) {
+func (session *Session) Reserve(ctx context.Context, job Job, claimant Claimant) (*SlotReservation, error) {
 	layout := session.service.getPools()[job.Spec.Model]
 	if layout == nil || layout.isRemoved {
 		return nil, fmt.Errorf("reserve a slot for %s: model %q has no pool: %w", job.ID, job.Spec.Model, request.ErrUnavailable)
@@ -33,7 +33,7 @@ func (session *Session) Reserve(ctx context.Context, job Job, runner Runner) (*S
 			count, job.Spec.Model, layout.maxSlotCount)}
 	}
 	session.mutex.Lock()
-	reservation := newReservation(session.ensurePool(job.Spec.Model), job, runner, stateReserving)
+	reservation := newReservation(session.ensurePool(job.Spec.Model), job, claimant, stateReserving)
 	link := reservation.pool.selectLink(reservation, nil)
 	if link == nil {
 		link = reservation.pool.getAffineLink(reservation)

@@ -59,6 +59,8 @@ type Options struct {
 	CheckServer func(ctx context.Context, model string, check cell.Check) cell.CheckResult
 	// IsReachable reports whether the server gives any answer before ctx ends.
 	IsReachable func(ctx context.Context, model, serverURL string) bool
+	// HasDetachedAttempts reports whether this replica runs an attempt of shard that no leader follows. It must not block.
+	HasDetachedAttempts func(shard int) bool
 	// WarmConnection announces a request to the server. It must not block.
 	WarmConnection func(model, serverURL string)
 	Logger         *slog.Logger
@@ -104,6 +106,9 @@ type Service struct {
 func New(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.ServersPerCell = cmp.Or(options.ServersPerCell, cell.DefaultServersPerCell)
+	if options.HasDetachedAttempts == nil {
+		options.HasDetachedAttempts = func(int) bool { return false }
+	}
 	service := &Service{
 		options:  options,
 		logQueue: make(chan func(), queueSize),

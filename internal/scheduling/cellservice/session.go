@@ -26,7 +26,6 @@ type Session struct {
 	// recoveryTime is zero before MarkRecovered. Nothing is sent until then.
 	recoveryTime               time.Time
 	lastSerial, lastGeneration uint64
-	keepsSlots                 bool
 }
 
 // sessionPool is a session's view of one pool.
@@ -48,15 +47,13 @@ func newSession(service *Service, key sessionKey) *Session {
 }
 
 // Enqueue queues a request that an earlier leader accepted. It never refuses and never blocks.
-func (session *Session) Enqueue(job Job, runner Runner) *SlotReservation {
+func (session *Session) Enqueue(job Job, claimant Claimant) *SlotReservation {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	pool := session.ensurePool(job.Spec.Model)
-	reservation := newReservation(pool, job, runner, stateWaiting)
-	if job.PreviousAttemptOpen {
-		for range max(1, job.Spec.ChoiceCount) {
-			pool.addPredecessorServer(job.PreviousServer)
-		}
+	reservation := newReservation(pool, job, claimant, stateWaiting)
+	if job.LostAttempt != nil {
+		pool.recordOrphan(job.LostAttempt, job.Spec)
 	}
 	if job.IsRunning {
 		reservation.state, reservation.server = stateRunning, job.PreviousServer
@@ -73,11 +70,6 @@ func (pool *sessionPool) findServerLink(server string) *cellLink {
 	return pool.links[cell.FindServerCell(server, len(pool.links))]
 }
 
-func (pool *sessionPool) addPredecessorServer(server string) {
-	link := pool.findServerLink(server)
-	link.predecessorServers = append(link.predecessorServers, server)
-}
-
 // MarkRecovered reports that every inherited request has been enqueued, and sends the session's state to the cells.
 func (session *Session) MarkRecovered() {
 	session.mutex.Lock()
@@ -86,22 +78,13 @@ func (session *Session) MarkRecovered() {
 	session.refreshLinks()
 }
 
-// KeepSlots makes Close leave all slots to the successor, which adopts the attempts that are still running.
-func (session *Session) KeepSlots() {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	session.keepsSlots = true
-}
-
-// Close frees the session's slots and stops the cells that it hosts. The caller has closed
-// its connections to the servers, or called KeepSlots.
+// Close stops the cells that the session hosts, and leaves its slots to the shard's next leader.
 func (session *Session) Close() {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
+	mayHoldConnections := session.service.mayHoldConnections(session.key.shard)
 	for link := range session.iterateLinks() {
-		if !session.service.isolation.isCutOffFromServers.Load() { // Otherwise they have not seen the connections close.
-			link.send(&SessionMessage{Closed: true, KeepsSlots: session.keepsSlots}, urgent)
-		}
+		link.send(&SessionMessage{Closed: true, KeepsSlots: mayHoldConnections}, urgent)
 	}
 	session.cancel()
 	session.service.mutex.Lock()
@@ -209,10 +192,10 @@ func (pool *sessionPool) setCellCount(cellCount int) {
 	}
 	pool.links = slices.Clip(links[:cellCount])
 	for _, link := range links {
-		servers := link.predecessorServers
-		link.predecessorServers = nil
-		for _, server := range servers {
-			pool.addPredecessorServer(server)
+		orphans := link.orphans
+		link.orphans = nil
+		for _, orphan := range orphans {
+			pool.addOrphan(orphan)
 		}
 		for _, reservation := range slices.Collect(maps.Values(link.reservations)) {
 			destination := link

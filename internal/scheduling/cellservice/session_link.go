@@ -1,8 +1,10 @@
 package cellservice
 
 import (
+	"slices"
 	"time"
 
+	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cell"
 )
 
@@ -18,18 +20,17 @@ const (
 
 // sessionLink is the cell's end of a link.
 type sessionLink struct {
-	key         sessionKey
-	replica     string
-	predecessor leadership
-	state       linkState
-	cellCount   int
+	key       sessionKey
+	replica   string
+	state     linkState
+	cellCount int
 	// health is the report that the session has.
 	health *HealthReport
 	// jobs is keyed by reservation serial.
 	jobs       map[uint64]*hostedJob
 	leaseCount int
-	// awaitsSuccessor is set while the slots of the closed session are kept.
-	awaitsSuccessor bool
+	// successorTimeout is the silence for which the slots of the closed session are kept, or 0 if they are not.
+	successorTimeout time.Duration
 
 	generation                                uint64
 	nextOutboundSequence, nextInboundSequence uint64
@@ -78,11 +79,12 @@ func (host *host) handleMessage(from string, message *SessionMessage) {
 func (host *host) applySnapshot(from string, message *SessionMessage) {
 	key := message.Header.getSessionKey()
 	link := host.links[key.shard]
-	host.endHandover(link)
+	host.releaseKeptSlots(link)
 	if key != link.key {
-		host.deposeSession(link, message.Snapshot)
+		host.vacateLink(link)
+		host.releaseHeldSlots(link.key, true)
+		host.holdOrphans(key.shard, message.Snapshot.listOrphans()...)
 		link = &sessionLink{key: key, replica: from, jobs: map[uint64]*hostedJob{}}
-		link.predecessor = leadership{message.Snapshot.PredecessorReplica, message.Snapshot.PredecessorTerm}
 		host.links[key.shard] = link
 	}
 	link.state, link.cellCount, link.health = linkSynchronized, int(message.Snapshot.CellCount), message.Snapshot.Health
@@ -97,7 +99,7 @@ func (host *host) applySnapshot(from string, message *SessionMessage) {
 		}
 	}
 	host.invalidateLeases(link)
-	host.releaseDeposedSlots(key, true)
+	host.releaseHeldSlots(key, true)
 	host.applyChanges(link, message)
 	link.markUnflushed(urgent)
 	host.refreshOwnership()
@@ -116,24 +118,32 @@ func (host *host) suspendLink(link *sessionLink) {
 	}
 }
 
-// closeSession frees the slots of a session that is known to hold no connection. They are kept for its successor,
-// unless they are most of the cell: paused jobs would take them, and the inherited requests would have to preempt those.
-// With keepsSlots some are still in use, so all are kept.
+// closeSession handles the end of a session. keepsSlots means that its replica may still hold connections.
+// Slots whose attempts may be running are kept for the successor. So are the others, unless they are most of
+// the cell: paused jobs would take them, and the inherited requests would have to preempt those.
 func (host *host) closeSession(key sessionKey, keepsSlots bool) {
 	if link := host.links[key.shard]; link.key == key && link.state != linkClosed {
 		link.state, link.silence = linkClosed, 0
-		if serverURLs := host.vacateLink(link); keepsSlots || 2*len(serverURLs) < host.cell.GetLoad().SlotCount {
-			link.awaitsSuccessor = true
-			host.addInput(cell.HoldSlots{Holder: key.getSuccessorHolder(), Servers: serverURLs})
+		switch serverURLs := host.vacateLink(link); {
+		case keepsSlots || slices.ContainsFunc(serverURLs, runner.IsSidecar):
+			host.keepSlots(link, serverURLs, failoverTimeout)
+		case 2*len(serverURLs) < host.cell.GetLoad().SlotCount:
+			host.keepSlots(link, serverURLs, silenceTimeout)
 		}
 	}
-	host.releaseDeposedSlots(key, false)
+	if !keepsSlots {
+		host.releaseHeldSlots(key, false)
+	}
 }
 
-// endHandover frees the slots that closeSession has kept.
-func (host *host) endHandover(link *sessionLink) {
-	if link.awaitsSuccessor {
-		link.awaitsSuccessor = false
+func (host *host) keepSlots(link *sessionLink, serverURLs []string, timeout time.Duration) {
+	link.successorTimeout = timeout
+	host.addInput(cell.HoldSlots{Holder: link.key.getSuccessorHolder(), Servers: serverURLs})
+}
+
+func (host *host) releaseKeptSlots(link *sessionLink) {
+	if link.successorTimeout > 0 {
+		link.successorTimeout = 0
 		host.addInput(cell.ReleaseSlots{Holder: link.key.getSuccessorHolder(), IsImmediate: true})
 	}
 }
@@ -144,9 +154,9 @@ func (host *host) closeCrashedSessions() {
 			host.closeSession(link.key, false)
 		}
 	}
-	for key, replica := range host.deposedReplicas {
+	for key, replica := range host.holderReplicas {
 		if host.service.isPeerDown(replica) {
-			host.releaseDeposedSlots(key, false)
+			host.releaseHeldSlots(key, false)
 		}
 	}
 }
@@ -155,11 +165,11 @@ func (host *host) checkSilence(link *sessionLink) {
 	link.silence += cell.TickInterval
 	switch {
 	case link.state == linkClosed:
-		if link.silence >= silenceTimeout {
-			host.endHandover(link)
+		if link.silence >= link.successorTimeout {
+			host.releaseKeptSlots(link)
 		}
 	case link.silence == failoverTimeout:
-		host.holdSlotsOfLink(link)
+		host.holdSlots(link.key, link.replica, host.vacateLink(link))
 	case link.silence%silenceTimeout == 0:
 		host.suspendLink(link)
 		host.requestSnapshot(link.replica, link.key, link.generation, urgent)

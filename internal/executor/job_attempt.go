@@ -1,0 +1,135 @@
+package executor
+
+import (
+	"time"
+
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/executor/lifecycle"
+	"lengthwise/internal/request"
+	"lengthwise/internal/runner"
+	"lengthwise/internal/scheduling/cellservice"
+)
+
+// followedAttempt is the leader's end of an attempt. It proposes the runner's output as it arrives.
+type followedAttempt struct {
+	job          *job
+	handle       runner.Handle
+	reservation  *cellservice.SlotReservation
+	subscription *store.Subscription
+	serial       uint64
+	number       uint32
+
+	// Only handleUpdate uses the remaining fields.
+	// urgency applies to the next output. A client is waiting for the first, except after a preemption.
+	urgency urgency
+	// hasStarted is set once the request has a FirstTokenTime, hasProgressed once this attempt has a token.
+	hasStarted, hasProgressed, isPinned bool
+}
+
+func (job *job) startAttempt(remainingWait time.Duration) {
+	view, pool := job.machine.GetView(), job.getPool()
+	limits, spec := job.GetLimits(), view.Spec
+	if len(spec.BodyChunks) > 0 {
+		spec = spec.WithBody(job.body)
+	}
+	start := &runner.Start{
+		Target: job.buildTarget(view), Spec: spec, Output: view.Output, TokenCount: uint32(view.TokenCount),
+		MaxAttemptCount: uint32(limits.MaxAttemptCount), IsLast: view.CountSuspectFailures()+1 >= limits.MaxAttemptCount,
+		RemainingWaitNanoseconds: int64(remainingWait), AlternativeCount: uint32(max(limits.ServerCount-1, 0)),
+		QuantumTokenCount: uint32(pool.QuantumTokenCount), History: job.history,
+	}
+	wasPreempted := len(view.Output) > 0 && len(view.Attempts) > 1 &&
+		view.Attempts[len(view.Attempts)-2].StopReason == request.StopReason_PREEMPTED
+	job.followAttempt(view, urgency(!wasPreempted), func(observer runner.Observer) runner.Handle {
+		return job.leader.service.options.Runners.Start(start, observer)
+	})
+}
+
+func (job *job) attachAttempt() {
+	view := job.machine.GetView()
+	attach := &runner.Attach{
+		Target: job.buildTarget(view), Replica: view.GetLastAttempt().Runner.GetReplica(), ByteOffset: uint64(len(view.Output)),
+	}
+	job.followAttempt(view, urgent, func(observer runner.Observer) runner.Handle {
+		return job.leader.service.options.Runners.Attach(attach, observer)
+	})
+}
+
+func (job *job) buildTarget(view request.View) *runner.Target {
+	return &runner.Target{
+		Id: view.Id, AttemptNumber: view.AttemptCount, Term: job.leader.term, Model: view.Spec.Model,
+		Server: view.GetLastAttempt().Server,
+	}
+}
+
+func (job *job) followAttempt(view request.View, urgency urgency, open func(runner.Observer) runner.Handle) {
+	attempt := &followedAttempt{
+		job: job, reservation: job.reservation.Load(), subscription: job.subscription, serial: view.Serial,
+		number: view.AttemptCount, urgency: urgency, hasStarted: view.FirstTokenTime != 0, isPinned: view.Pinned,
+	}
+	attempt.handle = open(runner.Observer{
+		OnUpdate: attempt.handleUpdate, Evidence: attempt.reservation, IsFull: &job.leader.proposer.isFull,
+	})
+	job.attempt.Store(attempt)
+}
+
+func (job *job) leaveAttempt(leave func(runner.Handle)) {
+	if attempt := job.attempt.Swap(nil); attempt != nil {
+		leave(attempt.handle)
+	}
+}
+
+func (attempt *followedAttempt) handleUpdate(update *runner.Update) {
+	job, hasProgress := attempt.job, len(update.Events) > 0 || update.WithheldTokenCount > 0
+	if len(update.Events) > 0 || hasProgress && !attempt.hasStarted { // An empty fragment records that the reply has started.
+		attempt.proposeOutput(update)
+	}
+	if update.End == nil {
+		job.withheldTokenCount.Store(int64(update.WithheldTokenCount))
+	}
+	if hasProgress && !attempt.hasProgressed {
+		attempt.hasProgressed = true
+		attempt.reservation.ReportProgress()
+	}
+	if (update.Pinned || update.RefusesPreemption) && !attempt.isPinned {
+		attempt.isPinned = true
+		job.post(lifecycle.Pinned{})
+	}
+	if end := update.End; end != nil {
+		job.queue.post(func() { job.endAttempt(end) })
+	}
+}
+
+func (attempt *followedAttempt) proposeOutput(update *runner.Update) {
+	job, urgency := attempt.job, deferred
+	if len(update.Events) > 0 {
+		urgency, attempt.urgency = attempt.urgency, deferred
+	}
+	job.leader.proposer.addFragment(request.Fragment{
+		Serial: attempt.serial, Attempt: attempt.number, TokenCount: int(update.TokenCount), Pinned: update.Pinned,
+		Events: update.Events,
+	}, job.getReader(), urgency)
+	if job.tokenCount.Add(int64(update.TokenCount)); update.Pinned {
+		job.isPinned.Store(true)
+	}
+	attempt.hasStarted = true
+}
+
+func (job *job) endAttempt(end *runner.End) {
+	if end.History != nil {
+		job.history = end.History
+	}
+	tokenCount := int(job.tokenCount.Load())
+	job.withheldTokenCount.Store(0)
+	job.tokenCount.Add(int64(end.FinalTokenCount))
+	job.step(lifecycle.AttemptEnded{End: end, TokenCount: tokenCount})
+}
+
+// acknowledgeOutput lets the runner drop the output that has committed.
+func (job *job) acknowledgeOutput() {
+	if attempt := job.attempt.Load(); attempt != nil {
+		if view, err := attempt.subscription.Read(); err == nil {
+			attempt.handle.Acknowledge(uint64(len(view.Output)))
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package executor
+
+import (
+	"errors"
+
+	"lengthwise/internal/cluster/bodystore"
+	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/executor/lifecycle"
+	"lengthwise/internal/request"
+	"lengthwise/internal/runner"
+)
+
+// submission is a new request, and the call that waits for its acceptance.
+type submission struct {
+	accept *request.Accept
+	// onStored is called once, when the request is stored or this leader has given up.
+	onStored func(error)
+}
+
+// storeRequest makes a new request durable on a majority, with its first attempt if server is set.
+func (job *job) storeRequest(server string) {
+	leader, submitted := job.leader, job.submission
+	accept := &request.Accept{
+		Id: submitted.accept.Id, Spec: job.spec, KeyDigest: submitted.accept.KeyDigest,
+		KeyLookupIndex: submitted.accept.KeyLookupIndex, Server: server,
+	}
+	if job.submission, job.body = nil, job.spec.Body; server != "" {
+		accept.Runner = job.prepareRunner(server)
+	}
+	leader.service.workers.Go(func() {
+		subscription, err := job.commitAcceptance(accept)
+		switch {
+		case err == nil:
+			job.queue.run(func() { job.resume(subscription, newCommittedEvent) })
+		case errors.Is(err, bodystore.ErrNotStored):
+			leader.service.options.Logger.Warn("request was not accepted", "id", job.id, "error", err)
+			job.post(lifecycle.NotStored{})
+		default:
+			job.reportError(err)
+		}
+		submitted.onStored(err)
+	})
+}
+
+func (job *job) commitAcceptance(accept *request.Accept) (*store.Subscription, error) {
+	leader := job.leader
+	err := leader.service.options.Bodies.Commit(leader.ctx, accept.Spec, func(logged *request.Spec) error {
+		accept.Spec = logged
+		return leader.commit(leader.ctx, &request.Record{Operation: &request.Record_Accept{Accept: accept}}, job.getReader())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return job.subscribe()
+}
+
+// prepareRunner lets the handshake with server overlap the commit of an attempt, and returns that record's runner.
+func (job *job) prepareRunner(server string) *request.Runner {
+	leader := job.leader
+	if leader.service.options.Runners.Warm(job.spec.Model, server); runner.IsSidecar(server) {
+		return nil
+	}
+	return &request.Runner{Replica: leader.service.name, Term: leader.term}
+}
+
+func (job *job) commitStart(effect lifecycle.CommitStart) {
+	effect.Start.Runner = job.prepareRunner(effect.Start.Server)
+	job.commit(effect.IsUrgent, &request.Record{Operation: &request.Record_Start{Start: effect.Start}})
+}
+
+func (job *job) commitFinish(effect lifecycle.CommitFinish) {
+	options := &job.leader.service.options
+	effect.Finish.ResultRetention = options.getResultRetention(job.spec).Microseconds()
+	effect.Finish.KeyRetention = options.KeyRetention.Microseconds()
+	job.commit(effect.IsUrgent, listFinalRecords(effect)...)
+}
+
+func listFinalRecords(effect lifecycle.CommitFinish) (records []*request.Record) {
+	if effect.FinalFragment != nil {
+		outputs := &request.Outputs{}
+		outputs.Append(*effect.FinalFragment)
+		records = append(records, &request.Record{Operation: &request.Record_Outputs{Outputs: outputs}})
+	}
+	return append(records, &request.Record{Operation: &request.Record_Finish{Finish: effect.Finish}})
+}
+
+// commit proposes records in one entry. The machine gets Committed once that is applied.
+func (job *job) commit(isUrgent bool, records ...*request.Record) {
+	job.leader.proposer.addRecords(records, job.getReader(), urgency(isUrgent), func() {
+		job.queue.post(func() { job.stepWithView(newCommittedEvent) })
+	})
+}
+
+func newCommittedEvent(view request.View) lifecycle.Event { return lifecycle.Committed{View: view} }
+
+// stepWithView passes the machine an event with the committed state.
+func (job *job) stepWithView(newEvent func(request.View) lifecycle.Event) {
+	if view, err := job.subscription.Read(); err != nil {
+		job.reportError(err)
+	} else {
+		job.step(newEvent(view))
+	}
+}
+
+// resume continues the job on its queue after another goroutine has opened its subscription.
+func (job *job) resume(subscription *store.Subscription, newEvent func(request.View) lifecycle.Event) {
+	if job.ctx.Err() != nil {
+		subscription.Close()
+		return
+	}
+	job.subscription = subscription
+	job.stepWithView(newEvent)
+}

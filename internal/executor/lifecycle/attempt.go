@@ -1,0 +1,149 @@
+package lifecycle
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/runner"
+	"lengthwise/internal/scheduling/cell"
+)
+
+const (
+	// maxRejectionCount bounds the attempts of a request that servers reject for its key or path, or one server always.
+	maxRejectionCount = 8
+	// maxCrashCount is the number of servers that may crash on a request. Once can be a coincidence.
+	maxCrashCount = 2
+)
+
+// attemptHistory is what the attempts of this term have shown beyond the log.
+type attemptHistory struct {
+	// isAttached is set if the request's first attempt in this term is one that an earlier leader started.
+	isAttached bool
+	// lastError explains why the last attempt ended.
+	lastError string
+	// tokenCount counts the proposed tokens as of the last attempt's end, or is 0 before that.
+	tokenCount int
+	// promptTokenCount is the first count that a server reported, or 0.
+	promptTokenCount uint32
+	rejectionCount   int
+	// rejectingServer is the first server that rejected the request's content.
+	rejectingServer string
+	// crashedServers lists the servers that crashed on the request since its last token.
+	crashedServers []string
+}
+
+// startAttempt follows the commit of an attempt. One that is no longer needed never reaches its server.
+func (machine *Machine) startAttempt(now time.Duration) {
+	machine.state = Running
+	if machine.abort != nil || (machine.slot.isRevoked || machine.isReaderless) && machine.canPreempt() {
+		end := &runner.End{Reason: request.StopReason_PREEMPTED, IsUnreached: true}
+		AttemptEnded{End: end, TokenCount: machine.view.TokenCount}.applyTo(machine, now)
+		return
+	}
+	var effect StartAttempt
+	if machine.view.FirstTokenTime == 0 {
+		effect.RemainingWait = machine.getMaxWait() - measureSince(machine.view.AcceptClock, now)
+	}
+	machine.emit(effect)
+	machine.interruptAttempt()
+}
+
+// interruptAttempt asks the runner to end the running attempt if there is a reason.
+func (machine *Machine) interruptAttempt() {
+	switch {
+	case machine.abort != nil:
+		machine.emit(StopAttempt{})
+	case machine.isPinned:
+	case machine.slot.isRevoked, machine.isReaderless:
+		machine.emit(PreemptAttempt{})
+	}
+}
+
+func (event AttemptEnded) applyTo(machine *Machine, now time.Duration) {
+	end, history := event.End, &machine.history
+	server := machine.view.GetLastAttempt().Server
+	if event.TokenCount > machine.view.TokenCount {
+		history.crashedServers = nil
+	}
+	if end.HasServerCrashed && !slices.Contains(history.crashedServers, server) {
+		history.crashedServers = append(history.crashedServers, server)
+	}
+	history.tokenCount, history.lastError = event.TokenCount, cmp.Or(end.Error, "preempted")
+	history.promptTokenCount = cmp.Or(history.promptTokenCount, end.History.GetPromptTokenCount())
+	slotEnd := classifyEnd(end)
+	switch {
+	case end.Reason == request.StopReason_FINISHED:
+		machine.commitResult(now, end, slotEnd)
+	case machine.abort != nil:
+		machine.commitFailure(now, machine.abort, slotEnd)
+	case end.IsUnresponsive && event.TokenCount == 0:
+		machine.commitFailure(now, newUnresponsiveFailure(machine.view.Spec.Model, machine.describeLastError()), slotEnd)
+	case end.Rejection != nil && machine.confirmRejection(server, end):
+		machine.commitFailure(now, end.Rejection, cell.EndCompleted)
+	default:
+		machine.requeue(now, end, slotEnd)
+	}
+}
+
+// requeue tells the cell before the commit, so that it stops granting the slots of a failed server.
+func (machine *Machine) requeue(now time.Duration, end *runner.End, slotEnd cell.AttemptEnd) {
+	machine.slot = slotState{isClaimed: true}
+	if end.IsRunnerLost && end.Reason == request.StopReason_LEADER_CHANGED {
+		machine.emit(AbandonSlot{})
+	} else {
+		machine.emit(ReturnSlot{End: slotEnd})
+	}
+	if end.IsRelocated { // The server may have been prefilling, so this is a start and no failure.
+		machine.commitStop(now, request.StopReason_SERVER_BUSY, false)
+		return
+	}
+	isUnserved := end.IsUnreached || end.Rejection != nil || end.Reason == request.StopReason_SERVER_BUSY
+	machine.commitStop(now, end.Reason, isUnserved)
+}
+
+// confirmRejection reports whether a server's 4xx is the request's result. One server alone may be misconfigured, so
+// a second must agree on the content. Failing that, the request has two chances for every other server.
+func (machine *Machine) confirmRejection(server string, end *runner.End) bool {
+	history := &machine.history
+	if !end.IsMisconfigured {
+		history.rejectingServer = cmp.Or(history.rejectingServer, server)
+		if history.rejectingServer != server {
+			return true
+		}
+	}
+	history.rejectionCount++
+	return history.rejectionCount > min(2*(machine.pool.GetLimits().ServerCount-1), maxRejectionCount)
+}
+
+// classifyEnd returns what the end of an attempt means for its slot and its server.
+func classifyEnd(end *runner.End) cell.AttemptEnd {
+	switch {
+	case end.Reason == request.StopReason_FINISHED && end.IsInterrupted:
+		return cell.EndDisconnected
+	case end.CannotContinue:
+		return cell.EndCannotContinue
+	case end.Reason == request.StopReason_PREEMPTED && end.IsUnreached:
+		return cell.EndUnused
+	default:
+		return cell.ConvertStopReason(end.Reason)
+	}
+}
+
+// findObstacle returns the reason why no further attempt may follow, or nil.
+func (machine *Machine) findObstacle() *request.Failure {
+	switch view, history := machine.view, &machine.history; {
+	case len(view.Output) > 0 && (view.Pinned || !machine.pool.CanResume(view.Spec, view.Output)):
+		return newServerLostFailure(machine.describeLastError())
+	case view.CountSuspectFailures() >= machine.pool.GetLimits().MaxAttemptCount,
+		len(history.crashedServers) >= maxCrashCount:
+		return newAttemptLimitFailure(view.FailureCount, machine.describeLastError())
+	default:
+		return nil
+	}
+}
+
+func (machine *Machine) describeLastError() string {
+	return removeAddresses(machine.history.lastError, machine.view.GetLastAttempt().Server)
+}

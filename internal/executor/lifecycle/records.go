@@ -1,0 +1,65 @@
+package lifecycle
+
+import (
+	"cmp"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/runner"
+	"lengthwise/internal/scheduling/cell"
+)
+
+// deferrableAge is the age at which a deferred commit adds at most 2% to a request's duration.
+const deferrableAge = 3 * time.Second
+
+func (machine *Machine) commitStart(now time.Duration) {
+	view := machine.view
+	wasPreempted := view.GetLastAttempt().GetStopReason() == request.StopReason_PREEMPTED
+	start := &request.Start{Serial: view.Serial, Attempt: view.AttemptCount + 1, Server: machine.slot.server}
+	machine.state = Starting
+	machine.emit(CommitStart{Start: start, IsUrgent: machine.isUrgent(now, wasPreempted)})
+}
+
+func (machine *Machine) commitStop(now time.Duration, reason request.StopReason, isUnserved bool) {
+	view := machine.view
+	stop := &request.Stop{Serial: view.Serial, Attempt: view.AttemptCount, Reason: reason, Unserved: isUnserved}
+	machine.state = Stopping
+	machine.emit(CommitStop{Stop: stop, IsUrgent: machine.isUrgent(now, reason == request.StopReason_PREEMPTED)})
+}
+
+func (machine *Machine) commitFailure(now time.Duration, failure *request.Failure, slotEnd cell.AttemptEnd) {
+	machine.commitResult(now, &runner.End{Result: &request.Result{Failure: failure}}, slotEnd)
+}
+
+// commitResult frees the slot, and commits the result and the final output of end.
+func (machine *Machine) commitResult(now time.Duration, end *runner.End, slotEnd cell.AttemptEnd) {
+	view, result := machine.view, end.Result
+	machine.releaseSlot(slotEnd)
+	if result.Usage == nil {
+		result = result.CloneVT() // The runner keeps its copy for a later leader.
+		result.Usage = &request.Usage{
+			PromptTokenCount:     cmp.Or(machine.history.promptTokenCount, view.Spec.PromptTokenCount),
+			CompletionTokenCount: uint32(machine.countTokens()) + end.FinalTokenCount,
+		}
+	}
+	effect := CommitFinish{
+		Finish:   &request.Finish{Serial: view.Serial, Attempt: view.AttemptCount, Result: result},
+		IsUrgent: machine.isUrgent(now, result.Failure == nil),
+	}
+	if len(end.FinalEvents) > 0 {
+		effect.FinalFragment = &request.Fragment{
+			Serial: view.Serial, Attempt: view.AttemptCount, TokenCount: int(end.FinalTokenCount), Events: end.FinalEvents,
+		}
+	}
+	machine.state = Finishing
+	machine.emit(effect)
+}
+
+func (machine *Machine) countTokens() int {
+	return max(machine.view.TokenCount, machine.history.tokenCount)
+}
+
+// isUrgent is false for a routine record once a delay is a small part of the request's duration.
+func (machine *Machine) isUrgent(now time.Duration, isRoutine bool) bool {
+	return !isRoutine || machine.countTokens() == 0 || measureSince(machine.view.AcceptClock, now) <= deferrableAge
+}

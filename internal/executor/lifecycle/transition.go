@@ -1,0 +1,198 @@
+package lifecycle
+
+import (
+	"cmp"
+	"time"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
+)
+
+func (Admitted) applyTo(machine *Machine, _ time.Duration) {
+	machine.state = Accepting
+	machine.emit(StoreRequest{Server: machine.slot.server})
+}
+
+func (NotStored) applyTo(machine *Machine, _ time.Duration) {
+	machine.releaseSlot(cell.EndUnused)
+	machine.state = Done
+}
+
+func (event Inherited) applyTo(machine *Machine, _ time.Duration) {
+	if machine.abort == nil {
+		machine.history.isAttached = event.CanAttach && machine.view.Status == request.Status_RUNNING
+		machine.claimSlot(machine.history.isAttached)
+	}
+	machine.emit(Recover{IsAttaching: machine.history.isAttached})
+}
+
+func (event Recovered) applyTo(machine *Machine, now time.Duration) {
+	switch machine.view = event.View; {
+	case machine.history.isAttached:
+		machine.state = Running
+		machine.emit(AttachAttempt{})
+		machine.interruptAttempt()
+	case machine.view.Status == request.Status_RUNNING:
+		machine.commitStop(now, request.StopReason_LEADER_CHANGED, false)
+	default:
+		machine.proceed(now)
+	}
+}
+
+func (BodyLoaded) applyTo(machine *Machine, now time.Duration) {
+	if machine.hasBody = true; machine.state == Loading {
+		machine.proceed(now)
+	}
+}
+
+func (event Committed) applyTo(machine *Machine, now time.Duration) {
+	if machine.state == Stopping || machine.state == Finishing {
+		machine.emit(ReleaseAttempt{})
+	}
+	switch machine.view = event.View; {
+	case machine.view.IsFinished():
+		machine.state = Done
+	case machine.view.Status == request.Status_RUNNING:
+		machine.startAttempt(now)
+	default:
+		machine.proceed(now)
+	}
+}
+
+func (event Granted) applyTo(machine *Machine, now time.Duration) {
+	if !machine.slot.isClaimed {
+		return
+	}
+	if machine.slot.server, machine.slot.isRevoked = event.Server, false; machine.state == Waiting {
+		machine.proceed(now)
+	}
+}
+
+func (Preempted) applyTo(machine *Machine, _ time.Duration) {
+	if machine.slot.server == "" || machine.slot.isRevoked {
+		return // The attempt has ended meanwhile.
+	}
+	if machine.slot.isRevoked = true; machine.state == Running {
+		machine.interruptAttempt()
+	}
+}
+
+func (Pinned) applyTo(machine *Machine, _ time.Duration) {
+	if !machine.isPinned && machine.slot.isClaimed {
+		machine.emit(PinSlot{})
+	}
+	machine.isPinned, machine.slot.isRevoked = true, false
+}
+
+func (ReaderLost) applyTo(machine *Machine, now time.Duration) {
+	if !machine.isReaderless && machine.canPreempt() {
+		machine.isReaderless = true
+		machine.reconsider(now)
+	}
+}
+
+func (ReaderReturned) applyTo(machine *Machine, now time.Duration) {
+	if machine.isReaderless = false; machine.state == Suspended {
+		machine.proceed(now)
+	}
+}
+
+func (event Aborted) applyTo(machine *Machine, now time.Duration) {
+	if machine.abort == nil {
+		machine.abort = event.Failure
+		machine.reconsider(now)
+	}
+}
+
+func (DeadlineExpired) applyTo(machine *Machine, now time.Duration) {
+	if machine.state == Waiting || machine.state == Loading {
+		machine.proceed(now)
+	}
+}
+
+func (Fenced) applyTo(machine *Machine, _ time.Duration) {
+	machine.emit(DetachAttempt{})
+	machine.state = Done
+}
+
+// reconsider acts on a new reason to give up the slot. A state that waits for a commit acts after it.
+func (machine *Machine) reconsider(now time.Duration) {
+	switch machine.state {
+	case Running:
+		machine.interruptAttempt()
+	case Waiting, Loading, Suspended:
+		machine.proceed(now)
+	}
+}
+
+// proceed selects the next state of a request that has no open attempt and no record in flight.
+func (machine *Machine) proceed(now time.Duration) {
+	remainingWait, hasDeadline := machine.computeRemainingWait(now)
+	failure := cmp.Or(machine.abort, machine.findObstacle())
+	if failure == nil && hasDeadline && remainingWait <= 0 {
+		failure = newStartTimeoutFailure(machine.view.Spec.Model, machine.getMaxWait())
+	}
+	switch {
+	case failure != nil:
+		machine.commitFailure(now, failure, cell.EndUnused)
+	case machine.isReaderless:
+		machine.releaseSlot(cell.EndUnused)
+		machine.state = Suspended
+	case !machine.hasBody:
+		if machine.releaseSlot(cell.EndUnused); machine.state != Loading {
+			machine.emit(LoadBody{})
+		}
+		machine.state = Loading
+	case machine.slot.server != "":
+		machine.commitStart(now)
+	default:
+		machine.claimSlot(false)
+		machine.state = Waiting
+	}
+	if hasDeadline && (machine.state == Waiting || machine.state == Loading) {
+		machine.emit(SetTimer{Delay: remainingWait})
+	}
+}
+
+// restartGracePeriod extends max_wait for a request whose attempt ended before the first token.
+// It has no output to lose, so it does not wait indefinitely for the pool to recover.
+const restartGracePeriod = time.Minute
+
+// computeRemainingWait returns the time until the request fails for lack of a slot. A reply with output never does.
+func (machine *Machine) computeRemainingWait(now time.Duration) (remainingWait time.Duration, hasDeadline bool) {
+	switch view := machine.view; {
+	case view.StartTime == 0:
+		return machine.getMaxWait() - measureSince(view.AcceptClock, now), true
+	case view.FirstTokenTime == 0:
+		return machine.getMaxWait() + restartGracePeriod - measureSince(view.WaitClock, now), true
+	default:
+		return 0, false
+	}
+}
+
+// getMaxWait returns the greater of the bound that admitted the request and the current
+// one, by which the cell schedules it, so that no change of the bound fails it.
+func (machine *Machine) getMaxWait() time.Duration {
+	return max(time.Duration(machine.view.Spec.MaxWait)*time.Microsecond, machine.pool.GetLimits().MaxWait)
+}
+
+func (machine *Machine) canPreempt() bool {
+	return !machine.isPinned && machine.pool.CanPreempt(machine.view.Spec)
+}
+
+func (machine *Machine) claimSlot(isRunning bool) {
+	if machine.slot.isClaimed {
+		return
+	}
+	if machine.slot = (slotState{isClaimed: true}); isRunning {
+		machine.slot.server = machine.view.GetLastAttempt().Server
+	}
+	machine.emit(ClaimSlot{IsRunning: isRunning, CanPreempt: machine.canPreempt()})
+}
+
+func (machine *Machine) releaseSlot(end cell.AttemptEnd) {
+	if machine.slot.isClaimed {
+		machine.slot = slotState{}
+		machine.emit(ReleaseSlot{End: end})
+	}
+}

@@ -1,0 +1,52 @@
+package executor
+
+import (
+	"time"
+
+	"lengthwise/internal/engine"
+	"lengthwise/internal/executor/lifecycle"
+	"lengthwise/internal/request"
+)
+
+// Pool is what the executor needs to run one model's requests.
+type Pool struct {
+	EnginePool *engine.Pool
+	// MaxWait bounds the time from acceptance to the start.
+	MaxWait time.Duration
+	// MaxAttempts bounds Summary.CountSuspectFailures.
+	MaxAttempts int
+	// QuantumTokenCount is the length up to which a reply counts as short.
+	QuantumTokenCount int
+}
+
+// getPool returns nil for an inherited request whose model this replica does not know. Such a job is aborted at once.
+func (job *job) getPool() *Pool { return job.leader.service.options.GetPool(job.spec.Model) }
+
+// GetLimits implements lifecycle.Pool.
+func (job *job) GetLimits() lifecycle.Limits {
+	pool := job.getPool()
+	if pool == nil {
+		return lifecycle.Limits{}
+	}
+	return lifecycle.Limits{
+		MaxWait: pool.MaxWait, MaxAttemptCount: pool.MaxAttempts, ServerCount: pool.EnginePool.CountServers(),
+	}
+}
+
+// CanPreempt implements lifecycle.Pool.
+func (job *job) CanPreempt(spec *request.Spec) bool {
+	pool := job.getPool()
+	return pool != nil && pool.EnginePool.CanPreempt(spec)
+}
+
+// CanResume implements lifecycle.Pool.
+func (job *job) CanResume(spec *request.Spec, output request.Output) bool {
+	pool := job.getPool()
+	return pool != nil && pool.EnginePool.CanResume(spec, output)
+}
+
+// canRecover reports whether the request would survive the loss of its attempt.
+func (job *job) canRecover() bool {
+	pool := job.getPool()
+	return pool != nil && !job.isPinned.Load() && pool.EnginePool.CanRecover(job.spec)
+}
