@@ -4,8 +4,10 @@ package overload
 
 import (
 	"bufio"
+	"encoding/base64"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -95,11 +97,9 @@ func expectAdmissionsAndRefusals(t *testing.T, counts map[int]int, refusalStatus
 
 // buildFiller returns largeBytes of text that differs for each index, so that no two bodies share stored chunks.
 func buildFiller(index int) string {
-	var text strings.Builder
-	for offset := 0; text.Len() < largeBytes; offset++ {
-		fmt.Fprintf(&text, "%04dx%07d", index, offset)
-	}
-	return text.String()
+	data := make([]byte, largeBytes/4*3)
+	_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8)}).Read(data) // It never fails.
+	return base64.StdEncoding.EncodeToString(data)
 }
 
 func TestLargeLiveRequestsStayWithinMemoryBound(t *testing.T) {
@@ -126,20 +126,36 @@ func TestLargeLiveRequestsStayWithinMemoryBound(t *testing.T) {
 }
 
 func TestBlockedReadersStayWithinMemoryBound(t *testing.T) {
-	for name, query := range map[string]string{"stream": "?stream=true", "object": ""} {
+	for name, testCase := range map[string]struct {
+		query         string
+		responseCount int
+	}{"one stream": {"?stream=true", 1}, "one object": {"", 1}, "many streams": {"?stream=true", requestCount / 2}} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, devcluster.Options{ServerCount: 1})
-			gateway := cluster.Gateways[0]
-			body := fmt.Sprintf(`{"model":"sim","background":true,"input":"Hi","metadata":{"a":"%s"}}`, buildFiller(0))
-			status, id := startCall(t, gateway, http.MethodPost, "/v1/responses", body)
-			testutil.ExpectEqual(t, "status of the submission", http.StatusOK, status)
-			time.Sleep(8 * time.Second) // The request ends and leaves memory, so that readers load it.
-			counts := countStatuses(requestCount, func(int) int {
-				status, _ := startCall(t, gateway, http.MethodGet, "/v1/responses/"+id+query, "")
+			ids := make([]string, testCase.responseCount)
+			for index := range ids {
+				ids[index] = createLargeResponse(t, cluster.Gateways[1], index)
+			}
+			time.Sleep(8 * time.Second) // The requests leave memory, so that readers load them.
+			counts := countStatuses(requestCount, func(index int) int {
+				path := "/v1/responses/" + ids[index%len(ids)] + testCase.query
+				status, _ := startCall(t, cluster.Gateways[0], http.MethodGet, path, "")
 				return status
 			})
 			expectAdmissionsAndRefusals(t, counts, http.StatusServiceUnavailable)
 			expectBoundedMemory(t, cluster)
 		})
 	}
+}
+
+// createLargeResponse returns the ID of a finished Response with largeBytes of metadata.
+func createLargeResponse(t *testing.T, gateway *devcluster.Gateway, index int) string {
+	body := fmt.Sprintf(`{"model":"sim","max_output_tokens":1,"input":"Hi","metadata":{"a":"%s"}}`, buildFiller(index))
+	response, err := http.Post(gateway.URL+"/v1/responses", "application/json", strings.NewReader(body))
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	testutil.RequireNoError(t, err)
+	testutil.ExpectEqual(t, "status of the submission", http.StatusOK, response.StatusCode)
+	return response.Header.Get("X-Request-Id")
 }

@@ -26,7 +26,9 @@ const (
 // loader makes the readers of one stored request share one load and one copy of its output.
 type loader struct {
 	permits *semaphore.Weighted
-	flights singleflight.Group
+	// presentationPermits is separate, because those loads can wait for a peer.
+	presentationPermits *semaphore.Weighted
+	flights             singleflight.Group
 
 	mutex   sync.Mutex
 	outputs map[string]sharedOutput
@@ -39,6 +41,7 @@ type sharedOutput struct {
 }
 
 func (loader *loader) initialize() {
+	loader.presentationPermits = semaphore.NewWeighted(maxConcurrentLoads / 2)
 	loader.permits, loader.outputs = semaphore.NewWeighted(maxConcurrentLoads), map[string]sharedOutput{}
 }
 

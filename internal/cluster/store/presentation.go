@@ -33,7 +33,7 @@ func (shard *Shard) loadPresentation(reader requestReader, id request.ID, state 
 		case presentation != nil:
 			return presentation, nil
 		case len(spec.PresentationChunks) > 0:
-			if presentation, err = store.options.LoadPresentation(store.failure, spec); err != nil {
+			if presentation, err = store.loadChunkedPresentation(spec); err != nil {
 				err = errors.Join(request.ErrUnavailable, err)
 			}
 		default:
@@ -52,6 +52,15 @@ func (shard *Shard) loadPresentation(reader requestReader, id request.ID, state 
 		return presentation, err
 	})
 	return result.([]byte), err
+}
+
+// loadChunkedPresentation bounds the memory of concurrent loads, which precede the readers' admission.
+func (store *Store) loadChunkedPresentation(spec *request.Spec) ([]byte, error) {
+	if err := store.loader.presentationPermits.Acquire(store.failure, 1); err != nil {
+		return nil, err
+	}
+	defer store.loader.presentationPermits.Release(1)
+	return store.options.LoadPresentation(store.failure, spec)
 }
 
 // addPresentation completes summary. The caller holds the mutex of the request.
