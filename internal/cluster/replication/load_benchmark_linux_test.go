@@ -28,7 +28,7 @@ const (
 	urgentEntriesPerSecond = 2500 // an acceptance, a first token and a result per request
 	urgentEntryBytes       = 300
 	deferredBytesPerSecond = 3_000_000
-	loadWarmUp             = 3 * time.Second
+	loadWarmUp             = 6 * time.Second // runtimetuning settles after 5 s
 	loadDuration           = 5 * time.Second
 	loadVariable           = "REPLICATION_BENCHMARK_REPLICA"
 )
