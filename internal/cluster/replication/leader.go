@@ -117,6 +117,7 @@ func (s *shard) sendAppend(message *raftpb.Message) {
 		return
 	}
 	f.probeExpected, f.sentCommit = false, message.GetCommit()
+	s.attachAge(message)
 	reads := s.log.locatePlaceholders(message.Entries)
 	if len(reads) == 0 && f.loadCount == 0 {
 		if s.sendMessage(message); f.isProbing {
@@ -132,7 +133,7 @@ func (s *shard) sendAppend(message *raftpb.Message) {
 func (n *Node) loadMessages(loads []messageLoad) {
 	for _, load := range loads {
 		err := n.loadEntries(load.reads)
-		if err != nil && !errors.Is(err, wal.ErrDeleted) {
+		if err != nil && !errors.Is(err, wal.ErrDeleted) && !errors.Is(err, ErrCorrupt) {
 			n.reportFailure(err)
 		}
 		if n.ctx.Err() != nil {
@@ -144,6 +145,8 @@ func (n *Node) loadMessages(loads []messageLoad) {
 			if err == nil {
 				load.shard.sendMessage(load.message)
 				n.scheduleUrgentBatch(load.follower.peer)
+			} else if errors.Is(err, ErrCorrupt) {
+				load.shard.skipDamagedEntries(load.message.GetIndex(), err)
 			}
 		})
 	}

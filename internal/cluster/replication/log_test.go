@@ -108,7 +108,7 @@ func TestRetentionExpiresByAgeUpToRequiredSequence(t *testing.T) {
 		r.addRecord(sequence, 100, time.Duration(sequence)*10*time.Second)
 	}
 	for _, step := range []struct{ requiredSequence, expected uint64 }{{0, 0}, {2, 2}, {9, 4}, {9, 0}} {
-		if actual := r.expireSegments(100*time.Second, step.requiredSequence, 1); actual != step.expected {
+		if actual := r.expireSpans(100*time.Second, step.requiredSequence, 1); actual != step.expected {
 			t.Errorf("requiredSequence=%d: expected first sequence %d, actual %d", step.requiredSequence, step.expected, actual)
 		}
 	}

@@ -36,6 +36,9 @@ func openLog(options Options) (*wal.Log, *logReplay, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, disk.Close())
 	}
+	if replay.lastSequence != 0 {
+		replay.retention.limitLifetime(replayedLifetime, 0)
+	}
 	return disk, replay, nil
 }
 

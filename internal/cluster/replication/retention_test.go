@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"lengthwise/internal/cluster/wal"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -35,6 +37,66 @@ func TestEntryLeavesTheDiskOfAnIdleReplica(t *testing.T) {
 		if time.Sleep(7 * time.Minute); leader.logContains(data) {
 			c.t.Error("expected no file with the entry after 7 minutes")
 		}
+	})
+}
+
+func TestEntryLeavesTheDiskOnTimeAfterACatchUpOrARestart(t *testing.T) {
+	for name, isWiped := range map[string]bool{"catch-up": true, "restart": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithIdleCluster(t, 3, func(c *testCluster, leader *testReplica) {
+				leader.measureDelivery(leader, true)
+				data, follower := encodeProposal(leader.disk.stateMachines[0].lastProposal), c.replicas[2]
+				time.Sleep(290 * time.Second)
+				crashReplicas(follower)
+				if isWiped {
+					follower.disk = c.createDisk()
+				}
+				startReplicas(follower)
+				time.Sleep(5 * time.Second)
+				if !follower.logContains(data) {
+					t.Fatal("expected the entry in the follower's log")
+				}
+				follower.disk.stateMachines[0].saveCheckpoint()
+				time.Sleep(replayedLifetime + 5*time.Second)
+				if follower.logContains(data) {
+					t.Error("expected no file with the entry 7 minutes after its proposal")
+				}
+			})
+		})
+	}
+}
+
+func TestCatchUpAfterAShortOutageKeepsTheLogForOthers(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 3}, func(c *testCluster) {
+		for _, r := range c.replicas {
+			crashReplicas(r)
+			time.Sleep(20 * time.Second)
+			startReplicas(r)
+			c.requireProgress(c.replicas...)
+			time.Sleep(wal.MaxSegmentAge)
+			testutil.ExpectEqual(t, "snapshots of "+r.name, 0, r.node.GetStatus().ReceivedSnapshotCount)
+		}
+	})
+}
+
+func TestLeaderWithADamagedAppliedEntrySendsASnapshot(t *testing.T) {
+	runWithIdleCluster(t, 3, func(c *testCluster, leader *testReplica) {
+		follower := c.replicas[2]
+		crashReplicas(follower)
+		leader.measureDelivery(leader, true)
+		leader.disk.stateMachines[0].saveCheckpoint()
+		time.Sleep(2 * heartbeatInterval)
+		_ = leader.node.callOnLoop(func() error {
+			leader.node.shards[0].log.evictEntries(math.MaxUint64, math.MaxUint64, 0)
+			return nil
+		})
+		data := encodeProposal(leader.disk.stateMachines[0].lastProposal)
+		leader.damageFiles("segment-0", func(content []byte) []byte {
+			return bytes.ReplaceAll(content, data, make([]byte, len(data)))
+		})
+		startReplicas(follower)
+		c.waitUntil("the follower has caught up", func() bool { return follower.getAppliedIndex() == leader.getAppliedIndex() })
+		testutil.ExpectEqual(t, "snapshots", 1, follower.node.GetStatus().ReceivedSnapshotCount)
 	})
 }
 

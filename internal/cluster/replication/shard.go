@@ -127,6 +127,7 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 			s.recordLeaderContact(p, message)
 			if !s.isCongestedLeader(p) {
 				s.stepMessage(message)
+				s.adoptAge(message)
 			}
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:

@@ -3,74 +3,22 @@ package replication
 import (
 	"fmt"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
-
-const (
-	// segmentsPerLog is the number of steps in which a full log expires.
-	segmentsPerLog = 8
-	// snapshotRetentionFactor extends the retention during a snapshot transfer,
-	// whose recipient needs the entries that follow the snapshot.
-	snapshotRetentionFactor = 4
-)
-
-// segment is a range of records that expire together.
-type segment struct {
-	endSequence        uint64 // exclusive
-	byteCount          int64
-	startTime, endTime time.Duration
-}
-
-// retention tracks the age and size of the records on disk.
-type retention struct {
-	maxAge    time.Duration
-	maxBytes  int64
-	segments  []segment
-	byteCount int64
-}
-
-func (r *retention) addRecord(sequence uint64, size int, now time.Duration) {
-	last := len(r.segments) - 1
-	if last < 0 || r.segments[last].byteCount > r.maxBytes/segmentsPerLog || now-r.segments[last].startTime > r.maxAge/segmentsPerLog {
-		r.segments = append(r.segments, segment{startTime: now})
-		last++
-	}
-	r.segments[last].endSequence, r.segments[last].endTime = sequence+1, now
-	r.segments[last].byteCount += int64(size)
-	r.byteCount += int64(size)
-}
-
-// expireSegments drops the segments that end by requiredSequence and exceed
-// factor times the limits. It returns the first retained sequence, or 0 if
-// nothing expired.
-func (r *retention) expireSegments(now time.Duration, requiredSequence uint64, factor int64) uint64 {
-	var firstSequence uint64
-	for len(r.segments) > 0 {
-		oldest := r.segments[0]
-		withinLimits := (r.byteCount/factor <= r.maxBytes || len(r.segments) == 1) &&
-			(now-oldest.endTime)/time.Duration(factor) <= r.maxAge
-		if withinLimits || oldest.endSequence > requiredSequence {
-			break
-		}
-		firstSequence = oldest.endSequence
-		r.byteCount -= oldest.byteCount
-		r.segments = r.segments[1:]
-	}
-	return firstSequence
-}
 
 // truncateLog deletes expired records that no state machine needs for a restart.
 func (n *Node) truncateLog() {
 	requiredSequence, factor := n.syncedSequence+1, int64(1)
 	for _, s := range n.shards {
-		index := max(min(s.applier.stateMachine.GetDurableIndex(), s.appliedIndex), s.log.base.Index)
-		if index < s.log.getLastIndex() {
+		if index := s.getTruncationLimit(); index < s.log.getLastIndex() {
 			requiredSequence = min(requiredSequence, s.log.getLocation(index+1).sequence)
 		}
 		if len(s.snapshotRecipients) > 0 {
 			factor = snapshotRetentionFactor
 		}
 	}
-	firstSequence := n.retention.expireSegments(n.now, requiredSequence, factor)
+	firstSequence := n.retention.expireSpans(n.now, requiredSequence, factor)
 	if firstSequence == 0 {
 		return
 	}
@@ -91,4 +39,42 @@ func (n *Node) deleteRecords(firstSequences []uint64) {
 	if err := n.disk.DeleteRecordsBefore(firstSequences[len(firstSequences)-1]); err != nil {
 		n.reportFailure(fmt.Errorf("truncate log in directory %q: %w", n.options.Directory, err))
 	}
+}
+
+// attachAge tells a follower that catches up how old the entries are, in the RejectHint field, which Raft does not
+// use in an append. Without it, each replica in turn would retain the text of a deleted request for a full period.
+func (s *shard) attachAge(message *raftpb.Message) {
+	if index := message.GetIndex() + 1; len(message.Entries) > 0 && index > s.log.base.Index && index <= s.log.commit {
+		age := s.node.retention.getAge(s.log.getLocation(index).sequence, s.node.now)
+		message.RejectHint = new(uint64(age / time.Second))
+	}
+}
+
+// adoptAge makes the entries of an append expire when they do on its sender.
+func (s *shard) adoptAge(message *raftpb.Message) {
+	if age := time.Duration(message.GetRejectHint()) * time.Second; age > 0 {
+		s.drainReady()
+		s.node.retention.limitLifetime(s.node.retention.maxAge-age, s.node.now)
+	}
+}
+
+// skipDamagedEntries follows a failed read of the entries after index for a follower. The state machine has
+// their effect, so they leave the log once that is durable, and Raft then sends a snapshot.
+func (s *shard) skipDamagedEntries(index uint64, cause error) {
+	n := s.node
+	if index >= s.appliedIndex {
+		n.reportFailure(cause)
+		return
+	}
+	n.retention.limitLifetime(0, n.now) // A start would find the damaged file.
+	if durableIndex := s.getTruncationLimit(); durableIndex > s.log.base.Index {
+		s.logger.Error("dropping applied log entries because one is damaged", "last_index", durableIndex, "error", cause)
+		s.log.truncatePrefix(s.log.buildBase(durableIndex))
+		s.queueShardRecord()
+	}
+}
+
+// getTruncationLimit returns the last index that the state machine does not need for a restart.
+func (s *shard) getTruncationLimit() uint64 {
+	return max(min(s.applier.stateMachine.GetDurableIndex(), s.appliedIndex), s.log.base.Index)
 }

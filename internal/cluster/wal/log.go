@@ -25,8 +25,8 @@ const (
 
 	minSegmentBytes = 256 << 10
 	maxSegmentBytes = 32 << 20
-	// maxSegmentAge bounds how long a deleted record stays in a file with retained ones.
-	maxSegmentAge    = 30 * time.Second
+	// MaxSegmentAge bounds how long a deleted record stays in a file with retained ones.
+	MaxSegmentAge    = 30 * time.Second
 	writeBufferBytes = 256 << 10
 )
 
@@ -161,7 +161,7 @@ func (l *Log) rewriteBatch(batch batchCopy) error {
 // WriteRecords stores records atomically with one sync. After an error the log can only be closed.
 func (l *Log) WriteRecords(records []Record) error {
 	isSpareDue := l.offset >= l.file.prefilledBytes && l.prefiller.isReady()
-	if l.active == nil || isSpareDue || l.offset >= maxSegmentBytes || time.Since(l.createTime) > maxSegmentAge {
+	if l.active == nil || isSpareDue || l.offset >= maxSegmentBytes || time.Since(l.createTime) > MaxSegmentAge {
 		if err := l.startSegment(records[0].Sequence); err != nil {
 			return err
 		}

@@ -69,7 +69,7 @@ func TestWrittenRecordsSurviveAPowerLossUntilTheyAreDeleted(t *testing.T) {
 		for sequence := uint64(1); sequence <= 5; sequence++ {
 			testutil.RequireNoError(t, writeRecord(l, sequence))
 			testutil.RequireNoError(t, requireLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), 1, sequence).Close())
-			time.Sleep(maxSegmentAge + time.Second)
+			time.Sleep(MaxSegmentAge + time.Second)
 		}
 		testutil.RequireNoError(t, l.DeleteRecordsBefore(4))
 		testutil.RequireNoError(t, requireLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), 4, 5).Close())

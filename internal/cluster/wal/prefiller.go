@@ -85,7 +85,7 @@ func (p *prefiller) fillFile(size int64) (filledBytes int64) {
 		err = errors.Join(err, database.SyncData(file))
 	}
 	if errors.Join(err, writableFile{File: file}.closeIfOpen()) != nil {
-		timing.Sleep(p.ctx, maxSegmentAge)
+		timing.Sleep(p.ctx, MaxSegmentAge)
 		return 0
 	}
 	return filledBytes
