@@ -28,8 +28,8 @@ Three details followed from it:
 ## Sampling that depends on the output
 
 A continuation's prefix is part of the prompt. vLLM and SGLang apply presence and frequency penalties to output only, so a
-preemption changed the text. Emulating them with `logit_bias` needs token IDs and is wrong once a token recurs, so such requests are
-not preempted. They are still continued after a failure, since slightly different sampling is better than an error. llama.cpp
+preemption changed the text. Emulating them with `logit_bias` needs token IDs and is wrong once a token recurs, so such requests were
+not preempted (`penalties.md` corrects this for a frequency penalty). They are still continued after a failure, since slightly different sampling is better than an error. llama.cpp
 feeds the prompt to its penalty sampler: 24 cuts with `frequency_penalty: 1` left SmolLM2's text unchanged, so there they are preempted.
 
 ## Two switches

@@ -135,9 +135,9 @@ func (backend *fakeBackend) Delete(_ context.Context, caller string, id request.
 
 func (backend *fakeBackend) GetClusterVersion() int {
 	if backend.isUpgrading {
-		return 1
+		return 2
 	}
-	return 2
+	return 3
 }
 
 func (backend *fakeBackend) CheckReady() error { return backend.err }

@@ -8,8 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -34,7 +32,8 @@ func TestMessagesUseAnthropicKeyAndErrorFormat(t *testing.T) {
 
 func TestUnsupportedEndpointSaysSo(t *testing.T) {
 	runWithFixture(t, Options{}, func(f *fixture) {
-		for _, path := range []string{"/v1/embeddings", "/v1/audio/speech", "/v1/messages/count_tokens", "/v1/responses/compact"} {
+		paths := []string{"/v1/embeddings", "/v1/audio/speech", "/v1/messages/batches", "/v1/responses/compact"}
+		for _, path := range paths {
 			f.sendPost(path, "{}").assertError(http.StatusNotFound, "unsupported_endpoint")
 		}
 		for _, path := range []string{"/v1/v1/messages", "/v1/Messages", "/messages"} {
@@ -80,24 +79,6 @@ func TestOnlyRetryOfUndeliveredCallAttaches(t *testing.T) {
 			testutil.ExpectEqual(f, "request count", 4, len(f.backend.requests))
 		})
 	}
-}
-
-func TestUpgradeKeepsVersion1Formats(t *testing.T) {
-	runWithFixture(t, Options{}, func(f *fixture) {
-		f.backend.isUpgrading = true
-		const body = `{"model":"sim","input":"Hi","background":true,"stream":true,"service_tier":"flex"}`
-		f.backend.onSubmit = completeImmediately
-		getSecondEvent := func(stream string) string { return gjson.Get(getEventData(splitEvents(stream)[1]), "type").Str }
-		legacy := f.sendPost(responsesPath, body, firstTry).readBody(http.StatusOK)
-		spec := f.backend.getLatest().spec
-		testutil.ExpectEqual(f, "fields of version 2", false, spec.KeepsBody || spec.Retriable || spec.LowPriority)
-		testutil.ExpectEqual(f, "second event at version 1", "response.in_progress", getSecondEvent(legacy))
-		f.sendPost(messagesPath, messagesBody).assertError(http.StatusServiceUnavailable, "upgrade_in_progress")
-		f.sendPost(responsesPath, `{"model":"sim","input":"Hi","tools":[{"type":"custom","name":"c"}]}`).assertError(503, "upgrade_in_progress")
-		f.backend.isUpgrading = false
-		testutil.ExpectEqual(f, "replay", legacy, f.sendGet(f.getRequestPath()+"/stream").readBody(http.StatusOK))
-		testutil.ExpectEqual(f, "second event at version 2", "response.queued", getSecondEvent(f.sendPost(responsesPath, body).readBody(http.StatusOK)))
-	})
 }
 
 func TestCORSAdmitsListedOrigins(t *testing.T) {

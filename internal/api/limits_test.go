@@ -53,9 +53,9 @@ func TestBodySizeLimit(t *testing.T) {
 }
 
 func TestRequestLargerThanLogEntryIsRefused(t *testing.T) {
-	runWithFixture(t, Options{Limits: Limits{MaxBodyBytes: 16 << 20}}, func(f *fixture) {
+	runWithFixture(t, Options{}, func(f *fixture) {
 		f.backend.onSubmit = completeImmediately
-		tool := `{"type":"function","name":"f","description":"` + strings.Repeat("<", 9<<20) + `"}`
+		tool := `{"type":"function","name":"f","description":"` + strings.Repeat("<", 29<<20) + `"}`
 		body := `{"model":` + gjson.Get(chatBody, "model").Raw + `,"input":"Hi","tools":[` + tool + `]}`
 		f.sendPost("/v1/responses", body).assertError(http.StatusRequestEntityTooLarge, "request_too_large")
 	})

@@ -16,22 +16,37 @@ func (messagesProtocol) ParseRequest(body []byte, options ParseOptions) (Submiss
 	if err != nil {
 		return Submission{}, err
 	}
-	if options.IsUpgrading {
-		return Submission{}, newUpgradeError("The Messages API")
+	var presentation []byte
+	switch {
+	case options.ClusterVersion >= 3:
+		presentation = []byte{formatMessages3, byte(parsed.Thinking)}
+	case parsed.Thinking == messages.ThinkingHidden:
+		presentation = []byte{formatMessages}
+	default:
+		presentation = []byte{formatMessagesWithThinking}
 	}
-	format := formatMessages
-	if parsed.ShowsThinking {
-		format = formatMessagesWithThinking
+	return Submission{
+		Chat: parsed.Chat, Fingerprint: fingerprint.Compute("MESSAGES", parsed.Body), Presentation: presentation,
+	}, nil
+}
+
+func decodeMessagePresentation(spec *request.Spec) messages.Presentation {
+	switch getFormat(spec) {
+	case formatMessages3:
+		return messages.Presentation{Version: 3, Thinking: messages.ThinkingDisplay(spec.Presentation[1])}
+	case formatMessagesWithThinking:
+		return messages.Presentation{Version: 2, Thinking: messages.ThinkingShown}
+	default:
+		return messages.Presentation{Version: 2}
 	}
-	return Submission{Chat: parsed.Chat, Fingerprint: fingerprint.Compute("MESSAGES", parsed.Body), Presentation: []byte{format}}, nil
 }
 
 func (messagesProtocol) NewRenderer(id request.ID, spec *request.Spec) eventstream.Renderer {
-	return messages.NewRenderer(id, spec, getFormat(spec) == formatMessagesWithThinking)
+	return messages.NewRenderer(id, spec, decodeMessagePresentation(spec))
 }
 
 func (messagesProtocol) EncodeResult(id request.ID, view request.View) []byte {
-	return messages.BuildMessage(id, view, getFormat(view.Spec) == formatMessagesWithThinking)
+	return messages.BuildMessage(id, view, decodeMessagePresentation(view.Spec))
 }
 
 func (messagesProtocol) EncodeError(err *openai.Error) []byte { return messages.EncodeError(err) }

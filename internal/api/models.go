@@ -4,20 +4,29 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 )
 
 // modelCreationTime fills a field that the SDKs require and a gateway cannot know.
 const modelCreationTime = 0
 
+// modelObject has the fields of both OpenAI's and Anthropic's API.
 type modelObject struct {
 	ID      string `json:"id"`
 	Object  string `json:"object"`
 	Created int64  `json:"created"`
 	OwnedBy string `json:"owned_by"`
+
+	Type        string    `json:"type"`
+	DisplayName string    `json:"display_name"`
+	CreatedAt   time.Time `json:"created_at"`
 }
 
 func newModelObject(model string) modelObject {
-	return modelObject{ID: model, Object: "model", Created: modelCreationTime, OwnedBy: "lengthwise"}
+	return modelObject{
+		ID: model, Object: "model", Created: modelCreationTime, OwnedBy: "lengthwise",
+		Type: "model", DisplayName: model, CreatedAt: time.Unix(modelCreationTime, 0).UTC(),
+	}
 }
 
 func listModels(call *call) error {
@@ -25,10 +34,17 @@ func listModels(call *call) error {
 	for _, model := range call.server.options.GetModels() {
 		models = append(models, newModelObject(model))
 	}
-	return call.writeValue(struct {
-		Object string        `json:"object"`
-		Data   []modelObject `json:"data"`
-	}{"list", models})
+	page := struct {
+		Object  string        `json:"object"`
+		Data    []modelObject `json:"data"`
+		HasMore bool          `json:"has_more"`
+		FirstID *string       `json:"first_id"`
+		LastID  *string       `json:"last_id"`
+	}{Object: "list", Data: models}
+	if len(models) > 0 {
+		page.FirstID, page.LastID = &models[0].ID, &models[len(models)-1].ID
+	}
+	return call.writeValue(page)
 }
 
 func getModel(call *call) error {

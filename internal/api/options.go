@@ -52,6 +52,8 @@ type Options struct {
 	GetModels func() []string
 	// CheckReplicaReady is Backend.CheckReady without the generation servers. The default is Backend.CheckReady.
 	CheckReplicaReady func() error
+	// CountPromptTokens, if set, asks a server for the size of a chat request's prompt.
+	CountPromptTokens func(ctx context.Context, model string, chatBody []byte) (tokenCount int, isKnown bool)
 	// APIKeys maps each bearer key to its caller. A caller may have several keys.
 	// Without any, every client is AnonymousCaller and calls from unlisted web pages are refused. See Server.SetAPIKeys.
 	APIKeys map[string]string

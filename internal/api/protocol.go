@@ -23,9 +23,9 @@ type Protocol interface {
 
 // ParseOptions is the state on which parsing depends.
 type ParseOptions struct {
-	// IsUpgrading reports that some replicas may know only the formats of cluster version 1.
-	IsUpgrading bool
-	Responses   responses.Options
+	// ClusterVersion selects the formats that every replica knows.
+	ClusterVersion int
+	Responses      responses.Options
 }
 
 // Submission is a parsed request body of any protocol.
@@ -39,7 +39,8 @@ type Submission struct {
 }
 
 // Spec.Presentation is a format byte and that format's parameters. Empty means formatCompletion.
-// The values are part of the disk format; those from formatResponses on need cluster version 2.
+// The values are part of the disk format; those from formatResponses on need cluster version 2,
+// and those from formatResponses3 on need version 3.
 const (
 	formatCompletion byte = iota
 	formatCompletionWithUsage
@@ -47,12 +48,16 @@ const (
 	formatResponses
 	formatMessages
 	formatMessagesWithThinking
+	formatResponses3
+	// formatMessages3 is followed by a messages.ThinkingDisplay.
+	formatMessages3
 )
 
 var protocolsByFormat = [...]Protocol{
 	formatCompletion: completionProtocol{}, formatCompletionWithUsage: completionProtocol{},
 	formatLegacyResponses: responsesProtocol{}, formatResponses: responsesProtocol{},
 	formatMessages: messagesProtocol{}, formatMessagesWithThinking: messagesProtocol{},
+	formatResponses3: responsesProtocol{}, formatMessages3: messagesProtocol{},
 }
 
 func getFormat(spec *request.Spec) byte {
@@ -70,10 +75,6 @@ func newRenderer(id request.ID, spec *request.Spec) (eventstream.Renderer, error
 			"The request has stream format %d, which this replica's version cannot render. Retry on another replica.", format)
 	}
 	return protocolsByFormat[format].NewRenderer(id, spec), nil
-}
-
-func newUpgradeError(feature string) error {
-	return newError(http.StatusServiceUnavailable, "upgrade_in_progress", "%s is available once every replica runs this version.", feature)
 }
 
 // openAIEnvelope provides the error format of the OpenAI protocols.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/tidwall/gjson"
@@ -18,6 +19,9 @@ import (
 // responsesProtocol is the Responses API. Its presentation has InstructionSize as a varint, except in the legacy format, and then Settings.
 type responsesProtocol struct{ openAIEnvelope }
 
+// responseFormats holds the format of each responses.Presentation.Version, from 1.
+var responseFormats = []byte{formatLegacyResponses, formatResponses, formatResponses3}
+
 func (responsesProtocol) ParseRequest(body []byte, options ParseOptions) (Submission, error) {
 	parsed, err := responses.ParseRequest(body, options.Responses)
 	switch {
@@ -25,13 +29,12 @@ func (responsesProtocol) ParseRequest(body []byte, options ParseOptions) (Submis
 		return Submission{}, err
 	case len(parsed.Missing) > 0:
 		return Submission{Missing: parsed.Missing}, nil
-	case options.IsUpgrading && parsed.HasToolAliases:
-		return Submission{}, newUpgradeError("A custom or namespace tool")
 	}
-	prefix := []byte{formatLegacyResponses}
-	if !options.IsUpgrading {
-		prefix = binary.AppendUvarint([]byte{formatResponses}, uint64(parsed.Presentation.InstructionSize))
+	format := formatResponses
+	if options.ClusterVersion >= 3 {
+		format = formatResponses3
 	}
+	prefix := binary.AppendUvarint([]byte{format}, uint64(parsed.Presentation.InstructionSize))
 	return Submission{
 		Chat: parsed.Chat, Fingerprint: fingerprint.Compute("RESPONSES", parsed.Body),
 		Presentation: append(prefix, parsed.Presentation.Settings...), Background: parsed.Background, KeepsBody: !parsed.Chat.Transient,
@@ -46,17 +49,17 @@ func (responsesProtocol) EncodeResult(id request.ID, view request.View) []byte {
 	return responses.BuildResponse(id, view, decodeResponsePresentation(view.Spec))
 }
 
-func isResponse(spec *request.Spec) bool {
-	return getFormat(spec) == formatResponses || getFormat(spec) == formatLegacyResponses
-}
+func isResponse(spec *request.Spec) bool { return slices.Contains(responseFormats, getFormat(spec)) }
 
 func decodeResponsePresentation(spec *request.Spec) responses.Presentation {
-	parameters := spec.Presentation[1:]
+	version, parameters := 1+slices.Index(responseFormats, getFormat(spec)), spec.Presentation[1:]
 	if getFormat(spec) == formatLegacyResponses {
-		return responses.Presentation{IsLegacy: true, Settings: parameters}
+		return responses.Presentation{Version: version, Settings: parameters}
 	}
 	instructionSize, byteCount := binary.Uvarint(parameters)
-	return responses.Presentation{InstructionSize: int(instructionSize), Settings: parameters[byteCount:]}
+	return responses.Presentation{
+		Version: version, InstructionSize: int(instructionSize), Settings: parameters[byteCount:],
+	}
 }
 
 func getResponse(call *call) error {

@@ -25,6 +25,7 @@ func (server *Server) buildMux() *http.ServeMux {
 		{"POST /v1/chat/completions", chat, requireCaller(createRequest)},
 		{"POST /v1/completions", legacy, requireCaller(createRequest)},
 		{"POST /v1/messages", messagesProtocol{}, requireCaller(createRequest)},
+		{"POST /v1/messages/count_tokens", countProtocol{}, requireCaller(countTokens)},
 		{"GET /v1/requests/{id}", chat, requireCaller(requireID(getRequest))},
 		{"DELETE /v1/requests/{id}", chat, requireCaller(requireID(deleteRequest))},
 		{"GET /v1/requests/{id}/stream", chat, requireCaller(requireID(streamRequest))},

@@ -80,7 +80,8 @@ func (stream *stream) handleNextSignal(subscription request.Subscription) error 
 	if err := stream.writeUpdate(subscription); err != nil || !isIdle || stream.activity.countRemainingScans() > 0 {
 		return err
 	}
-	if err := stream.writeBatch(append(stream.keepAliveBuffer[:chunkHeaderBytes], eventstream.KeepAlive...)); err != nil {
+	batch, interval := stream.keepAliveBuffer[:chunkHeaderBytes], stream.server.options.KeepAliveInterval
+	if err := stream.writeBatch(stream.cursor.AppendKeepAlive(batch, interval)); err != nil {
 		return err
 	}
 	return stream.flushBacklog()

@@ -12,7 +12,7 @@ import (
 )
 
 // maxSpecBytes keeps a request and the rest of its batch within one log entry (replication.MaxProposalBytes).
-// A spec can be several times larger than the body, because a Response repeats parameters in escaped form.
+// A spec can be several times larger than the body, because a Response repeats its parameters.
 const maxSpecBytes = 56 << 20
 
 // createRequest answers the POST of any protocol.
@@ -43,8 +43,7 @@ func createRequest(call *call) error {
 func (call *call) submitRequest(key string) (*request.Spec, error) {
 	defer call.releaseBody()
 	defer call.leaveGate()
-	isUpgrading := call.backend.GetClusterVersion() < 2
-	submitted, err := call.readSubmission(key, isUpgrading)
+	submitted, err := call.readSubmission(key)
 	if err != nil {
 		return nil, err
 	}
@@ -54,10 +53,8 @@ func (call *call) submitRequest(key string) (*request.Spec, error) {
 	call.observation.Stream = submitted.Chat.Stream
 	spec := call.buildSpec(submitted)
 	retryCount, isSDK := parseRetryCount(call.request.Header)
-	if !isUpgrading { // An older replica would drop these fields.
-		spec.KeepsBody, spec.Retriable = submitted.KeepsBody, isSDK && key == ""
-		spec.LowPriority, spec.Transient = submitted.Chat.LowPriority, submitted.Chat.Transient
-	}
+	spec.KeepsBody, spec.Retriable = submitted.KeepsBody, isSDK && key == ""
+	spec.LowPriority, spec.Transient = submitted.Chat.LowPriority, submitted.Chat.Transient
 	if size := spec.SizeVT(); size > maxSpecBytes {
 		return nil, newError(http.StatusRequestEntityTooLarge, "request_too_large",
 			"The request takes %d bytes in stored form; expected at most %d.", size, maxSpecBytes)
@@ -89,7 +86,7 @@ func (call *call) endDelivery(isDelivered bool) {
 }
 
 // readSubmission parses the body a second time if it refers to stored responses.
-func (call *call) readSubmission(key string, isUpgrading bool) (Submission, error) {
+func (call *call) readSubmission(key string) (Submission, error) {
 	if err := call.admitUpload(key, call.request.ContentLength); err != nil {
 		return Submission{}, err
 	}
@@ -101,7 +98,10 @@ func (call *call) readSubmission(key string, isUpgrading bool) (Submission, erro
 	if err := call.enterGate(key); err != nil {
 		return Submission{}, err
 	}
-	options := ParseOptions{IsUpgrading: isUpgrading, Responses: responses.Options{MaxBytes: int(call.server.options.Limits.MaxBodyBytes)}}
+	options := ParseOptions{
+		ClusterVersion: call.backend.GetClusterVersion(),
+		Responses:      responses.Options{MaxBytes: int(call.server.options.Limits.MaxBodyBytes)},
+	}
 	submitted, err := call.parseBody(body, int64(len(body)), options)
 	if err != nil || len(submitted.Missing) == 0 {
 		return submitted, err

@@ -1,6 +1,11 @@
 package engine
 
-import "github.com/tidwall/gjson"
+import (
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/openai"
+)
 
 // correctFinishReason replaces a finish_reason of choice 0 that contradicts the reply. Agents act on it: they run
 // tools only after "tool_calls", and would run a truncated call unless it ends with "length".
@@ -17,5 +22,10 @@ func (stream *stream) correctFinishReason() {
 		}
 	case !gjson.GetBytes(stream.attempt.Spec.Body, "tool_choice").IsObject(): // OpenAI ends a named call with "stop".
 		parser.finishReason = "tool_calls"
+	}
+	isLenient := openai.HasTrait(stream.attempt.Spec, openai.TraitLenientLimit)
+	if parser.finishReason == "length" && stream.plan.ignoresTokenLimit && isLenient {
+		key := jsonwrite.Quote(openai.ContextFilledField)
+		parser.finalChoiceFields = jsonwrite.AppendField(parser.finalChoiceFields, key, "true")
 	}
 }

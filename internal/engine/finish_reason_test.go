@@ -37,10 +37,10 @@ func TestFinishReasonAgreesWithReply(t *testing.T) {
 
 func TestContextOverflowHasOneCodeOnEveryEngine(t *testing.T) {
 	for body, expectedCode := range map[string]string{
-		`{"error":{"message":"This model's maximum context length is 256 tokens.","code":400}}`: openai.CodeContextExceeded,
-		`{"object":"error","message":"The input is longer than the model's context length."}`:   openai.CodeContextExceeded,
-		`{"error":{"code":400,"message":"request exceeds","type":"exceed_context_size_error"}}`: openai.CodeContextExceeded,
-		`{"error":{"message":"top_k must be positive","code":"invalid_value"}}`:                 "invalid_value",
+		`{"error":{"message":"The maximum context length is 256 tokens.","code":400}}`:  openai.CodeContextExceeded,
+		`{"object":"error","message":"The input is longer than the context length."}`:   openai.CodeContextExceeded,
+		`{"error":{"code":400,"message":"exceeds","type":"exceed_context_size_error"}}`: openai.CodeContextExceeded,
+		`{"error":{"message":"top_k must be positive","code":"invalid_value"}}`:         "invalid_value",
 	} {
 		server := startScriptedServer(t, respondWith(http.StatusBadRequest, body))
 		outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL)

@@ -112,8 +112,7 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 		outcome = newStream(pool, attempt, plan, body, progress, sink).run(ctx, pool.buildHTTPRequest(attempt, body.Data))
 		progress.Close(parent.Err() != nil)
 	}
-	if !plan.omitsTemplateArguments && !attempt.isProbe() && rejectsThinkingSwitch(attempt.Spec, &outcome) {
-		plan.omitsTemplateArguments = true
+	if !attempt.isProbe() && plan.avoidRejection(attempt.Spec, &outcome) {
 		return pool.runAttempt(parent, attempt, plan, sink)
 	}
 	switch cause := context.Cause(ctx); {

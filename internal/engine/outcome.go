@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
-
-	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/httpstream"
@@ -81,17 +78,6 @@ func (pool *Pool) classifyError(attempt *Attempt, cause error, isAfterOutput boo
 	default:
 		return newFailedOutcome(fmt.Errorf("%w: %w", errContinuationRejected, err))
 	}
-}
-
-// rejectsThinkingSwitch reports whether the server has refused a request only for switching reasoning off, which the
-// Messages API does by default. vLLM refuses every template argument for Mistral's tokenizers, which have no switch.
-func rejectsThinkingSwitch(spec *request.Spec, outcome *Outcome) bool {
-	message := outcome.Result.GetFailure().GetMessage()
-	if errors.Is(outcome.Err, errContinuationRejected) {
-		message = outcome.Err.Error()
-	}
-	return strings.Contains(message, "chat_template") &&
-		gjson.GetBytes(spec.Body, "chat_template_kwargs").Raw == openai.ThinkingDisabledArguments
 }
 
 // retryElsewhere makes failure the result only once the request has had two chances for every other server.

@@ -129,6 +129,8 @@ type Pool struct {
 
 	servers            atomic.Pointer[[]string]
 	coalescingInterval atomic.Int64
+	// countPermits holds one value for each running CountPromptTokens.
+	countPermits chan struct{}
 
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -147,6 +149,7 @@ func NewPool(options Options) *Pool {
 		Dial: options.Dial, TLS: options.TLS, GetAPIKey: options.GetAPIKey, MaxIdleCount: options.MaxIdleCount,
 	})
 	pool.servers.Store(new([]string))
+	pool.countPermits = make(chan struct{}, maxConcurrentCounts)
 	pool.records = newServerRecords(options.Adapter, &pool.servers)
 	probeContext, stopProbe := context.WithCancel(ctx)
 	pool.prober = newProber(pool, stopProbe)

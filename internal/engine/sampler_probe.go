@@ -49,7 +49,8 @@ func (profile *SamplerProfile) applyTo(input *adapter.Request, engine *adapter.A
 	if profile.IsKnown {
 		input.NeutralTraits = engine.DefaultableTraits &^ profile.DefaultTraits
 	}
-	if input.RestoresFrequencyPenalty = profile.restoresFrequencyPenalty(input.Spec, engine); input.RestoresFrequencyPenalty {
+	input.RestoresFrequencyPenalty = profile.restoresFrequencyPenalty(input.Spec, engine)
+	if input.RestoresFrequencyPenalty {
 		input.NeutralTraits |= openai.TraitRepetitionPenalty
 	}
 }

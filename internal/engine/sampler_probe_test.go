@@ -12,7 +12,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/engine/adapter"
-	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -50,7 +49,7 @@ type logprobScript func(index int, hasNeutralRepetition bool) (chosen, other flo
 func getPlainLogprobs(int, bool) (chosen, other float64) { return 0, -100 }
 
 // startSampledPool returns a probed pool, and a peer that has adopted its result.
-func startSampledPool(t *testing.T, engine *adapter.Adapter, script logprobScript) (pool, peer *Pool, _ *scriptedServer) {
+func startSampledPool(t *testing.T, engine *adapter.Adapter, script logprobScript) (_, _ *Pool, _ *scriptedServer) {
 	var streams *scriptedServer
 	streams = startScriptedServer(t, func(writer http.ResponseWriter, _ *http.Request) {
 		tokens := []string{"a", " bb", " a", " ccc", " dd", " e"}
@@ -60,8 +59,8 @@ func startSampledPool(t *testing.T, engine *adapter.Adapter, script logprobScrip
 		writeAndFlush(writer, encodeTokens(tokens...)+ending)
 	})
 	streams.URL = startSamplerServer(t, streams.Config.Handler, script)
-	pool = newTestPool(t, Options{Continuation: ContinuationAuto, Adapter: engine})
-	peer = newTestPool(t, Options{Continuation: ContinuationAuto, Adapter: engine, DefersProbe: true})
+	pool := newTestPool(t, Options{Continuation: ContinuationAuto, Adapter: engine})
+	peer := newTestPool(t, Options{Continuation: ContinuationAuto, Adapter: engine, DefersProbe: true})
 	pool.SetServers([]string{streams.URL})
 	pool.WaitForProbe(t.Context(), time.Minute)
 	result, _ := pool.GetProbeResult()
@@ -96,7 +95,8 @@ func TestDefaultPenaltyCannotChangeTextAcrossPreemption(t *testing.T) {
 		{"no default on SGLang", adapter.SGLang, getPlainLogprobs, `true true {"repetition_penalty":1}`},
 		{"rounding errors", adapter.SGLang, shiftLogprobs(func(index int) float64 { return float64(index%3-1) / 4 }),
 			`true true {"repetition_penalty":1}`},
-		{"repetition penalty on SGLang", adapter.SGLang, shiftLogprobs(func(int) float64 { return 0.2 }), "false false {}"},
+		{"repetition penalty on SGLang", adapter.SGLang, shiftLogprobs(func(int) float64 { return 0.2 }),
+			"false false {}"},
 		{"no logprobs", adapter.SGLang, nil, `true true {"repetition_penalty":1}`},
 		{"no default on vLLM", adapter.VLLM, getPlainLogprobs, `true true {"presence_penalty":0}`},
 		{"repetition penalty on vLLM", adapter.VLLM, overrideChoice(false), `true false {"presence_penalty":0}`},
@@ -108,7 +108,8 @@ func TestDefaultPenaltyCannotChangeTextAcrossPreemption(t *testing.T) {
 			state := newChatRequest(t, `,"presence_penalty":null`)
 			requireSuccess(t, state.runAttempt(t, pool, server.URL))
 			body := strings.Replace(server.getLastBody(), `"presence_penalty":null,`, "", 1)
-			actual := fmt.Sprint(pool.CanPreempt(state.Spec), pool.CanPreempt(newChatRequest(t, `,"frequency_penalty":1`).Spec),
+			penalized := newChatRequest(t, `,"frequency_penalty":1`)
+			actual := fmt.Sprint(pool.CanPreempt(state.Spec), pool.CanPreempt(penalized.Spec),
 				" "+gjson.Get(body, "{presence_penalty,repetition_penalty}").Raw)
 			testutil.ExpectEqual(t, testCase.name, testCase.expected, actual)
 		}
@@ -130,20 +131,4 @@ func TestContinuationRestoresFrequencyPenalty(t *testing.T) {
 		spec := newChatRequest(t, `,"frequency_penalty":0.5,`+field).Spec
 		testutil.ExpectEqual(t, "CanPreempt with "+field, false, pool.CanPreempt(spec))
 	}
-}
-
-func TestRejectedThinkingSwitchIsOmitted(t *testing.T) {
-	reject := respondWith(http.StatusBadRequest, `{"error":{"message":"chat_template is not supported"}}`)
-	server := startScriptedServer(t, reject, sendAndDisconnect(encodeTokens("a")), reject,
-		sendStream(encodeTokens(" b")+ending), reject)
-	pool := newTestPool(t, Options{})
-	state := newChatRequest(t, `,"chat_template_kwargs":`+openai.ThinkingDisabledArguments)
-	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
-	requireSuccess(t, state.runAttempt(t, pool, server.URL))
-	testutil.ExpectEqual(t, "text", "a b", state.getText())
-	testutil.ExpectEqual(t, "arguments were sent", false, strings.Contains(server.getLastBody(), "chat_template_kwargs"))
-
-	outcome := newChatRequest(t, `,"chat_template_kwargs":{"style":"brief"}`).runAttempt(t, pool, server.URL)
-	testutil.ExpectEqual(t, "status for a client's own arguments", 400, outcome.Result.GetFailure().GetHttpStatus())
-	testutil.ExpectEqual(t, "requests", 5, len(server.getBodies()))
 }

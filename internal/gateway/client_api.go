@@ -23,6 +23,7 @@ func (replica *replica) startClientAPI() error {
 	replica.clientAPI = api.NewServer(api.Options{
 		Backend:           clientBackend{Service: replica.executor, replica: replica},
 		Predict:           replica.pools.predict,
+		CountPromptTokens: replica.pools.countPromptTokens,
 		GetModels:         replica.pools.getModels,
 		APIKeys:           replica.GetSecrets().APIKeys,
 		AllowedOrigins:    replica.config.CORS.Origins,

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -141,6 +142,10 @@ func (pools *poolSet) getModels() (models []string) {
 		}
 	}
 	return models
+}
+
+func (pools *poolSet) countPromptTokens(ctx context.Context, model string, chatBody []byte) (int, bool) {
+	return pools.findPool(model).enginePool.CountPromptTokens(ctx, chatBody)
 }
 
 func (pools *poolSet) predict(model string, input predictor.Input) predictor.Distribution {

@@ -25,6 +25,9 @@ const (
 	// TraitOnlyFrequencyPenalty accompanies TraitOutputPenalty if frequency_penalty is the only parameter
 	// that depends on the output, and the client has left logit_bias free to restore it.
 	TraitOnlyFrequencyPenalty
+	// TraitLenientLimit means that a token limit which does not fit into the context ends the reply there.
+	// Anthropic's API works that way, while OpenAI's, vLLM and SGLang reject the request.
+	TraitLenientLimit
 
 	// HistoryTraits are the traits with which a continuation can sample differently from the uninterrupted reply.
 	HistoryTraits = TraitOutputPenalty | TraitRepetitionPenalty | TraitSamplerState
@@ -32,6 +35,9 @@ const (
 
 // HasTrait reports whether spec has any of traits.
 func HasTrait(spec *request.Spec, traits Traits) bool { return Traits(spec.Traits)&traits != 0 }
+
+// AddTrait adds a trait that the body does not show.
+func (parsed *Request) AddTrait(trait Traits) { parsed.traits |= trait }
 
 // ThinkingDisabledArguments is the chat_template_kwargs with which the gateway itself switches reasoning off.
 const ThinkingDisabledArguments = `{"enable_thinking":false,"thinking":false}`

@@ -39,6 +39,9 @@ import (
 	"lengthwise/internal/request"
 )
 
+// ContextFilledField is true in the choice of Result.FinalChunk if the context ended a reply with TraitLenientLimit.
+const ContextFilledField = "context_filled"
+
 // GetReasoningField returns the delta field of a reasoning event, or "" for another kind.
 func GetReasoningField(kind request.EventKind) string {
 	switch kind {

@@ -1,12 +1,19 @@
 package eventstream
 
-import "lengthwise/internal/request"
+import (
+	"time"
+
+	"lengthwise/internal/request"
+)
 
 const (
 	// FromStart is the resume position of a client that has no event yet.
 	FromStart = -1
 	// MaxBatchBytes is the buffer size at which Advance stops. It bounds the memory that a slow reader holds.
 	MaxBatchBytes = 64 << 10
+	// IdleEventInterval is the silence after which an IdleRenderer's event replaces a keep-alive comment. It is a fifth
+	// of Codex's timeout, and long enough that other clients rarely see the event.
+	IdleEventInterval = time.Minute
 )
 
 // Renderer turns one request's output into the events of one wire format.
@@ -22,6 +29,11 @@ type Renderer interface {
 	RenderEnd(*Encoder, request.View) (hasMore bool)
 }
 
+// IdleRenderer is a Renderer whose format has an event that only keeps a client waiting. It is not part of a replay.
+type IdleRenderer interface {
+	AppendIdleEvent(buffer []byte, lastNumber int) []byte
+}
+
 // Cursor is one reader's position in a stream. It is not safe for concurrent use.
 type Cursor struct {
 	renderer     Renderer
@@ -29,6 +41,9 @@ type Cursor struct {
 	outputOffset int
 	started      bool
 	ended        bool
+	// idleDuration is the time that keep-alive comments have covered since event idleNumber or an idle event.
+	idleDuration time.Duration
+	idleNumber   int
 }
 
 // NewCursor returns a cursor that yields the events whose numbers exceed resumeAfter.
@@ -66,6 +81,19 @@ func (cursor *Cursor) renderView(view request.View) (hasMore bool) {
 		cursor.ended = !cursor.renderer.RenderEnd(&cursor.encoder, view)
 	}
 	return false
+}
+
+// AppendKeepAlive appends what a stream sends after it has been idle for interval.
+func (cursor *Cursor) AppendKeepAlive(buffer []byte, interval time.Duration) []byte {
+	if lastNumber := cursor.GetLastNumber(); lastNumber != cursor.idleNumber {
+		cursor.idleNumber, cursor.idleDuration = lastNumber, 0
+	}
+	renderer, hasIdleEvent := cursor.renderer.(IdleRenderer)
+	if cursor.idleDuration += interval; !hasIdleEvent || cursor.idleDuration < IdleEventInterval {
+		return append(buffer, KeepAlive...)
+	}
+	cursor.idleDuration = 0
+	return renderer.AppendIdleEvent(buffer, cursor.idleNumber)
 }
 
 // HasEnded reports whether the cursor has passed the stream's last event.

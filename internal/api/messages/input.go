@@ -1,6 +1,8 @@
 package messages
 
 import (
+	"strings"
+
 	"lengthwise/internal/api/translation"
 	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/openai"
@@ -8,30 +10,29 @@ import (
 
 const sourceAdvice = "The gateway stores no files; send the data inline."
 
+// billingHeaderPrefix starts a system block that Claude Code addresses to Anthropic's service. Its hash differs between
+// conversations, which would keep them from sharing the cached system prompt and tools.
+const billingHeaderPrefix = "x-anthropic-billing-header:"
+
 func (translator *translator) translateSystem(content openai.Field) {
 	translator.VisitContent(content, translator.AddSystemText, func(block openai.Field) {
-		translator.AddSystemText(translator.RequireRawString(block.GetMember("text")))
+		text := block.GetMember("text")
+		if !strings.HasPrefix(text.Str, billingHeaderPrefix) || strings.Contains(strings.TrimSpace(text.Str), "\n") {
+			translator.AddSystemText(translator.RequireRawString(text))
+		}
 	})
 }
 
 // translateMessages joins consecutive messages of one role, as the API does. A final assistant message is a prefill.
 func (translator *translator) translateMessages(messages openai.Field) {
-	// userContent follows the tool results, which must directly follow their calls.
-	var userContent translation.Content
-	flushUserContent := func() {
-		if !userContent.IsEmpty() {
-			translator.AddUserMessage(userContent)
-			userContent = translation.Content{}
-		}
-	}
 	translator.VisitElements(messages, func(message openai.Field) {
 		members := translator.ReadObject(message)
 		switch role, content := members.GetMember("role"), members.GetMember("content"); role.Str {
 		case "user":
+			userContent := translator.GetUserContent()
 			translator.VisitContent(content, userContent.AddText,
-				func(block openai.Field) { translator.translateUserBlock(&userContent, block) })
+				func(block openai.Field) { translator.translateUserBlock(userContent, block) })
 		case "assistant":
-			flushUserContent()
 			translator.VisitContent(content, translator.GetTurnContent().AddText, translator.translateAssistantBlock)
 		case "system":
 			translator.translateSystem(content)
@@ -39,7 +40,7 @@ func (translator *translator) translateMessages(messages openai.Field) {
 			translator.Check(role, false, "'user', 'assistant' or 'system'")
 		}
 	})
-	if flushUserContent(); !translator.GetTurnContent().IsEmpty() && !translator.HasTurnToolCalls() {
+	if !translator.GetTurnContent().IsEmpty() && !translator.HasTurnToolCalls() {
 		translator.AddParameter("continue_final_message", "true")
 		translator.AddParameter("add_generation_prompt", "false")
 	}
@@ -51,12 +52,15 @@ func (translator *translator) translateAssistantBlock(block openai.Field) {
 		translator.GetTurnContent().AddText(translator.RequireRawString(block.GetMember("text")))
 	case "thinking":
 		translator.AddReasoning(translator.RequireRawString(block.GetMember("thinking")))
+		if rawOmitted := decodeSignature(block.Get("signature").Str); rawOmitted != "" {
+			translator.AddReasoning(rawOmitted)
+		}
 	case "redacted_thinking":
 	case "tool_use":
 		input := block.GetMember("input")
 		translator.CheckObject(input)
 		translator.AddToolCall(translator.RequireRawString(block.GetMember("id")), translator.RequireRawString(block.GetMember("name")),
-			jsonwrite.Quote(input.Raw))
+			jsonwrite.QuoteCompact(input.Raw))
 	default:
 		translator.RequireRawString(blockType)
 		translator.RejectUnsupported(blockType, "Expected 'text', 'thinking', 'redacted_thinking' or 'tool_use'.")
@@ -72,11 +76,15 @@ func (translator *translator) translateUserBlock(content *translation.Content, b
 			translator.buildURL(block.GetMember("source"))...), "}}")...)
 	case "document":
 		translator.translateDocument(content, block.GetMember("source"))
+	case "tool_reference": // The result of a client's tool search. The tool itself is in tools.
+		name := translator.RequireRawString(block.GetMember("tool_name"))
+		content.AddText(`"This tool is now available: ` + name[1:])
 	case "tool_result":
 		translator.translateToolResult(content, block)
 	default:
 		translator.RequireRawString(blockType)
-		translator.RejectUnsupported(blockType, "Expected 'text', 'image', 'document' or 'tool_result'.")
+		translator.RejectUnsupported(blockType,
+			"Expected 'text', 'image', 'document', 'tool_result' or 'tool_reference'.")
 	}
 }
 
@@ -85,7 +93,7 @@ func (translator *translator) translateToolResult(userContent *translation.Conte
 	var result translation.Content
 	if content := block.GetMember("content"); content.IsSet() {
 		translator.VisitContent(content, result.AddText, func(part openai.Field) {
-			if part.Get("type").Str == "text" {
+			if partType := part.Get("type").Str; partType == "text" || partType == "tool_reference" {
 				translator.translateUserBlock(&result, part)
 			} else {
 				translator.translateUserBlock(userContent, part)

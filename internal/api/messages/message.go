@@ -61,12 +61,16 @@ type blockObject struct {
 }
 
 // BuildMessage returns the Message of a completed view.
-func BuildMessage(id request.ID, view request.View, showsThinking bool) []byte {
-	renderer := NewRenderer(id, view.Spec, showsThinking)
+func BuildMessage(id request.ID, view request.View, presentation Presentation) []byte {
+	renderer := NewRenderer(id, view.Spec, presentation)
 	eventstream.NewCursor(renderer, math.MaxInt).Advance(nil, view)
 	message := renderer.newMessage()
 	for _, block := range renderer.blocks {
-		message.Content = append(message.Content, block.buildObject(block.text))
+		text := block.text
+		if renderer.isTextOmitted(block) {
+			text = nil
+		}
+		message.Content = append(message.Content, block.buildObject(text, renderer.buildSignature(block)))
 	}
 	message.stopObject, message.Usage = renderer.buildStop(view.Result), convertUsage(view.Result.Usage)
 	return jsonwrite.Encode(message)
@@ -97,6 +101,8 @@ func (renderer *Renderer) buildStop(result *request.Result) stopObject {
 	choice := gjson.GetBytes(result.FinalChunk, "choices.0")
 	stopSequence := cmp.Or(choice.Get("stop_reason").Str, choice.Get("matched_stop").Str) // vLLM's and SGLang's fields.
 	switch ending := translation.ClassifyEnding(result.FinishReason); {
+	case choice.Get(openai.ContextFilledField).Bool() && renderer.presentation.Version >= 3:
+		return stopObject{StopReason: new("model_context_window_exceeded")}
 	case ending == translation.Truncated:
 		return stopObject{StopReason: new("max_tokens")}
 	case ending == translation.Filtered || renderer.hasRefusal:
@@ -118,10 +124,10 @@ func convertUsage(stored *request.Usage) usageObject {
 		OutputTokens: int64(stored.GetCompletionTokenCount())}
 }
 
-func (block *block) buildObject(text []byte) blockObject {
+func (block *block) buildObject(text []byte, signature string) blockObject {
 	switch block.channel {
 	case translation.Reasoning:
-		return blockObject{Type: "thinking", Thinking: new(string(text)), Signature: new("")}
+		return blockObject{Type: "thinking", Thinking: new(string(text)), Signature: &signature}
 	case translation.ToolArguments:
 		return blockObject{Type: "tool_use", ID: block.callID, Name: &block.call.Name, Input: convertArguments(text)}
 	default:

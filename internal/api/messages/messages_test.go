@@ -49,7 +49,19 @@ var translationTestCases = []struct{ fields, path, expected string }{
 		greeting + `,"output_config":{"effort":"max","format":{"type":"json_schema","schema":{}}}`,
 		"[reasoning_effort,response_format.json_schema]", `["high",{"name":"output","schema":{}}]`,
 	},
-	{greeting + `,"tools":[],"tool_choice":{"type":"auto"},"service_tier":"standard_only","context_management":{}`, "@keys", `["model","max_tokens","messages"]`},
+	{greeting + `,"tools":[],"tool_choice":{"type":"auto"},"service_tier":"standard_only","context_management":{}`,
+		"@keys", `["model","max_tokens","chat_template_kwargs","messages"]`},
+	{greeting, "chat_template_kwargs", `{"enable_thinking":false,"thinking":false}`},
+	{greeting + `,"chat_template_kwargs":{"a":1}`, "chat_template_kwargs", `{"a":1}`},
+	{
+		`"system":[{"type":"text","text":"x-anthropic-billing-header: cch=1a;"},{"type":"text","text":"a"}],` + greeting,
+		"messages.0.content", `"a"`,
+	},
+	{
+		`"messages":[{"role":"user","content":[{"type":"tool_result","tool_use_id":"1",
+		"content":[{"type":"tool_reference","tool_name":"f"}]}]}]`,
+		"messages", `[{"role":"tool","tool_call_id":"1","content":"This tool is now available: f"}]`,
+	},
 }
 
 func wrapFields(fields string) []byte { return []byte(`{"model":"sim","max_tokens":9,` + fields + `}`) }
@@ -153,9 +165,14 @@ func TestRendererEmitsSequentialBlocks(t *testing.T) {
 		for _, delta := range testCase.deltas {
 			view.Output = view.Output.Append(request.ChunkEvent, []byte(`{"choices":[{"index":0,"delta":`+delta+`}]}`))
 		}
-		stream, _ := eventstream.NewCursor(NewRenderer(request.ID{}, nil, testCase.showsThinking), eventstream.FromStart).Advance(nil, view)
+		presentation := Presentation{Version: 2}
+		if testCase.showsThinking {
+			presentation.Thinking = ThinkingShown
+		}
+		renderer := NewRenderer(request.ID{}, nil, presentation)
+		stream, _ := eventstream.NewCursor(renderer, eventstream.FromStart).Advance(nil, view)
 		testutil.ExpectEqual(t, testCase.name+": events", "message_start "+testCase.expectedEvents, summarizeEvents(t, stream))
-		message := BuildMessage(request.ID{}, view, testCase.showsThinking)
+		message := BuildMessage(request.ID{}, view, presentation)
 		testutil.ExpectEqual(t, testCase.name+": "+testCase.path, testCase.expectedMessageValue, gjson.GetBytes(message, testCase.path).Raw)
 	}
 }

@@ -29,12 +29,21 @@ type block struct {
 	callID string
 }
 
+// Presentation holds the stored parameters of a message's rendering.
+type Presentation struct {
+	// Version is the cluster version at the request's creation. Each keeps its events, so that replays agree.
+	// Version 3 adds signatures, ThinkingOmitted and model_context_window_exceeded, and
+	// trims the text after reasoning.
+	Version  int
+	Thinking ThinkingDisplay
+}
+
 // Renderer is the eventstream.Renderer of Messages events.
 type Renderer struct {
 	id               request.ID
 	model            string
 	promptTokenCount uint32
-	showsThinking    bool
+	presentation     Presentation
 	reader           translation.DeltaReader
 	hasRefusal       bool
 	blocks           []*block
@@ -45,8 +54,11 @@ type Renderer struct {
 }
 
 // NewRenderer returns a renderer that does not retain spec.
-func NewRenderer(id request.ID, spec *request.Spec, showsThinking bool) *Renderer {
-	return &Renderer{id: id, model: spec.GetModel(), promptTokenCount: spec.GetPromptTokenCount(), showsThinking: showsThinking}
+func NewRenderer(id request.ID, spec *request.Spec, presentation Presentation) *Renderer {
+	return &Renderer{
+		id: id, model: spec.GetModel(), promptTokenCount: spec.GetPromptTokenCount(), presentation: presentation,
+		reader: translation.DeltaReader{TrimsAnswer: presentation.Version >= 3},
+	}
 }
 
 // GetFirstNumber returns 1, so that Last-Event-ID 0 means the whole stream.
@@ -87,7 +99,8 @@ func (renderer *Renderer) renderDelta(encoder *eventstream.Encoder, delta transl
 	if delta.Channel == translation.Refusal {
 		delta.Channel, renderer.hasRefusal = translation.Text, true
 	}
-	if delta.Channel == translation.Reasoning && !renderer.showsThinking || delta.Call == nil && len(delta.Text) == 0 {
+	isHidden := delta.Channel == translation.Reasoning && renderer.presentation.Thinking == ThinkingHidden
+	if isHidden || delta.Call == nil && len(delta.Text) == 0 {
 		return
 	}
 	target := renderer.selectBlock(encoder, delta)
@@ -128,20 +141,42 @@ func (renderer *Renderer) startNextBlock(encoder *eventstream.Encoder) {
 	renderer.stopOpenBlock(encoder)
 	next := renderer.blocks[renderer.startedCount]
 	renderEvent(encoder, "content_block_start", `,"index":%d,"content_block":%s`, renderer.startedCount,
-		jsonwrite.Encode(next.buildObject(nil)))
+		jsonwrite.Encode(next.buildObject(nil, "")))
 	renderer.startedCount++
 	renderer.renderText(encoder, next.text)
 }
 
 func (renderer *Renderer) stopOpenBlock(encoder *eventstream.Encoder) {
-	if renderer.startedCount > 0 {
-		renderEvent(encoder, "content_block_stop", `,"index":%d`, renderer.startedCount-1)
+	index := renderer.startedCount - 1
+	if index < 0 {
+		return
+	}
+	if signature := renderer.buildSignature(renderer.blocks[index]); signature != "" {
+		renderEvent(encoder, "content_block_delta", `,"index":%d,"delta":{"type":"signature_delta","signature":"%s"}`,
+			index, signature)
+	}
+	renderEvent(encoder, "content_block_stop", `,"index":%d`, index)
+}
+
+func (renderer *Renderer) isTextOmitted(block *block) bool {
+	return block.channel == translation.Reasoning && renderer.presentation.Thinking == ThinkingOmitted
+}
+
+// buildSignature returns "" for a block that has none.
+func (renderer *Renderer) buildSignature(block *block) string {
+	switch {
+	case block.channel != translation.Reasoning || renderer.presentation.Version < 3:
+		return ""
+	case renderer.isTextOmitted(block):
+		return encodeSignature(block.text)
+	default:
+		return encodeSignature(nil)
 	}
 }
 
 // renderText extends the open block. It does not allocate.
 func (renderer *Renderer) renderText(encoder *eventstream.Encoder, text []byte) {
-	if len(text) == 0 {
+	if len(text) == 0 || renderer.isTextOmitted(renderer.blocks[renderer.startedCount-1]) {
 		return
 	}
 	encoder.BeginEvent("content_block_delta")

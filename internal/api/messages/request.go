@@ -26,34 +26,39 @@ var unsupportedParameters = map[string]string{
 // Request is a validated Messages request.
 type Request struct {
 	// Body is the client's JSON without a byte order mark and surrounding whitespace.
-	Body []byte
-	Chat *openai.Request
-	// ShowsThinking reports that the client asked for thinking blocks.
-	ShowsThinking bool
+	Body     []byte
+	Chat     *openai.Request
+	Thinking ThinkingDisplay
 }
 
 type translator struct {
 	translation.Builder
-	parameters    openai.Object
-	showsThinking bool
+	parameters openai.Object
+	thinking   ThinkingDisplay
 }
 
 // ParseRequest translates the body of POST /v1/messages. Parameters that it does
 // not know pass to the chat request unchanged. Its errors are of type *openai.Error.
-func ParseRequest(body []byte) (*Request, error) {
+func ParseRequest(body []byte) (*Request, error) { return translateBody(body, true) }
+
+// ParseCountRequest translates the body of POST /v1/messages/count_tokens, which has no max_tokens.
+func ParseCountRequest(body []byte) (*Request, error) { return translateBody(body, false) }
+
+func translateBody(body []byte, needsLimit bool) (*Request, error) {
 	body, err := openai.ValidateJSON(body)
 	if err != nil {
 		return nil, err
 	}
-	var translator translator
+	translator := translator{Builder: translation.Builder{InputSize: len(body)}}
 	translator.parameters = translator.ReadObject(openai.ParseBody(body))
 	limit := translator.parameters.GetMember("max_tokens")
-	translator.Check(limit, translator.GetInteger(limit, 1, math.MaxInt32) > 0, "a positive integer")
+	translator.Check(limit, translator.GetInteger(limit, 1, math.MaxInt32) > 0 || !needsLimit, "a positive integer")
 	for _, value := range translator.parameters.Members {
 		if value.IsSet() {
 			translator.translateParameter(value)
 		}
 	}
+	translator.translateThinking(translator.parameters.GetMember("thinking"))
 	translator.translateMessages(translator.parameters.GetMember("messages"))
 	chat, err := translator.Build()
 	if chatError, ok := errors.AsType[*openai.Error](err); ok && chatError.Param == "stop" && chatError.Code == "invalid_value" {
@@ -62,12 +67,13 @@ func ParseRequest(body []byte) (*Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Request{Body: body, Chat: chat, ShowsThinking: translator.showsThinking}, nil
+	chat.AddTrait(openai.TraitLenientLimit)
+	return &Request{Body: body, Chat: chat, Thinking: translator.thinking}, nil
 }
 
 func (translator *translator) translateParameter(value openai.Field) {
 	switch value.Name {
-	case "messages":
+	case "messages", "thinking":
 	case "cache_control", "context_management", "diagnostics", "inference_geo", "speed": // Hints that change no reply.
 	case "service_tier":
 		if value.Str == "flex" { // Anthropic's own values mean nothing to a chat server.
@@ -80,8 +86,6 @@ func (translator *translator) translateParameter(value openai.Field) {
 	case "metadata":
 		translator.CheckObject(value)
 		translator.CopyParameter("user", value.GetMember("user_id"))
-	case "thinking":
-		translator.translateThinking(value)
 	case "output_config":
 		translator.translateOutputConfig(value)
 	case "output_format":
@@ -98,17 +102,20 @@ func (translator *translator) translateParameter(value openai.Field) {
 	}
 }
 
-// translateThinking sets both names by which chat templates switch reasoning, unless the client sets the template's arguments itself.
+// translateThinking sets both names by which chat templates switch reasoning, unless the client sets the template's
+// arguments itself. An absent thinking means disabled: hidden reasoning would use up max_tokens and match stop strings.
 func (translator *translator) translateThinking(thinking openai.Field) {
-	translator.CheckObject(thinking)
-	thinkingType := thinking.GetMember("type")
-	translator.RequireRawString(thinkingType)
-	isEnabled := "false"
-	if thinkingType.Str != "disabled" {
-		isEnabled, translator.showsThinking = "true", true
+	arguments := openai.ThinkingDisabledArguments
+	if thinkingType := thinking.GetMember("type"); thinking.IsSet() && translator.CheckObject(thinking) {
+		if translator.RequireRawString(thinkingType); thinkingType.Str != "disabled" {
+			arguments, translator.thinking = `{"enable_thinking":true,"thinking":true}`, ThinkingShown
+			if thinking.Get("display").Str == "omitted" {
+				translator.thinking = ThinkingOmitted
+			}
+		}
 	}
 	if !translator.parameters.GetMember("chat_template_kwargs").IsSet() {
-		translator.AddParameter("chat_template_kwargs", `{"enable_thinking":`, isEnabled, `,"thinking":`, isEnabled, "}")
+		translator.AddParameter("chat_template_kwargs", arguments)
 	}
 }
 

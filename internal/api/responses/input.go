@@ -22,7 +22,7 @@ func (translator *translator) translateInput(parameters openai.Object) (instruct
 	}
 	switch {
 	case input.Type == gjson.String:
-		translator.AddUserMessage(translator.translateContent(input))
+		translator.appendContent(translator.BeginUserMessage(), input)
 	case input.IsArray() && input.Get("0").Exists():
 		translator.VisitElements(input, translator.translateItem)
 	default:
@@ -54,14 +54,17 @@ func (translator *translator) translateItem(item openai.Field) {
 			translator.RequireRawString(item.GetMember("arguments")))
 	case "custom_tool_call":
 		translator.AddToolCall(translator.RequireRawString(item.GetMember("call_id")), translator.readFunctionName(item),
-			jsonwrite.Quote(`{"`+customInputField+`":`+translator.RequireRawString(item.GetMember("input"))+"}"))
+			jsonwrite.QuoteCompact(`{"`+customInputField+`":`+translator.RequireRawString(item.GetMember("input"))+"}"))
 	case "function_call_output", "custom_tool_call_output":
 		translator.AddToolResult(translator.RequireRawString(item.GetMember("call_id")),
 			translator.translateContent(item.GetMember("output")))
+	case "additional_tools": // Codex sends its tools this way. A chat request has only one list.
+		translator.translateTools(item.GetMember("tools"))
 	case "item_reference":
 		translator.addReferencedItem(item.GetMember("id"))
 	default:
-		translator.RejectUnsupported(itemType, "Expected a message, reasoning, item_reference, or a function or custom tool's call or output.")
+		translator.RejectUnsupported(itemType,
+			"Expected a message, reasoning, item_reference, additional_tools, or a tool's call or output.")
 	}
 }
 
@@ -79,7 +82,7 @@ func (translator *translator) translateMessage(message openai.Field) {
 			translator.AddSystemText(translator.RequireRawString(part.GetMember("text")))
 		})
 	case "user":
-		translator.AddUserMessage(translator.translateContent(content))
+		translator.appendContent(translator.BeginUserMessage(), content)
 	default:
 		translator.Check(role, false, "'user', 'assistant', 'system' or 'developer'")
 	}

@@ -13,8 +13,10 @@ import (
 
 // Presentation holds the stored parameters of a response's rendering.
 type Presentation struct {
-	// IsLegacy selects the events of cluster version 1, so that their numbers agree with replicas of that version.
-	IsLegacy bool
+	// Version is the cluster version at the request's creation. Each keeps its events, so that replays agree.
+	// Version 2 adds response.queued and withholds whitespace.
+	// Version 3 names a context overflow and trims the text after reasoning.
+	Version int
 	// InstructionSize is the size of the instructions within the chat request's system text.
 	InstructionSize int
 	// Settings is a one-line JSON object of the parameters that a Response repeats.
@@ -47,8 +49,9 @@ func NewRenderer(id request.ID, spec *request.Spec, presentation Presentation) *
 	if spec.GetBackground() {
 		response.Status = statusQueued
 	}
+	version := presentation.Version
 	return &Renderer{id: id, response: response, presentation: presentation,
-		reader: translation.DeltaReader{WithholdsNothing: presentation.IsLegacy}}
+		reader: translation.DeltaReader{WithholdsNothing: version == 1, TrimsAnswer: version >= 3}}
 }
 
 // GetFirstNumber returns 0.
@@ -57,9 +60,16 @@ func (renderer *Renderer) GetFirstNumber() int { return 0 }
 // RenderStart emits response.created, and response.queued for a background response.
 func (renderer *Renderer) RenderStart(encoder *eventstream.Encoder) {
 	renderer.renderResponse(encoder, "response.created")
-	if renderer.response.Status == statusQueued && !renderer.presentation.IsLegacy {
+	if renderer.response.Status == statusQueued && renderer.presentation.Version != 1 {
 		renderer.renderResponse(encoder, "response.queued")
 	}
+}
+
+// AppendIdleEvent implements eventstream.IdleRenderer, for Codex, whose idle timeout ignores comments. The event
+// repeats the last number, so a client that resumes from any event's number misses and repeats nothing.
+func (renderer *Renderer) AppendIdleEvent(buffer []byte, lastNumber int) []byte {
+	const format = "id: %d\nevent: keepalive\ndata: {\"type\":\"keepalive\",\"sequence_number\":%[1]d}\n\n"
+	return fmt.Appendf(buffer, format, lastNumber)
 }
 
 // RenderEvent emits the deltas of event, and opens and closes items as their kind changes.
@@ -99,7 +109,7 @@ func (renderer *Renderer) prepareEnd(encoder *eventstream.Encoder, view request.
 		renderer.markStarted(encoder)
 		renderer.selectItem(encoder, textKind)
 	}
-	renderer.response.applyResult(view.Summary)
+	renderer.response.applyResult(view.Summary, renderer.presentation.Version)
 	itemStatus, eventType := renderer.response.Status, "response."+renderer.response.Status
 	if view.Result.Failure != nil {
 		itemStatus, eventType = statusIncomplete, "response.failed"

@@ -38,12 +38,12 @@ var unsupportedParameters = map[string]string{
 	"verbosity":             "Use 'text.verbosity'.",
 }
 
-// echoedParameters lists the parameters that a Response object repeats, with their
+// echoedParameters lists the parameters that a Response object repeats besides the tools, with their
 // defaults. Instructions are part of the prompt, which only previous_response_id reads.
 var echoedParameters = []struct{ name, defaultValue string }{
 	{"background", "false"}, {"max_output_tokens", "null"}, {"metadata", "{}"}, {"parallel_tool_calls", "true"},
 	{"reasoning", "null"}, {"temperature", "null"}, {"text", `{"format":{"type":"text"}}`},
-	{"tool_choice", `"auto"`}, {"tools", "[]"}, {"top_p", "null"}, {"previous_response_id", "null"}, {"store", "true"},
+	{"tool_choice", `"auto"`}, {"top_p", "null"}, {"previous_response_id", "null"}, {"store", "true"},
 }
 
 // Request is a validated Responses request.
@@ -55,8 +55,6 @@ type Request struct {
 	Chat         *openai.Request
 	Presentation Presentation
 	Background   bool
-	// HasToolAliases reports custom or namespace tools, which a legacy Presentation cannot render.
-	HasToolAliases bool
 }
 
 // Options supplies what a request refers to.
@@ -68,10 +66,13 @@ type Options struct {
 
 type translator struct {
 	translation.Builder
-	options        Options
-	missing        map[Reference]struct{}
-	needsLogprobs  bool
-	hasToolAliases bool
+	options       Options
+	missing       map[Reference]struct{}
+	needsLogprobs bool
+	// isAliasedByName holds every function name. Duplicates of plain functions are the server's to judge.
+	isAliasedByName map[string]bool
+	// echoedTools is the bare list of the tools and the additional tools.
+	echoedTools []byte
 }
 
 // ParseRequest translates the body of POST /v1/responses. Parameters that it does
@@ -81,7 +82,11 @@ func ParseRequest(body []byte, options Options) (*Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	translator := translator{options: options}
+	translator := translator{options: options, isAliasedByName: map[string]bool{}}
+	translator.InputSize = len(body)
+	for _, history := range options.Histories {
+		translator.InputSize += history.GetSize()
+	}
 	parameters := translator.ReadObject(openai.ParseBody(body))
 	for _, value := range parameters.Members {
 		if value.IsSet() {
@@ -105,8 +110,8 @@ func ParseRequest(body []byte, options Options) (*Request, error) {
 	}
 	chat.Transient = parameters.GetMember("store").Type == gjson.False
 	return &Request{
-		Body: body, Chat: chat, Background: parameters.GetMember("background").Bool(), HasToolAliases: translator.hasToolAliases,
-		Presentation: Presentation{InstructionSize: instructionSize, Settings: encodeSettings(parameters)},
+		Body: body, Chat: chat, Background: parameters.GetMember("background").Bool(),
+		Presentation: Presentation{InstructionSize: instructionSize, Settings: translator.encodeSettings(parameters)},
 	}, nil
 }
 
@@ -182,7 +187,7 @@ func (translator *translator) translateFormat(format openai.Field) {
 	}
 }
 
-func encodeSettings(parameters openai.Object) []byte {
+func (translator *translator) encodeSettings(parameters openai.Object) []byte {
 	settings := make(map[string]json.RawMessage, len(echoedParameters))
 	for _, parameter := range echoedParameters {
 		text := parameter.defaultValue
@@ -191,5 +196,6 @@ func encodeSettings(parameters openai.Object) []byte {
 		}
 		settings[parameter.name] = json.RawMessage(text)
 	}
-	return jsonwrite.Encode(settings)
+	settings["tools"] = slices.Concat([]byte("["), translator.echoedTools, []byte("]"))
+	return jsonwrite.EncodeCompact(settings)
 }

@@ -31,7 +31,8 @@ var translationTestCases = []struct{ fields, path, expected string }{
 	{`"input":"a","tools":[],"tool_choice":"auto","store":false,"previous_response_id":null,"truncation":"disabled"`, "@keys", `["model","messages"]`},
 	{
 		`"instructions":"i","input":[{"role":"developer","content":[{"type":"input_text","text":"d"}]},{"role":"user","content":"u"},{"role":"system","content":"s"}]`,
-		"messages", `[{"role":"system","content":"i\n\nd\n\ns"},{"role":"user","content":"u"}]`,
+		"messages", `[{"role":"system","content":"i\n\nd"},` +
+			`{"role":"user","content":[{"type":"text","text":"u"},{"type":"text","text":"<system>\ns\n</system>"}]}]`,
 	},
 	{
 		`"input":"a","tools":[{"type":"namespace","name":"n","description":"N","tools":[{"type":"function","name":"f","description":"F"},
@@ -46,6 +47,8 @@ var translationTestCases = []struct{ fields, path, expected string }{
 	{`"input":"a","tool_choice":{"type":"function","name":"f"}`, "tool_choice", `{"type":"function","function":{"name":"f"}}`},
 	{`"input":"a","text":{"format":{"type":"json_schema","name":"s","schema":{}}}`, "response_format", `{"type":"json_schema","json_schema":{"name":"s","schema":{}}}`},
 	{`"input":"a","max_output_tokens":9,"reasoning":{"effort":"low"},"top_k":{"x": 1}`, "[max_tokens,reasoning_effort,top_k]", `[9,"low",{"x": 1}]`},
+	{`"input":"a","tools":[{"type":"web_search"},{"type":"function","name":"f"}]`, "tools.#.function.name", `["f"]`},
+	{`"input":"a","prompt_cache_key":"k"`, "prompt_cache_key", `"k"`},
 	{`"input":"a","include":["message.output_text.logprobs"],"top_logprobs":2`, "[logprobs,top_logprobs]", `[true,2]`},
 }
 
@@ -77,7 +80,8 @@ func TestParseRequestNamesInvalidParameter(t *testing.T) {
 		`"input":[{"type":"function_call","name":"f"}]`:                              "input[0].call_id",
 		`"input":[{"role":"user","content":[{"type":"input_image","file_id":"f"}]}]`: "input[0].content[0].file_id",
 		`"input":"a","previous_response_id":"r"`:                                     "previous_response_id",
-		`"input":"a","tools":[{"type":"web_search"}]`:                                "tools[0].type",
+		`"input":"a","tools":[{"type":"file_search"}]`:                               "tools[0].type",
+		`"input":"a","tool_choice":{"type":"web_search"}`:                            "tool_choice.type",
 		`"input":"a","text":{"format":{"type":"json_schema"}}`:                       "text.format.schema",
 		`"input":"a","max_output_tokens":0`:                                          "max_output_tokens",
 		`"input":"a","background":"yes"`:                                             "background",

@@ -76,11 +76,11 @@ func BuildResponse(id request.ID, view request.View, presentation Presentation) 
 	return slices.Concat(renderer.listResponseFragments()...)
 }
 
-func (response *responseObject) applyResult(summary *request.Summary) {
+func (response *responseObject) applyResult(summary *request.Summary, version int) {
 	result := summary.Result
 	switch reason := incompleteReasons[translation.ClassifyEnding(result.FinishReason)]; {
 	case result.Failure != nil:
-		response.Status, response.Error = statusFailed, convertFailure(result.Failure)
+		response.Status, response.Error = statusFailed, convertFailure(result.Failure, version)
 		if result.Failure.Code == openai.CodeCancelled {
 			response.Status = statusCancelled
 		}
@@ -94,11 +94,14 @@ func (response *responseObject) applyResult(summary *request.Summary) {
 	}
 }
 
-func convertFailure(failure *request.Failure) *responseError {
+func convertFailure(failure *request.Failure, version int) *responseError {
 	code := "server_error"
-	if failure.HttpStatus == http.StatusTooManyRequests {
+	switch {
+	case failure.HttpStatus == http.StatusTooManyRequests:
 		code = "rate_limit_exceeded"
-	} else if openai.IsRejection(failure) {
+	case failure.Code == openai.CodeContextExceeded && version >= 3:
+		code = failure.Code
+	case openai.IsRejection(failure):
 		code = "invalid_prompt"
 	}
 	return &responseError{Code: code, Type: cmp.Or(failure.Code, failure.Type), Message: failure.Message}

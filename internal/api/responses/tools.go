@@ -65,12 +65,11 @@ func extractCustomInput(arguments []byte) []byte {
 func (translator *translator) readFunctionName(object openai.Field) string {
 	name := object.GetMember("name")
 	translator.RequireRawString(name)
-	return jsonwrite.Quote(buildFunctionName(object.Get("namespace").Str, name.Str))
+	return jsonwrite.QuoteCompact(buildFunctionName(object.Get("namespace").Str, name.Str))
 }
 
 func (translator *translator) translateTools(tools openai.Field) {
-	// isAliased holds every function name. Duplicates of plain functions are the server's to judge.
-	isAliased := map[string]bool{}
+	isAliased := translator.isAliasedByName
 	addTool := func(namespace, namespaceDescription string, tool openai.Field) {
 		name, toolType := tool.GetMember("name"), tool.GetMember("type")
 		if translator.CheckObject(tool); toolType.Str != "function" && toolType.Str != "custom" {
@@ -81,12 +80,18 @@ func (translator *translator) translateTools(tools openai.Field) {
 		functionName, isAlias := buildFunctionName(namespace, name.Str), namespace != "" || toolType.Str == "custom"
 		wasAliased, isDuplicate := isAliased[functionName]
 		translator.Check(name, !isDuplicate || !isAlias && !wasAliased, "a name that differs from those of the other tools")
-		isAliased[functionName], translator.hasToolAliases = isAlias, translator.hasToolAliases || isAlias
-		translator.AddTool(jsonwrite.Quote(functionName), describeTool(namespaceDescription, tool), formatToolParameters(tool))
+		isAliased[functionName] = isAlias
+		translator.AddTool(jsonwrite.QuoteCompact(functionName), describeTool(namespaceDescription, tool),
+			formatToolParameters(tool))
 	}
 	translator.VisitElements(tools, func(tool openai.Field) {
-		if tool.Get("type").Str != "namespace" {
-			addTool("", "", tool)
+		translator.echoedTools = jsonwrite.AppendItem(translator.echoedTools, tool.Raw)
+		if toolType := tool.Get("type").Str; toolType != "namespace" {
+			// Codex offers web_search to every provider. A model need not use a tool, so the reply stays valid without
+			// it. translateToolChoice refuses to force it.
+			if !strings.HasPrefix(toolType, "web_search") {
+				addTool("", "", tool)
+			}
 			return
 		}
 		namespace := tool.GetMember("name")
@@ -110,7 +115,7 @@ func describeTool(namespaceDescription string, tool openai.Field) string {
 	if grammar != "" {
 		text += "\n\nThe input must match this " + tool.Get("format.syntax").Str + " grammar:\n" + grammar
 	}
-	return `,"description":` + jsonwrite.Quote(strings.Trim(text, "\n"))
+	return `,"description":` + jsonwrite.QuoteCompact(strings.Trim(text, "\n"))
 }
 
 func formatToolParameters(tool openai.Field) string {

@@ -12,18 +12,27 @@ import (
 	"lengthwise/internal/request"
 )
 
-// systemSeparator joins system texts, in escaped form.
-const systemSeparator = `\n\n`
+const (
+	// systemSeparator joins system texts, and the tags enclose a later one. They are in escaped form.
+	systemSeparator                    = `\n\n`
+	systemOpeningTag, systemClosingTag = `<system>\n`, `\n</system>`
+)
 
 // Builder assembles a chat request. It copies the client's values without decoding
-// them: a parameter named raw is JSON text. Its zero value is ready for use.
+// them: a parameter named raw is JSON text.
 type Builder struct {
 	openai.Validator
+	// InputSize is the size of everything that the request is built from. It bounds the request's size.
+	InputSize int
 	// parameters, messages and tools are bare lists.
 	parameters, messages, tools []byte
 	// systemText is escaped and has no quotes.
 	systemText []byte
 	turn       assistantTurn
+	// userContent is the next user message. It waits for the tool results, which must directly follow their calls.
+	userContent Content
+	// endsWithSystemText is set if the last addition to userContent was a system text.
+	endsWithSystemText bool
 }
 
 // assistantTurn collects what forms one assistant message.
@@ -33,9 +42,12 @@ type assistantTurn struct {
 	reasoning, toolCalls []byte
 }
 
+func (turn *assistantTurn) isEmpty() bool { return turn.content.IsEmpty() && len(turn.toolCalls) == 0 }
+
 // AddParameter adds a top-level field.
 func (builder *Builder) AddParameter(name string, raw ...string) {
-	builder.parameters = jsonwrite.AppendRaw(jsonwrite.AppendKey(builder.parameters, jsonwrite.Quote(name)), raw...)
+	builder.parameters = jsonwrite.AppendKey(builder.parameters, jsonwrite.QuoteCompact(name))
+	builder.parameters = jsonwrite.AppendRaw(builder.parameters, raw...)
 }
 
 // CopyParameter adds value under name, unless it is absent.
@@ -73,12 +85,18 @@ func (builder *Builder) AddSchemaFormat(format openai.Field) {
 		FormatMember("strict", format.GetMember("strict")), "}}")
 }
 
-// AddSystemText extends the one leading system message, because many chat templates refuse any other.
+// AddSystemText extends the one leading system message. Once the conversation has begun, that would change the start
+// of the prompt and lose the server's prefix cache. The text then stays at its index, as part of a user message,
+// because many chat templates refuse a later system message.
 func (builder *Builder) AddSystemText(raw string) {
-	if text := removeQuotes(raw); text != "" {
-		if len(builder.systemText) > 0 {
-			builder.systemText = append(builder.systemText, systemSeparator...)
-		}
+	switch text := removeQuotes(raw); {
+	case text == "":
+	case len(builder.messages) > 0 || !builder.userContent.IsEmpty() || !builder.turn.isEmpty():
+		builder.GetUserContent().AddText(`"` + systemOpeningTag + text + systemClosingTag + `"`)
+		builder.endsWithSystemText = true
+	case len(builder.systemText) > 0:
+		builder.systemText = append(append(builder.systemText, systemSeparator...), text...)
+	default:
 		builder.systemText = append(builder.systemText, text...)
 	}
 }
@@ -102,11 +120,28 @@ func (builder *Builder) AddHistory(chatBody []byte, omittedSize int) {
 	}
 }
 
-// AddUserMessage adds a user message, unless content is empty.
-func (builder *Builder) AddUserMessage(content Content) {
-	if builder.EndTurn(); !content.IsEmpty() {
-		builder.messages = append(content.appendJSON(jsonwrite.AppendItem(builder.messages, `{"role":"user","content":`)), '}')
+// GetUserContent ends the assistant's turn, and returns the content of the user message that follows it.
+func (builder *Builder) GetUserContent() *Content {
+	builder.EndTurn()
+	return &builder.userContent
+}
+
+// BeginUserMessage is like GetUserContent, but starts another message. A preceding system text joins that message,
+// because some templates require the roles to alternate.
+func (builder *Builder) BeginUserMessage() *Content {
+	if !builder.endsWithSystemText {
+		builder.endUserMessage()
 	}
+	builder.endsWithSystemText = false
+	return builder.GetUserContent()
+}
+
+func (builder *Builder) endUserMessage() {
+	if !builder.userContent.IsEmpty() {
+		builder.messages = jsonwrite.AppendItem(builder.messages, `{"role":"user","content":`)
+		builder.messages = append(builder.userContent.appendJSON(builder.messages), '}')
+	}
+	builder.userContent, builder.endsWithSystemText = Content{}, false
 }
 
 // AddToolResult adds a tool message.
@@ -137,9 +172,10 @@ func (builder *Builder) AddToolCall(rawCallID, rawName, rawArguments string) {
 func (builder *Builder) EndTurn() {
 	turn := builder.turn
 	builder.turn = assistantTurn{}
-	if turn.content.IsEmpty() && len(turn.toolCalls) == 0 {
+	if turn.isEmpty() {
 		return
 	}
+	builder.endUserMessage()
 	data := jsonwrite.AppendItem(builder.messages, `{"role":"assistant"`)
 	if !turn.content.IsEmpty() {
 		data = turn.content.appendJSON(jsonwrite.AppendKey(data, `"content"`))
@@ -157,17 +193,19 @@ func (builder *Builder) EndTurn() {
 // GetMessageSize returns the size of all messages so far, in bytes.
 func (builder *Builder) GetMessageSize() int {
 	turn := &builder.turn
-	return len(builder.systemText) + len(builder.messages) + len(turn.content.parts) + len(turn.reasoning) + len(turn.toolCalls)
+	return len(builder.systemText) + len(builder.messages) + len(builder.userContent.parts) +
+		len(turn.content.parts) + len(turn.reasoning) + len(turn.toolCalls)
 }
 
 // Build returns the chat request, or the first error. Errors are of type *openai.Error.
 func (builder *Builder) Build() (*openai.Request, error) {
+	builder.EndTurn()
+	builder.endUserMessage()
 	if err := builder.GetError(); err != nil {
 		return nil, err
 	}
 	const punctuationBytes = 64
-	builder.EndTurn()
-	body := make([]byte, 0, len(builder.parameters)+len(builder.tools)+builder.GetMessageSize()+punctuationBytes)
+	body := make([]byte, 0, builder.getSize()+punctuationBytes)
 	body = jsonwrite.AppendList(append(body, '{'), builder.parameters)
 	if len(builder.tools) > 0 { // Some engines refuse an empty array.
 		body = append(append(jsonwrite.AppendItem(body, `"tools":[`), builder.tools...), ']')

@@ -43,7 +43,10 @@ type ToolCall struct {
 type DeltaReader struct {
 	// WithholdsNothing reproduces the event numbers of streams that were created before the reader withheld anything.
 	WithholdsNothing bool
+	// TrimsAnswer removes the line feeds between reasoning and text, which belong to the chat template.
+	TrimsAnswer bool
 
+	followsReasoning  bool
 	indexer           openai.ToolCallIndexer
 	calls             []*ToolCall
 	isInText          bool
@@ -105,6 +108,12 @@ func (reader *DeltaReader) readToolCall(toolCall gjson.Result, visit func(Delta)
 
 func (reader *DeltaReader) addDelta(delta Delta, visit func(Delta)) {
 	isText := delta.Channel == Text
+	if isText && reader.followsReasoning && reader.TrimsAnswer {
+		if delta.Text = bytes.TrimLeft(delta.Text, "\n"); len(delta.Text) == 0 {
+			return
+		}
+	}
+	reader.followsReasoning = delta.Channel == Reasoning
 	if isText && !reader.isInText && !reader.WithholdsNothing && len(bytes.TrimSpace(delta.Text)) == 0 {
 		reader.pendingWhitespace = append(reader.pendingWhitespace, delta)
 		return

@@ -2,7 +2,9 @@
 package jsonwrite
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 
 	"github.com/tidwall/gjson"
 )
@@ -46,6 +48,25 @@ func AppendList(data, list []byte) []byte {
 
 // Quote returns text as a JSON string.
 func Quote(text string) string { return string(gjson.AppendJSONString(nil, text)) }
+
+// EncodeCompact is Encode without the escapes of <, > and &, which make markup six times as large.
+// It still escapes the Unicode line separators, at which some clients split lines.
+func EncodeCompact(value any) []byte {
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(value)
+	encoded := bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
+	for _, separator := range []rune{'\u2028', '\u2029'} { // The encoder leaves them in a json.RawMessage.
+		if raw := []byte(string(separator)); bytes.Contains(encoded, raw) {
+			encoded = bytes.ReplaceAll(encoded, raw, fmt.Appendf(nil, `\u%x`, separator))
+		}
+	}
+	return encoded
+}
+
+// QuoteCompact returns text as a JSON string in the form of EncodeCompact. It is for a client's text of any size.
+func QuoteCompact(text string) string { return string(EncodeCompact(text)) }
 
 // Encode is for types that hold only strings, integers and validated JSON, which always encode.
 func Encode(value any) []byte {

@@ -64,6 +64,8 @@ type Adapter struct {
 	needsTimings bool
 	// preemptsByPriority is set if a request with a higher priority pauses one with a lower.
 	preemptsByPriority bool
+	// tokenizesMessages is set if /tokenize applies the chat template, and rendersTemplate if /apply-template does.
+	tokenizesMessages, rendersTemplate bool
 	// closesReasoning is set if the engine renders EncodingField as a closed block even when the content is empty.
 	closesReasoning bool
 }
@@ -74,19 +76,19 @@ var (
 		Name: "vllm", Encodings: []Encoding{EncodingField, EncodingMarkers, EncodingClosingMarker},
 		CountsTokens: true, HasTokenCounter: true, MayTrimPrefix: true, ExactTraits: openai.TraitRepetitionPenalty,
 		DefaultableTraits: openai.TraitOutputPenalty, MaxBiasCount: 1024,
-		defaultCompletionLimit: 16, omitsStops: true, closesReasoning: true,
+		defaultCompletionLimit: 16, omitsStops: true, closesReasoning: true, tokenizesMessages: true,
 	}
 	SGLang = &Adapter{
 		Name: "sglang", Encodings: []Encoding{EncodingMarkers, EncodingClosingMarker, EncodingField},
 		CountsTokens: true, CutsTokenAtStop: true,
 		DefaultableTraits: openai.TraitRepetitionPenalty, PenalizesLogprobs: true, MaxBiasCount: math.MaxInt,
-		defaultCompletionLimit: 16, preemptsByPriority: true,
+		defaultCompletionLimit: 16, preemptsByPriority: true, tokenizesMessages: true,
 	}
 	// LlamaCpp feeds the continued text to its grammar and to its penalty sampler.
 	LlamaCpp = &Adapter{
 		Name: "llamacpp", Encodings: []Encoding{EncodingField},
 		CountsTokens: true, ExactTraits: openai.TraitConstrained | openai.TraitOutputPenalty | openai.TraitRepetitionPenalty,
-		CutsTokenAtStop: true, omitsStops: true, alwaysPrefills: true, needsTimings: true,
+		CutsTokenAtStop: true, omitsStops: true, alwaysPrefills: true, needsTimings: true, rendersTemplate: true,
 	}
 	// Generic assumes OpenAI's streaming format. It may be a proxy for vLLM.
 	Generic = &Adapter{
@@ -100,7 +102,8 @@ var (
 // contextErrorPattern matches the engines' messages for an input or a token limit that exceeds the context.
 // The last is vLLM's for a prompt that fills the context exactly.
 var contextErrorPattern = regexp.MustCompile(`(?i)context[ _](length|size|window)|max_model_len|` +
-	`maximum (allowed|model) length|(input|prompt|request)[^.:]* too long|max_tokens must be at least 1, got 0`)
+	`maximum (allowed|model) length|(input|prompt|request)[^.:]* too long|completion_tokens is too large|` +
+	`max_tokens must be at least 1, got 0`)
 
 // Find returns the adapter with the given name, or nil.
 func Find(name string) *Adapter {

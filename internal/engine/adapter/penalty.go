@@ -78,7 +78,8 @@ func (adapter *Adapter) buildFrequencyBias(input *Request, post PostFunc) (strin
 	})
 	bias := []byte{'{'}
 	for _, tokenID := range tokenIDs[:min(len(tokenIDs), adapter.MaxBiasCount)] {
-		bias = fmt.Appendf(jsonwrite.AppendSeparator(bias), `"%d":%g`, tokenID, -parameters[1].Num*float64(counts[tokenID]))
+		penalty := parameters[1].Num * float64(counts[tokenID])
+		bias = fmt.Appendf(jsonwrite.AppendSeparator(bias), `"%d":%g`, tokenID, -penalty)
 	}
 	return string(bias) + "}", nil
 }

@@ -1,0 +1,43 @@
+package adapter
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/base/jsonwrite"
+)
+
+// ErrCannotCount reports an engine that has no known way to count a chat's tokens.
+var ErrCannotCount = errors.New("the engine does not count tokens")
+
+// CountPromptTokens returns the size of the prompt that the server builds from a chat request. It generates nothing.
+func (adapter *Adapter) CountPromptTokens(chatBody []byte, post PostFunc) (int, error) {
+	body := []byte{'{'}
+	for key, value := range gjson.ParseBytes(chatBody).ForEach {
+		switch key.Str {
+		case "model", "messages", "tools", "chat_template_kwargs", "continue_final_message", "add_generation_prompt":
+			body = jsonwrite.AppendField(body, key.Raw, value.Raw)
+		}
+	}
+	body, countPath := append(body, '}'), "count"
+	if adapter.rendersTemplate {
+		rendered, err := post("/apply-template", body)
+		if err != nil {
+			return 0, err
+		}
+		body = fmt.Appendf(nil, `{"content":%s,"add_special":true}`, gjson.GetBytes(rendered, "prompt").Raw)
+		countPath = "tokens.#"
+	} else if !adapter.tokenizesMessages {
+		return 0, ErrCannotCount
+	}
+	response, err := post(tokenizePath, body)
+	if err != nil {
+		return 0, err
+	}
+	if count := gjson.GetBytes(response, countPath).Int(); count > 0 && gjson.ValidBytes(response) {
+		return int(count), nil
+	}
+	return 0, fmt.Errorf("%s returned no complete count in %d bytes", tokenizePath, len(response))
+}

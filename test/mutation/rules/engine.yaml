@@ -1,0 +1,51 @@
+- name: translation-is-bounded
+  rule: A translation stops with 413 before it expands its input beyond a fixed factor.
+  package: internal/api/translation
+  test: TestRepeatedNamespaceIsRefusedBeforeItIsExpanded
+  mutations:
+    - file: internal/api/translation/size_limit.go
+      original: 'builder.getSize() > maxBytes {'
+      replacement: 'builder.getSize() > 20*maxBytes {'
+- name: default-penalty-survives-preemption
+  rule: A model's default penalty either prevents preemption or is switched off from the first token.
+  package: internal/engine
+  test: TestDefaultPenaltyCannotChangeTextAcrossPreemption
+  mutations:
+    - file: internal/engine/policy.go
+      original: '(openai.Traits(spec.Traits)|sampler.DefaultTraits)'
+      replacement: 'openai.Traits(spec.Traits)'
+    - file: internal/engine/sampler_probe.go
+      original: 'if profile.IsKnown {'
+      replacement: 'if false {'
+- name: frequency-penalty-is-restored
+  rule: A continuation biases the tokens of its prefix by their frequency penalty.
+  package: internal/engine
+  test: TestContinuationRestoresFrequencyPenalty
+  mutations:
+    - file: internal/engine/adapter/body.go
+      original: 'if input.RestoresFrequencyPenalty && '
+      replacement: 'if false && '
+- name: marked-text-is-pinned
+  rule: Text that starts with the reasoning marker is not continued on a server with a reasoning parser.
+  package: internal/engine
+  test: TestTextThatStartsWithReasoningMarkerIsPinned
+  mutations:
+    - file: internal/engine/marker_matcher.go
+      original: 'if plan.policy.refusesMarkedText && '
+      replacement: 'if false && '
+- name: truncated-call-ends-with-length
+  rule: A reply that ends inside a call's arguments is not reported as a complete call.
+  package: internal/engine
+  test: TestFinishReasonAgreesWithReply
+  mutations:
+    - file: internal/engine/finish_reason.go
+      original: 'case calls.EndsInsideArguments():'
+      replacement: 'case false:'
+- name: silent-stream-with-tools-moves
+  rule: A stream with tools that hangs on a server that serves others moves within 20 s.
+  package: internal/engine/stall
+  test: TestSilentStreamWithToolsMovesOnceFromBusyServer
+  mutations:
+    - file: internal/engine/stall/timeout.go
+      original: 'case stream.deservesEarlyMove() && '
+      replacement: 'case false && '
