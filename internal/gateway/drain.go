@@ -14,6 +14,8 @@ const (
 	// maxListenerDelay bounds listenerDeadline, because idle connections keep the listener open.
 	maxListenerDelay = 5 * time.Second
 	maxTransferDelay = 5 * time.Second
+	// restartPreparationTimeout covers a round trip to the peers and a sync of the log.
+	restartPreparationTimeout = time.Second
 )
 
 // The deadlines of a shutdown, as fractions of shutdown_grace.
@@ -41,6 +43,9 @@ func (replica *replica) drain() {
 	listenerTime := start.Add(min(computeDeadline(listenerDeadline).Sub(start), maxListenerDelay))
 	steps.Go(func() { replica.drainClients(listenerTime, computeDeadline(replyDeadline)) })
 	steps.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), restartPreparationTimeout)
+	defer cancel()
+	replica.node.PrepareRestart(ctx)
 	replica.options.Logger.Info("replica drained", "aborted_stream_count", replica.clientAPI.GetStatus().StreamCount)
 }
 

@@ -47,6 +47,8 @@ type StateMachine interface {
 	// Replay starts after it, and the log is never truncated past it. It may be
 	// called concurrently with the other methods and must not block.
 	GetDurableIndex() uint64
+	// GetDurablePosition adds the term of that entry, or 0 if it is unknown.
+	GetDurablePosition() (index, term uint64)
 	// OpenSnapshot captures the state as of the last applied index. It runs concurrently with the other methods.
 	OpenSnapshot() (Snapshot, error)
 	// Restore atomically and durably replaces the state with a snapshot. reader

@@ -1,12 +1,15 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
+
+var errStateDiverged = errors.New("state contradicts the committed log; empty this replica's data directory")
 
 // applyTask is a function to run in order with Apply or, if run is nil,
 // committed entries.
@@ -24,6 +27,8 @@ type applier struct {
 	stateMachine StateMachine
 	tasks        *queue[applyTask]
 	appliedIndex atomic.Uint64
+	// initialPosition is the last entry in the state machine at the start. Its term is 0 if that is unknown.
+	initialPosition position
 	// isDeferred is true while the applier is in deferredAppliers.queue.
 	isDeferred atomic.Bool
 
@@ -33,7 +38,8 @@ type applier struct {
 
 func newApplier(s *shard, stateMachine StateMachine) *applier {
 	a := &applier{shard: s, stateMachine: stateMachine, tasks: newQueue[applyTask]()}
-	a.appliedIndex.Store(stateMachine.GetDurableIndex())
+	a.initialPosition.index, a.initialPosition.term = stateMachine.GetDurablePosition()
+	a.appliedIndex.Store(a.initialPosition.index)
 	return a
 }
 
@@ -98,6 +104,10 @@ func (a *applier) applyEntries(task applyTask) error {
 	byteCount := 0
 	for _, entry := range task.entries {
 		byteCount += len(entry.Data)
+		if state := a.initialPosition; entry.GetIndex() == state.index && state.term != 0 && entry.GetTerm() != state.term {
+			return fmt.Errorf("%w: the entry at index=%d has term=%d in the log and term=%d in the state",
+				errStateDiverged, state.index, entry.GetTerm(), state.term)
+		}
 		if entry.GetIndex() <= a.appliedIndex.Load() {
 			continue
 		}

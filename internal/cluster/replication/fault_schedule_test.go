@@ -149,3 +149,46 @@ func runFaultSchedules(t *testing.T, seedCount, busyReplicaCount int) {
 		})
 	}
 }
+
+// Restarts with a bare majority use restart tokens. Copies of the disk, taken at every stop, return at random.
+func TestFaultSchedulesWithOrderlyRestarts(t *testing.T) {
+	for seed := range uint64(*scheduleCount / 2) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runWithCluster(t, clusterOptions{replicaCount: 3 + 2*int(seed%2), shardCount: 2, seed: seed}, func(c *testCluster) {
+				f := &faultSchedule{testCluster: c, random: rand.New(rand.NewPCG(seed, 1))}
+				for range 4 {
+					f.restoreCopyAcrossPartitions()
+				}
+			})
+		})
+	}
+}
+
+// restoreCopyAcrossPartitions lets one replica form a bare majority with one half of its peers and then, from a copy of
+// its disk, meet a random other half. If it voted there, that side would lack the entries of the first.
+func (f *faultSchedule) restoreCopyAcrossPartitions() {
+	r := f.selectReplica()
+	peers := slices.DeleteFunc(getNames(f.replicas...), func(name string) bool { return name == r.name })
+	var copies []testDisk
+	for range 2 + f.random.IntN(3) {
+		f.network.Heal()
+		f.network.Partition(append([]string{r.name}, peers[:len(peers)/2]...), peers[len(peers)/2:])
+		startReplicas(r)
+		time.Sleep(time.Second + f.drawDuration(4*time.Second))
+		copies = append(copies, r.disk.cloneSynced())
+		if f.random.IntN(4) == 0 {
+			crashReplicas(r)
+		}
+		stopReplica(r)
+		copies = append(copies, r.disk.cloneSynced())
+		if f.random.IntN(2) == 0 {
+			r.disk = copies[f.random.IntN(len(copies))].cloneSynced()
+		}
+		if f.random.IntN(2) == 0 {
+			slices.Reverse(peers)
+		}
+	}
+	f.healAll()
+	f.requireProgress(f.replicas...)
+}

@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -36,34 +38,66 @@ func (n *Node) restoreIdentity(stored *schema.ReplicaRecord) {
 		n.options.Logger.Warn("forcing membership; entries that no survivor holds are lost", "members", forced)
 	}
 	n.setIdentity(identity)
+	if len(forced) == 0 {
+		n.restart.stored = stored.RestartToken
+	}
 	if changed {
 		n.queueReplicaRecord()
 	}
 }
 
-// selectSurvivor returns the survivor with the most advanced copy of the shard.
-func (s *shard) selectSurvivor() string {
+// addForcedFields completes the report from which the survivors select the copy to continue.
+func (s *shard) addForcedFields(report *schema.ShardReport) {
+	report.Commit, report.Committed = s.log.commit, &schema.Position{Term: s.log.getTerm(s.log.commit), Index: s.log.commit}
+	if state := s.applier.initialPosition; state.index > s.log.commit {
+		report.Committed = &schema.Position{Term: state.term, Index: state.index}
+	}
+	for offset := 0; offset < len(s.log.locations); {
+		remaining, index := s.log.locations[offset:], s.log.base.Index+1+uint64(offset)
+		report.TermStarts = append(report.TermStarts, &schema.Position{Term: remaining[0].term, Index: index})
+		offset += sort.Search(len(remaining), func(later int) bool { return remaining[later].term > remaining[0].term })
+	}
+}
+
+// containsEntry reports whether the reported log has a committed entry, and therefore all entries before it.
+func containsEntry(report *schema.ShardReport, entry *schema.Position) bool {
+	if entry.GetIndex() <= report.Commit {
+		return true
+	}
+	for _, start := range slices.Backward(report.TermStarts) {
+		if start.Index <= entry.Index {
+			return start.Term == entry.Term && entry.Index <= report.LastIndex
+		}
+	}
+	return false
+}
+
+// selectSurvivor returns the survivor with the most advanced log among those that contain every entry that any
+// survivor knows to be committed. Without a majority, the most advanced log of all may contradict those. If no log
+// qualifies, a state machine holds entries that no survivor has synced: that survivor is selected, without its log.
+func (s *shard) selectSurvivor() (name string, usesLog bool) {
 	names := s.node.options.ForceMembers
 	reports := make([]*schema.ShardReport, len(names))
-	best := 0
-	for index, name := range names {
-		if name == s.node.options.Name {
+	var committed *schema.Position
+	for index, survivor := range names {
+		if survivor == s.node.options.Name {
 			reports[index] = s.buildReport()
 		} else {
-			reports[index] = s.node.getPeer(name).report.Shards[s.number]
+			reports[index] = s.node.getPeer(survivor).report.Shards[s.number]
 		}
-		if getReportedPosition(reports[best]).isBehind(getReportedPosition(reports[index])) {
-			best = index
+		other := reports[index].Committed
+		order := cmp.Or(cmp.Compare(other.GetIndex(), committed.GetIndex()), cmp.Compare(other.GetTerm(), committed.GetTerm()))
+		if index == 0 || order > 0 {
+			name, committed = survivor, other
 		}
 	}
-	// A state machine can hold committed entries that no surviving log has synced.
-	lastIndex := reports[best].LastIndex
+	var best position
 	for index, report := range reports {
-		if report.DurableIndex > lastIndex {
-			best, lastIndex = index, report.DurableIndex
+		if containsEntry(report, committed) && (!usesLog || best.isBehind(getReportedPosition(report))) {
+			name, best, usesLog = names[index], getReportedPosition(report), true
 		}
 	}
-	return names[best]
+	return name, usesLog
 }
 
 // forceMembership, on the selected survivor, commits the whole log and a
@@ -72,7 +106,8 @@ func (s *shard) selectSurvivor() string {
 func (s *shard) forceMembership() {
 	n := s.node
 	revision := n.identity.Generation << generationShift
-	if s.log.getLatestMembership().Revision >= revision || s.selectSurvivor() != n.options.Name {
+	selected, usesLog := s.selectSurvivor()
+	if s.log.getLatestMembership().Revision >= revision || selected != n.options.Name {
 		return
 	}
 	membership := n.configured.CloneVT()
@@ -81,8 +116,8 @@ func (s *shard) forceMembership() {
 		return !slices.Contains(n.options.ForceMembers, member.Name)
 	})
 	s.abstainThroughTerm(s.log.term + 1)
-	if index := s.applier.appliedIndex.Load(); index > s.log.getLastIndex() {
-		s.log.discardEntries(&schema.Base{Index: index, Term: s.log.term, Membership: membership})
+	if !usesLog {
+		s.log.discardEntries(&schema.Base{Index: s.applier.initialPosition.index, Term: s.log.term, Membership: membership})
 		s.queueShardRecord()
 	}
 	entry := encodeMembershipEntry(membership)

@@ -46,10 +46,13 @@ func (n *Node) queueRecord(header, body []byte) uint64 {
 	return n.lastSequence
 }
 
-func (n *Node) queueReplicaRecord() {
-	n.queueRecord([]byte{byte(n.clusterVersion.Load()), recordReplica}, transport.MustMarshal(&schema.ReplicaRecord{
-		Name: n.options.Name, ShardCount: uint32(len(n.shards)), Identity: n.identity, ForcedMembers: n.options.ForceMembers,
-	}))
+func (n *Node) queueReplicaRecord() { n.queueRecord(n.encodeReplicaRecord(nil)) }
+
+func (n *Node) encodeReplicaRecord(token *schema.RestartToken) (header, body []byte) {
+	return []byte{byte(n.clusterVersion.Load()), recordReplica}, transport.MustMarshal(&schema.ReplicaRecord{
+		Name: n.options.Name, ShardCount: uint32(len(n.shards)), Identity: n.identity,
+		ForcedMembers: n.options.ForceMembers, RestartToken: token,
+	})
 }
 
 func (s *shard) queueShardRecord() {
@@ -96,11 +99,13 @@ func (n *Node) commitWrites(writes []logWrite) {
 		startTime := n.readClock()
 		n.diskMonitor.beginSync(startTime)
 		if err := n.writer.WriteRecords(records); err != nil {
+			n.restart.hasWriteFailed = true
 			n.reportFailure(fmt.Errorf("write log in directory %q: %w", n.options.Directory, err))
 			return
 		}
 		duration := n.readClock() - startTime
 		n.diskMonitor.endSync(duration)
+		n.restart.writtenSequence = records[len(records)-1].Sequence
 		n.counters.addSync(records, duration)
 	}
 	n.runInline(completions...)

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -76,6 +77,7 @@ type Node struct {
 	syncedSequence uint64
 	retention      retention
 	placement      placementState
+	restart        restartState
 }
 
 // Open reads the log and registers the node's handlers on the transport. It
@@ -147,11 +149,12 @@ func newNode(options Options, disk *wal.Log, replay *logReplay) *Node {
 		for _, s := range n.shards {
 			s.applier.endLeadership()
 		}
-		return n.disk.Close()
+		return errors.Join(n.writeRestartToken(), n.disk.Close())
 	})
 	for number, stateMachine := range options.StateMachines {
 		n.shards = append(n.shards, newShard(n, number, replay.getLog(uint64(number)), stateMachine))
 	}
+	n.restart.writtenSequence = replay.lastSequence
 	n.initializePlacement()
 	n.raiseClusterVersion(max(replay.clusterVersion, minClusterVersion))
 	if replay.replica != nil {

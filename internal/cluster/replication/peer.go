@@ -30,6 +30,7 @@ type peer struct {
 	// report is the peer's state at or after reportTime.
 	report     *schema.Report
 	reportTime time.Duration
+	token      heldToken
 
 	batch                                              []shardMessage
 	batchBytes                                         int
@@ -87,7 +88,7 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 	n.recordEnvelope(p, header)
 	switch {
 	case kind == kindPoll:
-		n.sendControlMessage(p, kindReport, transport.MustMarshal(n.buildReport()))
+		n.answerPoll(p, input.remaining)
 	case header.echoIncarnation != n.incarnation:
 		// The sender still assumes the log that this replica had before its start.
 		n.scheduleBatch(p)
@@ -107,6 +108,7 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 func (n *Node) recordEnvelope(p *peer, header envelope) {
 	if header.incarnation != p.received.incarnation {
 		p.restartTime, p.confirmed, p.report = n.now, false, nil
+		p.token.incarnationCount++
 		for _, s := range n.shards {
 			if s.leadership != nil {
 				s.resetProgress(p.id)

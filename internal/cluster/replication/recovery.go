@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"lengthwise/internal/cluster/replication/schema"
+	"lengthwise/internal/cluster/transport"
 )
 
 // This file implements the recovery rule. An old copy of a disk looks like a
@@ -27,6 +28,13 @@ func (n *Node) pollPeer(p *peer) {
 	}
 }
 
+func (n *Node) answerPoll(p *peer, body []byte) {
+	n.notePoll(p, body)
+	report := n.buildReport()
+	report.RestartToken = p.token.getConfirmedValue()
+	n.sendControlMessage(p, kindReport, transport.MustMarshal(report))
+}
+
 func (n *Node) buildReport() *schema.Report {
 	report := &schema.Report{Identity: n.identity, Membership: n.members.Load(), HasDiscardedData: n.options.HasDiscardedData}
 	for _, s := range n.shards {
@@ -40,12 +48,16 @@ func (s *shard) buildReport() *schema.ShardReport {
 		s.drainReady()
 	}
 	last := s.log.getLastPosition()
-	return &schema.ShardReport{
+	report := &schema.ShardReport{
 		Term: s.log.term, LastTerm: last.term, LastIndex: last.index,
 		DurableIndex: s.applier.stateMachine.GetDurableIndex(), Initialized: s.log.initialized,
 		CommittedVoters: buildConfState(s.log.getCommittedMembership()).Voters,
 		LatestVoters:    buildConfState(s.log.getLatestMembership()).Voters,
 	}
+	if len(s.node.options.ForceMembers) > 0 {
+		s.addForcedFields(report)
+	}
+	return report
 }
 
 func getReportedPosition(report *schema.ShardReport) position {
@@ -85,7 +97,7 @@ func (n *Node) advanceRecovery() {
 	// every configured replica gets time to report a later one.
 	isDue := n.now >= partialPollDelay || n.haveAllReported(listNames(n.configured))
 	for _, s := range n.shards {
-		if isDue && n.identity != nil && s.published.recovering.Load() {
+		if n.identity != nil && s.published.recovering.Load() && (isDue || s.isLogProvenLatest()) {
 			s.advanceRecovery()
 		}
 	}
@@ -129,8 +141,11 @@ func (s *shard) advanceRecovery() {
 		}
 	}
 	isForced := len(s.node.options.ForceMembers) > 0
-	if isForced && !s.node.haveAllReported(s.node.options.ForceMembers) ||
-		!isForced && (!s.hasEnoughReports(best.CommittedVoters) || !s.hasEnoughReports(best.LatestVoters)) {
+	isSufficient := s.hasEnoughReports(best.CommittedVoters) && s.hasEnoughReports(best.LatestVoters) || s.isLogProvenLatest()
+	if isForced {
+		isSufficient = s.node.haveAllReported(s.node.options.ForceMembers)
+	}
+	if !isSufficient {
 		return
 	}
 	// Every sufficient set of reports gives a valid floor, so the lowest is kept.

@@ -106,6 +106,15 @@ func (m *testStateMachine) GetDurableIndex() uint64 {
 	return m.durableIndex
 }
 
+func (m *testStateMachine) GetDurablePosition() (index, term uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.durableIndex == 0 {
+		return 0, 0
+	}
+	return m.durableIndex, m.entries[m.durableIndex-1].Term
+}
+
 func (m *testStateMachine) getLength() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

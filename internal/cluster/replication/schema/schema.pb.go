@@ -235,6 +235,8 @@ type ReplicaRecord struct {
 	Identity   *Identity              `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
 	// Options.ForceMembers of the latest start.
 	ForcedMembers []string `protobuf:"bytes,4,rep,name=forced_members,json=forcedMembers,proto3" json:"forced_members,omitempty"`
+	// Only in the last record of an orderly stop.
+	RestartToken  *RestartToken `protobuf:"bytes,5,opt,name=restart_token,json=restartToken,proto3" json:"restart_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,66 @@ func (x *ReplicaRecord) GetForcedMembers() []string {
 	return nil
 }
 
+func (x *ReplicaRecord) GetRestartToken() *RestartToken {
+	if x != nil {
+		return x.RestartToken
+	}
+	return nil
+}
+
+// RestartToken is a random value that peers hold in memory while its owner restarts.
+type RestartToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Value         uint64                 `protobuf:"fixed64,1,opt,name=value,proto3" json:"value,omitempty"`
+	Holders       []uint64               `protobuf:"fixed64,2,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartToken) Reset() {
+	*x = RestartToken{}
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartToken) ProtoMessage() {}
+
+func (x *RestartToken) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartToken.ProtoReflect.Descriptor instead.
+func (*RestartToken) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RestartToken) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *RestartToken) GetHolders() []uint64 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 // Base describes the last entry that is no longer in a shard's log.
 type Base struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +371,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[4]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +383,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[4]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +396,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Base) GetIndex() uint64 {
@@ -376,7 +438,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[5]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +450,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[5]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +463,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardRecord) GetShard() uint32 {
@@ -463,13 +525,15 @@ type Report struct {
 	Shards     []*ShardReport `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Options.HasDiscardedData of the sender.
 	HasDiscardedData bool `protobuf:"varint,4,opt,name=has_discarded_data,json=hasDiscardedData,proto3" json:"has_discarded_data,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The recipient's RestartToken, unless the sender has seen it start more than once since.
+	RestartToken  uint64 `protobuf:"fixed64,5,opt,name=restart_token,json=restartToken,proto3" json:"restart_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[6]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +545,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[6]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +558,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetIdentity() *Identity {
@@ -525,6 +589,13 @@ func (x *Report) GetHasDiscardedData() bool {
 	return false
 }
 
+func (x *Report) GetRestartToken() uint64 {
+	if x != nil {
+		return x.RestartToken
+	}
+	return 0
+}
+
 type ShardReport struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Term            uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -534,13 +605,20 @@ type ShardReport struct {
 	Initialized     bool                   `protobuf:"varint,5,opt,name=initialized,proto3" json:"initialized,omitempty"`
 	CommittedVoters []uint64               `protobuf:"fixed64,6,rep,packed,name=committed_voters,json=committedVoters,proto3" json:"committed_voters,omitempty"`
 	LatestVoters    []uint64               `protobuf:"fixed64,7,rep,packed,name=latest_voters,json=latestVoters,proto3" json:"latest_voters,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The remaining fields are set only with forced members.
+	// The commit index of the log.
+	Commit uint64 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The last entry that the log or the state machine knows to be committed. Its term is 0 if that is unknown.
+	Committed *Position `protobuf:"bytes,9,opt,name=committed,proto3" json:"committed,omitempty"`
+	// The first entry of each term in the log, in ascending order.
+	TermStarts    []*Position `protobuf:"bytes,10,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +630,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +643,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardReport) GetTerm() uint64 {
@@ -617,6 +695,79 @@ func (x *ShardReport) GetLatestVoters() []uint64 {
 	return nil
 }
 
+func (x *ShardReport) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *ShardReport) GetCommitted() *Position {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *ShardReport) GetTermStarts() []*Position {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+type Position struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Position) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Position) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // SnapshotHeader starts a snapshot stream.
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -630,7 +781,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +793,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +806,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotHeader) GetClusterId() uint64 {
@@ -696,7 +847,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +859,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +872,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MembershipChange) GetMember() *Member {
@@ -760,13 +911,17 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"\bfounders\x18\x02 \x01(\v2\".lengthwise.replication.MembershipR\bfounders\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xa9\x01\n" +
+	"generation\"\xf4\x01\n" +
 	"\rReplicaRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12<\n" +
 	"\bidentity\x18\x03 \x01(\v2 .lengthwise.replication.IdentityR\bidentity\x12%\n" +
-	"\x0eforced_members\x18\x04 \x03(\tR\rforcedMembers\"t\n" +
+	"\x0eforced_members\x18\x04 \x03(\tR\rforcedMembers\x12I\n" +
+	"\rrestart_token\x18\x05 \x01(\v2$.lengthwise.replication.RestartTokenR\frestartToken\">\n" +
+	"\fRestartToken\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\x06R\x05value\x12\x18\n" +
+	"\aholders\x18\x02 \x03(\x06R\aholders\"t\n" +
 	"\x04Base\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12B\n" +
@@ -780,14 +935,15 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x120\n" +
 	"\x04base\x18\x05 \x01(\v2\x1c.lengthwise.replication.BaseR\x04base\x12 \n" +
 	"\vinitialized\x18\x06 \x01(\bR\vinitialized\x12)\n" +
-	"\x10discards_entries\x18\a \x01(\bR\x0fdiscardsEntries\"\xf5\x01\n" +
+	"\x10discards_entries\x18\a \x01(\bR\x0fdiscardsEntries\"\x9a\x02\n" +
 	"\x06Report\x12<\n" +
 	"\bidentity\x18\x01 \x01(\v2 .lengthwise.replication.IdentityR\bidentity\x12B\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\".lengthwise.replication.MembershipR\n" +
 	"membership\x12;\n" +
 	"\x06shards\x18\x03 \x03(\v2#.lengthwise.replication.ShardReportR\x06shards\x12,\n" +
-	"\x12has_discarded_data\x18\x04 \x01(\bR\x10hasDiscardedData\"\xf4\x01\n" +
+	"\x12has_discarded_data\x18\x04 \x01(\bR\x10hasDiscardedData\x12#\n" +
+	"\rrestart_token\x18\x05 \x01(\x06R\frestartToken\"\x8f\x03\n" +
 	"\vShardReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -796,7 +952,15 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"\rdurable_index\x18\x04 \x01(\x04R\fdurableIndex\x12 \n" +
 	"\vinitialized\x18\x05 \x01(\bR\vinitialized\x12)\n" +
 	"\x10committed_voters\x18\x06 \x03(\x06R\x0fcommittedVoters\x12#\n" +
-	"\rlatest_voters\x18\a \x03(\x06R\flatestVoters\"\x98\x01\n" +
+	"\rlatest_voters\x18\a \x03(\x06R\flatestVoters\x12\x16\n" +
+	"\x06commit\x18\b \x01(\x04R\x06commit\x12>\n" +
+	"\tcommitted\x18\t \x01(\v2 .lengthwise.replication.PositionR\tcommitted\x12A\n" +
+	"\vterm_starts\x18\n" +
+	" \x03(\v2 .lengthwise.replication.PositionR\n" +
+	"termStarts\"4\n" +
+	"\bPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x98\x01\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
@@ -820,35 +984,40 @@ func file_internal_cluster_replication_schema_schema_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_replication_schema_schema_proto_rawDescData
 }
 
-var file_internal_cluster_replication_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_replication_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_replication_schema_schema_proto_goTypes = []any{
 	(*Member)(nil),           // 0: lengthwise.replication.Member
 	(*Membership)(nil),       // 1: lengthwise.replication.Membership
 	(*Identity)(nil),         // 2: lengthwise.replication.Identity
 	(*ReplicaRecord)(nil),    // 3: lengthwise.replication.ReplicaRecord
-	(*Base)(nil),             // 4: lengthwise.replication.Base
-	(*ShardRecord)(nil),      // 5: lengthwise.replication.ShardRecord
-	(*Report)(nil),           // 6: lengthwise.replication.Report
-	(*ShardReport)(nil),      // 7: lengthwise.replication.ShardReport
-	(*SnapshotHeader)(nil),   // 8: lengthwise.replication.SnapshotHeader
-	(*MembershipChange)(nil), // 9: lengthwise.replication.MembershipChange
+	(*RestartToken)(nil),     // 4: lengthwise.replication.RestartToken
+	(*Base)(nil),             // 5: lengthwise.replication.Base
+	(*ShardRecord)(nil),      // 6: lengthwise.replication.ShardRecord
+	(*Report)(nil),           // 7: lengthwise.replication.Report
+	(*ShardReport)(nil),      // 8: lengthwise.replication.ShardReport
+	(*Position)(nil),         // 9: lengthwise.replication.Position
+	(*SnapshotHeader)(nil),   // 10: lengthwise.replication.SnapshotHeader
+	(*MembershipChange)(nil), // 11: lengthwise.replication.MembershipChange
 }
 var file_internal_cluster_replication_schema_schema_proto_depIdxs = []int32{
 	0,  // 0: lengthwise.replication.Membership.members:type_name -> lengthwise.replication.Member
 	1,  // 1: lengthwise.replication.Identity.founders:type_name -> lengthwise.replication.Membership
 	2,  // 2: lengthwise.replication.ReplicaRecord.identity:type_name -> lengthwise.replication.Identity
-	1,  // 3: lengthwise.replication.Base.membership:type_name -> lengthwise.replication.Membership
-	4,  // 4: lengthwise.replication.ShardRecord.base:type_name -> lengthwise.replication.Base
-	2,  // 5: lengthwise.replication.Report.identity:type_name -> lengthwise.replication.Identity
-	1,  // 6: lengthwise.replication.Report.membership:type_name -> lengthwise.replication.Membership
-	7,  // 7: lengthwise.replication.Report.shards:type_name -> lengthwise.replication.ShardReport
-	4,  // 8: lengthwise.replication.SnapshotHeader.base:type_name -> lengthwise.replication.Base
-	0,  // 9: lengthwise.replication.MembershipChange.member:type_name -> lengthwise.replication.Member
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 3: lengthwise.replication.ReplicaRecord.restart_token:type_name -> lengthwise.replication.RestartToken
+	1,  // 4: lengthwise.replication.Base.membership:type_name -> lengthwise.replication.Membership
+	5,  // 5: lengthwise.replication.ShardRecord.base:type_name -> lengthwise.replication.Base
+	2,  // 6: lengthwise.replication.Report.identity:type_name -> lengthwise.replication.Identity
+	1,  // 7: lengthwise.replication.Report.membership:type_name -> lengthwise.replication.Membership
+	8,  // 8: lengthwise.replication.Report.shards:type_name -> lengthwise.replication.ShardReport
+	9,  // 9: lengthwise.replication.ShardReport.committed:type_name -> lengthwise.replication.Position
+	9,  // 10: lengthwise.replication.ShardReport.term_starts:type_name -> lengthwise.replication.Position
+	5,  // 11: lengthwise.replication.SnapshotHeader.base:type_name -> lengthwise.replication.Base
+	0,  // 12: lengthwise.replication.MembershipChange.member:type_name -> lengthwise.replication.Member
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_replication_schema_schema_proto_init() }
@@ -862,7 +1031,7 @@ func file_internal_cluster_replication_schema_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_replication_schema_schema_proto_rawDesc), len(file_internal_cluster_replication_schema_schema_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,72 @@
+- name: candidates-yield
+  rule: A replica that grants a pre-vote suspends its own candidacy, so that votes do not split at long link delays.
+  package: internal/cluster/replication
+  test: TestElectionEndsAtEveryLinkDelay
+  mutations:
+    - file: internal/cluster/replication/election.go
+      original: "if !isGranted || slices"
+      replacement: "if true || !isGranted || slices"
+- name: forced-copy-has-committed-entries
+  rule: A forced membership continues a log that contains every entry that a survivor knows to be committed.
+  package: internal/cluster/replication
+  test: TestForceMembersPrefersCommittedStateToLongerUncommittedLog
+  mutations:
+    - file: internal/cluster/replication/forced_membership.go
+      original: "return start.Term == entry.Term && entry.Index"
+      replacement: "return entry.Index"
+- name: diverged-state-stops-replica
+  rule: A replica stops if the log has another term at the index of its checkpoint.
+  package: internal/cluster/replication
+  test: TestReplicaStopsIfItsStateContradictsTheLog
+  mutations:
+    - file: internal/cluster/replication/applier.go
+      original: "state.term != 0 && entry"
+      replacement: "false && entry"
+- name: restart-token-is-single-use
+  rule: A peer confirms a restart token only to the first start that it sees.
+  package: internal/cluster/replication
+  test: TestCopyWithUsedTokenGetsNoConfirmation
+  mutations:
+    - file: internal/cluster/replication/restart_token.go
+      original: "t.incarnationCount > 1"
+      replacement: "false"
+- name: restart-token-is-last-record
+  rule: A restart token reaches the disk only after the last vote and acknowledgement.
+  package: internal/cluster/replication
+  test: TestCopyFromBeforeTheStopGetsNoConfirmation
+  mutations:
+    - file: internal/cluster/replication/restart_token.go
+      original: "n.restart.prepared = token\n"
+      replacement: "n.restart.prepared = token\nn.queueRecord(n.encodeReplicaRecord(token))\nn.pendingWrite.isUrgent = true\n"
+- name: restart-token-needs-all-holders
+  rule: A restart token counts only if every peer that noted it confirms it.
+  package: internal/cluster/replication
+  test: TestTokenNeedsAllHolders
+  mutations:
+    - file: internal/cluster/replication/restart_token.go
+      original: "!= n.restart.stored.Value {\n\t\t\treturn false"
+      replacement: "!= n.restart.stored.Value {\n\t\t\tcontinue"
+- name: restart-token-needs-majority
+  rule: The holders of a restart token must form a majority with its owner.
+  package: internal/cluster/replication
+  test: TestTokenOfMinorityIsNotUsed
+  mutations:
+    - file: internal/cluster/replication/restart_token.go
+      original: " && confirmingCount >= computeQuorum(len(own.CommittedVoters))"
+      replacement: ""
+- name: restart-token-needs-same-membership
+  rule: A membership change voids a restart token.
+  package: internal/cluster/replication
+  test: TestTokenEndsWithMembershipChange
+  mutations:
+    - file: internal/cluster/replication/restart_token.go
+      original: "p.report.Membership.GetRevision() == n.members.Load().Revision &&"
+      replacement: ""
+- name: finalization-needs-all-members
+  rule: The cluster version rises only if every member is running a build that supports it.
+  package: internal/cluster/replication
+  test: TestOnlyFinalizationOfCompleteUpgradeRaisesVersion
+  mutations:
+    - file: internal/cluster/replication/cluster_version.go
+      original: "if !p.isReachable() {"
+      replacement: "if false {"
