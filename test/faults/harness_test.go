@@ -81,7 +81,9 @@ func startHarness(t *testing.T, gatewayBinary string) *harness {
 	h.requireNoError(err)
 	t.Cleanup(func() { h.requireNoError(h.Close()) })
 	h.load = newLoadGenerator(t, h.Cluster)
-	h.load.kinds = workload.GetMixedKindShares()
+	if gatewayBinary == "" { // Pinned replies would prolong each restart of an upgrade by minutes.
+		h.load.kinds = workload.GetMixedKindShares()
+	}
 	return h
 }
 

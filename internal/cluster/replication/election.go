@@ -79,6 +79,9 @@ func (s *shard) computeVoteTimeout() time.Duration {
 // replicas that have both campaigned only one yields, and none yields twice to a candidate that cannot win.
 func (s *shard) yieldToCandidate(p *peer, preVote *raftpb.Message) {
 	s.drainReady()
+	if s.leaderID == p.id && preVote.GetTerm() > s.log.term {
+		s.forgetLeader() // Its pre-vote shows that it has stepped down.
+	}
 	e := &s.election
 	own, candidate := s.log.getLastPosition(), position{preVote.GetLogTerm(), preVote.GetIndex()}
 	isGranted := s.leaderID == raft.None && preVote.GetTerm() > s.log.term && !candidate.isBehind(own)
