@@ -76,9 +76,7 @@ type Options struct {
 	MaxEventBytes  int
 	// BuildTraceparent returns an attempt's W3C trace context. The default is the client's.
 	BuildTraceparent func(id request.ID, attemptNumber int, clientTraceparent string) string
-	// RunPollCycle is httpstream.Options.RunPollCycle.
-	RunPollCycle func(cycle func())
-	Logger       *slog.Logger
+	Logger           *slog.Logger
 }
 
 func (options *Options) setDefaults() {
@@ -143,7 +141,7 @@ func NewPool(options Options) *Pool {
 	ctx, stop := context.WithCancel(context.Background())
 	pool := &Pool{options: options, startTime: time.Now(), ctx: ctx, stop: stop}
 	pool.client = httpstream.NewClient(httpstream.Options{
-		Dial: options.Dial, TLS: options.TLS, GetAPIKey: options.GetAPIKey, MaxIdleCount: options.MaxIdleCount, RunPollCycle: options.RunPollCycle,
+		Dial: options.Dial, TLS: options.TLS, GetAPIKey: options.GetAPIKey, MaxIdleCount: options.MaxIdleCount,
 	})
 	pool.checker = health.NewChecker(health.Options{
 		Dial: options.Dial, TLS: options.TLS, GetAPIKey: options.GetAPIKey, MaxIdleCount: options.MaxIdleCount,

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
@@ -46,15 +45,14 @@ func newLeader(service *Service, shard int, term uint64) *leader {
 		term:    term,
 		state:   service.shards[shard],
 		proposer: &proposer{
-			propose: func(data []byte, delivery replication.Delivery) {
-				service.options.Node.ProposeEntry(shard, term, data, delivery)
-			},
-			pacer:       service.pacer,
 			clockOrigin: service.shards[shard].GetClockOrigin(),
 		},
 		done:     make(chan struct{}),
 		jobs:     map[request.ID]*job{},
 		keyLocks: map[string]chan struct{}{},
+	}
+	created.proposer.requestReplication = func(urgency urgency) {
+		service.options.Node.RequestReplication(shard, term, created.proposer, bool(urgency))
 	}
 	created.ctx, created.cancel = context.WithCancelCause(context.Background())
 	return created

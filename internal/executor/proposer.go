@@ -6,12 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/request"
 )
 
 const (
-	// fullBatchBytes is the size at which a batch is proposed without waiting.
+	// fullBatchBytes is the size at which a batch becomes an entry without waiting for a round.
 	fullBatchBytes = 512 << 10
 
 	// maxUnappliedBytes bounds one shard's uncommitted proposals. Past it, the shard's attempts stop reading.
@@ -32,26 +31,30 @@ const (
 type urgency bool
 
 const (
-	// deferred records share the packets and syncs of a poll cycle, which takes up to about 50 ms.
+	// deferred records wait for the next flush of the replication, which takes up to about 50 ms.
 	deferred urgency = false
-	// urgent records are replicated at once.
+	// urgent records start a round.
 	urgent urgency = true
 )
 
-// proposer batches the records of one shard leader in one term. Records are
-// applied in the order of the calls, and the applied ones form a prefix.
+// proposer is the replication.ProposalSource of one shard leader in one term. It has no timer: its records accumulate
+// until a round takes them. They are applied in the order of the calls, and the applied ones form a prefix.
 type proposer struct {
-	propose     func(data []byte, delivery replication.Delivery)
-	pacer       *pacer
-	clockOrigin time.Time
+	// requestReplication ensures a later call of TakeEntries. It must not block.
+	requestReplication func(urgency)
+	clockOrigin        time.Time
 	// isFull is set while the uncommitted proposals exceed maxUnappliedBytes.
 	isFull atomic.Bool
 
-	mutex        sync.Mutex
-	batch        batch
-	lastSequence uint64
-	lastClock    int64
-	codec        request.EntryCodec
+	mutex sync.Mutex
+	batch batch
+	// entries, readers, isRequested and isUrgent describe what has been added since the last TakeEntries.
+	entries               [][]byte
+	readers               []string
+	isRequested, isUrgent bool
+	lastSequence          uint64
+	lastClock             int64
+	codec                 request.EntryCodec
 	// unapplied lists the proposed batches, oldest first.
 	unapplied          []proposal
 	unappliedByteCount int
@@ -64,11 +67,8 @@ type proposer struct {
 
 type batch struct {
 	records   []*request.Record
-	delivery  replication.Delivery
 	byteCount int
-	// isScheduled is set once a flush is due.
-	isScheduled bool
-	onApplied   []func()
+	onApplied []func()
 }
 
 type proposal struct {
@@ -78,7 +78,7 @@ type proposal struct {
 	onApplied []func()
 }
 
-// addRecords proposes records in one entry, as soon as the pacer allows. reader names a replica that waits for them,
+// addRecords proposes records in one entry. reader names a replica that waits for them,
 // or is empty. onApplied, which must not block, is called once they are applied locally; if leadership is lost, it may never be.
 func (proposer *proposer) addRecords(records []*request.Record, reader string, urgency urgency, onApplied func()) {
 	proposer.mutex.Lock()
@@ -88,9 +88,7 @@ func (proposer *proposer) addRecords(records []*request.Record, reader string, u
 	for _, record := range records {
 		batch.byteCount += record.SizeVT()
 	}
-	// A result that a poll cycle has just read shares that cycle's proposal.
-	isResult := records[len(records)-1].GetFinish() != nil
-	proposer.requestFlush(reader, urgency, isResult && proposer.pacer.cycleCount.Load() > 0)
+	proposer.requestRound(reader, urgency)
 }
 
 // addFragment adds output to the batch.
@@ -105,36 +103,33 @@ func (proposer *proposer) addFragment(fragment request.Fragment, reader string, 
 	}
 	batch.records[len(batch.records)-1].GetOutputs().Append(fragment)
 	batch.byteCount += len(fragment.Events)
-	proposer.requestFlush(reader, urgency, false)
+	proposer.requestRound(reader, urgency)
 }
 
-// requestFlush proposes the batch, or makes sure that it is proposed in time. awaitsCycle rules out the former.
-func (proposer *proposer) requestFlush(reader string, urgency urgency, awaitsCycle bool) {
-	batch, pacer := &proposer.batch, proposer.pacer
-	interval := deferredInterval
-	if urgency == urgent {
-		pacer.urgentRecordCount.Add(1)
+// requestRound follows each addition to the batch.
+func (proposer *proposer) requestRound(reader string, urgency urgency) {
+	if proposer.batch.byteCount >= fullBatchBytes {
+		proposer.encodeBatch()
 	}
-	if urgency == urgent || !pacer.isBusy.Load() && !pacer.isPaced.Load() {
-		interval, batch.delivery.IsUrgent = batchInterval, true
-		if reader != "" && !slices.Contains(batch.delivery.Readers, reader) {
-			batch.delivery.Readers = append(batch.delivery.Readers, reader)
-		}
+	if urgency == urgent && reader != "" && !slices.Contains(proposer.readers, reader) {
+		proposer.readers = append(proposer.readers, reader)
 	}
-	if batch.byteCount >= fullBatchBytes || urgency == urgent && !awaitsCycle && pacer.requestUrgentFlush() {
-		proposer.flushLocked()
-	} else if !batch.isScheduled {
-		batch.isScheduled = true
-		pacer.scheduleFlush(interval)
+	if !proposer.isRequested || urgency == urgent && !proposer.isUrgent {
+		proposer.isRequested, proposer.isUrgent = true, urgency == urgent
+		proposer.requestReplication(urgency)
 	}
 }
 
-func (proposer *proposer) flush() {
+// TakeEntries implements replication.ProposalSource.
+func (proposer *proposer) TakeEntries() (entries [][]byte, readers []string) {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
-	if proposer.batch.isScheduled {
-		proposer.flushLocked()
+	if len(proposer.batch.records) > 0 {
+		proposer.encodeBatch()
 	}
+	entries, readers = proposer.entries, proposer.readers
+	proposer.entries, proposer.readers, proposer.isRequested, proposer.isUrgent = nil, nil, false, false
+	return entries, readers
 }
 
 // advanceClock proposes the batch, even an empty one, if the last proposal is older than
@@ -143,12 +138,14 @@ func (proposer *proposer) advanceClock(maxAge time.Duration) {
 	proposer.mutex.Lock()
 	defer proposer.mutex.Unlock()
 	if proposer.measureSince(proposer.lastClock) > maxAge {
-		proposer.flushLocked()
+		proposer.encodeBatch()
+		proposer.requestRound("", deferred)
 	}
 }
 
-func (proposer *proposer) flushLocked() {
-	flushed := proposer.batch
+// encodeBatch turns the batch into the next entry. The caller holds mutex.
+func (proposer *proposer) encodeBatch() {
+	encoded := proposer.batch
 	proposer.batch = batch{}
 	proposer.lastSequence++
 	clock := proposer.readClock()
@@ -157,22 +154,22 @@ func (proposer *proposer) flushLocked() {
 		Sequence: proposer.lastSequence,
 		WallTime: time.Now().UnixMicro(),
 		Clock:    clock,
-		Records:  flushed.records,
+		Records:  encoded.records,
 	})
 	if err != nil {
 		panic(err) // Encoding fails only for invalid compression options.
 	}
-	for _, record := range flushed.records {
+	for _, record := range encoded.records {
 		if fragments := record.GetOutputs().GetFragments(); cap(fragments) > cap(proposer.fragmentBuffer) {
 			proposer.fragmentBuffer = fragments[:0]
 		}
 	}
 	proposer.unapplied = append(proposer.unapplied, proposal{
-		sequence: proposer.lastSequence, clock: clock, byteCount: flushed.byteCount, onApplied: flushed.onApplied,
+		sequence: proposer.lastSequence, clock: clock, byteCount: encoded.byteCount, onApplied: encoded.onApplied,
 	})
-	proposer.unappliedByteCount += flushed.byteCount
+	proposer.unappliedByteCount += encoded.byteCount
 	proposer.isFull.Store(proposer.unappliedByteCount > maxUnappliedBytes)
-	proposer.propose(data, flushed.delivery)
+	proposer.entries = append(proposer.entries, data)
 }
 
 // readElapsed returns the shard clock (see request.Entry), and readClock the same in microseconds.

@@ -7,39 +7,47 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
 
-// recordingProposer is a proposer whose proposals are decoded and kept.
+// roundInterval is the time between the rounds of a test.
+const roundInterval = 10 * time.Millisecond
+
+// recordingProposer is a proposer whose requests are kept, and whose entries are decoded and kept.
 type recordingProposer struct {
 	*proposer
-	entries    []*request.Entry
-	deliveries []replication.Delivery
+	t        *testing.T
+	requests []urgency
+	taken    []*request.Entry
 }
 
 func newRecordingProposer(t *testing.T) *recordingProposer {
-	recorder := &recordingProposer{proposer: &proposer{clockOrigin: time.Now()}}
-	recorder.pacer = newPacer(func(bool) { recorder.flush() })
-	recorder.pacer.updateLoad(20)
-	recorder.propose = func(data []byte, delivery replication.Delivery) {
-		recorder.deliveries = append(recorder.deliveries, delivery)
-		entry := &request.Entry{}
-		if err := entry.UnmarshalVT(data); err != nil {
-			t.Error(err)
-		}
-		recorder.entries = append(recorder.entries, entry)
-	}
+	recorder := &recordingProposer{proposer: &proposer{clockOrigin: time.Now()}, t: t}
+	recorder.requestReplication = func(urgency urgency) { recorder.requests = append(recorder.requests, urgency) }
 	return recorder
 }
 
+// runRound takes the entries if the proposer has requested that, and returns their readers.
+func (recorder *recordingProposer) runRound() []string {
+	if len(recorder.requests) == 0 {
+		return nil
+	}
+	recorder.requests = nil
+	entries, readers := recorder.TakeEntries()
+	for _, data := range entries {
+		entry, err := new(request.EntryCodec).Decode(data)
+		testutil.RequireNoError(recorder.t, err)
+		recorder.taken = append(recorder.taken, entry)
+	}
+	return readers
+}
+
+// listEntries runs a round, and returns the entries of all rounds so far.
 func (recorder *recordingProposer) listEntries() []*request.Entry {
-	synctest.Wait()
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
-	return recorder.entries
+	recorder.runRound()
+	return recorder.taken
 }
 
 // listSerials returns the serial of every proposed fragment and Stop record, in log order.
@@ -69,45 +77,43 @@ func newStopRecord(serial uint64) *request.Record {
 	return &request.Record{Operation: &request.Record_Stop{Stop: &request.Stop{Serial: serial}}}
 }
 
-func TestIdleProposerAddsNoDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		recorder := newRecordingProposer(t)
-		for count := 1; count <= 3; count++ {
-			recorder.addFragment(request.Fragment{Serial: 1}, "", deferred)
-			if actual := len(recorder.listEntries()); actual != count {
-				t.Fatalf("expected %d proposals without delay, actual %d", count, actual)
-			}
-			time.Sleep(batchInterval)
+func TestRoundTakesOneEntryWithTheRecordsInCallOrder(t *testing.T) {
+	const recordCount, recordsPerRound = 10_000, 100
+	recorder := newRecordingProposer(t)
+	var expected []uint64
+	for serial := range uint64(recordCount) {
+		expected = append(expected, serial)
+		if serial%7 == 0 {
+			recorder.addRecord(newStopRecord(serial), "", urgent)
+		} else {
+			recorder.addFragment(request.Fragment{Serial: serial}, "", serial%3 == 0)
 		}
-	})
+		if (serial+1)%recordsPerRound == 0 {
+			recorder.runRound()
+		}
+	}
+	if !slices.Equal(recorder.listSerials(), expected) {
+		t.Error("expected the records in call order")
+	}
+	testutil.ExpectEqual(t, "entries", recordCount/recordsPerRound, len(recorder.listEntries()))
 }
 
-func TestProposalRateIsBoundedAndOrderIsKept(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		recorder := newRecordingProposer(t)
-		var expected []uint64
-		for serial := range uint64(10_000) {
-			if expected = append(expected, serial); serial%7 == 0 {
-				recorder.addRecord(newStopRecord(serial), "", urgent)
-			} else {
-				recorder.addFragment(request.Fragment{Serial: serial}, "", []urgency{urgent, deferred, deferred}[serial%3])
-			}
-			time.Sleep(100 * time.Microsecond)
-		}
-		time.Sleep(batchInterval)
-		if !slices.Equal(recorder.listSerials(), expected) {
-			t.Error("expected the records in call order")
-		}
-		if actual, limit := len(recorder.listEntries()), clusterUrgentRate/20+urgentBurst+int(time.Second/batchInterval); actual > limit {
-			t.Errorf("expected at most %d proposals in one second, actual %d", limit, actual)
-		}
-	})
+func TestFullBatchesPrecedeLaterRecords(t *testing.T) {
+	recorder := newRecordingProposer(t)
+	for serial := range uint64(5) {
+		recorder.addFragment(request.Fragment{Serial: serial, Events: make([]byte, fullBatchBytes/2)}, "", deferred)
+	}
+	testutil.ExpectEqual(t, "serials", "[0 1 2 3 4]", fmt.Sprint(recorder.listSerials()))
+	testutil.ExpectEqual(t, "entries", 3, len(recorder.listEntries()))
 }
 
 func TestWaiterIsReleasedOnlyByItsOwnProposal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := newRecordingProposer(t)
-		first, second := recorder.addRecord(newStopRecord(1), "", urgent), recorder.addRecord(newStopRecord(2), "", urgent)
+		first := recorder.addRecord(newStopRecord(1), "", urgent)
+		recorder.runRound()
+		second := recorder.addRecord(newStopRecord(2), "", urgent)
+		recorder.runRound()
 		recorder.markApplied(1)
 		<-first
 		select {
@@ -140,9 +146,10 @@ func TestOnlySlowCommitsUnderLoadAreABacklog(t *testing.T) {
 	for _, testCase := range testCases {
 		synctest.Test(t, func(t *testing.T) {
 			recorder := newRecordingProposer(t)
-			for range testCase.commitDelay / batchInterval {
+			for range testCase.commitDelay / roundInterval {
 				recorder.addFragment(request.Fragment{Events: make([]byte, testCase.fragmentBytes)}, "", deferred)
-				time.Sleep(batchInterval)
+				recorder.runRound()
+				time.Sleep(roundInterval)
 			}
 			proposalCount := len(recorder.listEntries())
 			if actual := recorder.isBacklogged(testCase.maxWait); actual != testCase.expected {
@@ -159,13 +166,13 @@ func TestOnlySlowCommitsUnderLoadAreABacklog(t *testing.T) {
 func TestSustainedOverloadKeepsCommitDelayBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := newRecordingProposer(t)
-		recorder.propose = func([]byte, replication.Delivery) {}
 		var appliedSequence uint64
 		for step := range 1000 {
 			if !recorder.isBacklogged(10 * time.Second) {
 				recorder.addFragment(request.Fragment{Events: make([]byte, 100_000)}, "", urgent)
+				recorder.TakeEntries()
 			}
-			if time.Sleep(batchInterval); step%2 == 1 {
+			if time.Sleep(roundInterval); step%2 == 1 {
 				appliedSequence++
 				recorder.markApplied(appliedSequence)
 			}
@@ -177,29 +184,6 @@ func TestSustainedOverloadKeepsCommitDelayBounded(t *testing.T) {
 				t.Fatalf("step %d: expected a commit delay of at most %s, actual %s", step, limit, delay)
 			}
 		}
-	})
-}
-
-func TestSustainedUrgentRecordsArePaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		recorder := newRecordingProposer(t)
-		// countProposals offers urgent records, each in a poll cycle of its own, for one second.
-		countProposals := func(recordInterval time.Duration) int {
-			initialCount := len(recorder.listEntries())
-			for range time.Second / monitorInterval {
-				for range monitorInterval / recordInterval {
-					recorder.pacer.flushAfter(func() { recorder.addFragment(request.Fragment{Serial: 1}, "gw1", urgent) })
-					time.Sleep(recordInterval)
-				}
-				recorder.pacer.updateLoad(20)
-			}
-			return len(recorder.listEntries()) - initialCount
-		}
-		testutil.ExpectEqual(t, "proposals at twice the share", 200, countProposals(5*time.Millisecond))
-		testutil.ExpectEqual(t, "proposals in the first second at five times the share", 500, countProposals(2*time.Millisecond))
-		testutil.ExpectInRange(t, "proposals in the next second", 99, 101, countProposals(2*time.Millisecond))
-		countProposals(5 * time.Millisecond)
-		testutil.ExpectInRange(t, "proposals after the overload", 200, 201, countProposals(5*time.Millisecond))
 	})
 }
 
@@ -217,27 +201,23 @@ func TestClosedReaderIsReportedOnce(t *testing.T) {
 	}
 }
 
-func TestBusyReplicaDefersAllButUrgentRecords(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		recorder := newRecordingProposer(t)
-		recorder.pacer.flushAfter(func() { recorder.addFragment(request.Fragment{Serial: 1}, "gw1", deferred) })
-		recorder.addRecord(newStopRecord(2), "gw1", deferred)
-		time.Sleep(batchInterval)
-		testutil.ExpectEqual(t, "proposals before an urgent record", 1, len(recorder.listEntries()))
-		recorder.addFragment(request.Fragment{Serial: 3}, "gw2", urgent)
-		testutil.ExpectEqual(t, "proposals after it", 2, len(recorder.listEntries()))
-		testutil.ExpectEqual(t, "deliveries", "[{false []} {true [gw2]}]", fmt.Sprint(recorder.deliveries))
+func TestOnlyUrgentRecordsStartARoundAndNameReaders(t *testing.T) {
+	recorder := newRecordingProposer(t)
+	recorder.addFragment(request.Fragment{Serial: 1}, "gw1", deferred)
+	recorder.addRecord(newStopRecord(2), "gw1", deferred)
+	recorder.addFragment(request.Fragment{Serial: 3}, "gw2", urgent)
+	recorder.addRecord(newStopRecord(4), "gw3", urgent)
+	testutil.ExpectEqual(t, "urgency of the requests", "[false true]", fmt.Sprint(recorder.requests))
+	testutil.ExpectEqual(t, "readers", "[gw2 gw3]", fmt.Sprint(recorder.runRound()))
 
-		recorder.addRecord(newStopRecord(4), "gw1", deferred)
-		time.Sleep(deferredInterval)
-		testutil.ExpectEqual(t, "proposals without a further cycle", 3, len(recorder.listEntries()))
-	})
+	recorder.addRecord(newStopRecord(5), "gw1", deferred)
+	testutil.ExpectEqual(t, "urgency of the requests after the round", "[false]", fmt.Sprint(recorder.requests))
+	testutil.ExpectEqual(t, "readers of a deferred record", 0, len(recorder.runRound()))
 }
 
 func TestUncommittedOutputSuspendsReading(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := newRecordingProposer(t)
-		recorder.propose = func([]byte, replication.Delivery) {}
 		const fragmentBytes = 64 << 10
 		byteCount := 0
 		for ; !recorder.isFull.Load() && byteCount < 8*maxUnappliedBytes; byteCount += fragmentBytes {

@@ -84,7 +84,6 @@ type Service struct {
 	shards    []*store.Shard
 	// leaders holds each shard's most recent local leader, which may have been deposed.
 	leaders    []atomic.Pointer[leader]
-	pacer      *pacer
 	readers    readerSet
 	retries    retryState
 	disks      diskTracker
@@ -118,14 +117,6 @@ func New(options Options) *Service {
 	service.liveMemory.Limit = cmp.Or(options.MaxLiveBytes, 512<<20)
 	service.liveMemory.GetOtherBytes = service.sumLiveBytes
 	service.disks.reportTimes = map[string]time.Time{}
-	service.pacer = newPacer(func(isPaced bool) {
-		for leader := range service.listLeaders {
-			leader.proposer.flush()
-		}
-		if isPaced {
-			options.Node.FlushPaced()
-		}
-	})
 	options.Transport.HandleCall(kindCommand, service.handleCommand)
 	options.Transport.HandleCall(kindFindKeys, service.handleFindKeys)
 	options.Transport.HandleMessage(kindDiskFull, service.disks.handleReport)
@@ -171,9 +162,6 @@ func (service *Service) OnApply(shard int, term, sequence uint64) {
 		leader.proposer.markApplied(sequence)
 	}
 }
-
-// RunPollCycle is the engine pools' Options.RunPollCycle. It proposes the cycle's tokens together, as soon as it ends.
-func (service *Service) RunPollCycle(cycle func()) { service.pacer.flushAfter(cycle) }
 
 // getLeader returns the shard's local leader if it has recovered and is not deposed, and otherwise nil.
 func (service *Service) getLeader(shard int) *leader {
@@ -232,7 +220,6 @@ func (service *Service) runMonitor(ctx context.Context) {
 		service.abortStaleStreams()
 		service.advanceIdleClocks()
 		service.exchangeDiskReports()
-		service.pacer.updateLoad(min(len(service.options.Node.GetMembers()), len(service.shards)))
 	})
 }
 
@@ -255,7 +242,6 @@ func (service *Service) abortStaleStreams() {
 func (service *Service) Close() {
 	service.stop()
 	service.workers.Wait()
-	service.pacer.timer.Stop()
 }
 
 func (options *Options) getResultRetention(spec *request.Spec) time.Duration {

@@ -105,7 +105,6 @@ func (replica *replica) openPool(poolConfig *config.Pool, poolCount int) (*pool,
 		FirstTokenTimeout: poolConfig.FirstTokenTimeout,
 		StallTimeout:      poolConfig.StallTimeout,
 		BuildTraceparent:  replica.recorder.BuildTraceparent,
-		RunPollCycle:      func(cycle func()) { replica.executor.RunPollCycle(cycle) },
 		MaxOutputBytes:    int(replica.config.Limits.MaxOutputBytes),
 		Logger:            replica.options.Logger,
 	})

@@ -33,7 +33,6 @@ func (replica *replica) openRunners() error {
 		IsConnected:          func(name string) bool { return peers.GetPeerState(name) == transport.Connected },
 		IsIsolated:           func() bool { return replica.cells.IsIsolated() },
 		ComputeBatchInterval: replica.computeRunnerBatchInterval,
-		RunPollCycle:         func(cycle func()) { replica.executor.RunPollCycle(cycle) },
 	})
 	replica.addCleanup(replica.runners.Close)
 	peers.HandleStream(kindRunner, func(peer string, stream net.Conn) {

@@ -42,8 +42,6 @@ type DirectoryOptions struct {
 	IsIsolated func() bool
 	// ComputeBatchInterval returns the time for which runners may hold output, given the number that send some.
 	ComputeBatchInterval func(runnerCount int) time.Duration
-	// RunPollCycle is httpstream.Options.RunPollCycle.
-	RunPollCycle func(cycle func())
 }
 
 // Directory leads a replica's shard leaders to the runner of each attempt. It is safe for concurrent use.
@@ -55,8 +53,6 @@ type Directory struct {
 	stop          context.CancelFunc
 	goroutines    sync.WaitGroup
 	batchInterval atomic.Int64
-	// remoteStreamCount is the number of attempts on other runners at the last tick.
-	remoteStreamCount atomic.Int64
 
 	mutex sync.Mutex
 	// links is keyed by a sidecar's URL or a replica's name.
@@ -186,47 +182,26 @@ func (directory *Directory) HasDetachedAttempts(shard int) bool {
 
 // Run supervises the connections to other runners until ctx ends.
 func (directory *Directory) Run(ctx context.Context) {
-	var cycles sync.WaitGroup
-	defer cycles.Wait()
-	var isCycling atomic.Bool
 	timing.RunPeriodically(ctx, tickInterval, func() {
 		directory.checkLinks()
 		if directory.options.IsIsolated() { // Only the successor can start these attempts again where they can run.
 			directory.local.abortInheritedAttempts("the replica that held the connection is cut off from the servers")
 		}
-		if directory.isBusy() && isCycling.CompareAndSwap(false, true) {
-			cycles.Go(func() {
-				defer isCycling.Store(false)
-				directory.runEmptyPollCycles(ctx)
-			})
-		}
 	})
-}
-
-func (directory *Directory) isBusy() bool {
-	return directory.remoteStreamCount.Load() >= httpstream.MinPolledStreamCount
-}
-
-// runEmptyPollCycles makes the leaders propose the output of many remote attempts at the pace of polled ones.
-func (directory *Directory) runEmptyPollCycles(ctx context.Context) {
-	for directory.isBusy() && timing.Sleep(ctx, httpstream.PollInterval) {
-		directory.options.RunPollCycle(func() {})
-	}
 }
 
 func (directory *Directory) checkLinks() {
 	directory.mutex.Lock()
 	links := slices.Collect(maps.Values(directory.links))
 	directory.mutex.Unlock()
-	streamCount, runnerCount := 0, 0
+	runnerCount := 0
 	for _, checked := range links {
-		if count := checked.checkLiveness(); count > 0 {
-			streamCount, runnerCount = streamCount+count, runnerCount+1
+		if checked.checkLiveness() > 0 {
+			runnerCount++
 		} else {
 			directory.closeIfUnused(checked)
 		}
 	}
-	directory.remoteStreamCount.Store(int64(streamCount))
 	directory.batchInterval.Store(int64(directory.options.ComputeBatchInterval(runnerCount)))
 }
 

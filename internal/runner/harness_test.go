@@ -172,7 +172,6 @@ func (w *world) startReplicaWithSecret(name, secret string) *replica {
 		DialReplica: func(ctx context.Context, peer string) (net.Conn, error) { return dial(ctx, "tcp", peer+":7081") },
 		IsConnected: func(string) bool { return true }, IsIsolated: started.isIsolated.Load,
 		ComputeBatchInterval: func(int) time.Duration { return time.Duration(started.batchInterval.Load()) },
-		RunPollCycle:         func(cycle func()) { cycle() },
 	})
 	started.SetServers(model, map[string]int{plainServer: slotCount, sidecarServer: slotCount})
 	listener := w.listen(name + ":7081")

@@ -6,7 +6,7 @@
 // no part in a shard until enough peers have reported their log positions, and
 // it does not campaign until it has caught up. See docs/replication.md.
 //
-// Usage: Open and Start (before Transport.Start), then ProposeEntry, ReadBarrier,
+// Usage: Open and Start (before Transport.Start), then RequestReplication, ReadBarrier,
 // GetLeader and the other methods of Node from any goroutine, and finally Close.
 package replication
 
@@ -71,14 +71,6 @@ type LeadershipObserver interface {
 	OnLeadershipAcquired(shard int, term uint64)
 	// OnLeadershipLost follows each OnLeadershipAcquired once, at the latest in Close.
 	OnLeadershipLost(shard int, term uint64)
-}
-
-// Delivery says who waits for a proposal.
-type Delivery struct {
-	// IsUrgent commits the entry, and all before it, with the next round. Other entries wait for a flush.
-	IsUrgent bool
-	// Readers are the replicas that learn of an urgent entry's commit at once.
-	Readers []string
 }
 
 // Member is one replica and its addresses.

@@ -48,6 +48,7 @@ type testReplica struct {
 	name      string
 	disk      testDisk
 	syncDelay atomic.Int64
+	sources   testSources
 	// isBusy makes the replica propose faster than it commits, so that its rounds overlap and wait.
 	isBusy atomic.Bool
 	// isOldBuild makes the next start support only minClusterVersion.
@@ -214,7 +215,7 @@ func (r *testReplica) proposeIfLeader(shard int, delivery Delivery) {
 	defer m.mutex.Unlock()
 	if m.lastProposal.Term != 0 {
 		m.lastProposal.Counter++
-		r.node.ProposeEntry(shard, m.lastProposal.Term, encodeProposal(m.lastProposal), delivery)
+		r.proposeEntry(shard, m.lastProposal.Term, encodeProposal(m.lastProposal), delivery)
 	}
 }
 

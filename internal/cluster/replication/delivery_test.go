@@ -115,7 +115,7 @@ func TestProposalsBeyondTheUncommittedLimitEndTheTerm(t *testing.T) {
 			if proposedBytes += len(data); proposedBytes > 2*maxUncommittedBytes+len(data) {
 				c.t.Fatalf("expected the term to end, actual %d uncommitted bytes", proposedBytes)
 			}
-			leader.node.ProposeEntry(0, 1, data, Delivery{IsUrgent: true})
+			leader.proposeEntry(0, 1, data, Delivery{IsUrgent: true})
 			time.Sleep(time.Millisecond)
 		}
 	})

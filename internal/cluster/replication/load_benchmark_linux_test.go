@@ -125,7 +125,8 @@ func TestMain(m *testing.M) {
 
 type loadReplica struct {
 	loadOptions
-	node *Node
+	node    *Node
+	sources testSources
 
 	mutex     sync.Mutex
 	latencies map[string][]time.Duration // nil during the warm-up
@@ -242,7 +243,7 @@ func (r *loadReplica) proposeEntry(shard, size int, urgencyFlag byte) {
 	binary.BigEndian.PutUint64(data, uint64(time.Now().UnixNano()))
 	data[8], data[9] = byte(reader), urgencyFlag
 	_, term := r.node.GetLeader(shard)
-	r.node.ProposeEntry(shard, term, data, Delivery{IsUrgent: urgencyFlag == 1, Readers: []string{r.Members[reader].Name}})
+	r.sources.proposeEntry(r.node, shard, term, data, Delivery{IsUrgent: urgencyFlag == 1, Readers: []string{r.Members[reader].Name}})
 }
 
 // readTotals returns cumulative costs by unit.

@@ -36,41 +36,26 @@ func (n *Node) RequestReplication(shard int, term uint64, source ProposalSource,
 	})
 }
 
-// ProposeEntry is RequestReplication for a caller without a source. It takes ownership of data and delivery.Readers.
-func (n *Node) ProposeEntry(shard int, term uint64, data []byte, delivery Delivery) {
-	s := n.shards[shard]
-	n.postFunction(func() { s.queueProposal(term, data, delivery) })
-}
-
-// FlushPaced does nothing: rounds adapt to the load by themselves.
-func (n *Node) FlushPaced() {}
-
-// MaxPacingInterval is the longest time that an urgent proposal waits for its round.
-const MaxPacingInterval = maxRoundInterval
-
-func (s *shard) queueProposal(term uint64, data []byte, delivery Delivery) {
-	if s.leadership == nil || s.leadership.term != term {
-		return
-	}
+// takeEntries moves the source's entries to the queue, or ends the term if they are too large.
+func (s *shard) takeEntries() {
 	q := &s.leadership.queued
-	q.byteCount += len(data)
-	if len(data) > MaxProposalBytes || q.byteCount > maxUncommittedBytes {
-		s.logger.Error("ending term: a proposal or the proposals that await a commit are too large",
-			"size", len(data), "size_limit", MaxProposalBytes,
-			"queued_bytes", q.byteCount, "queued_bytes_limit", maxUncommittedBytes)
-		s.endTerm()
-		return
+	entries, readers := q.source.TakeEntries()
+	q.source, q.readers = nil, append(q.readers, readers...)
+	for _, data := range entries {
+		q.entries, q.byteCount = append(q.entries, &raftpb.Entry{Data: data}), q.byteCount+len(data)
+		if len(data) > MaxProposalBytes || q.byteCount > maxUncommittedBytes {
+			s.logger.Error("ending term: a proposal or the proposals that await a commit are too large",
+				"size", len(data), "size_limit", MaxProposalBytes,
+				"queued_bytes", q.byteCount, "queued_bytes_limit", maxUncommittedBytes)
+			s.endTerm()
+			return
+		}
 	}
-	q.entries = append(q.entries, &raftpb.Entry{Data: data})
-	if delivery.IsUrgent {
-		q.isUrgent, q.readers = true, append(q.readers, delivery.Readers...)
-	}
-	s.markPending()
 }
 
 func (s *shard) hasWaitingProposals() bool {
 	l := s.leadership
-	return l != nil && !l.queued.isRefused && (l.queued.source != nil || len(l.queued.entries) > 0)
+	return l != nil && (l.queued.source != nil || len(l.queued.entries) > 0 && !l.queued.isRefused)
 }
 
 // requestRoundIfNeeded also covers the entries that Raft appends by itself, such as the first of a term.
@@ -93,15 +78,11 @@ func (s *shard) requestRoundIfNeeded() {
 func (s *shard) submitProposals() {
 	l := s.leadership
 	q := &l.queued
+	if q.source != nil {
+		s.takeEntries()
+	}
 	if q.isRefused {
 		return
-	}
-	if q.source != nil {
-		entries, readers := q.source.TakeEntries()
-		q.source, q.readers = nil, append(q.readers, readers...)
-		for _, data := range entries {
-			s.queueProposal(l.term, data, Delivery{})
-		}
 	}
 	if s.leadership == l && len(q.entries) > 0 {
 		q.isRefused = s.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: q.entries}) != nil

@@ -47,7 +47,7 @@ func (f extensionFixture) receiveFrom(index int, messageType raftpb.MessageType,
 }
 
 func (f extensionFixture) appendProposal() (index uint64) {
-	f.queueProposal(1, []byte{1}, Delivery{})
+	f.leadership.queued.source = &testSource{entries: [][]byte{{1}}}
 	f.submitProposals()
 	return f.log.getLastIndex()
 }

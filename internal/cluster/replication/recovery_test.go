@@ -213,7 +213,7 @@ func TestResumedFollowerReceivesMissedEntriesOnce(t *testing.T) {
 		time.Sleep(time.Second)
 		proposal := leader.disk.stateMachines[0].lastProposal
 		proposal.Counter++
-		leader.node.ProposeEntry(0, proposal.Term, append(encodeProposal(proposal), make([]byte, entryBytes)...), Delivery{})
+		leader.proposeEntry(0, proposal.Term, append(encodeProposal(proposal), make([]byte, entryBytes)...), Delivery{})
 		time.Sleep(heartbeatInterval)
 		c.network.SetSilent(paused.name, false)
 		c.waitUntil("the follower has caught up", func() bool { return paused.getAppliedIndex() == leader.getAppliedIndex() })

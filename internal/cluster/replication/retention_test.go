@@ -108,7 +108,7 @@ func TestCatchUpCachesBoundedBytesAheadOfTheStateMachine(t *testing.T) {
 		proposal := leader.disk.stateMachines[0].lastProposal
 		for range 3 * maxCacheBytes / entryBytes {
 			proposal.Counter++
-			leader.node.ProposeEntry(0, proposal.Term, append(encodeProposal(proposal), make([]byte, entryBytes)...), Delivery{})
+			leader.proposeEntry(0, proposal.Term, append(encodeProposal(proposal), make([]byte, entryBytes)...), Delivery{})
 		}
 		time.Sleep(time.Second)
 		_ = lagging.node.callOnLoop(func() error {

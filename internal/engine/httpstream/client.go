@@ -51,10 +51,7 @@ func NewClient(options Options) *Client {
 	if options.Dial == nil {
 		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The caller detects silent servers.
 	}
-	if options.RunPollCycle == nil {
-		options.RunPollCycle = func(cycle func()) { cycle() }
-	}
-	return &Client{connections: newConnectionPool(options), pollers: pollGroup{runCycle: options.RunPollCycle}}
+	return &Client{connections: newConnectionPool(options)}
 }
 
 // Send returns once the response header has arrived from server, a base URL.

@@ -28,14 +28,15 @@ func startWatchedRelay(ctx context.Context, t *testing.T) (server net.Conn, resu
 	defer listener.Close()
 	var consumer polledConsumer
 	tokenSent, tokenRead := make(chan struct{}), make(chan struct{})
-	client := NewClient(Options{RunPollCycle: func(cycle func()) {
-		if <-tokenSent; consumer.byteCount.Load() == 0 {
-			cycle()
-		} else if t.Context().Err() == nil {
+	client := NewClient(Options{})
+	// This poller precedes the response's in each cycle, and holds up the first cycle after the token.
+	client.pollers.addPoller(newPoller(func() (time.Duration, error) {
+		if <-tokenSent; consumer.byteCount.Load() > 0 && t.Context().Err() == nil {
 			close(tokenRead)
 			<-t.Context().Done()
 		}
-	}})
+		return 0, nil
+	}))
 	t.Cleanup(client.Close)
 	results, headerRead := make(chan error, 1), make(chan struct{})
 	go func() {

@@ -95,14 +95,10 @@ type pollLoop struct {
 
 // pollGroup starts loops on demand, up to one per two processors. A loop ends with its last stream.
 type pollGroup struct {
-	runCycle func(cycle func())
-
 	mutex      sync.Mutex
 	loops      []*pollLoop
 	addedCount int
-	// retainCount is the number of streams that keep one loop running without being polled.
-	retainCount int
-	isClosed    bool
+	isClosed   bool
 }
 
 // addPoller has the poller run in each cycle after the delay that it returns.
@@ -129,21 +125,6 @@ func (group *pollGroup) startLoopLocked() *pollLoop {
 	return started
 }
 
-// retainLoop keeps the cycles running until releaseLoop, so that the output of a stream that is not polled joins their batches.
-func (group *pollGroup) retainLoop() {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	if group.retainCount++; len(group.loops) == 0 && !group.isClosed {
-		group.startLoopLocked()
-	}
-}
-
-func (group *pollGroup) releaseLoop() {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	group.retainCount--
-}
-
 func (group *pollGroup) runLoop(running *pollLoop) {
 	defer close(running.done)
 	var pollers []scheduledPoller
@@ -153,9 +134,8 @@ func (group *pollGroup) runLoop(running *pollLoop) {
 		if pollers, isRetired = group.collectPollers(running, pollers); isRetired {
 			return
 		}
-		hadPollers := len(pollers) > 0
-		group.runCycle(func() { pollers = pollDue(pollers, cycleNumber) })
-		if len(pollers) > 0 || !hadPollers {
+		pollers = pollDue(pollers, cycleNumber)
+		if len(pollers) > 0 {
 			<-ticks
 		}
 	}
@@ -173,8 +153,7 @@ func (group *pollGroup) collectPollers(running *pollLoop, pollers []scheduledPol
 		pollers = nil
 	}
 	running.added, running.streamCount = nil, len(pollers)
-	isRetained := group.retainCount > 0 && len(group.loops) == 1 && !group.isClosed
-	if isRetired = len(pollers) == 0 && !isRetained; isRetired {
+	if isRetired = len(pollers) == 0; isRetired {
 		group.loops = slices.DeleteFunc(group.loops, func(other *pollLoop) bool { return other == running })
 	}
 	return pollers, isRetired

@@ -1,12 +1,8 @@
 package httpstream
 
 import (
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"lengthwise/internal/testing/testutil"
 )
 
 func TestDelayedPollersAreSpreadOverCycles(t *testing.T) {
@@ -26,20 +22,4 @@ func TestDelayedPollersAreSpreadOverCycles(t *testing.T) {
 			t.Fatalf("cycle %d: expected %d polls, actual %d", cycleNumber, pollerCount/period, pollCount)
 		}
 	}
-}
-
-func TestRetainedLoopRunsCyclesWithoutPollers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var cycleCount atomic.Int64
-		group := pollGroup{runCycle: func(cycle func()) {
-			cycleCount.Add(1)
-			cycle()
-		}}
-		group.retainLoop()
-		time.Sleep(9*PollInterval + PollInterval/2)
-		testutil.ExpectEqual(t, "cycles while retained", 10, cycleCount.Load())
-		group.releaseLoop()
-		time.Sleep(time.Second)
-		testutil.ExpectEqual(t, "cycles after the release", 10, cycleCount.Load())
-	})
 }

@@ -134,8 +134,6 @@ func (response *Response) relayByPolling(ctx context.Context, consumer Consumer,
 
 // relayWhileSparse blocks in each read. It returns nil once a read has waited so briefly that polling is cheaper.
 func (response *Response) relayWhileSparse(consumer Consumer) error {
-	response.client.pollers.retainLoop()
-	defer response.client.pollers.releaseLoop()
 	for isFirstRead := true; ; isFirstRead = false { // The first read waits for only a part of its gap.
 		startTime := time.Now()
 		if err := response.relayRead(consumer); err != nil {

@@ -65,7 +65,7 @@
   mutations:
     - file: internal/executor/proposer.go
       original: "batch.byteCount += record.SizeVT()"
-      replacement: "if batch.byteCount += record.SizeVT(); batch.byteCount > fullBatchBytes { batch.records = records[:1]; proposer.flushLocked() }"
+      replacement: "if batch.byteCount += record.SizeVT(); batch.byteCount > fullBatchBytes { batch.records = records[:1]; proposer.encodeBatch() }"
 - name: orphans-keep-their-slots
   rule: A cell withholds the slot of an attempt that no leader follows until its replica states that it is closed.
   package: internal/scheduling/cellservice
