@@ -61,7 +61,11 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(anthropic.BadRequestError):
             CLAUDE.messages.create(messages=[{"role": "user", "content": "word " * 20000}], stream=True, **SHORT)
         with self.assertRaisesRegex(anthropic.NotFoundError, "does not support"):
-            CLAUDE.messages.count_tokens(model="sim", messages=MESSAGES)
+            CLAUDE.messages.batches.list()
+
+    def test_tokens_are_counted_and_models_listed(self) -> None:
+        self.assertGreater(CLAUDE.messages.count_tokens(model="sim", messages=MESSAGES).input_tokens, 0)
+        self.assertEqual(["sim"], [model.display_name for model in CLAUDE.models.list()])
 
     def test_retry_after_timeout_attaches(self) -> None:
         """The reply takes 3 s, so no try could finish a generation of its own."""

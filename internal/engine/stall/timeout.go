@@ -133,8 +133,9 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 func (stream *Stream) deservesEarlyMove() bool {
 	attempt, detector, progressTime := &stream.attempt, stream.detector, stream.server.streamProgressTime
 	servesOthers := progressTime > 0 && detector.now-progressTime < minTimeout
+	isUsualPause := stream.wasInToolCall && detector.buffersArguments
 	return attempt.MayBuffer && !attempt.IsAbortCostly && servesOthers && stream.countEarlierStalls() == 0 &&
-		!(stream.wasInToolCall && detector.buffersArguments)
+		!isUsualPause
 }
 
 func addMargin(expected time.Duration) time.Duration {
