@@ -95,5 +95,7 @@ func (stream *stream) checkHeaderHold(view request.View) (isHeld bool, err error
 	if failure := view.GetResult().GetFailure(); openai.IsRejection(failure) {
 		return false, stream.newTerminalError(failure)
 	}
-	return stream.holdTimer != nil && view.Status == request.Status_RUNNING, nil
+	// A rejected request is queued again until a second server confirms the rejection.
+	isBetweenAttempts := view.GetAttemptCount() > 0 && !view.IsFinished()
+	return stream.holdTimer != nil && (view.Status == request.Status_RUNNING || isBetweenAttempts), nil
 }

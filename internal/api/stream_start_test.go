@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -30,6 +31,18 @@ func TestServerRejectionKeepsStatusForStreams(t *testing.T) {
 			testutil.ExpectEqual(f, "connections used", 1, f.listener.acceptCount.Load())
 		})
 	}
+}
+
+func TestRejectionKeepsStatusWhileSecondServerConfirmsIt(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.backend.onSubmit = answerAfterDelay(func(stored *fakeRequest) {
+			stored.applyChange(func() {
+				stored.committed.Summary = &request.Summary{Spec: stored.spec, AttemptCount: 1}
+			})
+			time.AfterFunc(serverDelay, func() { stored.setFailure(400, "invalid_value") })
+		})
+		f.sendPost(chatPath, streamingChatBody).assertError(http.StatusBadRequest, "invalid_value")
+	})
 }
 
 func TestStreamHeadersWaitOnlyForRunningRequest(t *testing.T) {
