@@ -37,7 +37,27 @@ Three cases, found by reasoning, changed the first design:
 `TestKeylessRetriesAfterCrashGetTheirOwnRequests` kills the replica of eight identical waiting calls 2 ms after it delivered a ninth. The
 eight retries, on two replicas at once, get the eight requests. With the Python SDK, a 3 s reply arrives through a 1 s timeout.
 
-What remains: a replica that is alive but unreachable cannot say that it holds a request, so an identical call's retry may share its reply.
+## Attaching only on proof
+
+The design above took a request unless some replica objected, and a replica that is paused or has just crashed cannot object. Two
+deliberate, identical calls with one API key shared one request 12 times in 6 pauses of 3 s. Calling that case rare was a wrong guess:
+one application usually has one key for all its users. A wrong reply is worse than a second generation, so the burden of proof is now
+reversed. There are two proofs:
+
+- The replica whose call ended without a response says so, and hands the request over exactly once. This covers client timeouts and
+  disconnects, whatever the state of the other replicas.
+- Every replica either answers that it has no such call or refuses connections, so its process is gone. The request is not streamed, and
+  a linearizable read afterwards finds it unfinished. Nothing can have been sent for it.
+
+Neither needs to know of deliveries, so the witnesses, the broadcast, the vote and the two generations of delivered IDs were deleted, and
+a first try now sends no message at all. The price is a second generation in three cases that used to attach: the first try's host is
+silent, its replica crashed before the headers of a stream, or the reply ended between the crash and the retry.
+
+| Option | Why not |
+| --- | --- |
+| Also attach if the local log applied the end after the peer went down | Survivors apply a crashed leader's last commits only after the election, so a delivered reply looks later than the crash. |
+| Wait for a peer's acknowledgement before each delivery | It adds a round trip to every SDK request, for the sake of a rare retry. |
+| Only the handover | It is simpler, but every call that waits on a crashed replica would generate twice, and those are the long replies. |
 
 ## Closed streams
 

@@ -24,7 +24,7 @@ import (
 const (
 	largeBytes   = 8 << 20
 	requestCount = 300
-	// maxResidentBytes is the bound that docs/sizing.md states for the default limits.
+	// maxResidentBytes is the bound of docs/sizing.md, less the share of the budget that each test leaves unused.
 	maxResidentBytes = 3 << 30
 )
 
