@@ -66,6 +66,7 @@ func (replica *replica) monitorHealth(ctx context.Context) {
 		}
 		wasDiskFull = isDiskFull
 		replica.executor.SetDiskFull(isDiskFull)
+		replica.node.SetSaturated(replica.options.Gate.IsSaturated())
 		if !replica.isDraining.Load() {
 			replica.node.SetLeadershipEligible(!isDiskFull && !replica.cells.IsIsolated() && !replica.directory.isDamaged.Load())
 		}

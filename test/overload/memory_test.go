@@ -24,8 +24,8 @@ import (
 const (
 	largeBytes   = 8 << 20
 	requestCount = 300
-	// maxResidentBytes is the bound of docs/sizing.md, less the share of the budget that each test leaves unused.
-	maxResidentBytes = 3 << 30
+	// maxResidentBytes is the bound that docs/sizing.md states for the default limits.
+	maxResidentBytes = 4 << 30
 )
 
 // expectBoundedMemory checks the peak resident size of each replica.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/base/wakeup"
@@ -66,13 +67,14 @@ type queue struct {
 type Gate struct {
 	sampleDelay func() time.Duration
 	// activity wakes Run, which takes no samples while the gate is unused.
-	activity chan struct{}
+	activity    chan struct{}
+	isSaturated atomic.Bool
 
 	mutex  sync.Mutex
 	limit  int
 	queues [2]queue
 	// now is the gate's clock, which advances with each sample.
-	now, lastUseTime time.Duration
+	now, lastUseTime, lastWaitTime time.Duration
 }
 
 // NewGate returns a gate whose signal is sampleDelay, such as SampleSchedulingDelay. Each call of it must block for a
@@ -100,6 +102,8 @@ func (gate *Gate) Enter(ctx context.Context, origin Origin) error {
 	}
 	waiting := &waiter{result: make(chan error, 1), arrivalTime: gate.now}
 	element := queue.waiters.PushBack(waiting)
+	gate.lastWaitTime = gate.now
+	gate.isSaturated.Store(true)
 	gate.mutex.Unlock()
 	select {
 	case err := <-waiting.result:
@@ -125,6 +129,9 @@ func (gate *Gate) Leave(origin Origin) {
 	gate.queues[origin].activeCount--
 	gate.admitWaiters()
 }
+
+// IsSaturated reports whether a submission has had to wait within the last second. It does not block.
+func (gate *Gate) IsSaturated() bool { return gate != nil && gate.isSaturated.Load() }
 
 // Run adapts the limit and refuses overdue waiters until ctx ends.
 func (gate *Gate) Run(ctx context.Context) {
@@ -157,6 +164,7 @@ func (gate *Gate) addSample(delay, elapsed time.Duration) bool {
 	for origin := range gate.queues {
 		gate.queues[origin].refuseOverdue(gate.now)
 	}
+	gate.isSaturated.Store(gate.now-gate.lastWaitTime < burstDuration)
 	if gate.countActive() > 0 {
 		gate.lastUseTime = gate.now
 	}

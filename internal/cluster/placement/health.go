@@ -39,6 +39,8 @@ type Sample struct {
 	RoundTrips []time.Duration
 	// CPUUtilization is the fraction of the available CPU time that the process uses, or 0 if that is unknown.
 	CPUUtilization float64
+	// IsSaturated reports that new requests wait for CPU time.
+	IsSaturated bool
 }
 
 // health detects a replica that delays its shards but answers within every timeout.
@@ -69,8 +71,14 @@ func (p *Planner) RecordSample(view *View, sample Sample) {
 	if sample.SyncDuration > 0 {
 		h.slowDisk.recordInterval(view.Now, SampleInterval, sample.SyncDuration >= minStallDuration)
 	}
-	h.recordLateness(view, sample.Lateness, len(p.layout.Voters))
-	h.recordRoundTrips(view, sample.RoundTrips)
+	if sample.Lateness >= minStallDuration || sample.IsSaturated {
+		h.pausingUntil = view.Now + pausingDuration
+	}
+	// If most replicas pause or are saturated, the cluster lacks CPU, and concentrating the leadership would add to that.
+	pausingCount := 1 + view.countPeers(func(r Report) bool { return r.IsPausing })
+	lacksCPU := view.Now < h.pausingUntil && 2*pausingCount > len(p.layout.Voters)
+	h.recordLateness(view, sample.Lateness, lacksCPU)
+	h.recordRoundTrips(view, sample.RoundTrips, lacksCPU)
 	h.busyProcessor.recordInterval(view.Now, SampleInterval, sample.CPUUtilization >= busyUtilization)
 	p.updateDemand(view, sample.CPUUtilization)
 }
@@ -78,19 +86,14 @@ func (p *Planner) RecordSample(view *View, sample Sample) {
 // IsDiskSlow reports whether slow syncs keep leadership off the replica.
 func (p *Planner) IsDiskSlow(now time.Duration) bool { return p.health.slowDisk.isActive(now) }
 
-func (h *health) recordLateness(view *View, lateness time.Duration, voterCount int) {
+func (h *health) recordLateness(view *View, lateness time.Duration, lacksCPU bool) {
 	h.pauses.addEvidence(view.Now, -(SampleInterval+lateness)/pauseDrainDivisor)
-	if lateness < minStallDuration {
-		return
-	}
-	h.pausingUntil = view.Now + pausingDuration
-	// If most replicas pause, the cluster lacks CPU, and concentrating the leadership would add to that.
-	if pausingCount := 1 + view.countPeers(func(r Report) bool { return r.IsPausing }); 2*pausingCount <= voterCount {
+	if lateness >= minStallDuration && !lacksCPU {
 		h.pauses.addEvidence(view.Now, min(lateness, maxCountedPause))
 	}
 }
 
-func (h *health) recordRoundTrips(view *View, roundTrips []time.Duration) {
+func (h *health) recordRoundTrips(view *View, roundTrips []time.Duration, lacksCPU bool) {
 	if len(roundTrips) == 0 {
 		return
 	}
@@ -103,7 +106,7 @@ func (h *health) recordRoundTrips(view *View, roundTrips []time.Duration) {
 		}
 	}
 	isSlow := sample > minSlowLatency && float64(sample) > slowLatencyRatio*float64(computeLowerMedian(latencies))
-	h.slowNetwork.recordInterval(view.Now, SampleInterval, isSlow)
+	h.slowNetwork.recordInterval(view.Now, SampleInterval, isSlow && !lacksCPU)
 }
 
 // computeLowerMedian reorders values, which must not be empty.

@@ -12,7 +12,7 @@ import "time"
 type Report struct {
 	// IsEligible means that the replica accepts leadership.
 	IsEligible bool
-	// IsPausing means that its process has just paused.
+	// IsPausing means that its process has just paused, or lacks CPU time.
 	IsPausing bool
 	// IsSlow means that its round trips are far longer than the others'.
 	IsSlow bool

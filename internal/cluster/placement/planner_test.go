@@ -79,3 +79,19 @@ func TestOnlyRepeatedStallsEndEligibility(t *testing.T) {
 		})
 	}
 }
+
+func TestSaturatedClusterKeepsItsLeaders(t *testing.T) {
+	for _, arePeersSaturated := range []bool{false, true} {
+		p := newTestPlanner()
+		p.view.Peers = map[uint64]Report{}
+		for _, voter := range p.voters[1:] {
+			p.view.Peers[voter.ID] = Report{IsEligible: true, IsPausing: arePeersSaturated, Latency: time.Millisecond}
+		}
+		sample := Sample{IsSaturated: true, RoundTrips: []time.Duration{80 * time.Millisecond}}
+		report := p.recordSamples(2*EvidenceDuration, sample)
+		testutil.ExpectEqual(t, "announced lack of CPU", true, report.IsPausing)
+		testutil.ExpectEqual(t, "slow", !arePeersSaturated, report.IsSlow)
+		sample.Lateness = 2 * minStallDuration
+		testutil.ExpectEqual(t, "eligible", arePeersSaturated, p.recordSamples(EvidenceDuration, sample).IsEligible)
+	}
+}

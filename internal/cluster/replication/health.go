@@ -27,12 +27,16 @@ func (n *Node) SetCPUUtilization(fraction float64) {
 	n.placement.cpuUtilization.Store(math.Float64bits(fraction))
 }
 
+// SetSaturated states whether new requests wait for CPU time. While most replicas' do, delays move no leadership.
+func (n *Node) SetSaturated(isSaturated bool) { n.placement.isSaturated.Store(isSaturated) }
+
 // recordHealthSample runs at each heartbeat, which is overdue by lateness.
 func (n *Node) recordHealthSample(lateness time.Duration) {
 	sample := placement.Sample{
 		Lateness: lateness, SyncDuration: n.diskMonitor.takeLongestDuration(n.now),
 		RoundTrips:     make([]time.Duration, 0, len(n.peers)),
 		CPUUtilization: math.Float64frombits(n.placement.cpuUtilization.Load()),
+		IsSaturated:    n.placement.isSaturated.Load(),
 	}
 	for _, p := range n.peers {
 		if p.roundTrips.count > 0 {

@@ -34,6 +34,7 @@ type placementState struct {
 	memberTime time.Duration
 
 	cpuUtilization atomic.Uint64
+	isSaturated    atomic.Bool
 	isDiskSlow     atomic.Bool
 }
 
