@@ -20,8 +20,8 @@ const (
 	// targetDelay is the scheduling delay above which the limit falls. It is far below the failure detector's timeouts.
 	// A lower one costs throughput, because the log's batches shrink.
 	targetDelay = 40 * time.Millisecond
-	// minLimit keeps new work flowing on a machine whose delay has another cause, such as other processes.
-	minLimit = 16
+	// minLimit keeps new work flowing while the delay has another cause, such as other processes or the refusals themselves.
+	minLimit = 64
 	// Each sample adds 1 and a growthDivisor-th to the limit, or takes a reductionDivisor-th from what is in progress.
 	growthDivisor, reductionDivisor = 64, 10
 	// standingWait is the wait after which a submission in a standing queue is refused.
@@ -204,12 +204,12 @@ func (gate *Gate) admitWaiters() {
 
 func (queue *queue) isStanding(now time.Duration) bool { return now-queue.emptyTime > burstDuration }
 
-// refuseOverdue refuses in batches, once per standingWait, so that the key lookups of a batch share read barriers.
+// refuseOverdue runs at every sample, because refusals in larger batches delay other goroutines and return in waves.
 func (queue *queue) refuseOverdue(now time.Duration) {
 	if queue.waiters.Len() == 0 && now-queue.refusalTime >= burstDuration {
 		queue.emptyTime = now
 	}
-	if !queue.isStanding(now) || now-queue.refusalTime < standingWait {
+	if !queue.isStanding(now) {
 		return
 	}
 	for oldest := queue.waiters.Front(); oldest != nil; oldest = queue.waiters.Front() {
