@@ -24,5 +24,6 @@ pools:
   - model: my-model
     slots: 16
     # A headless Service, so that the name resolves to one address per server.
+    # With the sidecars of deploy/kubernetes-vllm, use sidecar://my-model-servers:7100.
     servers_dns: http://my-model-servers:8000
 shutdown_grace: 10m

@@ -43,10 +43,12 @@ type stream struct {
 	body    io.ReadCloser
 	lines   *bufio.Reader
 
-	id            string
-	lastEventID   int
-	text          string
-	textBuilder   strings.Builder
+	id          string
+	lastEventID int
+	text        string
+	textBuilder strings.Builder
+	// choiceTexts holds the text of each choice by its index.
+	choiceTexts   [2]string
 	finishReasons []string
 	usages        []gjson.Result
 	errorObject   gjson.Result
@@ -180,6 +182,9 @@ func (s *stream) applyEvent(eventID, data string) {
 	testutil.ExpectEqual(s.t, "chunk ID", s.id, chunk.Get("id").Str)
 	s.textBuilder.WriteString(chunk.Get("choices.0.delta.content").Str)
 	s.text = s.textBuilder.String()
+	for _, choice := range chunk.Get("choices").Array() {
+		s.choiceTexts[choice.Get("index").Int()] += choice.Get("delta.content").Str
+	}
 	if chunk.Get("choices.0.delta.role").Exists() {
 		s.roleCount++
 	}

@@ -27,7 +27,12 @@ type requestStatus struct {
 }
 
 // startGateways starts three replicas with continuation: auto, and returns a client of the first.
-func startGateways(t *testing.T, serverURLs ...string) openai.Client {
+func startGateways(t *testing.T, hasSidecars bool, serverURLs ...string) openai.Client {
+	for index, url := range serverURLs {
+		if hasSidecars {
+			serverURLs[index] = startSidecar(t, url)
+		}
+	}
 	cluster := devclustertest.StartCluster(t, devcluster.Options{
 		ServerURLs: serverURLs, Model: modelName, SlotCount: 1,
 		EditConfig: func(settings *config.Config) {
@@ -72,9 +77,12 @@ func (server *llamaServer) isGenerating(t *testing.T) bool {
 }
 
 func TestSmolLMGatewayContinuesAfterEngineKills(t *testing.T) {
-	t.Parallel()
+	runWithAndWithoutSidecars(t, testEngineKills)
+}
+
+func testEngineKills(t *testing.T, hasSidecars bool) {
 	servers := []*llamaServer{startLlamaServer(t), startLlamaServer(t)}
-	client := startGateways(t, servers[0].url, servers[1].url)
+	client := startGateways(t, hasSidecars, servers[0].url, servers[1].url)
 	status := streamReply(t, client, newCopyRequest(120), func(chunkCount int) {
 		for _, server := range servers {
 			if chunkCount%19 == 0 && server.isGenerating(t) {
@@ -91,8 +99,11 @@ func TestSmolLMGatewayContinuesAfterEngineKills(t *testing.T) {
 }
 
 func TestSmolLMGatewayPreemptsLongReplyForShortOne(t *testing.T) {
-	t.Parallel()
-	client := startGateways(t, startLlamaServer(t).url)
+	runWithAndWithoutSidecars(t, testPreemption)
+}
+
+func testPreemption(t *testing.T, hasSidecars bool) {
+	client := startGateways(t, hasSidecars, startLlamaServer(t).url)
 	var shortRequest sync.WaitGroup
 	status := streamReply(t, client, newCopyRequest(400), func(chunkCount int) {
 		if chunkCount == 240 { // Past the scheduler's protected quantum of 256 tokens.

@@ -37,18 +37,25 @@ type manifests struct {
 	config    gatewayConfig
 }
 
-// loadManifests renders the kustomization and decodes it, refusing unknown and duplicate fields.
-func loadManifests(t *testing.T) *manifests {
-	resources, err := krusty.MakeKustomizer(krusty.MakeDefaultOptions()).Run(filesys.MakeFsOnDisk(), "../../deploy/kubernetes")
+// renderObjects renders the kustomization in directory and decodes it, refusing unknown and duplicate fields.
+func renderObjects(t *testing.T, directory string) (objects []runtime.Object) {
+	resources, err := krusty.MakeKustomizer(krusty.MakeDefaultOptions()).Run(filesys.MakeFsOnDisk(), directory)
 	requireNoError(t, err)
 	scheme := runtime.NewScheme()
 	builder := runtime.NewSchemeBuilder(appsv1.AddToScheme, corev1.AddToScheme, networkingv1.AddToScheme, policyv1.AddToScheme)
 	requireNoError(t, builder.AddToScheme(scheme))
 	decoder := json.NewSerializerWithOptions(json.DefaultMetaFactory, scheme, scheme, json.SerializerOptions{Yaml: true, Strict: true})
-	m := &manifests{portByName: map[string]int32{}, services: map[string]*corev1.Service{}}
 	for _, resource := range resources.Resources() {
 		object, err := runtime.Decode(decoder, []byte(resource.MustYaml()))
 		requireNoError(t, err)
+		objects = append(objects, object)
+	}
+	return objects
+}
+
+func loadManifests(t *testing.T) *manifests {
+	m := &manifests{portByName: map[string]int32{}, services: map[string]*corev1.Service{}}
+	for _, object := range renderObjects(t, "../../deploy/kubernetes") {
 		requireNoError(t, m.addObject(object))
 	}
 	return m
