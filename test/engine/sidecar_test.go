@@ -88,8 +88,9 @@ func (reply *reply) completeOnSidecar(t *testing.T, directory *runner.Directory)
 			t.Fatalf("attempt %d after %q: %v", reply.Number, reply.Output, end)
 		}
 		reply.Output, reply.result, history = append(reply.Output, end.FinalEvents...), end.Result, end.History
-		reply.PromptTokenCount = cmp.Or(reply.PromptTokenCount, history.PromptTokenCount)
+		reply.PromptTokenCount = cmp.Or(history.PromptTokenCount, reply.PromptTokenCount)
 		reply.promptTokenCounts = append(reply.promptTokenCounts, history.PromptTokenCount)
+		history.PromptTokenCount = 0 // expectSameReply needs each attempt's own count, as from reply.complete.
 	}
 }
 
