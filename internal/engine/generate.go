@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -34,8 +33,6 @@ type Attempt struct {
 	// MaxAttemptCount is the number of failures that end the request. IsLast is set if the next one would.
 	MaxAttemptCount int
 	IsLast          bool
-	// MisconfiguredCount is the number of earlier attempts that ended with Outcome.IsMisconfigured.
-	MisconfiguredCount int
 	// RemainingWait is the time left until the start deadline of a request without output.
 	RemainingWait time.Duration
 	// StallHistory is shared by a request's attempts. Evidence is the cell's knowledge of Server. Either may be nil.
@@ -43,9 +40,7 @@ type Attempt struct {
 	Evidence     stall.Evidence
 	// PromptTokenCount is Outcome.PromptTokenCount of an earlier attempt, or 0.
 	PromptTokenCount uint32
-	// IsSinkFull, if set, suspends reading and stall detection while it is true.
-	IsSinkFull *atomic.Bool
-	// IsReadSuspended, if set, does the same while it returns true. It must not block.
+	// IsReadSuspended, if set, suspends reading and stall detection while it returns true. It must not block.
 	IsReadSuspended func() bool
 	// AlternativeCount is the number of the pool's other servers, if SetServers has not listed them.
 	AlternativeCount int

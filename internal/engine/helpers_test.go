@@ -119,9 +119,7 @@ func (state *testRequest) runAttempt(t testing.TB, pool *Pool, server string) Ou
 	state.Server = server
 	outcome := pool.Generate(t.Context(), state.Attempt, state)
 	state.Output, state.TokenCount = append(state.Output, outcome.FinalOutput...), state.TokenCount+outcome.FinalTokenCount
-	if outcome.IsMisconfigured {
-		state.MisconfiguredCount++
-	} else if outcome.Reason == request.StopReason_SERVER_FAILED {
+	if outcome.Reason == request.StopReason_SERVER_FAILED {
 		state.FailureCount++
 	}
 	return outcome

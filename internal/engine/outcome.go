@@ -11,9 +11,6 @@ import (
 	"lengthwise/internal/request"
 )
 
-// maxMisconfiguredCount bounds the servers that one request tries after they have refused its key or its path.
-const maxMisconfiguredCount = 8
-
 var (
 	// errContextExceeded and errContinuationRejected mark a 4xx for a request that the server took without a prefix.
 	errContextExceeded      = errors.New("the continuation exceeds the context")
@@ -34,10 +31,9 @@ type Outcome struct {
 	Err error
 	// Unreached marks an attempt whose request was never sent.
 	Unreached bool
-	// IsMisconfigured marks a SERVER_FAILED attempt whose key or path the server refused. It is no failure of the request.
-	IsMisconfigured bool
-	// Rejection is the server's refusal of a request without output, or of the gateway's key or path.
-	Rejection *request.Failure
+	// IsRejected marks a Result that is this server's refusal of the request, which another server may not share.
+	// IsMisconfigured is set too if the refusal concerns the gateway's key or path.
+	IsRejected, IsMisconfigured bool
 	// CannotContinue marks a SERVER_BUSY attempt on a server that does not continue replies, while others may.
 	CannotContinue bool
 	// Interrupted marks an attempt that the gateway ended before the server did, so its slot may be freed late.
@@ -60,19 +56,17 @@ func (pool *Pool) classifyError(attempt *Attempt, cause error, isAfterOutput boo
 	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:
 		return Outcome{Reason: request.StopReason_SERVER_BUSY, Err: err}
 	case status == http.StatusUnauthorized, status == http.StatusForbidden: // The message may quote the key.
-		return pool.retryElsewhere(attempt, newGatewayFailure("upstream_authentication_failed",
-			"The generation server refused the gateway's credentials with status %d.", status))
+		return newRejectedOutcome(newGatewayFailure("upstream_authentication_failed",
+			"The generation server refused the gateway's credentials with status %d.", status), true)
 	case isAfterOutput, status/100 != 4, status == http.StatusRequestTimeout:
 		return newFailedOutcome(err)
 	case status == http.StatusNotFound, status == http.StatusMethodNotAllowed:
-		return pool.retryElsewhere(attempt, serverError.BuildFailure())
+		return newRejectedOutcome(serverError.BuildFailure(), true)
 	case len(attempt.Output) == 0:
 		if adapter.IsContextError(serverError) { // Clients shorten a conversation when they see this code.
 			serverError.Code = openai.CodeContextExceeded
 		}
-		outcome := newFinishedOutcome(&request.Result{Failure: serverError.BuildFailure()})
-		outcome.Rejection = outcome.Result.Failure
-		return outcome
+		return newRejectedOutcome(serverError.BuildFailure(), false)
 	case adapter.IsContextError(serverError):
 		return newFailedOutcome(fmt.Errorf("%w: %w", errContextExceeded, err))
 	default:
@@ -80,14 +74,10 @@ func (pool *Pool) classifyError(attempt *Attempt, cause error, isAfterOutput boo
 	}
 }
 
-// retryElsewhere makes failure the result only once the request has had two chances for every other server.
-func (pool *Pool) retryElsewhere(attempt *Attempt, failure *request.Failure) Outcome {
-	if attempt.MisconfiguredCount >= min(2*(len(*pool.servers.Load())-1), maxMisconfiguredCount) {
-		result := &request.Result{Failure: failure}
-		return Outcome{Reason: request.StopReason_FINISHED, Result: result, IsMisconfigured: true, Rejection: failure}
-	}
-	err := errors.New(failure.Message)
-	return Outcome{Reason: request.StopReason_SERVER_FAILED, Err: err, IsMisconfigured: true, Rejection: failure}
+func newRejectedOutcome(failure *request.Failure, isMisconfigured bool) Outcome {
+	outcome := newFinishedOutcome(&request.Result{Failure: failure})
+	outcome.IsRejected, outcome.IsMisconfigured = true, isMisconfigured
+	return outcome
 }
 
 func newFinishedOutcome(result *request.Result) Outcome {

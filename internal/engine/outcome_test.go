@@ -36,15 +36,13 @@ func TestRepetitionEndsWithLength(t *testing.T) {
 	testutil.ExpectEqual(t, "finish reason", "length", result.FinishReason)
 }
 
-func TestRefusedKeyOrPathIsRetriedOnOtherServers(t *testing.T) {
+func TestRefusedKeyOrPathIsMarkedAsMisconfigured(t *testing.T) {
 	for status, expectedStatus := range map[int]uint32{401: 502, 403: 502, 404: 404, 405: 405} {
 		server, pool, state := startScriptedServer(t, respondWith(status, `{"error":"key secret"}`)), newTestPool(t, Options{}), newChatRequest(t, "")
-		pool.SetServers([]string{server.URL, "http://other:80"})
-		for range 2 {
-			outcome := state.runAttempt(t, pool, server.URL)
-			requireReason(t, request.StopReason_SERVER_FAILED, outcome)
-			testutil.ExpectEqual(t, "error quotes the server", expectedStatus != 502, strings.Contains(outcome.Err.Error(), "secret"))
-		}
-		testutil.ExpectEqual(t, "final status", expectedStatus, state.runAttempt(t, pool, server.URL).Result.GetFailure().GetHttpStatus())
+		outcome := state.runAttempt(t, pool, server.URL)
+		failure := outcome.Result.GetFailure()
+		testutil.ExpectEqual(t, "is rejected and misconfigured", true, outcome.IsRejected && outcome.IsMisconfigured)
+		testutil.ExpectEqual(t, "error quotes the server", expectedStatus != 502, strings.Contains(failure.GetMessage(), "secret"))
+		testutil.ExpectEqual(t, "status", expectedStatus, failure.GetHttpStatus())
 	}
 }

@@ -23,6 +23,5 @@ func (stream *stream) GetPace() httpstream.Pace {
 }
 
 func (attempt *Attempt) isReadSuspended() bool {
-	return attempt.IsSinkFull != nil && attempt.IsSinkFull.Load() ||
-		attempt.IsReadSuspended != nil && attempt.IsReadSuspended()
+	return attempt.IsReadSuspended != nil && attempt.IsReadSuspended()
 }

@@ -170,6 +170,9 @@ func (pool *Pool) SetServers(urls []string) {
 	}
 }
 
+// CountServers returns the number of listed servers.
+func (pool *Pool) CountServers() int { return len(*pool.servers.Load()) }
+
 // SetCoalescing makes streams past CoalescingThreshold tokens read once per interval. 0 turns that off.
 func (pool *Pool) SetCoalescing(interval time.Duration) {
 	pool.coalescingInterval.Store(int64(min(interval, MaxCoalescingInterval)))

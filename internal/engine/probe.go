@@ -183,7 +183,7 @@ func (probe *probe) generateSample(ctx context.Context, parameters string, prefi
 		jsonwrite.Quote(probe.pool.options.Model), probePrompt, max(probeTokenCount, prefix.TokenCount+2), parameters)
 	attempt := Attempt{
 		Server: probe.server, Spec: &request.Spec{Body: body, Continuable: true}, TokenCount: prefix.TokenCount,
-		RemainingWait: probe.remainingWait, MisconfiguredCount: maxMisconfiguredCount,
+		RemainingWait: probe.remainingWait,
 	}
 	if probe.remainingWait > 0 { // The short timeout is only for finding a server that answers.
 		probe.remainingWait = maxProbeWait

@@ -193,11 +193,6 @@ func (service *Service) IsTransferSafe(shard int) bool {
 	return isSafe
 }
 
-// CountHandovers returns the number of attempts that this replica's runner holds.
-func (service *Service) CountHandovers() int {
-	return service.options.Runners.GetLocalRunner().GetStatus().AttemptCount
-}
-
 // CheckReady returns nil if this replica follows every shard and has disk space. An election changes
 // nothing: it affects all replicas, so a load balancer would drop them all.
 func (service *Service) CheckReady() error {

@@ -13,15 +13,16 @@ import (
 
 func (replica *replica) newCellService() *cellservice.Service {
 	return cellservice.New(cellservice.Options{
-		Name:           replica.addresses.Name,
-		Transport:      replica.transport,
-		ShardCount:     replica.config.ShardCount,
-		GetLeader:      replica.node.GetLeader,
-		CheckServer:    replica.checkServer,
-		IsReachable:    replica.isServerReachable,
-		WarmConnection: replica.runners.Warm,
-		LoadViewDelay:  replica.config.Scheduler.LoadViewDelay,
-		Logger:         replica.options.Logger,
+		Name:                replica.addresses.Name,
+		Transport:           replica.transport,
+		ShardCount:          replica.config.ShardCount,
+		GetLeader:           replica.node.GetLeader,
+		CheckServer:         replica.checkServer,
+		IsReachable:         replica.isServerReachable,
+		WarmConnection:      replica.runners.Warm,
+		HasDetachedAttempts: replica.runners.HasDetachedAttempts,
+		LoadViewDelay:       replica.config.Scheduler.LoadViewDelay,
+		Logger:              replica.options.Logger,
 	})
 }
 

@@ -38,7 +38,7 @@ func (replica *replica) drain() {
 	var steps sync.WaitGroup
 	steps.Go(func() {
 		replica.transferLeadership(computeDeadline(generationDeadline), computeDeadline(transferDeadline))
-		waitUntil(computeDeadline(replyDeadline), func() bool { return replica.executor.CountHandovers() == 0 })
+		replica.drainRunner(computeDeadline(replyDeadline))
 	})
 	listenerTime := start.Add(min(computeDeadline(listenerDeadline).Sub(start), maxListenerDelay))
 	steps.Go(func() { replica.drainClients(listenerTime, computeDeadline(replyDeadline)) })
@@ -58,6 +58,17 @@ func (replica *replica) transferLeadership(generationDeadline, transferDeadline 
 		transferDeadline = limit
 	}
 	waitUntil(transferDeadline, func() bool { return !replica.hasSuccessor() || replica.isTrueForAllShards(replica.hasRemoteLeader) })
+}
+
+// drainRunner waits for the attempts that the successors have attached to.
+func (replica *replica) drainRunner(deadline time.Time) {
+	local := replica.runners.GetLocalRunner()
+	if !replica.isTrueForAllShards(replica.hasRemoteLeader) { // This replica may still lead, and must start attempts then.
+		waitUntil(deadline, func() bool { return local.GetStatus().InheritedCount == 0 })
+		return
+	}
+	local.BeginDrain()
+	waitUntil(deadline, func() bool { return local.GetStatus().AttemptCount == 0 })
 }
 
 // hasRemoteLeader is false during an election, which may need this replica's vote.

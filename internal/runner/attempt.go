@@ -182,6 +182,10 @@ func (attempt *attempt) acknowledgeLocked(byteOffset uint64) {
 	attempt.isRetentionFull.Store(attempt.output.getSize() >= MaxRetainedBytes)
 }
 
+func (attempt *attempt) isInheritedLocked() bool {
+	return attempt.follower == nil || attempt.follower.session != nil
+}
+
 func (attempt *attempt) removeAnyFollower() {
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()

@@ -61,7 +61,8 @@ func (attempt *attempt) runGeneration(ctx context.Context, stalls *stall.History
 }
 
 func convertOutcome(outcome *engine.Outcome) *End {
-	if rejection := outcome.Rejection; rejection != nil {
+	if outcome.IsRejected {
+		rejection := outcome.Result.Failure
 		return &End{
 			Reason: request.StopReason_SERVER_FAILED, Error: rejection.Message,
 			Rejection: rejection, IsMisconfigured: outcome.IsMisconfigured,

@@ -38,8 +38,9 @@ type Status struct {
 	// RunningCount is the number of attempts that hold a connection, and DetachedCount of those without a leader.
 	RunningCount, DetachedCount int
 	// AttemptCount includes the attempts that have ended and that no leader has released.
-	AttemptCount  int
-	RetainedBytes int
+	// InheritedCount counts those among them that no leader in this process follows.
+	AttemptCount, InheritedCount int
+	RetainedBytes                int
 	// StartCount and AttachCount count successful calls, and ExpiredCount the attempts that no leader came for.
 	StartCount, AttachCount, ExpiredCount uint64
 	// SessionCount is the number of connected replicas, and PacketCount that of the writes to them.
@@ -236,7 +237,7 @@ func (runner *Runner) expireDetachedAttempts() {
 // abortInheritedAttempts ends the attempts that no leader in this process follows.
 func (runner *Runner) abortInheritedAttempts(cause string) {
 	runner.visitAttempts(func(visited *attempt) {
-		if visited.follower == nil || visited.follower.session != nil {
+		if visited.isInheritedLocked() {
 			visited.abortLocked(cause)
 		}
 	})
@@ -261,7 +262,9 @@ func (runner *Runner) hasDetachedAttempts(shard int) (hasDetached bool) {
 func (runner *Runner) GetStatus() (status Status) {
 	runner.visitAttempts(func(visited *attempt) {
 		if !visited.isUnknown {
-			status.AttemptCount++
+			if status.AttemptCount++; visited.isInheritedLocked() {
+				status.InheritedCount++
+			}
 		}
 		if visited.end == nil && visited.follower == nil {
 			status.DetachedCount++

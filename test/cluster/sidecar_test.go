@@ -12,7 +12,11 @@ import (
 	"lengthwise/internal/tools/simtext"
 )
 
-const twoChoicesField = `"n":2,`
+const (
+	twoChoicesField = `"n":2,`
+	// textSchemaField selects the object that simtext.MessageVerifier expects.
+	textSchemaField = `"response_format":{"type":"json_schema","json_schema":{"name":"a","schema":{"properties":{"text":{}}}}},`
+)
 
 func startSidecarFixture(t *testing.T) fixture {
 	return startFixture(t, devcluster.Options{SidecarCount: 2, SidecarSecret: "the secret of the sidecars"})
@@ -21,15 +25,17 @@ func startSidecarFixture(t *testing.T) fixture {
 // requireIntactChoices reads to the end and verifies the text of each choice.
 func (s *stream) requireIntactChoices() {
 	s.t.Helper()
-	if s.request.extraFields != twoChoicesField {
-		s.requireIntactReply()
-		return
-	}
 	if !s.readUntil(s.isTerminal) || !s.done {
 		s.t.Fatalf("the stream ended without [DONE] after %d bytes of text, error %s", len(s.text), s.errorObject.Raw)
 	}
-	for _, text := range s.choiceTexts {
-		testutil.RequireNoError(s.t, simtext.VerifyText(s.request.getReply(), text))
+	texts := s.choiceTexts[:]
+	if s.request.extraFields != twoChoicesField {
+		texts = texts[:1]
+	}
+	for _, text := range texts {
+		verifier := simtext.NewMessageVerifier(s.request.getReply(), s.request.extraFields == textSchemaField)
+		testutil.RequireNoError(s.t, verifier.AppendBytes(simtext.ChannelContent, []byte(text)))
+		testutil.RequireNoError(s.t, verifier.CheckComplete())
 	}
 }
 
@@ -49,7 +55,7 @@ func TestSidecarKeepsGenerationThroughLeaderFailure(t *testing.T) {
 		},
 	}
 	for faultName, injectFault := range faults {
-		for replyName, fields := range map[string]string{"schema": jsonSchemaField, "two choices": twoChoicesField} {
+		for replyName, fields := range map[string]string{"schema": textSchemaField, "two choices": twoChoicesField} {
 			t.Run(faultName+" "+replyName, func(t *testing.T) {
 				f := startSidecarFixture(t)
 				s, leader, _ := f.startLongStream(fields)
@@ -83,7 +89,7 @@ func TestReplyContinuesElsewhereAfterSidecarFailure(t *testing.T) {
 
 func TestTerminatedSidecarFinishesStructuredReply(t *testing.T) {
 	f := startSidecarFixture(t)
-	s, _, follower := f.startLongStream(jsonSchemaField)
+	s, _, follower := f.startLongStream(textSchemaField)
 	draining, terminated := f.findServer(s), make(chan error, 1)
 	go func() { terminated <- draining.Sidecar.Terminate(testTimeout) }()
 	s.readTokens(10)
@@ -93,7 +99,7 @@ func TestTerminatedSidecarFinishesStructuredReply(t *testing.T) {
 		testutil.ExpectEqual(t, "started on the draining server", false, f.findServer(short) == draining)
 	}
 	f.setServerFaults(simserver.Faults{})
-	s.requireIntactReply()
+	s.requireIntactChoices()
 	testutil.RequireNoError(t, <-terminated)
 }
 

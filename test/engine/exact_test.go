@@ -130,8 +130,7 @@ func TestCutAtEveryEventGivesExactReply(t *testing.T) {
 	}
 }
 
-// expectSameReply also compares the prompt sizes, which differ if a template adds to a continuation's prompt.
-func expectSameReply(t *testing.T, expected, actual *reply) {
+func expectSameContent(t *testing.T, expected, actual *reply) {
 	t.Helper()
 	expectedText, expectedReasoning := openai.ExtractChannels(expected.Output)
 	actualText, actualReasoning := openai.ExtractChannels(actual.Output)
@@ -144,6 +143,12 @@ func expectSameReply(t *testing.T, expected, actual *reply) {
 	testutil.ExpectEqual(t, "tool calls", expected.formatToolCalls(), actual.formatToolCalls())
 	testutil.ExpectEqual(t, "failure", "", expected.result.GetFailure().GetMessage()+actual.result.GetFailure().GetMessage())
 	testutil.ExpectEqual(t, "finish reason", expected.result.FinishReason, actual.result.FinishReason)
+}
+
+// expectSameReply also compares the prompt sizes, which differ if a template adds to a continuation's prompt.
+func expectSameReply(t *testing.T, expected, actual *reply) {
+	t.Helper()
+	expectSameContent(t, expected, actual)
 	// A chunk that merges tokens can count the start of an unfinished character, which moves tokens from the prompt to the completion.
 	countTokens := func(reply *reply) uint32 {
 		return reply.PromptTokenCount + reply.result.GetUsage().GetCompletionTokenCount()

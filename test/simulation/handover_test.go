@@ -90,7 +90,13 @@ func TestFaultDuringHandoverCostsOnlyNewAttempts(t *testing.T) {
 				predecessor.process.terminate()
 				inject(predecessor, c.waitForTransfer(predecessor))
 			})
-			testutil.ExpectInRange(t, "continuations", 1, 128, result.ContinuationCount)
+			if name == "successor crashes" {
+				// The next leader attaches to the predecessor's 60 replies. Only those that the successor has started
+				// in its 0.3 s as the leader are lost, at 18 requests per second.
+				testutil.ExpectInRange(t, "continuations", 0, 5, result.ContinuationCount)
+			} else {
+				testutil.ExpectInRange(t, "continuations", 1, 128, result.ContinuationCount)
+			}
 			testutil.ExpectInRange(t, "longest stall", 0, 3*time.Second, result.LongestStall.Duration)
 		})
 	}

@@ -106,9 +106,6 @@ type Service struct {
 func New(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.ServersPerCell = cmp.Or(options.ServersPerCell, cell.DefaultServersPerCell)
-	if options.HasDetachedAttempts == nil {
-		options.HasDetachedAttempts = func(int) bool { return false }
-	}
 	service := &Service{
 		options:  options,
 		logQueue: make(chan func(), queueSize),

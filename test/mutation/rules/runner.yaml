@@ -1,0 +1,128 @@
+- name: lower-term-cannot-start
+  rule: A runner refuses a Start or Attach whose term is below the highest that it has seen for the shard.
+  package: internal/runner
+  test: TestHigherTermFencesEveryCallOfTheShard
+  mutations:
+    - file: internal/runner/runner.go
+      original: 'if target.Term < runner.terms[key] {'
+      replacement: 'if false {'
+- name: higher-term-detaches-earlier-leader
+  rule: Once a higher term has reached a runner, the earlier leader controls none of the shard's attempts.
+  package: internal/runner
+  test: TestHigherTermFencesEveryCallOfTheShard
+  mutations:
+    - file: internal/runner/runner.go
+      original: 'other.removeAnyFollower()'
+      replacement: '_ = other'
+- name: terms-belong-to-a-cluster
+  rule: The terms of one cluster do not fence a later cluster on the same sidecar.
+  package: internal/runner
+  test: TestSidecarServesANewClusterWithLowerTerms
+  mutations:
+    - file: internal/runner/link.go
+      original: 'call.Cluster = options.GetClusterID()'
+      replacement: 'call.Cluster = ""'
+- name: start-is-idempotent
+  rule: A repeated Start follows the running attempt and starts no second generation.
+  package: internal/runner
+  test: TestRepeatedStartStartsNothing
+  mutations:
+    - file: internal/runner/runner.go
+      original: 'return previous, false'
+      replacement: '_ = previous'
+- name: unknown-attempt-never-starts
+  rule: An attempt that a runner has reported as unknown is not run by a delayed Start.
+  package: internal/runner
+  test: TestUnknownAttemptNeverStartsLater
+  mutations:
+    - file: internal/runner/follower.go
+      original: '!attempt.isUnknown {'
+      replacement: 'true {'
+- name: result-follows-the-leaders-output
+  rule: A leader whose output is no retained prefix of the runner's never receives the runner's result.
+  package: internal/runner
+  test: TestAttachAtAnUnknownOffsetGetsNoResult
+  mutations:
+    - file: internal/runner/follower.go
+      original: 'case follower.hasPosition || !attempt.output.isInitialized():'
+      replacement: 'case true:'
+- name: only-acknowledged-output-is-dropped
+  rule: A runner keeps output that a leader has received until that leader acknowledges its commit.
+  package: internal/runner
+  test: TestSuccessorContinuesTheSameGeneration
+  mutations:
+    - file: internal/runner/follower.go
+      original: 'follower.position, follower.state = end, attempt.state'
+      replacement: 'follower.position, follower.state, attempt.output.acknowledgedOffset = end, attempt.state, end.byteOffset'
+- name: pinned-reply-is-not-preempted
+  rule: A reply that has begun output which cannot be continued is never preempted.
+  package: internal/runner
+  test: TestPinAndPreemptionExcludeEachOther
+  mutations:
+    - file: internal/runner/attempt.go
+      original: 'if state.isPinned || state.refusesPreemption ||'
+      replacement: 'if state.refusesPreemption ||'
+- name: preempted-reply-is-not-pinned
+  rule: Output that would pin a reply is discarded once its preemption has begun.
+  package: internal/runner
+  test: TestPinAndPreemptionExcludeEachOther
+  mutations:
+    - file: internal/runner/attempt.go
+      original: 'if pinned && !attempt.state.isPinned && attempt.isStopping {'
+      replacement: 'if false {'
+- name: withheld-output-is-discarded-once
+  rule: A preemption discards withheld output at most once per request, so that every tool call finishes.
+  package: internal/runner
+  test: TestPreemptionDiscardsWithheldOutputOnceAndOnlyLittle
+  mutations:
+    - file: internal/runner/attempt.go
+      original: 'state.withheldTokenCount > 0 && attempt.hasDiscarded {'
+      replacement: 'false {'
+- name: detached-attempt-expires
+  rule: An attempt without a leader stops after the detach timeout, so a lost leader keeps no slot.
+  package: internal/runner
+  test: TestDetachedAttemptStopsAfterTheTimeout
+  mutations:
+    - file: internal/runner/runner.go
+      original: 'visited.abortLocked("no leader attached in time")'
+      replacement: ''
+- name: silent-leader-is-detached
+  rule: A leader that sends no heartbeat for the detach timeout loses its attempts.
+  package: internal/runner
+  test: TestSilentLeaderCannotKeepASlot
+  mutations:
+    - file: internal/runner/session.go
+      original: 'session.silentTickCount.Add(1) >= int64(detachTickCount)'
+      replacement: 'false'
+- name: lost-attempt-is-stopped
+  rule: An attempt that a leader has given up is stopped when the link to its runner returns.
+  package: internal/runner
+  test: TestSilentSidecarIsLostAndStopsTheAttemptWhenItReturns
+  mutations:
+    - file: internal/runner/link.go
+      original: 'if isGone || isUnreached {'
+      replacement: 'if true {'
+- name: retained-output-is-bounded
+  rule: A runner stops reading an engine at MaxRetainedBytes of unacknowledged output.
+  package: internal/runner
+  test: TestEngineIsNotReadPastTheRetentionLimit
+  mutations:
+    - file: internal/runner/attempt.go
+      original: 'attempt.isRetentionFull.Store(true)'
+      replacement: ''
+- name: sidecar-limits-slots
+  rule: A sidecar runs no more attempts than its server has slots.
+  package: internal/runner
+  test: TestSidecarEnforcesTheSlotLimit
+  mutations:
+    - file: internal/runner/runner.go
+      original: 'case job.slotCount > 0 &&'
+      replacement: 'case false &&'
+- name: sidecar-verifies-replicas
+  rule: A sidecar with a secret serves only connections that present a key derived from it.
+  package: internal/sidecar
+  test: TestSidecarVerifiesAReplicaThatAcceptsItsKey
+  mutations:
+    - file: internal/base/secrettls/secrettls.go
+      original: '!publicKey.Equal(presented) && !secondaryPublicKey.Equal(presented)'
+      replacement: '!publicKey.Equal(presented) && !secondaryPublicKey.Equal(presented) && false'
