@@ -20,12 +20,13 @@ type modelObject struct {
 	Type        string    `json:"type"`
 	DisplayName string    `json:"display_name"`
 	CreatedAt   time.Time `json:"created_at"`
+	Lifecycle   string    `json:"lifecycle"`
 }
 
 func newModelObject(model string) modelObject {
 	return modelObject{
 		ID: model, Object: "model", Created: modelCreationTime, OwnedBy: "lengthwise",
-		Type: "model", DisplayName: model, CreatedAt: time.Unix(modelCreationTime, 0).UTC(),
+		Type: "model", DisplayName: model, CreatedAt: time.Unix(modelCreationTime, 0).UTC(), Lifecycle: "active",
 	}
 }
 

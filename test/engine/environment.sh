@@ -47,7 +47,8 @@ train_tiny_model() {
 copy_model_with_default() {
   mkdir -p "$model_directory-$1"
   cp "$model_directory"/* "$model_directory-$1"
-  sed -i "1s/{/{\"$1\": $2,/" "$model_directory-$1/generation_config.json"
+  # With _from_model_config, transformers drops the parameters that it does not know.
+  sed -i "s/\"_from_model_config\": true/\"$1\": $2/" "$model_directory-$1/generation_config.json"
   echo "$model_directory-$1"
 }
 
