@@ -40,16 +40,19 @@ func (n *Node) RemoveMember(ctx context.Context, name string) error {
 }
 
 func (n *Node) changeMembership(ctx context.Context, change *schema.MembershipChange) error {
+	barrierTimeout := electionTimeout
 	for ctx.Err() == nil {
 		// A removed replica receives no further commits, so it asks its peers.
 		if change.Remove && change.Member.Name == n.options.Name && n.callOnLoop(n.checkOwnRemoval) == nil {
 			return nil
 		}
-		barrierContext, cancel := context.WithTimeout(ctx, electionTimeout)
+		barrierContext, cancel := context.WithTimeout(ctx, barrierTimeout)
 		err := n.ReadBarrier(barrierContext, 0)
 		cancel()
 		if err == nil {
 			err = n.callOnLoop(func() error { return n.requestChange(change) })
+		} else {
+			barrierTimeout *= 2 // A follower's barrier takes two round trips, which can exceed any fixed timeout.
 		}
 		if !errors.Is(err, errChangePending) && !errors.Is(err, context.DeadlineExceeded) {
 			return err
