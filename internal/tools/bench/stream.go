@@ -53,7 +53,6 @@ func newStreamVerifier(request *plannedRequest, record *history.Client) streamVe
 func (stream *streamVerifier) readEvents(body responseBody) error {
 	defer func() {
 		stream.record.TextDigest, stream.record.OtherDigest = stream.contentDigest.Sum64(), stream.otherDigest.Sum64()
-		stream.record.AnswerChecksum = stream.message.GetAnswerChecksum()
 		stream.reportTokens()
 	}()
 	var decoder sse.Decoder

@@ -17,8 +17,8 @@ import (
 
 // attempt is the compact form of one attempt's log records.
 type attempt struct {
-	id, requestIDHash, checksum uint64
-	server                      unique.Handle[string]
+	id, requestIDHash uint64
+	server            unique.Handle[string]
 	// arrivalTime is in Unix nanoseconds inside an AttemptIndex, and relative to the start of the run outside it.
 	arrivalTime int64
 	// queueDuration runs from the arrival to the start; the other durations run from the start.
@@ -76,7 +76,7 @@ func convertRecord(record *simserver.AttemptRecord) attempt {
 		arrivalTime: record.ArrivalTime, number: int32(record.AttemptNumber),
 		prefixTokenCount: int32(record.PrefixTokenCount), outputTokenCount: int32(record.OutputTokenCount),
 		started: record.StartTime != 0, ended: record.Phase == simserver.PhaseEnd, foundServerFull: record.Full,
-		disconnected: record.Outcome == simserver.OutcomeDisconnected, checksum: record.Checksum,
+		disconnected:     record.Outcome == simserver.OutcomeDisconnected,
 		hasInvalidPrefix: record.Outcome == simserver.OutcomeInvalidPrefix || record.LostReasoning,
 		isShortReply:     report.ClassifyLength(record.ReplyTokenCount) == report.ClassShort,
 	}

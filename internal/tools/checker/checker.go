@@ -30,7 +30,7 @@ type Options struct {
 	SlotCount int
 	// QuantumTokenCount is the number of first tokens within which a reply outranks every arrival. The default is 256.
 	QuantumTokenCount int
-	// FaultsInjected permits explicit errors, abandoned first attempts, and attempts that are missing from the logs.
+	// FaultsInjected permits explicit errors, and attempts that are missing from the logs.
 	FaultsInjected bool
 	// Outages lists the periods without a majority, including the recovery. They do not count toward MaxWait.
 	Outages []Interval
@@ -130,7 +130,6 @@ func (checker *Checker) checkRequest(request *history.Request) {
 		acceptance: request.FindAcceptance(),
 		attempts:   checker.attempts.findAttempts(request.Nonce, checker.header.StartUnixNanos),
 	}
-	subject.separateAbandonedAttempts()
 	for index, promise := range promises {
 		if err := promise.check(subject); err != nil {
 			checker.result.Verdicts[index].addViolation(subject, err)

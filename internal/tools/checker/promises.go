@@ -7,6 +7,8 @@ import (
 	"math"
 	"net/http"
 
+	"github.com/cespare/xxhash/v2"
+
 	"lengthwise/internal/tools/history"
 )
 
@@ -25,8 +27,7 @@ var promises = [PromiseCount]struct {
 		return cmp.Or(request.checkStreams(), request.checkSingleText())
 	}},
 	{"a retry never starts a second generation", func(request *observedRequest) error {
-		return cmp.Or(request.checkSingleID(), request.checkAttemptPairs(), request.checkAttemptsKeepDeliveredTokens(),
-			request.checkAbandonedAttempts())
+		return cmp.Or(request.checkSingleID(), request.checkAttemptPairs(), request.checkAttemptsKeepDeliveredTokens())
 	}},
 	{"overload is refused up front, never accepted and dropped", func(request *observedRequest) error {
 		return cmp.Or(request.checkRefusals(), request.checkNotDropped())
@@ -131,7 +132,10 @@ func (request *observedRequest) checkSingleID() error {
 	if len(request.attempts) == 0 {
 		return nil
 	}
-	expectedHash := request.findAcceptedIDHash()
+	expectedHash := request.attempts[0].requestIDHash
+	if request.acceptance != nil {
+		expectedHash = xxhash.Sum64String(request.acceptance.RequestId)
+	}
 	for _, attempt := range request.attempts {
 		if attempt.requestIDHash != expectedHash {
 			return fmt.Errorf("server %s received the request under another ID", attempt.server.Value())

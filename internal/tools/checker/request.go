@@ -16,8 +16,8 @@ type observedRequest struct {
 	options *Options
 	// acceptance is the exchange that first returned an ID, or nil.
 	acceptance *history.Exchange
-	// attempts is in arrival order. It excludes abandoned, the attempts of an acceptance that never committed.
-	attempts, abandoned []attempt
+	// attempts is in arrival order.
+	attempts []attempt
 }
 
 func formatDuration(nanoseconds int64) string {

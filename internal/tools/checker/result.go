@@ -51,8 +51,6 @@ type Result struct {
 	// ContinuationCount and RestartCount count the attempts after a request's first, with and without a prefix.
 	ContinuationCount int `json:"continuation_count"`
 	RestartCount      int `json:"restart_count"`
-	// AbandonedCount counts the attempts of an acceptance that never committed.
-	AbandonedCount int `json:"abandoned_count"`
 	// UnloggedCount counts completed requests that have no attempt in the server logs.
 	UnloggedCount int `json:"unlogged_count"`
 
@@ -94,8 +92,7 @@ func (result *Result) countRequest(request *observedRequest) {
 		stall, _ := request.measureStall(client)
 		result.LongestStall.update(stall, request)
 	}
-	result.AttemptCount += len(request.attempts) + len(request.abandoned)
-	result.AbandonedCount += len(request.abandoned)
+	result.AttemptCount += len(request.attempts)
 	for previous, current := range request.iterateStartedAttempts {
 		if current.prefixTokenCount > 0 {
 			result.ContinuationCount++
@@ -172,9 +169,9 @@ func (result *Result) String() string {
 	}
 	fmt.Fprintf(&text, "clients: %d duplicates, %d retries and resumptions, %d status reads\n", result.DuplicateCount, result.RetryCount, result.StatusReadCount)
 	if result.HasServerLogs {
-		fmt.Fprintf(&text, "servers: %d attempts, %d continuations, %d restarts, %d abandoned, "+
+		fmt.Fprintf(&text, "servers: %d attempts, %d continuations, %d restarts, "+
 			"%d sent to a full server, %d requests not logged\n",
-			result.AttemptCount, result.ContinuationCount, result.RestartCount, result.AbandonedCount,
+			result.AttemptCount, result.ContinuationCount, result.RestartCount,
 			result.Report.Pool.SlotOverflowCount, result.UnloggedCount)
 	} else {
 		text.WriteString("servers: no logs, so promises 3 to 5 were checked only as far as clients can see\n")

@@ -52,11 +52,6 @@ func (tracker *usageTracker) addRequest(request *observedRequest) {
 			tracker.overflowCount++
 		}
 	}
-	for _, abandoned := range request.abandoned {
-		if abandoned.started {
-			tracker.addBusyInterval(&abandoned)
-		}
-	}
 	for previous, current := range request.iterateStartedAttempts {
 		tracker.addBusyInterval(current)
 		if previous == nil {

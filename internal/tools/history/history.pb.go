@@ -467,8 +467,6 @@ type Client struct {
 	LongestGapTokenCount int32 `protobuf:"varint,13,opt,name=longest_gap_token_count,json=longestGapTokenCount,proto3" json:"longest_gap_token_count,omitempty"`
 	// The digest of the reasoning, and of the tool call's ID, name and arguments.
 	OtherDigest uint64 `protobuf:"fixed64,14,opt,name=other_digest,json=otherDigest,proto3" json:"other_digest,omitempty"`
-	// The simtext checksum of the answer, as in the servers' logs.
-	AnswerChecksum uint64 `protobuf:"fixed64,15,opt,name=answer_checksum,json=answerChecksum,proto3" json:"answer_checksum,omitempty"`
 	// The counts of the usage chunk, which the clients of a closed-loop workload request.
 	InputTokenCount  int32 `protobuf:"varint,16,opt,name=input_token_count,json=inputTokenCount,proto3" json:"input_token_count,omitempty"`
 	CachedTokenCount int32 `protobuf:"varint,17,opt,name=cached_token_count,json=cachedTokenCount,proto3" json:"cached_token_count,omitempty"`
@@ -600,13 +598,6 @@ func (x *Client) GetLongestGapTokenCount() int32 {
 func (x *Client) GetOtherDigest() uint64 {
 	if x != nil {
 		return x.OtherDigest
-	}
-	return 0
-}
-
-func (x *Client) GetAnswerChecksum() uint64 {
-	if x != nil {
-		return x.AnswerChecksum
 	}
 	return 0
 }
@@ -860,7 +851,7 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	"statusRead\x12\x12\n" +
 	"\x04kind\x18\f \x01(\x05R\x04kind\x12(\n" +
 	"\x10call_token_count\x18\r \x01(\x05R\x0ecallTokenCount\x120\n" +
-	"\x14reusable_token_count\x18\x0e \x01(\x05R\x12reusableTokenCount\"\xd4\x05\n" +
+	"\x14reusable_token_count\x18\x0e \x01(\x05R\x12reusableTokenCount\"\xb1\x05\n" +
 	"\x06Client\x12:\n" +
 	"\texchanges\x18\x01 \x03(\v2\x1c.lengthwise.history.ExchangeR\texchanges\x122\n" +
 	"\x06ending\x18\x02 \x01(\x0e2\x1a.lengthwise.history.EndingR\x06ending\x12\x1d\n" +
@@ -879,10 +870,9 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	"\x0fevent_after_end\x18\v \x01(\bR\reventAfterEnd\x12'\n" +
 	"\x0fstopped_reading\x18\f \x01(\bR\x0estoppedReading\x125\n" +
 	"\x17longest_gap_token_count\x18\r \x01(\x05R\x14longestGapTokenCount\x12!\n" +
-	"\fother_digest\x18\x0e \x01(\x06R\votherDigest\x12'\n" +
-	"\x0fanswer_checksum\x18\x0f \x01(\x06R\x0eanswerChecksum\x12*\n" +
+	"\fother_digest\x18\x0e \x01(\x06R\votherDigest\x12*\n" +
 	"\x11input_token_count\x18\x10 \x01(\x05R\x0finputTokenCount\x12,\n" +
-	"\x12cached_token_count\x18\x11 \x01(\x05R\x10cachedTokenCount\"\xa3\x02\n" +
+	"\x12cached_token_count\x18\x11 \x01(\x05R\x10cachedTokenCountJ\x04\b\x0f\x10\x10\"\xa3\x02\n" +
 	"\bExchange\x12\x1b\n" +
 	"\turl_index\x18\x01 \x01(\x05R\burlIndex\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12#\n" +

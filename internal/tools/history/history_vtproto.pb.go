@@ -367,12 +367,6 @@ func (m *Client) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.AnswerChecksum != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AnswerChecksum))
-		i--
-		dAtA[i] = 0x79
-	}
 	if m.OtherDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OtherDigest))
@@ -801,9 +795,6 @@ func (m *Client) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LongestGapTokenCount))
 	}
 	if m.OtherDigest != 0 {
-		n += 9
-	}
-	if m.AnswerChecksum != 0 {
 		n += 9
 	}
 	if m.InputTokenCount != 0 {
@@ -2000,16 +1991,6 @@ func (m *Client) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OtherDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 15:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnswerChecksum", wireType)
-			}
-			m.AnswerChecksum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AnswerChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 16:
 			if wireType != 0 {

@@ -7,14 +7,17 @@ const (
 	minLatenessSeconds = 0.002
 	// minLatenessShare is the share of the short p99 wait from which the lateness of a tool distorts that figure.
 	minLatenessShare = 0.1
+	// substituteWaitSeconds replaces a p99 wait that refusals have made infinite.
+	substituteWaitSeconds = 1
 )
 
 // ListWarnings names the measuring tools whose own lateness is a material part of the short p99 added wait.
 func (report *Report) ListWarnings() (warnings []string) {
-	limit := Figure(minLatenessSeconds)
-	if wait := report.Short.AddedWait.P99; !wait.IsInfinite() {
-		limit = max(limit, minLatenessShare*wait)
+	wait := report.Short.AddedWait.P99
+	if wait.IsInfinite() {
+		wait = substituteWaitSeconds
 	}
+	limit := max(minLatenessSeconds, minLatenessShare*wait)
 	for _, tool := range []struct {
 		subject  string
 		lateness Figure

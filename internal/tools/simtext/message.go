@@ -94,9 +94,6 @@ func (v *MessageVerifier) GetTokenCount() int {
 	return v.reasoning.GetTokenCount() + v.answer.GetTokenCount()
 }
 
-// GetAnswerChecksum returns what Verifier.GetChecksum returns for the tokens after the reasoning.
-func (v *MessageVerifier) GetAnswerChecksum() uint64 { return v.answer.GetChecksum() }
-
 func (v *MessageVerifier) getWords(channel Channel) *Verifier {
 	if channel == ChannelReasoning {
 		return &v.reasoning
