@@ -43,12 +43,12 @@ type harness struct {
 type injection struct {
 	kind faultKind
 	// recoveryTime is when every process was ready again.
-	startTime, repairTime, recoveryTime time.Time
+	startTime, injectedTime, repairTime, recoveryTime time.Time
 }
 
-// startHarness runs the gateways from gatewayBinary, or from the current build if that is empty.
 const clusterSecret = "fault-suite-cluster-secret-0123456789"
 
+// startHarness runs the gateways from gatewayBinary, or from the current build if that is empty.
 func startHarness(t *testing.T, gatewayBinary string) *harness {
 	h := &harness{t: t, random: rand.New(rand.NewPCG(*seed, 0)), disks: make([]syncInterceptor, *replicaCount)}
 	directory := h.createOutputDirectory()
@@ -57,7 +57,7 @@ func startHarness(t *testing.T, gatewayBinary string) *harness {
 	h.requireNoError(err)
 	h.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Directory: directory, GatewayCount: *replicaCount, ServerCount: *serverCount, ServerHost: serverHost, TimeScale: *timeScale,
-		GatewayBinary: gatewayBinary,
+		GatewayBinary: gatewayBinary, SidecarCount: *sidecarCount, SidecarSecret: sidecarSecret,
 		ClusterSecret: clusterSecret, APIKeys: "faults:" + apiKey,
 		ServerArguments: []string{"--tokens-per-chunk", strconv.Itoa(*tokensPerChunk), "--engine", *engineName},
 		EditConfig: func(generated *config.Config) {
@@ -109,6 +109,7 @@ func (h *harness) runFault(kind faultKind) {
 	current := injection{kind: kind, startTime: time.Now()}
 	h.logEvent("fault %d: %s (%d requests accepted so far)", len(h.injections)+1, kind.name, h.load.acceptedCount.Load())
 	repair := kind.inject(h)
+	current.injectedTime = time.Now()
 	time.Sleep(*faultDuration)
 	if repair != nil {
 		h.logEvent("repair")
@@ -127,6 +128,9 @@ func (h *harness) waitUntilRecovered() {
 	defer cancel()
 	for _, server := range h.Servers {
 		h.requireNoError(server.WaitUntilReady(ctx))
+	}
+	for _, sidecar := range h.Sidecars {
+		h.requireNoError(sidecar.WaitUntilReady(ctx))
 	}
 	for _, gateway := range h.Gateways {
 		if err := gateway.WaitUntilReady(ctx); err != nil {

@@ -27,6 +27,7 @@ const namespaceVariable = "LENGTHWISE_FAULTS_IN_NAMESPACE"
 var (
 	replicaCount   = flag.Int("replicas", 5, "number of gateway replicas, at least 5")
 	serverCount    = flag.Int("servers", 8, "number of 16-slot servers, at least 4; the arrival rate is proportional to it")
+	sidecarCount   = flag.Int("sidecars", 0, "number of servers that have a sidecar")
 	timeScale      = flag.Float64("time-scale", 5, "divide server costs and arrival times by this factor")
 	tokensPerChunk = flag.Int("tokens-per-chunk", 1, "tokens in each chunk of the servers; more save CPU at a high time scale")
 	loadFactor     = flag.Float64("load", 0.8, "arrival rate relative to the reference peak")
@@ -80,10 +81,14 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	kinds := slices.DeleteFunc(listFaultKinds(), func(kind faultKind) bool { return !pattern.MatchString(kind.name) })
+	kinds := append(listFaultKinds(), listSidecarFaultKinds()...)
+	kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return !pattern.MatchString(kind.name) })
 	if len(kinds) == 0 || *replicaCount < 5 || *serverCount < 4 {
 		t.Fatalf("-faults=%q matches %d kinds, -replicas=%d, -servers=%d: expected at least 1, 5 and 4",
 			*faultPattern, len(kinds), *replicaCount, *serverCount)
+	}
+	if *sidecarCount < 0 || *sidecarCount > *serverCount {
+		t.Fatalf("-sidecars=%d, expected 0 to -servers=%d", *sidecarCount, *serverCount)
 	}
 	h := startHarness(t, "")
 	stopArrivals := h.load.startBaseLoad()

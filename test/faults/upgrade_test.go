@@ -23,6 +23,8 @@ import (
 // checkpointDuration is long enough for every replica to move its first results from the log to the state.
 const checkpointDuration = 10 * time.Second
 
+const crashInUpgradeName = "kill-leader-in-upgrade"
+
 var oldBinary = flag.String("old-binary", "", "run only the rolling upgrade, from this older lengthwise executable")
 
 // TestRollingUpgrade replaces one replica after another under load, with a crash halfway. It then rolls a majority
@@ -49,7 +51,7 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	gateways, half := selectRandom(h.random, h.Gateways, len(h.Gateways)), len(h.Gateways)/2
 	replaceBinary("upgrade", newBinary, gateways[:half])
-	h.runFault(faultKind{"kill-leader-in-upgrade", killLeader, crashStallTarget})
+	h.runFault(faultKind{crashInUpgradeName, killLeader, crashStallTarget})
 	if output, err := h.finalizeUpgrade(newBinary, gateways[0]); err == nil || !strings.Contains(output, "upgrade it") {
 		t.Fatalf("expected a refusal that names an old replica, actual %q", output)
 	}

@@ -23,13 +23,16 @@ const maxReportedErrorCount = 10
 
 // kindFigures accumulates what clients observed from each injection of one fault kind until the next fault.
 type kindFigures struct {
-	stallTarget time.Duration
+	stallTarget      time.Duration
+	keepsGenerations bool
 	// stall is the longest gap between two tokens, and addedWait the longest added
 	// wait for the first. Both cover only short replies, which are never preempted, and stall no pinned ones.
 	stall, addedWait, recovery time.Duration
 	stalledRequest             string
 
 	injectionCount, acceptedCount, refusedCount, errorCount, lostSchemaCount int
+	// repeatedCount counts the short replies that lost an attempt and so paid for a second prefill.
+	repeatedCount int
 }
 
 // verdict is a history.Recorder that checks one run at a time and attributes its requests to faults.
@@ -39,6 +42,8 @@ type verdict struct {
 	outages      []checker.Interval
 	figures      map[string]*kindFigures
 	runStartTime time.Time
+	// disconnectTimes holds, by nonce, when a gateway or sidecar last closed an attempt that had a slot.
+	disconnectTimes map[uint64]time.Time
 
 	unexpectedErrorCount int
 	// refusalCounts is keyed by the message of the 429.
@@ -47,12 +52,15 @@ type verdict struct {
 
 func (h *harness) checkHistories() {
 	var attempts checker.AttemptIndex
-	for _, server := range h.Servers {
-		h.requireNoError(attempts.ReadFile(server.AttemptLogPath))
+	v := newVerdict(h)
+	for _, record := range h.readAttempts() {
+		attempts.AddRecord(record)
+		if record.Outcome == simserver.OutcomeDisconnected && record.StartTime != 0 {
+			v.disconnectTimes[record.Nonce] = time.Unix(0, record.EndTime)
+		}
 	}
 	paths, err := filepath.Glob(filepath.Join(h.Directory, "*"+historySuffix))
 	h.requireNoError(err)
-	v := newVerdict(h)
 	var acceptedCount, continuationCount, retryCount, violationCount int
 	var longestGap checker.Maximum
 	for _, path := range paths {
@@ -81,10 +89,11 @@ func (h *harness) checkHistories() {
 
 func newVerdict(h *harness) *verdict {
 	v := &verdict{h: h, figures: map[string]*kindFigures{}, refusalCounts: map[string]int{}}
+	v.disconnectTimes = map[uint64]time.Time{}
 	for _, injection := range h.injections {
 		kind := injection.kind
 		if v.figures[kind.name] == nil {
-			v.figures[kind.name] = &kindFigures{stallTarget: kind.stallTarget}
+			v.figures[kind.name] = &kindFigures{stallTarget: kind.stallTarget, keepsGenerations: kind.keepsGenerations()}
 		}
 		figures := v.figures[kind.name]
 		figures.injectionCount++
@@ -108,6 +117,7 @@ func (v *verdict) RecordRequest(request *history.Request) error {
 	if acceptance != nil {
 		v.findFigures(acceptance.ResponseTime).acceptedCount++
 	}
+	v.countRepeatedPrefill(request)
 	switch {
 	case client.Ending == history.Ending_REFUSED:
 		v.findFigures(client.EndTime).refusedCount++
@@ -125,6 +135,18 @@ func (v *verdict) RecordRequest(request *history.Request) error {
 		}
 	}
 	return v.Checker.RecordRequest(request)
+}
+
+// countRepeatedPrefill covers only keyed short replies, which neither a preemption nor the lack of a reader stops.
+func (v *verdict) countRepeatedPrefill(request *history.Request) {
+	disconnectTime, wasDisconnected := v.disconnectTimes[request.Nonce]
+	if !wasDisconnected || !request.Keyed || report.ClassifyLength(int(request.OutputTokenCount)) != report.ClassShort {
+		return
+	}
+	figures := v.findFigures(int64(disconnectTime.Sub(v.runStartTime)))
+	if figures.repeatedCount++; figures.keepsGenerations && figures.repeatedCount <= maxReportedErrorCount {
+		v.h.t.Logf("request %q lost an attempt at %s", request.FindAcceptance().GetRequestId(), disconnectTime.Format(time.StampMilli))
+	}
 }
 
 // recordError permits an accepted request to fail only if it was open during an outage. The outages
@@ -152,9 +174,10 @@ func isPinned(request *history.Request) bool {
 	return workload.Kind(request.Kind) == workload.KindSchema && *engineName != simserver.EngineLlamaCpp
 }
 
-// isPlannedStop reports whether offset belongs to a SIGTERM, which must end no reply in an error.
+// isPlannedStop reports whether offset belongs to a SIGTERM of a replica or a sidecar, which must end no reply in an error.
 func (v *verdict) isPlannedStop(offset int64) bool {
-	return v.findFigures(offset) == v.figures["terminate-cell"]
+	figures := v.findFigures(offset)
+	return figures == v.figures["terminate-cell"] || figures == v.figures["sidecar-terminate"]
 }
 
 func (v *verdict) convertOffset(offset int64) time.Time {
@@ -178,14 +201,16 @@ func (figures *kindFigures) missesTarget() bool {
 func (v *verdict) formatTable() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "fault\tcount\taccepted\trefused\terrors\tlost schema\tadded wait ms\trecovery ms\tstall ms\ttarget ms\t")
+	fmt.Fprintln(table, "fault\tcount\taccepted\trefused\terrors\tlost schema\trepeated\t"+
+		"added wait ms\trecovery ms\tstall ms\ttarget ms\t")
 	for _, name := range slices.Sorted(maps.Keys(v.figures)) {
 		figures, remark := v.figures[name], ""
 		if figures.missesTarget() {
 			remark = "missed by " + figures.stalledRequest
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n", name, figures.injectionCount, figures.acceptedCount,
-			figures.refusedCount, figures.errorCount, figures.lostSchemaCount, figures.addedWait.Milliseconds(), figures.recovery.Milliseconds(),
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n", name, figures.injectionCount, figures.acceptedCount,
+			figures.refusedCount, figures.errorCount, figures.lostSchemaCount, figures.repeatedCount,
+			figures.addedWait.Milliseconds(), figures.recovery.Milliseconds(),
 			figures.stall.Milliseconds(), figures.stallTarget.Milliseconds(), remark)
 	}
 	v.h.requireNoError(table.Flush())
@@ -196,6 +221,10 @@ func (v *verdict) checkFigures() {
 	for name, figures := range v.figures {
 		if figures.acceptedCount == 0 {
 			v.h.t.Errorf("%s: no request was accepted", name)
+		}
+		if figures.keepsGenerations && figures.repeatedCount+figures.lostSchemaCount > 0 {
+			v.h.t.Errorf("%s: %d short replies repeated their prefill and %d schema replies were lost, expected none with sidecars",
+				name, figures.repeatedCount, figures.lostSchemaCount)
 		}
 		if *enforceStalls && figures.missesTarget() {
 			v.h.t.Errorf("%s: stall=%s, expected at most %s", name, figures.stall, figures.stallTarget)

@@ -1,0 +1,65 @@
+//go:build faults && linux
+
+package faults
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+
+	"lengthwise/internal/tools/devcluster"
+)
+
+const sidecarSecret = "fault-suite-sidecar-secret-0123456789"
+
+func listSidecarFaultKinds() []faultKind {
+	if *sidecarCount == 0 {
+		return nil
+	}
+	return []faultKind{
+		{"sidecar-kill", func(h *harness) repairFunc { return killProcesses(h, h.selectSidecars()) }, crashStallTarget},
+		{"sidecar-terminate", (*harness).terminateSidecars, crashStallTarget},
+		{"sidecar-pause", func(h *harness) repairFunc { return pauseProcesses(h.selectSidecars()) }, silentStallTarget},
+		{"sidecar-partition", (*harness).isolateSidecarsFromSomeGateways, silentStallTarget},
+	}
+}
+
+// selectSidecars returns the sidecars of up to a quarter of the servers.
+func (h *harness) selectSidecars() []*devcluster.Sidecar {
+	sidecars := selectRandom(h.random, h.Sidecars, min(len(h.Sidecars), len(h.Servers)/4))
+	for _, sidecar := range sidecars {
+		h.logEvent("target: %s", sidecar.URL)
+	}
+	return sidecars
+}
+
+func (h *harness) terminateSidecars() repairFunc {
+	sidecars := h.selectSidecars()
+	for _, sidecar := range sidecars {
+		h.requireNoError(sidecar.Terminate(drainTimeout))
+	}
+	return func() { startProcesses(h, sidecars) }
+}
+
+// isolateSidecarsFromSomeGateways selects the traffic by port, because all servers and sidecars share one address.
+func (h *harness) isolateSidecarsFromSomeGateways() repairFunc {
+	var rules strings.Builder
+	hosts := h.listHosts(h.selectMinority())
+	for _, sidecar := range h.selectSidecars() {
+		address, err := url.Parse(sidecar.URL)
+		h.requireNoError(err)
+		for _, host := range hosts {
+			fmt.Fprintf(&rules, "rule add priority 10 from %s to %s ipproto tcp dport %s blackhole\n", host, serverHost, address.Port())
+			fmt.Fprintf(&rules, "rule add priority 10 from %s to %s ipproto tcp sport %s blackhole\n", serverHost, host, address.Port())
+		}
+	}
+	return h.addRules(rules.String())
+}
+
+// keepsGenerations reports whether the fault must end no attempt: it kills, stops or
+// pauses a minority of the replicas, and a sidecar holds every connection to an engine.
+func (kind faultKind) keepsGenerations() bool {
+	family, _, _ := strings.Cut(kind.name, "-")
+	isSignal := family == "kill" || family == "terminate" || family == "pause" || family == "data"
+	return *sidecarCount == *serverCount && isSignal && !kind.isOutage()
+}
