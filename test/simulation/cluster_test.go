@@ -52,11 +52,18 @@ type cluster struct {
 	attemptLog    *simserver.AttemptLog
 	attemptBuffer bytes.Buffer
 	operations    *operationLog
-	// isOutage belongs to the current round.
-	isOutage   bool
-	outages    []checker.Interval
-	histories  []*history.History
-	faultCount atomic.Int64
+	apiStreams    streamSet
+	// isOutage and roundLinkDelay belong to the current round.
+	isOutage       bool
+	roundLinkDelay time.Duration
+	// forcedMembers is the --force-members of the processes that start.
+	forcedMembers  []string
+	firstFaultTime atomic.Pointer[time.Time]
+	outages        []checker.Interval
+	// lossPeriods holds the rounds in which a fault could end an attempt.
+	lossPeriods []checker.Interval
+	histories   []*history.History
+	faultCount  atomic.Int64
 }
 
 func newCluster(t *testing.T, settings settings, operations *operationLog) *cluster {
@@ -73,11 +80,20 @@ func newCluster(t *testing.T, settings settings, operations *operationLog) *clus
 	for index := range c.ServerCount {
 		c.servers = append(c.servers, &server{cluster: c, name: fmt.Sprint("server", index)})
 	}
+	c.addSidecars(c.SidecarCount)
 	var err error
 	c.quirks, err = simserver.GetEngineQuirks(c.Engine)
 	c.requireNoError(err)
 	c.config = c.buildConfig()
 	return c
+}
+
+// addSidecars puts a sidecar before the first sidecarCount servers. It must precede buildConfig.
+func (c *cluster) addSidecars(sidecarCount int) {
+	c.SidecarCount = sidecarCount
+	for index, s := range c.servers[:sidecarCount] {
+		s.sidecar = &sidecarHost{server: s, name: fmt.Sprint("sidecar", index)}
+	}
 }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format("04:05.000") }
@@ -98,9 +114,12 @@ func (c *cluster) buildConfig() *config.Config {
 	}
 	pool.Scheduler.QuantumTokenCount = c.QuantumTokenCount
 	for _, s := range c.servers {
-		pool.Servers = append(pool.Servers, config.Server{URL: "http://" + s.getAddress()})
+		pool.Servers = append(pool.Servers, config.Server{URL: s.getPoolURL()})
 	}
 	file := config.Config{Pools: []config.Pool{pool}, ShardCount: c.ShardCount, Streams: config.Streams{KeepAlive: time.Second}}
+	if c.ExpiresResults {
+		file.Retention.Results = shortRetention
+	}
 	for _, r := range c.replicas {
 		file.Replicas = append(file.Replicas, r.Replica)
 	}
@@ -129,7 +148,7 @@ func (c *cluster) checkNoError(err error) bool {
 
 func (c *cluster) startAll() {
 	for _, s := range c.servers {
-		s.startProcess()
+		s.startHost()
 	}
 	for _, r := range c.replicas {
 		r.startProcess()
@@ -141,7 +160,7 @@ func (c *cluster) stopAll() {
 	c.cancel()
 	c.clients.Wait()
 	for _, s := range c.servers {
-		s.killProcess()
+		s.killHost()
 	}
 	c.processes.Wait()
 	// Lets net/http's lingering closes end. Virtual time stops when the test function returns.

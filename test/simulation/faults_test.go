@@ -26,7 +26,9 @@ type faultKind struct {
 }
 
 var (
-	powerLoss = &faultKind{name: "power-loss", injectIntoReplica: (*replica).cutPower}
+	powerLoss       = &faultKind{name: "power-loss", injectIntoReplica: (*replica).cutPower}
+	serverPartition = &faultKind{name: "partition-servers", injectIntoReplica: (*replica).disconnectFromServers}
+	pause           = &faultKind{name: "pause", injectIntoReplica: (*replica).pauseProcess}
 
 	replicaFaultKinds = []*faultKind{
 		powerLoss,
@@ -46,8 +48,12 @@ var (
 		{name: "partition-one-peer", injectIntoReplica: (*replica).disconnectFromOnePeer},
 		{name: "partition-outbound", injectIntoReplica: (*replica).blockOutbound},
 		{name: "partition-inbound", injectIntoReplica: (*replica).blockInbound},
-		{name: "partition-servers", injectIntoReplica: (*replica).disconnectFromServers},
+		serverPartition,
 		{name: "silent-host", injectIntoReplica: (*replica).silenceHost},
+		pause,
+		{name: "cpu-quota", injectIntoReplica: (*replica).throttleProcess},
+		{name: "slow-links", injectIntoReplica: (*replica).delayPeerLinks},
+		{name: "slow-reads", injectIntoReplica: (*replica).delayReads},
 	}
 )
 

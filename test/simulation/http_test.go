@@ -26,6 +26,7 @@ const (
 type httpCall struct {
 	method, address, path string
 	body, idempotencyKey  string
+	lastEventID           string
 }
 
 type httpReply struct {
@@ -43,12 +44,10 @@ type replicaStatus struct {
 	Cells []cell.CellStatus `json:"cells"`
 }
 
-func (c *cluster) sendCall(call httpCall, timeout time.Duration) (httpReply, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, timeout)
-	defer cancel()
+func (c *cluster) openCall(ctx context.Context, call httpCall) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, call.method, "http://"+call.address+call.path, strings.NewReader(call.body))
 	if err != nil {
-		return httpReply{}, err
+		return nil, err
 	}
 	token := apiKey
 	if strings.HasPrefix(call.path, "/admin/") {
@@ -59,7 +58,16 @@ func (c *cluster) sendCall(call httpCall, timeout time.Duration) (httpReply, err
 	if call.idempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", call.idempotencyKey)
 	}
-	response, err := c.client.Do(request)
+	if call.lastEventID != "" {
+		request.Header.Set("Last-Event-ID", call.lastEventID)
+	}
+	return c.client.Do(request)
+}
+
+func (c *cluster) sendCall(call httpCall, timeout time.Duration) (httpReply, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	response, err := c.openCall(ctx, call)
 	if err != nil {
 		return httpReply{}, err
 	}
@@ -94,9 +102,14 @@ func (r *replica) fetchStatus() (status replicaStatus, err error) {
 	return status, err
 }
 
+func (r *replica) checkReady() error {
+	_, err := r.cluster.fetchBody(httpCall{address: r.Listen, path: "/readyz"}, callTimeout)
+	return err
+}
+
 func (c *cluster) checkReady() error {
 	for _, r := range c.replicas {
-		if _, err := c.fetchBody(httpCall{address: r.Listen, path: "/readyz"}, callTimeout); err != nil {
+		if err := r.checkReady(); err != nil {
 			return err
 		}
 	}

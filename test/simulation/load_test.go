@@ -52,7 +52,7 @@ func (c *cluster) startTrace(seed uint64, rows []workload.TraceRow) *history.His
 		},
 		APIKey: apiKey, Dial: c.network.NewDialer(clientHost), Recorders: []history.Recorder{recorded},
 		KeylessShare: 0.25, DuplicateShare: 0.2, MaxDuplicateCount: 3, DisconnectShare: 0.2, StopReadingShare: 0.03, StatusReadShare: 0.5,
-		SilenceTimeout: 5 * time.Second, RetryTimeout: recoveryTimeout, DrainTimeout: pinnedDrainTimeout,
+		SilenceTimeout: silenceTimeout, RetryTimeout: recoveryTimeout, DrainTimeout: pinnedDrainTimeout,
 	}
 	for _, r := range c.replicas {
 		options.URLs = append(options.URLs, "http://"+r.Listen)

@@ -14,11 +14,12 @@ import (
 )
 
 var (
-	singleSeed  = flag.Uint64("seed", 0, "run only this seed, in this process")
-	firstSeed   = flag.Uint64("first-seed", 1, "first seed of the range")
-	seedCount   = flag.Uint64("seeds", 4, "number of seeds")
-	logsCells   = flag.Bool("log-cells", false, "with -seed: log the slots and queues of every cell twice a second")
-	seedTimeout = flag.Duration("seed-timeout", 5*time.Minute, "real time after which a seed counts as deadlocked")
+	singleSeed    = flag.Uint64("seed", 0, "run only this seed, in this process")
+	firstSeed     = flag.Uint64("first-seed", 1, "first seed of the range")
+	seedCount     = flag.Uint64("seeds", 4, "number of seeds")
+	logsCells     = flag.Bool("log-cells", false, "with -seed: log the slots and queues of every cell twice a second")
+	focusedFaults = flag.String("focus", "", "comma-separated fault kinds that make up three quarters of the faults")
+	seedTimeout   = flag.Duration("seed-timeout", 5*time.Minute, "real time after which a seed counts as deadlocked")
 )
 
 var summaryPattern = regexp.MustCompile(`summary: .*`)
@@ -47,11 +48,13 @@ func runSeedInChildProcess(t *testing.T, seed uint64) {
 		threadSetting = "GOMAXPROCS=2"
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0],
-		"-test.v", "-test.run=^TestFaultSchedules$", "-test.timeout="+seedTimeout.String(), fmt.Sprint("-seed=", seed))
+		"-test.v", "-test.run=^TestFaultSchedules$", "-test.timeout="+seedTimeout.String(), fmt.Sprint("-seed=", seed),
+		"-focus="+*focusedFaults)
 	child.Env = append(os.Environ(), threadSetting, "GOGC=300")
 	output, err := child.CombinedOutput()
 	if err != nil {
-		t.Fatalf("%v\n%s\nrerun: %s go test ./test/simulation -count 1 -v -run TestFaultSchedules -seed %d", err, output, threadSetting, seed)
+		t.Fatalf("%v\n%s\nrerun: %s go test ./test/simulation -count 1 -v -run TestFaultSchedules -seed %d -focus=%s",
+			err, output, threadSetting, seed, *focusedFaults)
 	}
 	t.Logf("%s", summaryPattern.Find(output))
 }
@@ -68,10 +71,16 @@ func runSeed(t *testing.T, seed uint64) {
 		if *logsCells {
 			c.processes.Go(c.logCells)
 		}
+		if c.ExpiresResults {
+			c.storeExpiringResults()
+		}
 		for _, round := range scenario.rounds {
 			c.runRound(round)
 		}
 		c.checkAfterRepair()
+		records := c.readAttempts()
+		c.checkNoError(c.checkNoOverflowBeforeFaults(records))
+		c.checkNoError(c.checkOneIDPerKey(records))
 	})
 	operations.checkLinearizable(t)
 }

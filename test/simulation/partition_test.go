@@ -68,7 +68,7 @@ func (r *replica) disconnectFromOnePeer(random *rand.Rand) repairFunc {
 func (r *replica) disconnectFromServers(*rand.Rand) repairFunc {
 	var names []string
 	for _, s := range r.cluster.servers {
-		names = append(names, s.name)
+		names = append(names, s.listHostNames()...)
 	}
 	return r.disconnectFrom(names...)
 }

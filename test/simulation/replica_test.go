@@ -57,9 +57,10 @@ func (r *replica) startProcess() {
 	started := &process{replica: r, disk: newFaultyDisk(r.files, c.SyncLatency), terminate: terminate, exited: make(chan struct{})}
 	r.process = started
 	c.network.SetSilent(r.Name, false)
+	options := started.buildOptions()
 	c.processes.Go(func() {
 		defer close(started.exited)
-		err := gateway.Run(ctx, started.buildOptions())
+		err := gateway.Run(ctx, options)
 		if err != nil && !started.wasKilled() && !started.disk.isFailing.Load() && !started.disk.hasFailedRead.Load() {
 			c.checkNoError(fmt.Errorf("%s exited without a fault: %w", r.Name, err))
 		}
@@ -73,7 +74,7 @@ func (p *process) buildOptions() gateway.Options {
 	return gateway.Options{
 		Config: c.config, Name: p.replica.Name, DataDirectory: dataDirectory,
 		Logger:      slog.New(handler).With("replica", p.replica.Name),
-		Replication: replication.Options{LogRetention: c.LogRetention},
+		Replication: replication.Options{LogRetention: c.LogRetention, ForceMembers: c.forcedMembers},
 		Store:       store.Options{CheckpointInterval: c.CheckpointInterval, MemoryBytes: 2 << 20},
 		Bodies:      c.Bodies,
 		Gate:        p.replica.gate,

@@ -19,6 +19,9 @@ const (
 	preemptingCellHost    targetRule = "cell host during a preemption"
 
 	preemptionTimeout = 2 * time.Second
+	// maxToleratedLinkDelay is the one-way delay between all replicas up to which max_wait must hold in a round.
+	// Beyond it, elections must end and every other promise holds, but a failover uses up the slack of admission.
+	maxToleratedLinkDelay = 110 * time.Millisecond
 )
 
 // runRound returns once its faults are repaired and every replica is ready. Its clients may still run.
@@ -28,6 +31,15 @@ func (c *cluster) runRound(current round) {
 	c.logger.Info("ROUND", "outage", current.isOutage, "permanent", current.isPermanent)
 	c.startLoad(current.seed, roundDuration)
 	c.startContendingClients(current.seed)
+	c.startAPIStreams(current.seed)
+	if current.linkDelay > 0 {
+		c.firstFaultTime.CompareAndSwap(nil, &startTime)
+		c.delayAllPeerLinks(current.linkDelay)
+		defer c.delayAllPeerLinks(0)
+	}
+	if current.damagesResults {
+		c.damageResultsEverywhere()
+	}
 	var injectors sync.WaitGroup
 	for _, planned := range current.faults {
 		injectors.Go(func() { c.runFault(planned, current) })
@@ -35,8 +47,11 @@ func (c *cluster) runRound(current round) {
 	injectors.Wait()
 	time.Sleep(time.Until(startTime.Add(roundDuration)))
 	c.requireNoError(waitUntilSuccess(c.checkRecovered))
-	if current.isOutage {
+	if current.isOutage || current.linkDelay > maxToleratedLinkDelay {
 		c.outages = append(c.outages, checker.Interval{Start: startTime, End: time.Now()})
+	}
+	if c.mayLoseGenerations(current) {
+		c.lossPeriods = append(c.lossPeriods, checker.Interval{Start: startTime, End: time.Now()})
 	}
 	for _, r := range c.replicas {
 		r.isTargeted.Store(false)
@@ -48,6 +63,7 @@ func (c *cluster) runRound(current round) {
 
 func (c *cluster) runFault(planned fault, current round) {
 	time.Sleep(planned.start)
+	c.firstFaultTime.CompareAndSwap(nil, new(time.Now()))
 	var repair repairFunc
 	random, logger := newRandom(planned.seed), c.logger.With("kind", planned.kind.name)
 	if planned.kind.injectIntoServer != nil {

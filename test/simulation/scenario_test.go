@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	roundCount = 3
 	// twoCellServerCount is the size of the smallest pool that is divided into two cells.
 	twoCellServerCount = 300
+	// leasingSlotCount makes 8 servers large enough for a slot lease per shard.
+	leasingSlotCount = 48
 	// roundDuration is the length of a round's arrivals. Faults start in its first half.
 	roundDuration = 8 * time.Second
 )
@@ -37,6 +40,12 @@ type settings struct {
 	Bodies                                           bodystore.Options
 	// Kinds selects reasoning, tool and schema replies. With any, an engine other than plain is probed.
 	Kinds workload.KindShares
+	// SidecarCount is the number of servers, the first ones, that have a sidecar.
+	SidecarCount int
+	// ExpiresResults shortens the retention, so that results expire during the rounds.
+	ExpiresResults bool
+	// LosesMajority destroys a majority after the last round, and forces the membership of the survivors.
+	LosesMajority bool
 }
 
 // round is a set of overlapping faults under load. The cluster recovers between rounds.
@@ -49,6 +58,10 @@ type round struct {
 	isPermanent bool
 	// isRolling lets a replica receive another fault right after a repair, before it has recovered.
 	isRolling bool
+	// linkDelay is added to all links between replicas until the cluster has recovered from the round.
+	linkDelay time.Duration
+	// damagesResults damages a result of an earlier round on every replica, before the faults begin.
+	damagesResults bool
 }
 
 type fault struct {
@@ -92,9 +105,19 @@ func generateScenario(seed uint64) *scenario {
 	if random.IntN(25) == 0 {
 		generated.ServerCount, generated.SlotCount = twoCellServerCount, 1
 	}
+	if random.IntN(6) == 0 { // A cell leases 1.5% of its slots.
+		generated.ServerCount, generated.SlotCount = 8, leasingSlotCount
+	}
+	generated.SidecarCount = drawElement(random, 0, generated.ServerCount/2, generated.ServerCount)
+	generated.ExpiresResults, generated.LosesMajority = random.IntN(8) == 0, random.IntN(6) == 0
+	if random.IntN(3) == 0 {
+		generated.rounds = append(generated.rounds, round{seed: random.Uint64()})
+	}
 	for index := range roundCount {
 		next := generated.generateRound(random)
 		next.isPermanent = index == roundCount-1 && !next.isOutage && random.IntN(2) == 0
+		// A sole survivor has no peer from which it could repair a result.
+		next.damagesResults = index > 0 && random.IntN(4) == 0 && !generated.LosesMajority
 		generated.rounds = append(generated.rounds, next)
 	}
 	generated.Kinds = drawElement(random, workload.KindShares{}, workload.GetMixedKindShares(), workload.KindShares{Reasoning: 0.5, ToolCall: 0.5})
@@ -122,6 +145,9 @@ func (s *settings) generateRound(random *rand.Rand) round {
 	default:
 		generated.isOutage = false
 	}
+	if random.IntN(8) == 0 {
+		generated.linkDelay = drawLinkDelay(random)
+	}
 	for len(generated.faults) < replicaFaultCount {
 		// No design survives the loss of the data of a majority.
 		if next := generateFault(random, replicaFaultKinds); !next.kind.losesData || len(generated.faults) < minority {
@@ -130,12 +156,21 @@ func (s *settings) generateRound(random *rand.Rand) round {
 		}
 	}
 	for range serverFaultCount {
-		generated.faults = append(generated.faults, generateFault(random, serverFaultKinds))
+		kinds := serverFaultKinds
+		if s.SidecarCount > 0 {
+			kinds = drawElement(random, serverFaultKinds, sidecarFaultKinds)
+		}
+		generated.faults = append(generated.faults, generateFault(random, kinds))
 	}
 	return generated
 }
 
+// generateFault prefers the kinds that -focus names.
 func generateFault(random *rand.Rand, kinds []*faultKind) fault {
+	isOther := func(kind *faultKind) bool { return !slices.Contains(strings.Split(*focusedFaults, ","), kind.name) }
+	if focused := slices.DeleteFunc(slices.Clone(kinds), isOther); len(focused) > 0 && random.IntN(4) > 0 {
+		kinds = focused
+	}
 	return fault{
 		kind: drawElement(random, kinds...), target: anyTarget, seed: random.Uint64(),
 		start:    time.Second + drawDuration(random, roundDuration/2-time.Second),
@@ -167,7 +202,8 @@ func (s *scenario) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%+v", s.settings)
 	for index, round := range s.rounds {
-		fmt.Fprintf(&text, "\nround %d: outage=%t permanent=%t rolling=%t", index, round.isOutage, round.isPermanent, round.isRolling)
+		fmt.Fprintf(&text, "\nround %d: outage=%t permanent=%t rolling=%t link_delay=%s damage=%t",
+			index, round.isOutage, round.isPermanent, round.isRolling, round.linkDelay, round.damagesResults)
 		for _, fault := range round.faults {
 			fmt.Fprintf(&text, "\n  at %s for %s: %s (%s)", fault.start, fault.duration, fault.kind.name, fault.target)
 		}

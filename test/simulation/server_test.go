@@ -15,6 +15,8 @@ type server struct {
 	name       string
 	process    *simserver.Server
 	isTargeted atomic.Bool
+	// sidecar is nil for a plain server.
+	sidecar *sidecarHost
 }
 
 var serverFaultKinds = []*faultKind{
@@ -23,9 +25,11 @@ var serverFaultKinds = []*faultKind{
 		return s.startProcess
 	}},
 	{name: "server-power-loss", injectIntoServer: func(s *server, _ *rand.Rand) repairFunc {
-		s.cluster.network.SetSilent(s.name, true)
-		s.killProcess()
-		return s.startProcess
+		for _, name := range s.listHostNames() {
+			s.cluster.network.SetSilent(name, true)
+		}
+		s.killHost()
+		return s.startHost
 	}},
 	defineServerFault("server-hang", func(*rand.Rand) simserver.Faults { return simserver.Faults{Hang: true} }),
 	defineServerFault("server-slow", func(random *rand.Rand) simserver.Faults {
@@ -48,6 +52,35 @@ func defineServerFault(name string, drawFaults func(*rand.Rand) simserver.Faults
 }
 
 func (s *server) getAddress() string { return s.name + ":8000" }
+
+func (s *server) getPoolURL() string {
+	if s.sidecar != nil {
+		return "sidecar://" + s.sidecar.getAddress()
+	}
+	return "http://" + s.getAddress()
+}
+
+func (s *server) listHostNames() []string {
+	if s.sidecar != nil {
+		return []string{s.name, s.sidecar.name}
+	}
+	return []string{s.name}
+}
+
+// startHost starts the engine and its sidecar.
+func (s *server) startHost() {
+	s.startProcess()
+	if s.sidecar != nil {
+		s.sidecar.startProcess()
+	}
+}
+
+func (s *server) killHost() {
+	if s.sidecar != nil {
+		s.sidecar.killProcess()
+	}
+	s.killProcess()
+}
 
 func (s *server) startProcess() {
 	s.cluster.network.SetSilent(s.name, false)

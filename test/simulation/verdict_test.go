@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +21,21 @@ import (
 func (c *cluster) checkAfterRepair() {
 	c.clients.Wait()
 	c.checkNoError(waitUntilSuccess(c.checkSlotsFree))
+	if c.LosesMajority {
+		// These reads also repair the damage of earlier faults, so the survivors have intact copies.
+		c.checkStoredResults()
+		c.loseMajorityUnderLoad()
+	}
 	c.checkServesAgain()
+	c.checkStoredResults()
+	c.stopAll()
+	c.checkPromises()
+}
+
+func (c *cluster) checkStoredResults() {
+	for _, stream := range c.apiStreams.streams {
+		c.clients.Go(func() { c.checkNoError(c.checkStream(stream)) })
+	}
 	for _, recorded := range c.histories {
 		for _, request := range recorded.Requests {
 			c.clients.Go(func() { c.checkNoError(c.checkResult(recorded.Header, request)) })
@@ -28,8 +43,6 @@ func (c *cluster) checkAfterRepair() {
 		c.checkNoError(c.checkDrained(recorded))
 	}
 	c.clients.Wait()
-	c.stopAll()
-	c.checkPromises()
 }
 
 func (c *cluster) fetchCells() (cells []cell.CellStatus, err error) {
@@ -95,7 +108,8 @@ func (c *cluster) checkServesAgain() {
 	}
 }
 
-// checkResult requires the same stored result on every replica, and permits an error only during an outage or for a pinned reply.
+// checkResult requires the same stored result on every replica, and permits an error only during
+// an outage, or for a pinned reply whose generation a fault could end.
 func (c *cluster) checkResult(header *history.Header, request *history.Request) error {
 	acceptance, client := request.FindAcceptance(), request.Clients[0]
 	if acceptance == nil {
@@ -108,7 +122,8 @@ func (c *cluster) checkResult(header *history.Header, request *history.Request) 
 	result, err := c.fetchCommonResult(acceptance.RequestId)
 	for _, client := range request.Clients {
 		startTime, endTime := time.Unix(0, header.StartUnixNanos+request.ScheduledTime), time.Unix(0, header.StartUnixNanos+client.EndTime)
-		isExcused := c.overlapsOutage(startTime, endTime) || request.IsLostSchemaReply(client) && c.Engine != simserver.EngineLlamaCpp
+		isLostReply := request.IsLostSchemaReply(client) && c.Engine != simserver.EngineLlamaCpp
+		isExcused := c.overlapsOutage(startTime, endTime) || isLostReply && overlapsAny(c.lossPeriods, startTime, endTime)
 		// No fault schedule destroys the data of a majority, so no outage excuses a lost prompt.
 		if client.Ending == history.Ending_EXPLICIT_ERROR && (client.ErrorCode == "prompt_lost" || !isExcused) {
 			return fmt.Errorf("request failed with code=%s, which no outage explains: %s", client.ErrorCode, result)
@@ -140,17 +155,27 @@ func (c *cluster) checkDrained(recorded *history.History) error {
 }
 
 func (c *cluster) overlapsOutage(startTime, endTime time.Time) bool {
-	return slices.ContainsFunc(c.outages, func(outage checker.Interval) bool { return startTime.Before(outage.End) && endTime.After(outage.Start) })
+	return overlapsAny(c.outages, startTime, endTime)
+}
+
+func overlapsAny(periods []checker.Interval, startTime, endTime time.Time) bool {
+	return slices.ContainsFunc(periods, func(period checker.Interval) bool {
+		return startTime.Before(period.End) && endTime.After(period.Start)
+	})
 }
 
 func (c *cluster) fetchCommonResult(requestID string) (expected []byte, err error) {
 	for _, r := range c.replicas {
 		var actual []byte
+		var isExpired bool
 		// This read may be the first to find a corrupt block. The replica then restarts and catches up.
-		if err := waitUntilSuccess(func() (err error) {
-			actual, err = c.fetchBody(httpCall{address: r.Listen, path: requestsPath + requestID}, callTimeout)
+		if err := waitUntilSuccess(func() error {
+			reply, err := c.sendCall(httpCall{address: r.Listen, path: requestsPath + requestID}, callTimeout)
+			if actual, isExpired = reply.body, c.isExpiry(reply.statusCode); err == nil && reply.statusCode != http.StatusOK && !isExpired {
+				err = fmt.Errorf("%s has status=%d for %s, expected 200: %s", r.Name, reply.statusCode, requestID, reply.body)
+			}
 			return err
-		}); err != nil {
+		}); err != nil || isExpired {
 			return nil, err
 		}
 		if expected != nil && !bytes.Equal(actual, expected) {
@@ -162,8 +187,7 @@ func (c *cluster) fetchCommonResult(requestID string) (expected []byte, err erro
 }
 
 func (c *cluster) checkPromises() {
-	var records []simserver.AttemptRecord
-	c.requireNoError(simserver.ReadAttemptLog(&c.attemptBuffer, func(record simserver.AttemptRecord) { records = append(records, record) }))
+	records := c.readAttempts()
 	var total checker.Result
 	for _, recorded := range c.histories {
 		result := checker.Check(recorded, records, checker.Options{FaultsInjected: true, Outages: c.outages, SlotCount: c.SlotCount})

@@ -127,7 +127,8 @@ func (c *connection) write(data []byte, mayWait bool) (int, error) {
 }
 
 func (c *connection) canReceiveLocked() bool {
-	return c.network.isOpenLocked(c.peer.address.host, c.address.host)
+	n, from, to := c.network, c.peer.address.host, c.address.host
+	return n.isOpenLocked(from, to) && (from == to || !n.pausedHosts[from] && !n.pausedHosts[to])
 }
 
 func (c *connection) drawArrivalTimeLocked() time.Time {

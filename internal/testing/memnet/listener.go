@@ -72,7 +72,7 @@ func (n *Network) waitForRoundTrip(ctx context.Context, from, to string) error {
 		var completed <-chan time.Time
 		n.mutex.Lock()
 		routesChanged := n.routesChanged
-		if n.isOpenLocked(from, to) && n.isOpenLocked(to, from) {
+		if n.isOpenLocked(from, to) && n.isOpenLocked(to, from) && !n.pausedHosts[from] {
 			completed = time.After(2 * n.drawLatencyLocked(from, to))
 		}
 		n.mutex.Unlock()

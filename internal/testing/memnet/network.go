@@ -31,6 +31,7 @@ type Network struct {
 	connections map[*connection]struct{}
 	blocked     map[route]bool
 	silentHosts map[string]bool
+	pausedHosts map[string]bool
 	hostDelays  map[string]time.Duration
 	routeDelays map[route]time.Duration
 	writeCounts map[route]int
@@ -48,6 +49,7 @@ func New(options Options) *Network {
 		connections:   map[*connection]struct{}{},
 		blocked:       map[route]bool{},
 		silentHosts:   map[string]bool{},
+		pausedHosts:   map[string]bool{},
 		hostDelays:    map[string]time.Duration{},
 		routeDelays:   map[route]time.Duration{},
 		writeCounts:   map[route]int{},
@@ -112,6 +114,12 @@ func (n *Network) Heal() { n.changeRoutes(func() { clear(n.blocked) }) }
 // SetSilent followed by Crash models a power loss: nobody sees the resets.
 func (n *Network) SetSilent(host string, silent bool) {
 	n.changeRoutes(func() { n.silentHosts[host] = silent })
+}
+
+// SetPaused models a stopped process. Its traffic and its dials stall, as with SetSilent,
+// but dials to it succeed, because the kernel accepts connections.
+func (n *Network) SetPaused(host string, paused bool) {
+	n.changeRoutes(func() { n.pausedHosts[host] = paused })
 }
 
 // Crash closes the host's listeners and resets its connections. Dials to it are refused until it listens again.

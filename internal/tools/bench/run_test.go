@@ -175,8 +175,8 @@ func TestAgentTurnsReuseCacheOfRealReplies(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, request := range recorded.Requests {
-			// Only the last incomplete block of 16 tokens may be missing.
-			if cachedCount := request.Clients[0].CachedTokenCount; cachedCount < request.ReusableTokenCount-20 {
+			// An incomplete block of 16 tokens is not cached, and the client rounds up the size of each message.
+			if cachedCount := request.Clients[0].CachedTokenCount; cachedCount < request.ReusableTokenCount-50 {
 				t.Errorf("expected about %d cached tokens, actual %d", request.ReusableTokenCount, cachedCount)
 			}
 		}

@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"lengthwise/internal/admin"
+	"lengthwise/internal/tools/checker"
+)
+
+// loseMajorityUnderLoad destroys a majority of the replicas while one survivor lags, and follows the manual's
+// procedure. Requests from that moment may be lost, so it requires only that all replicas agree on each of them.
+// The caller checks that the requests from before survive.
+func (c *cluster) loseMajorityUnderLoad() {
+	random := newRandom(c.Seed + 2)
+	replicas := slices.Clone(c.replicas)
+	random.Shuffle(len(replicas), func(left, right int) { replicas[left], replicas[right] = replicas[right], replicas[left] })
+	survivors, lost := replicas[:len(replicas)/2], replicas[len(replicas)/2:]
+	startTime := time.Now()
+	lossTime := startTime.Add(time.Second + drawDuration(random, 3*time.Second))
+	listAcceptedIDs := c.startShortRequests(lossTime)
+
+	time.Sleep(drawDuration(random, time.Until(lossTime)))
+	endLag := drawElement(random, survivors[0].disconnectFromPeers, survivors[0].blockOutbound, survivors[0].delaySyncs)(random)
+	time.Sleep(time.Until(lossTime))
+	c.logger.Info("LOSING A MAJORITY", "survivor", survivors[0].Name)
+	var survivorNames []string
+	for _, r := range lost {
+		r.eraseDisk(random)
+	}
+	for _, r := range survivors {
+		r.cutPower(random)
+		survivorNames = append(survivorNames, r.Name)
+	}
+	endLag()
+	c.forceMembers(survivors, survivorNames)
+	for _, r := range lost {
+		r.startProcess()
+		body, err := json.Marshal(admin.NewMember(r.Replica))
+		c.requireNoError(err)
+		c.requireNoError(waitUntilSuccess(func() error {
+			call := httpCall{method: http.MethodPost, address: survivors[0].Admin, path: membersPath, body: string(body)}
+			_, err := c.fetchBody(call, callTimeout)
+			return err
+		}))
+		c.requireNoError(waitUntilSuccess(r.checkReady))
+	}
+	c.requireNoError(waitUntilSuccess(c.checkSlotsFree))
+	c.outages = append(c.outages, checker.Interval{Start: startTime, End: time.Now()})
+	for _, requestID := range listAcceptedIDs() {
+		c.checkNoError(waitUntilSuccess(func() error { return c.checkSameAnswer(requestID) }))
+	}
+}
+
+// forceMembers starts the stopped survivors with --force-members, and restarts them without it.
+func (c *cluster) forceMembers(survivors []*replica, names []string) {
+	for _, c.forcedMembers = range [][]string{names, nil} {
+		for _, r := range survivors {
+			r.terminateProcess(nil)
+		}
+		for _, r := range survivors {
+			r.startProcess()
+		}
+		for _, r := range survivors {
+			c.requireNoError(waitUntilSuccess(r.checkReady))
+		}
+	}
+}
+
+// startShortRequests sends requests until endTime. The returned function waits for the last answer.
+func (c *cluster) startShortRequests(endTime time.Time) (listAcceptedIDs func() []string) {
+	const arrivalGap = 50 * time.Millisecond
+	requestIDs := make([]string, time.Until(endTime)/arrivalGap)
+	var clients sync.WaitGroup
+	for index := range requestIDs {
+		clients.Go(func() {
+			time.Sleep(time.Duration(index) * arrivalGap)
+			call := c.replicas[index%len(c.replicas)].buildShortRequest()
+			if reply, _ := c.sendCall(call, callTimeout); reply.statusCode == http.StatusOK {
+				requestIDs[index] = reply.requestID
+			}
+		})
+	}
+	return func() []string {
+		clients.Wait()
+		return slices.DeleteFunc(requestIDs, func(requestID string) bool { return requestID == "" })
+	}
+}
+
+// checkSameAnswer requires the same result, or 404, on every replica.
+func (c *cluster) checkSameAnswer(requestID string) error {
+	var expected httpReply
+	for index, r := range c.replicas {
+		actual, err := c.sendCall(httpCall{address: r.Listen, path: requestsPath + requestID}, callTimeout)
+		if index == 0 {
+			expected = actual
+		}
+		isDefinite := actual.statusCode == http.StatusOK || actual.statusCode == http.StatusNotFound || c.isExpiry(actual.statusCode)
+		if err != nil || !isDefinite || string(actual.body) != string(expected.body) {
+			return fmt.Errorf("%s answers %d %s with error %v, expected %s", r.Name, actual.statusCode, actual.body, err, expected.body)
+		}
+	}
+	return nil
+}
