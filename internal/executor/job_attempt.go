@@ -3,6 +3,8 @@ package executor
 import (
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
@@ -118,6 +120,13 @@ func (attempt *followedAttempt) proposeOutput(update *runner.Update) {
 func (job *job) endAttempt(end *runner.End) {
 	if end.History != nil {
 		job.history = end.History
+	}
+	// After a continuation the usage describes the request, and not this attempt's input.
+	if usage := end.Result.GetUsage(); usage != nil && job.machine.GetView().AttemptCount == 1 {
+		if reservation := job.reservation.Load(); reservation != nil {
+			cachedCount := gjson.GetBytes(usage.Details, "prompt_tokens_details.cached_tokens").Int()
+			reservation.ReportCachedTokens(int(cachedCount), int(usage.PromptTokenCount))
+		}
 	}
 	tokenCount := int(job.tokenCount.Load())
 	job.withheldTokenCount.Store(0)

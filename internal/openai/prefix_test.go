@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -23,6 +24,7 @@ func TestBuildSpecDescribesCommonPrefixes(t *testing.T) {
 		}
 		return parsed.BuildSpec(caller)
 	}
+	getKey := func(spec *request.Spec) uint64 { return cmp.Or(spec.PrefixKey, spec.AffinityKey) }
 	question := buildSpec("a", "", "user", document+"Why?")
 	const cacheKey = `,"prompt_cache_key":"k"`
 	testCases := []struct {
@@ -45,7 +47,7 @@ func TestBuildSpecDescribesCommonPrefixes(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		actual := prefix.Hashes(testCase.left.PrefixHashes).CountCommonTokens(testCase.right.PrefixHashes)
-		hasEqualKeys := testCase.left.AffinityKey == testCase.right.AffinityKey
+		hasEqualKeys := getKey(testCase.left) == getKey(testCase.right)
 		if actual != testCase.expectedTokenCount || hasEqualKeys != testCase.expectsEqualKeys {
 			t.Errorf("%s: expected %d common tokens and equal keys %t, actual %d and %t",
 				testCase.name, testCase.expectedTokenCount, testCase.expectsEqualKeys, actual, hasEqualKeys)

@@ -148,6 +148,7 @@ func (parsed *Request) BuildSpec(caller string) *request.Spec {
 	// Hashes match only within one caller, so that no caller's prompts draw another's requests to a server,
 	// where the time to the first token would reveal them.
 	hashes := parsed.prompt.hasher.GetHashes().WithScope(hashStrings(caller, parsed.cacheSalt))
+	prefixKey, affinityKey := parsed.computeAffinityKeys(caller, hashes)
 	return &request.Spec{
 		Caller:             caller,
 		Model:              parsed.Model,
@@ -159,23 +160,21 @@ func (parsed *Request) BuildSpec(caller string) *request.Spec {
 		OffersTools:        parsed.offersTools,
 		MaxTokenCount:      uint32(parsed.MaxTokenCount),
 		PromptTokenCount:   uint32(parsed.prompt.tokenCount),
-		AffinityKey:        parsed.computeAffinityKey(caller, hashes),
+		AffinityKey:        affinityKey,
+		PrefixKey:          prefixKey,
 		PrefixHashes:       hashes,
 		ChoiceCount:        uint32(parsed.ChoiceCount),
 	}
 }
 
-// computeAffinityKey returns a key that is equal for the requests that should meet in one cell.
-func (parsed *Request) computeAffinityKey(caller string, hashes prefix.Hashes) uint64 {
-	prompt := &parsed.prompt
+// computeAffinityKeys returns the keys by which the requests with a common prefix, and the turns of a conversation, meet in one cell.
+func (parsed *Request) computeAffinityKeys(caller string, hashes prefix.Hashes) (prefixKey, affinityKey uint64) {
 	if parsed.cacheKey != "" {
-		return hashStrings(caller, parsed.cacheKey)
+		return 0, hashStrings(caller, parsed.cacheKey)
 	}
-	index := prefix.SelectAffinityBlock(prompt.systemTokenCount, prompt.openingTokenCount, prompt.isFirstTurn)
-	if index >= 0 && index < len(hashes) {
-		return hashes[index]
-	}
-	return hashStrings(caller, prompt.systemText, prompt.firstUserText)
+	prompt := &parsed.prompt
+	return hashes.SelectKey(prompt.systemTokenCount, prompt.openingTokenCount),
+		hashStrings(caller, prompt.systemText, prompt.firstUserText)
 }
 
 // BuildPredictorInput returns the parts of the request that predict its reply length.

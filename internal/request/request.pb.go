@@ -207,7 +207,7 @@ type Spec struct {
 	MaxTokenCount uint32 `protobuf:"varint,9,opt,name=max_token_count,json=maxTokenCount,proto3" json:"max_token_count,omitempty"`
 	// Estimated input size.
 	PromptTokenCount uint32 `protobuf:"varint,10,opt,name=prompt_token_count,json=promptTokenCount,proto3" json:"prompt_token_count,omitempty"`
-	// Selects the cell. It is equal for the turns of a conversation, or for requests with a long common prefix.
+	// Hash of the prompt_cache_key or of the conversation's opening, equal for all of its turns.
 	AffinityKey uint64 `protobuf:"fixed64,11,opt,name=affinity_key,json=affinityKey,proto3" json:"affinity_key,omitempty"`
 	// Predicted survival function of the reply length (predictor.Distribution).
 	Survival []float32 `protobuf:"fixed32,12,rep,packed,name=survival,proto3" json:"survival,omitempty"`
@@ -242,7 +242,9 @@ type Spec struct {
 	// Hashes of the prompt's prefixes (prefix.Hashes). They are dropped when the request ends.
 	PrefixHashes []uint64 `protobuf:"fixed64,50,rep,packed,name=prefix_hashes,json=prefixHashes,proto3" json:"prefix_hashes,omitempty"`
 	// Number of replies that the server generates at once, each in a slot. 0 means 1.
-	ChoiceCount   uint32 `protobuf:"varint,51,opt,name=choice_count,json=choiceCount,proto3" json:"choice_count,omitempty"`
+	ChoiceCount uint32 `protobuf:"varint,51,opt,name=choice_count,json=choiceCount,proto3" json:"choice_count,omitempty"`
+	// Hash of a long prefix that other conversations may share, or 0. It selects the cell unless it is very common.
+	PrefixKey     uint64 `protobuf:"fixed64,52,opt,name=prefix_key,json=prefixKey,proto3" json:"prefix_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *Spec) GetPrefixHashes() []uint64 {
 func (x *Spec) GetChoiceCount() uint32 {
 	if x != nil {
 		return x.ChoiceCount
+	}
+	return 0
+}
+
+func (x *Spec) GetPrefixKey() uint64 {
+	if x != nil {
+		return x.PrefixKey
 	}
 	return 0
 }
@@ -1018,7 +1027,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xd1\a\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xf0\a\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -1054,7 +1063,9 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x12chunked_byte_count\x18( \x01(\x04R\x10chunkedByteCount\x12/\n" +
 	"\x13presentation_chunks\x18) \x01(\fR\x12presentationChunks\x12#\n" +
 	"\rprefix_hashes\x182 \x03(\x06R\fprefixHashes\x12!\n" +
-	"\fchoice_count\x183 \x01(\rR\vchoiceCount\"\x85\x01\n" +
+	"\fchoice_count\x183 \x01(\rR\vchoiceCount\x12\x1d\n" +
+	"\n" +
+	"prefix_key\x184 \x01(\x06R\tprefixKey\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +

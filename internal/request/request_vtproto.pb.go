@@ -48,6 +48,7 @@ func (m *Spec) CloneVT() *Spec {
 	r.ReceiveTime = m.ReceiveTime
 	r.ChunkedByteCount = m.ChunkedByteCount
 	r.ChoiceCount = m.ChoiceCount
+	r.PrefixKey = m.PrefixKey
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -279,6 +280,14 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PrefixKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PrefixKey))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.ChoiceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChoiceCount))
@@ -1072,6 +1081,9 @@ func (m *Spec) SizeVT() (n int) {
 	}
 	if m.ChoiceCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChoiceCount))
+	}
+	if m.PrefixKey != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2025,6 +2037,16 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixKey", wireType)
+			}
+			m.PrefixKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrefixKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4083,6 +4105,16 @@ func (m *Spec) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefixKey", wireType)
+			}
+			m.PrefixKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrefixKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,6 +80,7 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		PresentationChunks: spec.PresentationChunks,
 		PrefixHashes:       spec.PrefixHashes,
 		ChoiceCount:        spec.ChoiceCount,
+		PrefixKey:          spec.PrefixKey,
 		unknownFields:      spec.unknownFields,
 	}
 }

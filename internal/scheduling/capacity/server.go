@@ -75,6 +75,9 @@ func (server *Server) GetLimit() int {
 // GetRunningCount returns the number of slots that attempts use.
 func (server *Server) GetRunningCount() int { return server.runningCount }
 
+// HasPrefill reports whether a running attempt has no token yet.
+func (server *Server) HasPrefill() bool { return server.producingCount < server.runningCount }
+
 // IsGenerating reports whether the server has produced a token within ProbeInterval.
 func (server *Server) IsGenerating(now time.Time) bool {
 	return now.Sub(server.progressTime) < ProbeInterval

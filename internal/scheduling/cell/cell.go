@@ -43,7 +43,6 @@ type Cell struct {
 	leases       []*lease
 	// leaseRequests holds those of the current step.
 	leaseRequests []RequestLease
-	affinityGain  affinityGain
 	// refusalTime is the last time at which an arrival failed the admission test.
 	refusalTime time.Time
 	// usableSlotCount is the sum of the servers' limits.
@@ -61,7 +60,6 @@ func New(options scheduler.Options, now time.Time) *Cell {
 		scheduler:    scheduler.New(options, now),
 		random:       rand.New(rand.NewPCG(options.Seed, 1)),
 		tickTime:     ComputeTickTime(now),
-		affinityGain: affinityGain{perToken: -1},
 		jobs:         map[scheduler.JobID]*job{},
 		serversByURL: map[string]*server{},
 	}
@@ -107,7 +105,6 @@ func (cell *Cell) runTick() {
 	cell.expireHolds()
 	cell.removeUnusedServers()
 	cell.refreshPoolSummary()
-	cell.affinityGain.refresh()
 	for _, server := range cell.servers {
 		server.capacity.AdvanceClock(cell.now)
 		if server.isOwned {

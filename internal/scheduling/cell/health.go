@@ -61,7 +61,7 @@ func (cell *Cell) requestDueCheck(server *server) {
 		return
 	}
 	isFirst := !server.isVerified || server.state == capacity.StateDown
-	needsLoad := isFirst || server.tokenBudget > 0 && 2*server.countTokens() > server.tokenBudget
+	needsLoad := isFirst || server.tokenBudget > 0 && 2*cell.scheduler.CountContextTokens(server.url) > server.tokenBudget
 	if needsLoad || !server.capacity.IsGenerating(cell.now) {
 		cell.requestCheck(server, needsLoad)
 	}
@@ -73,14 +73,6 @@ func (cell *Cell) requestCheck(server *server, needsLoad bool) {
 		Server: server.url, NeedsLoad: needsLoad, LoadSource: server.loadSource,
 		NeedsContextLength: !server.isVerified || server.state != capacity.StateClosed,
 	})
-}
-
-// countTokens returns the KV tokens of the cell's jobs on the server, as the scheduler counts them.
-func (server *server) countTokens() (count int) {
-	for _, job := range server.jobs {
-		count += job.PromptTokenCount + job.tokenCount
-	}
-	return count
 }
 
 func (input CheckResult) applyTo(cell *Cell) {
@@ -95,6 +87,7 @@ func (input CheckResult) applyTo(cell *Cell) {
 	} else if server.capacity.GetState() == capacity.StateDown {
 		// The server may return with another engine or configuration.
 		server.cause, server.continuationTime, server.loadSource, server.tokenBudget = input.Cause, time.Time{}, "", 0
+		cell.scheduler.ClearCache(server.url)
 		if input.Status == capacity.CheckUnreachable {
 			cell.relocateUnstartedJobs(server)
 		}
@@ -104,7 +97,7 @@ func (input CheckResult) applyTo(cell *Cell) {
 	}
 	if input.TokenCapacity > 0 {
 		// The difference from the cell's own count is due to shared prefixes, estimated prompt sizes and other clients.
-		server.loadSource, server.tokenBudget = input.LoadSource, max(1, input.TokenCapacity-input.UsedTokenCount+server.countTokens())
+		server.loadSource, server.tokenBudget = input.LoadSource, max(1, input.TokenCapacity-input.UsedTokenCount+cell.scheduler.CountContextTokens(server.url))
 	}
 	server.contextLength = cmp.Or(input.ContextLength, server.contextLength)
 	server.isCheckRunning, server.checkTime = false, cell.now.Add(cell.drawJitteredDelay(interval))
@@ -150,6 +143,9 @@ func (cell *Cell) recordServerProgress(job *job, tokenCount int) {
 		cell.compareSpeed(job, tokenCount)
 	}
 	server.capacity.RecordProgress(&job.attempt, tokenCount, cell.now)
+	if server.prefillEndTime.After(cell.now) && !server.capacity.HasPrefill() {
+		server.prefillEndTime = cell.now
+	}
 	cell.publishServer(server)
 	for _, failed := range job.failures {
 		if failed.server != server && cell.serversByURL[failed.server.url] == failed.server {
@@ -168,6 +164,8 @@ func (cell *Cell) compareSpeed(job *job, tokenCount int) {
 	case elapsed+TickInterval <= slowDuration: // The previous report may have been a tick late.
 		server.fastReportTime = cell.now
 		server.capacity.RecordSpeed(false, cell.now)
+	case job.attempt.ProgressTime.Before(server.prefillEndTime):
+		// A prefill slows every stream of a healthy engine. Moving them would cause more prefills elsewhere.
 	case elapsed > slowDuration:
 		if !server.fastReportTime.Before(job.slowReportTime) {
 			job.slowReportCount = 0
@@ -200,9 +198,14 @@ func (cell *Cell) evictJob(job *job) bool {
 	return true
 }
 
-// isFirstTokenLate reports whether job's attempt has had no token for twice the pool's mean prefill time.
+// computePrefillTimeout returns twice the pool's mean prefill time for the input of job.
+func (cell *Cell) computePrefillTimeout(job *job) time.Duration {
+	return 2 * cell.scheduler.EstimatePrefill(job.PromptTokenCount+job.tokenCount)
+}
+
+// isFirstTokenLate reports whether job's attempt has had no token for longer than its prefill explains.
 func (cell *Cell) isFirstTokenLate(job *job) bool {
-	timeout := max(capacity.ProbeInterval, 2*cell.scheduler.EstimatePrefill(job.PromptTokenCount+job.tokenCount))
+	timeout := max(capacity.ProbeInterval, cell.computePrefillTimeout(job))
 	return !job.attempt.HasProgressed() && cell.now.Sub(job.attempt.GrantTime) >= timeout
 }
 

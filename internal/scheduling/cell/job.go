@@ -9,20 +9,8 @@ import (
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-// jobOrigin tells how a job entered the cell.
-type jobOrigin uint8
-
-const (
-	originAdopted jobOrigin = iota
-	originSubmitted
-	originLeased
-)
-
 type job struct {
 	scheduler.Job
-	origin jobOrigin
-	// affineServer ran the conversation's previous turn, if the scheduler remembers one.
-	affineServer                   string
 	acceptTime                     time.Time
 	tokenCount, withheldTokenCount int
 	isDeferralAnnounced            bool
@@ -47,14 +35,14 @@ type failure struct {
 	time   time.Time
 }
 
-func (cell *Cell) addArrival(arrival scheduler.Job, origin jobOrigin) *job {
-	added := &job{Job: arrival, origin: origin, affineServer: cell.scheduler.GetAffineServer(arrival.AffinityKey), acceptTime: cell.now}
+func (cell *Cell) addArrival(arrival scheduler.Job) *job {
+	added := &job{Job: arrival, acceptTime: cell.now}
 	cell.jobs[added.ID] = added
 	return added
 }
 
 func (input Submit) applyTo(cell *Cell) {
-	cell.undecidedJobs = append(cell.undecidedJobs, cell.addArrival(input.Job, originSubmitted))
+	cell.undecidedJobs = append(cell.undecidedJobs, cell.addArrival(input.Job))
 }
 
 func (input Adopt) applyTo(cell *Cell) {
@@ -158,6 +146,10 @@ func (cell *Cell) admitJob(job *job) {
 func (cell *Cell) occupySlot(job *job, server *server) {
 	job.attempt = server.capacity.StartAttempt(max(1, job.ChoiceCount), cell.now)
 	job.server, job.noticeTime = server, cell.now
+	if server.prefillEndTime.Before(cell.now) {
+		server.prefillEndTime = cell.now
+	}
+	server.prefillEndTime = server.prefillEndTime.Add(cell.computePrefillTimeout(job))
 	job.slowReportCount, server.jobs = 0, append(server.jobs, job)
 	cell.publishServer(server)
 }

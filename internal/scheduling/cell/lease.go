@@ -93,7 +93,7 @@ func (input UseLease) applyTo(cell *Cell) {
 	if server == nil {
 		return
 	}
-	added := cell.addArrival(input.Job, originLeased)
+	added := cell.addArrival(input.Job)
 	if !cell.scheduler.AdmitOn(input.Job, server.url, cell.now) {
 		cell.refusalTime = cell.now
 	}

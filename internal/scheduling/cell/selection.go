@@ -3,6 +3,8 @@ package cell
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
+	"time"
 )
 
 // loadMargin is the smallest difference of load, or loss of capacity, that is worth the loss of a cached prefix.
@@ -15,28 +17,50 @@ type Load struct {
 	SlotCount int
 	// IsDegraded tells that a significant part of the configured slots is unusable.
 	IsDegraded bool
+	// ConfiguredSlotCount sets the cell's share of the affinity keys. Unlike SlotCount, it does not change with a failure.
+	ConfiguredSlotCount int
+	// Wait is the time for which an arrival waits for a slot.
+	Wait time.Duration
+	// MissCost is the time per prompt token that a request and the jobs beside it lose if it leaves its cached prefix.
+	MissCost time.Duration
 }
 
 // GetLoad returns the cell's current load.
 func (cell *Cell) GetLoad() Load {
 	isDegraded := float64(cell.usableSlotCount) <= (1-loadMargin)*float64(cell.configuredSlotCount)
-	return Load{JobsPerSlot: cell.scheduler.GetLoad(), SlotCount: cell.usableSlotCount, IsDegraded: isDegraded}
+	return Load{
+		JobsPerSlot: cell.scheduler.GetLoad(), SlotCount: cell.usableSlotCount, IsDegraded: isDegraded,
+		ConfiguredSlotCount: cell.configuredSlotCount, Wait: cell.scheduler.EstimateWait(),
+		MissCost: cell.scheduler.EstimateMissCost(),
+	}
 }
 
 // CountFreeSlots returns the number of slots that the cell could grant now.
 func (cell *Cell) CountFreeSlots() int { return cell.scheduler.GetFreeSlotCount() }
 
-// FindAffineCell returns the same index for all turns of a conversation, and a random one if affinityKey is 0.
-func FindAffineCell(affinityKey uint64, cellCount int, random *rand.Rand) int {
+// FindAffineCell returns the same index in loads for equal keys, and a random one if affinityKey is 0.
+// Each cell gets keys in proportion to its configured slots, or equally while those of some cell are unknown.
+func FindAffineCell(loads []Load, affinityKey uint64, random *rand.Rand) int {
 	if affinityKey == 0 {
-		return random.IntN(cellCount)
+		return random.IntN(len(loads))
 	}
-	return findOwningCell(affinityKey, cellCount)
+	if slices.ContainsFunc(loads, func(load Load) bool { return load.ConfiguredSlotCount == 0 }) {
+		return findOwningCell(affinityKey, len(loads))
+	}
+	bestIndex, bestScore := 0, 0.0
+	for index, load := range loads {
+		// The lowest of several exponential variables is each with a probability in proportion to its rate.
+		exponential := -math.Log((float64(mixHash(affinityKey, index)>>11) + 0.5) / (1 << 53))
+		if score := float64(load.ConfiguredSlotCount) / exponential; score > bestScore {
+			bestIndex, bestScore = index, score
+		}
+	}
+	return bestIndex
 }
 
 // SelectCell draws between the affine cell and a random one, and returns its index in loads, or -1 if no cell has a slot.
 // Always selecting the lower load would send every job to the same cell while the views are stale.
-func SelectCell(loads []Load, affinityKey uint64, random *rand.Rand) int {
+func SelectCell(loads []Load, affinityKey uint64, promptTokenCount int, random *rand.Rand) int {
 	findCandidate := func(startIndex, excludedIndex int) int {
 		for offset := range loads {
 			if index := (startIndex + offset) % len(loads); index != excludedIndex && loads[index].SlotCount > 0 {
@@ -45,7 +69,7 @@ func SelectCell(loads []Load, affinityKey uint64, random *rand.Rand) int {
 		}
 		return -1
 	}
-	first := findCandidate(FindAffineCell(affinityKey, len(loads), random), -1)
+	first := findCandidate(FindAffineCell(loads, affinityKey, random), -1)
 	if first < 0 || len(loads) == 1 {
 		return first
 	}
@@ -54,7 +78,11 @@ func SelectCell(loads []Load, affinityKey uint64, random *rand.Rand) int {
 		return first
 	}
 	excessLoad := loads[first].JobsPerSlot - loads[second].JobsPerSlot
-	if affinityKey != 0 && loads[first].JobsPerSlot < 1-loadMargin && excessLoad < loadMargin {
+	hasSpareSlots := loads[first].JobsPerSlot < 1-loadMargin && excessLoad < loadMargin
+	// The views of the waits are up to a tick old, so a smaller cost is not worth an uneven load.
+	missCost := loads[first].MissCost*time.Duration(promptTokenCount) - TickInterval
+	isWorthWaiting := missCost > max(0, loads[first].Wait-loads[second].Wait)
+	if affinityKey != 0 && (hasSpareSlots || isWorthWaiting) {
 		return first
 	}
 	if random.Float64() < 1/(1+loads[first].computeWeight()/loads[second].computeWeight()) {

@@ -24,10 +24,10 @@ func TestSelectCell(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		random := rand.New(rand.NewPCG(1, 1))
-		affineIndex, loads, share := FindAffineCell(affinityKey, 2, random), []Load{testCase.other, testCase.other}, 0.0
+		affineIndex, loads, share := FindAffineCell(make([]Load, 2), affinityKey, random), []Load{testCase.other, testCase.other}, 0.0
 		loads[affineIndex] = testCase.affine
 		for range drawCount {
-			if SelectCell(loads, affinityKey, random) == affineIndex {
+			if SelectCell(loads, affinityKey, 1000, random) == affineIndex {
 				share += 1.0 / drawCount
 			}
 		}
@@ -35,7 +35,7 @@ func TestSelectCell(t *testing.T) {
 			t.Errorf("%s: expected a share of %.2f in the affine cell, actual %.2f", testCase.name, testCase.expectedAffineShare, share)
 		}
 	}
-	if index := SelectCell(make([]Load, 3), affinityKey, rand.New(rand.NewPCG(1, 1))); index != -1 {
+	if index := SelectCell(make([]Load, 3), affinityKey, 1000, rand.New(rand.NewPCG(1, 1))); index != -1 {
 		t.Errorf("SelectCell without any slot: expected -1, actual %d", index)
 	}
 }

@@ -26,6 +26,8 @@ type server struct {
 	failureTime time.Time
 	// fastReportTime is the time of the last progress report at normal speed.
 	fastReportTime time.Time
+	// prefillEndTime is the time by which the prefills of all attempts have ended, or should have.
+	prefillEndTime time.Time
 	// continuationTime is the time before which the server gets no continuation.
 	continuationTime time.Time
 	// tokenBudget is the number of KV tokens that the cell's jobs may use, or 0 if unknown.

@@ -44,13 +44,16 @@ func FindServerCell(url string, cellCount int) int {
 func findOwningCell(hash uint64, cellCount int) int {
 	bestIndex, bestScore := 0, uint64(0)
 	for index := range cellCount {
-		// SplitMix64 turns consecutive inputs into independent scores.
-		score := hash + uint64(index+1)*0x9e3779b97f4a7c15
-		score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
-		score = (score ^ score>>27) * 0x94d049bb133111eb
-		if score > bestScore {
+		if score := mixHash(hash, index); score > bestScore {
 			bestIndex, bestScore = index, score
 		}
 	}
 	return bestIndex
+}
+
+// mixHash returns an independent score for each index. It is the first two rounds of SplitMix64.
+func mixHash(hash uint64, index int) uint64 {
+	score := hash + uint64(index+1)*0x9e3779b97f4a7c15
+	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
+	return (score ^ score>>27) * 0x94d049bb133111eb
 }

@@ -35,6 +35,9 @@ type cellLink struct {
 	leases        []heldLease
 	// affinityGain is the last CellMessage.affinity_gain_nanoseconds.
 	affinityGain *int64
+	// cacheGain and cachedPrompts are kept for the next host of the cell.
+	cacheGain     int64
+	cachedPrompts []*CachedPrompt
 }
 
 func (link *cellLink) hasReservations() bool { return len(link.reservations) > 0 }
@@ -67,6 +70,7 @@ func (link *cellLink) sendSnapshot() {
 	}
 	session.lastGeneration++
 	session.service.snapshotCount.Add(1)
+	previousHost := link.host
 	link.host, link.generation = session.service.getCellLeader(link.key), session.lastGeneration
 	link.nextOutboundSequence, link.nextInboundSequence, link.isResponsive, link.leases = 0, 0, false, nil
 	if time.Since(session.recoveryTime) > cell.EvidenceLifetime {
@@ -74,6 +78,9 @@ func (link *cellLink) sendSnapshot() {
 	}
 	message := &SessionMessage{
 		Snapshot: &Snapshot{CellCount: uint32(len(pool.links)), Orphans: link.orphans, Health: link.health},
+	}
+	if link.host != previousHost {
+		message.Snapshot.CacheGainNanoseconds, message.Snapshot.CachedPrompts = link.cacheGain, link.cachedPrompts
 	}
 	for _, serial := range slices.Sorted(maps.Keys(link.reservations)) {
 		message.Reservations = append(message.Reservations, link.reservations[serial].encodeState())
@@ -137,7 +144,11 @@ func (link *cellLink) applyMessage(message *CellMessage) {
 		link.health = message.Health
 	}
 	link.hasSpareSlots, link.affinityGain = message.HasSpareSlots, message.AffinityGainNanoseconds
-	link.setLoad(cell.Load{JobsPerSlot: message.Load, SlotCount: int(message.UsableSlotCount), IsDegraded: message.Degraded})
+	link.cacheGain = message.CacheGainNanoseconds
+	link.setLoad(cell.Load{
+		JobsPerSlot: message.Load, SlotCount: int(message.UsableSlotCount), IsDegraded: message.Degraded,
+		Wait: time.Duration(message.WaitNanoseconds), MissCost: time.Duration(message.MissCostNanoseconds),
+	})
 	for _, decision := range message.Decisions {
 		if reservation := link.reservations[decision.Serial]; reservation != nil {
 			reservation.applyDecision(decision, message.UsableSlotCount > 0)

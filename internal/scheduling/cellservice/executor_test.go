@@ -112,10 +112,10 @@ func (cluster *testCluster) checkHealth(ctx context.Context, replica, url string
 
 // testRequest implements Claimant.
 type testRequest struct {
-	length                             int64
-	choiceCount                        uint32
-	affinityKey                        uint64
-	isPinned, isPoisonous, isFirstTurn bool
+	length                int64
+	choiceCount           uint32
+	affinityKey           uint64
+	isPinned, isPoisonous bool
 
 	tokenCount         atomic.Int64
 	isPreemptRequested atomic.Bool
@@ -145,6 +145,14 @@ func (live *testRequest) Preempt() {
 func (live *testRequest) GetTokenCount() int { return int(live.tokenCount.Load()) }
 func (live *testRequest) isRejected() bool   { return live.err != nil }
 
+// hashPrefixes gives the requests with equal affinity keys the same prompt, and one without a key a prompt without a block.
+func (live *testRequest) hashPrefixes() (hashes []uint64) {
+	for index := uint64(1); live.affinityKey != 0 && index <= 7; index++ {
+		hashes = append(hashes, live.affinityKey<<3+index)
+	}
+	return hashes
+}
+
 func (live *testRequest) buildJob() Job {
 	var lostAttempt *request.Attempt
 	if live.openServer != "" {
@@ -153,7 +161,7 @@ func (live *testRequest) buildJob() Job {
 	return Job{
 		Spec: &request.Spec{
 			Model: testModel, MaxTokenCount: uint32(live.length), PromptTokenCount: 1000,
-			AffinityKey: live.affinityKey, StartsConversation: live.isFirstTurn, ChoiceCount: live.choiceCount,
+			AffinityKey: live.affinityKey, PrefixHashes: live.hashPrefixes(), ChoiceCount: live.choiceCount,
 		},
 		Continuable: !live.isPinned, TokenCount: live.GetTokenCount(), Started: live.isStarted, Age: time.Since(live.submitTime),
 		PreviousServer: live.lastServer, LostAttempt: lostAttempt,

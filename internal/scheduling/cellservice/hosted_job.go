@@ -62,7 +62,7 @@ func (host *host) applyReservationState(link *sessionLink, state *ReservationSta
 	job := scheduler.Job{
 		ID: added.id, Source: link.replica, PromptTokenCount: int(state.PromptTokenCount), MaxTokenCount: int(state.MaxTokenCount),
 		AffinityKey: state.AffinityKey, Continuable: state.Continuable, MayPin: state.OffersTools, LowPriority: state.LowPriority,
-		ChoiceCount: added.slotCount,
+		ChoiceCount: added.slotCount, PrefixHashes: state.PrefixHashes,
 	}
 	copy(job.Distribution[:], state.Survival)
 	if state.NeedsAdmission {
@@ -99,6 +99,9 @@ func (host *host) applyProgress(link *sessionLink, message *SessionMessage) {
 
 func (host *host) applyUpdate(job *hostedJob, update *ReservationUpdate) {
 	end := cmp.Or(cell.AttemptEnd(update.AttemptEnd), cell.ConvertStopReason(request.StopReason(update.StopReason)))
+	if fraction := update.CachedFraction; fraction != nil {
+		host.addInput(cell.CachedFraction{Job: job.id, Fraction: float64(*fraction)})
+	}
 	switch tokenCount := int(update.TokenCount); update.Operation {
 	case ReservationUpdate_REQUEUE:
 		if update.Orphan != nil {
@@ -114,9 +117,6 @@ func (host *host) applyUpdate(job *hostedJob, update *ReservationUpdate) {
 	case ReservationUpdate_REPORT:
 		host.addInput(cell.Progress{{Job: job.id, TokenCount: tokenCount}})
 		host.addInput(cell.SetLowPriority{Job: job.id, IsLowPriority: update.LowPriority})
-		if elapsed := time.Duration(update.FirstTokenNanoseconds); elapsed > 0 {
-			host.addInput(cell.FirstToken{Job: job.id, Elapsed: elapsed, IsLaterTurn: update.IsLaterTurn})
-		}
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 type poolLayout struct {
 	cell.Pool
 	cellCount int
+	// cellSlotCounts holds the configured slots of each cell.
+	cellSlotCounts []int
 	// maxSlotCount is the number of slots of the largest server.
 	maxSlotCount int
 	// isRemoved marks a pool that left the topology. It serves its remaining reservations and admits none.
@@ -21,7 +23,9 @@ type poolLayout struct {
 func newPoolLayout(pool cell.Pool, serversPerCell int) *poolLayout {
 	pool.Servers = slices.Clone(pool.Servers)
 	layout := &poolLayout{Pool: pool, cellCount: cell.CountCells(len(pool.Servers), serversPerCell)}
+	layout.cellSlotCounts = make([]int, layout.cellCount)
 	for _, server := range pool.Servers {
+		layout.cellSlotCounts[cell.FindServerCell(server.URL, layout.cellCount)] += server.Slots
 		layout.maxSlotCount = max(layout.maxSlotCount, server.Slots)
 	}
 	return layout

@@ -11,6 +11,10 @@ import (
 // Each request that prefers a lease asks its cell for one: to replace the one that it uses, or to have one more next
 // time. A lease that stays unused for failoverTimeout is returned. A link thus holds as many as its arrivals need.
 
+// placementSamplePeriod is the number of requests that could use a lease for each one that the cell places all
+// the same, so that it notices engines that begin to cache. So few stay out of the 99th percentile of the wait.
+const placementSamplePeriod = 128
+
 // heldLease is the session's record of a lease. It is void from the link's next snapshot on.
 type heldLease struct {
 	*Lease
@@ -26,27 +30,25 @@ func (pool *sessionPool) recordRoundTrip(elapsed time.Duration) {
 // to link costs, and those to which stricter admission tests apply.
 func (reservation *SlotReservation) prefersLease(link *cellLink) bool {
 	return reservation.state == stateReserving && reservation.isContinuable && !reservation.isLowPriority &&
-		(reservation.spec.StartsConversation || reservation.isAffinityNegligible(link))
+		reservation.isAffinityNegligible(link)
 }
 
 func (reservation *SlotReservation) isAffinityNegligible(link *cellLink) bool {
 	gain := link.affinityGain
-	return gain != nil && time.Duration(*gain)*time.Duration(reservation.spec.PromptTokenCount) <= reservation.pool.roundTrip
+	return len(reservation.spec.PrefixHashes) == 0 ||
+		gain != nil && time.Duration(*gain)*time.Duration(reservation.spec.PromptTokenCount) <= reservation.pool.roundTrip
 }
 
-// startOnLease admits a new reservation and grants it a slot that is leased from the cell of link,
-// or from any if the choice of the cell does not matter either. It returns false if no lease applies.
+// startOnLease admits a new reservation and grants it a slot that is leased
+// from the cell of link, or else from any other. It returns false if no lease applies.
 func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
 	pool := reservation.pool
-	isSample := !reservation.spec.StartsConversation && pool.session.random.IntN(cell.AffinitySampleWindow) == 0
+	isSample := len(reservation.spec.PrefixHashes) > 0 && pool.session.random.IntN(placementSamplePeriod) == 0
 	if isSample || !reservation.prefersLease(link) {
 		return false
 	}
 	if reservation.takeLease(link) {
 		return true
-	}
-	if !reservation.isAffinityNegligible(link) {
-		return false
 	}
 	for offset := 1; offset < len(pool.links); offset++ {
 		if other := pool.links[(link.key.index+offset)%len(pool.links)]; other.isUsable() && reservation.takeLease(other) {
@@ -64,7 +66,7 @@ func (pool *sessionPool) countLeases() (count int) {
 	return count
 }
 
-// takeLease asks for the replacement at once only if the next request may otherwise find no lease in any cell that suits it.
+// takeLease asks for the replacement at once only if the next request may otherwise find no lease in any cell.
 func (reservation *SlotReservation) takeLease(link *cellLink) bool {
 	now := time.Now()
 	if link.isSlow(now) {
@@ -81,7 +83,7 @@ func (reservation *SlotReservation) takeLease(link *cellLink) bool {
 		state := reservation.encodeState()
 		state.LeaseId = lease.Id
 		link.pool.session.service.leasedStartCount.Add(1)
-		isLast := len(link.leases) == 0 && (!reservation.isAffinityNegligible(link) || link.pool.countLeases() < len(link.pool.links))
+		isLast := len(link.leases) == 0 && link.pool.countLeases() < len(link.pool.links)
 		message := &SessionMessage{Reservations: []*ReservationState{state}, RequestsLease: true, HasNoLease: isLast}
 		link.send(message, urgency(message.HasNoLease))
 		return true

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lengthwise/internal/scheduling/cell"
 )
 
 var leaseCellCount = flag.Int("lease-cells", 0, "measure leases in this many cells of 200 servers")
@@ -21,20 +23,17 @@ func (cluster *testCluster) countLeasedStarts() (count int) {
 	return count
 }
 
-func TestFirstTurnStartsWithoutRoundTripAndKeepsAffinity(t *testing.T) {
-	runCluster(t, clusterOptions{serverCount: 100, slotCount: 16, serversPerCell: 50}, func(t *testing.T, cluster *testCluster) {
-		const conversationCount = 100
-		for _, isFirstTurn := range []bool{true, false} {
-			for key := range uint64(conversationCount) {
-				cluster.submitRequest(cluster.getCellShard(2), &testRequest{length: 4, affinityKey: key + 1, isFirstTurn: isFirstTurn})
-				time.Sleep(100 * time.Millisecond)
-			}
+func TestShortPromptStartsWithoutRoundTrip(t *testing.T) {
+	runCluster(t, leaseOptions, func(t *testing.T, cluster *testCluster) {
+		const requestCount = 100
+		for range requestCount {
+			cluster.submitRequest(cluster.getCellShard(2), &testRequest{length: 4})
+			time.Sleep(100 * time.Millisecond)
 		}
 		cluster.expectQuiescence()
-		expectEqual(t, "leased starts", conversationCount-2, cluster.countLeasedStarts())
-		expectEqual(t, "starts without delay", conversationCount-2, cluster.countRequests(func(live *testRequest) bool { return live.startDelay == 0 }))
-		expectEqual(t, "turns on the first turn's server", 2*conversationCount, cluster.countRequests(func(live *testRequest) bool {
-			return live.lastServer == cluster.requests[live.affinityKey-1].lastServer
+		expectEqual(t, "leased starts", requestCount-1, cluster.countLeasedStarts())
+		expectEqual(t, "starts without delay", requestCount-1, cluster.countRequests(func(live *testRequest) bool {
+			return live.startDelay == 0
 		}))
 	})
 }
@@ -55,7 +54,7 @@ func TestLaterTurnsUseLeasesOnlyWithoutPrefixCache(t *testing.T) {
 			initialCount := cluster.countLeasedStarts()
 			submitTurns(1000)
 			if hasPrefixCache {
-				expectEqual(t, "leased starts with a prefix cache", 0, cluster.countLeasedStarts())
+				expectEqual(t, "leased starts with a prefix cache", 0, cluster.countLeasedStarts()-initialCount)
 			} else {
 				expectRange(t, "leased starts without a prefix cache", 970, 1000, cluster.countLeasedStarts()-initialCount)
 			}
@@ -67,12 +66,12 @@ func TestLaterTurnsUseLeasesOnlyWithoutPrefixCache(t *testing.T) {
 
 func TestUnusedLeasesAreReturned(t *testing.T) {
 	runCluster(t, leaseOptions, func(t *testing.T, cluster *testCluster) {
-		cluster.submitRequest(0, &testRequest{length: 4, isFirstTurn: true})
+		cluster.submitRequest(0, &testRequest{length: 4})
 		time.Sleep(failoverTimeout + time.Second)
-		cluster.submitRequest(0, &testRequest{length: 4, isFirstTurn: true})
+		cluster.submitRequest(0, &testRequest{length: 4})
 		time.Sleep(time.Second)
 		expectEqual(t, "leased starts", 0, cluster.countLeasedStarts())
-		cluster.submitRequest(0, &testRequest{length: 4, isFirstTurn: true})
+		cluster.submitRequest(0, &testRequest{length: 4})
 		time.Sleep(time.Second)
 		expectEqual(t, "leased starts", 1, cluster.countLeasedStarts())
 	})
@@ -88,7 +87,7 @@ func TestLeasesNeitherLeakNorDuplicateSlotsUnderRandomFaults(t *testing.T) {
 				go func() {
 					defer close(isDone)
 					for index := range 5 * slotCount {
-						cluster.submitRequest(index, &testRequest{length: 100, isFirstTurn: true})
+						cluster.submitRequest(index, &testRequest{length: 100})
 						time.Sleep(3 * time.Second / time.Duration(slotCount))
 					}
 				}()
@@ -145,9 +144,9 @@ func (cluster *testCluster) measureLeases() string {
 		initialUrgentCount     int64
 	)
 	for start := time.Now(); time.Since(start) < warmUpDuration+duration; {
-		live := &testRequest{length: shortLength, affinityKey: random.Uint64(), isFirstTurn: true}
+		live := &testRequest{length: shortLength, affinityKey: random.Uint64()}
 		if index := len(submitted) - slotCount/5; index >= 0 && index%3 == 0 {
-			firstTurns[live], live.affinityKey, live.isFirstTurn = submitted[index], submitted[index].affinityKey, false
+			firstTurns[live], live.affinityKey = submitted[index], submitted[index].affinityKey
 		}
 		submitted = append(submitted, cluster.submitRequest(random.IntN(cluster.shardCount), live))
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Second) * 12800 / 833 / float64(slotCount)))
@@ -184,4 +183,47 @@ func (cluster *testCluster) measureLeases() string {
 	return fmt.Sprintf("without wait %.1f%%, mean %s, p99 %s; affinity %.1f%%; busy slots %.2f%%; urgent messages per request %.2f",
 		100*instantCount/float64(len(delays)), totalDelay/time.Duration(len(delays)), delays[len(delays)*99/100], 100*hitCount/laterTurnCount,
 		100*float64(busyCount)/float64(sampleCount*slotCount), float64(urgentCount)/float64(sampleCount))
+}
+
+// The cell cannot know whether a leader that it no longer hears has started a request in a leased slot.
+func TestLeasesOfSilentLeaderAreHeld(t *testing.T) {
+	runCluster(t, leaseOptions, func(t *testing.T, cluster *testCluster) {
+		shard := cluster.getCellShard(1)
+		cluster.submitRequest(shard, &testRequest{length: 4})
+		time.Sleep(time.Second)
+		cluster.network.SetSilent(formatReplicaName(shard), true)
+		cluster.submitRequest(shard, &testRequest{length: 10000})
+		time.Sleep(100 * time.Millisecond)
+		expectEqual(t, "leased starts", 1, cluster.countLeasedStarts())
+		maxBlockedCount := 0
+		for range (failoverTimeout + time.Second) / cell.TickInterval {
+			time.Sleep(cell.TickInterval)
+			maxBlockedCount = max(maxBlockedCount, cluster.sumSlots().Blocked)
+		}
+		expectEqual(t, "blocked slots", 1, maxBlockedCount)
+	})
+}
+
+func TestNewCellHostKnowsCachedPrefixes(t *testing.T) {
+	options := clusterOptions{serverCount: 20, slotCount: 4, prefillTime: time.Second, hasPrefixCache: true}
+	runCluster(t, options, func(t *testing.T, cluster *testCluster) {
+		const conversationCount = 20
+		submitTurns := func(keyStep int) {
+			for index := range conversationCount {
+				key := uint64(1 + index*keyStep%conversationCount)
+				cluster.submitRequest(cluster.getCellShard(1), &testRequest{length: 4, affinityKey: key})
+			}
+			time.Sleep(3 * time.Second)
+		}
+		for range 3 {
+			submitTurns(1)
+		}
+		cluster.crashReplica(cluster.getCellShard(0))
+		cluster.electLeader(cluster.getCellShard(0), cluster.getCellShard(2))
+		time.Sleep(2 * time.Second)
+		submitTurns(7)
+		expectEqual(t, "turns on the first turn's server", 4*conversationCount, cluster.countRequests(func(live *testRequest) bool {
+			return live.lastServer == cluster.requests[live.affinityKey-1].lastServer
+		}))
+	})
 }

@@ -75,7 +75,7 @@ func (x ReservationUpdate_Operation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReservationUpdate_Operation.Descriptor instead.
 func (ReservationUpdate_Operation) EnumDescriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Decision_Action int32
@@ -131,7 +131,7 @@ func (x Decision_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decision_Action.Descriptor instead.
 func (Decision_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Header names a link and a message's position in it.
@@ -380,10 +380,13 @@ type Snapshot struct {
 	PredecessorTerm    uint64   `protobuf:"varint,3,opt,name=predecessor_term,json=predecessorTerm,proto3" json:"predecessor_term,omitempty"`
 	PredecessorServers []string `protobuf:"bytes,4,rep,name=predecessor_servers,json=predecessorServers,proto3" json:"predecessor_servers,omitempty"`
 	// The last CellMessage.health that the link received.
-	Health        *HealthReport `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
-	Orphans       []*Orphan     `protobuf:"bytes,6,rep,name=orphans,proto3" json:"orphans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Health  *HealthReport `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
+	Orphans []*Orphan     `protobuf:"bytes,6,rep,name=orphans,proto3" json:"orphans,omitempty"`
+	// v3. For a new host: the last CellMessage.cache_gain_nanoseconds, and the link's last prompts, oldest first.
+	CacheGainNanoseconds int64           `protobuf:"varint,50,opt,name=cache_gain_nanoseconds,json=cacheGainNanoseconds,proto3" json:"cache_gain_nanoseconds,omitempty"`
+	CachedPrompts        []*CachedPrompt `protobuf:"bytes,51,rep,name=cached_prompts,json=cachedPrompts,proto3" json:"cached_prompts,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -458,6 +461,73 @@ func (x *Snapshot) GetOrphans() []*Orphan {
 	return nil
 }
 
+func (x *Snapshot) GetCacheGainNanoseconds() int64 {
+	if x != nil {
+		return x.CacheGainNanoseconds
+	}
+	return 0
+}
+
+func (x *Snapshot) GetCachedPrompts() []*CachedPrompt {
+	if x != nil {
+		return x.CachedPrompts
+	}
+	return nil
+}
+
+// CachedPrompt is the prompt of a request that has completed on a server.
+type CachedPrompt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	PrefixHashes  []uint64               `protobuf:"fixed64,2,rep,packed,name=prefix_hashes,json=prefixHashes,proto3" json:"prefix_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedPrompt) Reset() {
+	*x = CachedPrompt{}
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedPrompt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedPrompt) ProtoMessage() {}
+
+func (x *CachedPrompt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedPrompt.ProtoReflect.Descriptor instead.
+func (*CachedPrompt) Descriptor() ([]byte, []int) {
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CachedPrompt) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *CachedPrompt) GetPrefixHashes() []uint64 {
+	if x != nil {
+		return x.PrefixHashes
+	}
+	return nil
+}
+
 // Orphan is an attempt that no leader follows, although a replica may still hold its connection.
 type Orphan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -472,7 +542,7 @@ type Orphan struct {
 
 func (x *Orphan) Reset() {
 	*x = Orphan{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[3]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +554,7 @@ func (x *Orphan) String() string {
 func (*Orphan) ProtoMessage() {}
 
 func (x *Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[3]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +567,7 @@ func (x *Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orphan.ProtoReflect.Descriptor instead.
 func (*Orphan) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{3}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Orphan) GetReplica() string {
@@ -561,7 +631,7 @@ type ReservationState struct {
 
 func (x *ReservationState) Reset() {
 	*x = ReservationState{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[4]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +643,7 @@ func (x *ReservationState) String() string {
 func (*ReservationState) ProtoMessage() {}
 
 func (x *ReservationState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[4]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +656,7 @@ func (x *ReservationState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationState.ProtoReflect.Descriptor instead.
 func (*ReservationState) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{4}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReservationState) GetSerial() uint64 {
@@ -734,9 +804,6 @@ type ReservationUpdate struct {
 	AttemptEnd uint32 `protobuf:"varint,5,opt,name=attempt_end,json=attemptEnd,proto3" json:"attempt_end,omitempty"`
 	// v2.
 	LowPriority bool `protobuf:"varint,6,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
-	// v2. Set once: the time from the first grant to the first token, and whether the request continues a conversation.
-	FirstTokenNanoseconds int64 `protobuf:"varint,7,opt,name=first_token_nanoseconds,json=firstTokenNanoseconds,proto3" json:"first_token_nanoseconds,omitempty"`
-	IsLaterTurn           bool  `protobuf:"varint,8,opt,name=is_later_turn,json=isLaterTurn,proto3" json:"is_later_turn,omitempty"`
 	// With REQUEUE: the attempt's runner has stopped answering.
 	Orphan *Orphan `protobuf:"bytes,10,opt,name=orphan,proto3" json:"orphan,omitempty"`
 	// v3. With REQUEUE or RELEASE: the part of the attempt's input that its engine found in the prefix cache, if it told.
@@ -747,7 +814,7 @@ type ReservationUpdate struct {
 
 func (x *ReservationUpdate) Reset() {
 	*x = ReservationUpdate{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[5]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +826,7 @@ func (x *ReservationUpdate) String() string {
 func (*ReservationUpdate) ProtoMessage() {}
 
 func (x *ReservationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[5]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +839,7 @@ func (x *ReservationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationUpdate.ProtoReflect.Descriptor instead.
 func (*ReservationUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{5}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReservationUpdate) GetSerial() uint64 {
@@ -817,20 +884,6 @@ func (x *ReservationUpdate) GetLowPriority() bool {
 	return false
 }
 
-func (x *ReservationUpdate) GetFirstTokenNanoseconds() int64 {
-	if x != nil {
-		return x.FirstTokenNanoseconds
-	}
-	return 0
-}
-
-func (x *ReservationUpdate) GetIsLaterTurn() bool {
-	if x != nil {
-		return x.IsLaterTurn
-	}
-	return false
-}
-
 func (x *ReservationUpdate) GetOrphan() *Orphan {
 	if x != nil {
 		return x.Orphan
@@ -871,17 +924,21 @@ type CellMessage struct {
 	// v2. The session returns each revoked lease that it has not used.
 	Leases          []*Lease `protobuf:"bytes,13,rep,name=leases,proto3" json:"leases,omitempty"`
 	RevokedLeaseIds []uint64 `protobuf:"varint,14,rep,packed,name=revoked_lease_ids,json=revokedLeaseIds,proto3" json:"revoked_lease_ids,omitempty"`
-	// v2. The time per prompt token that a later turn loses in a leased slot. It is absent while unknown.
+	// v2. The time per prompt token that a request loses in a leased slot. A cell of version 2 omits it while unknown.
 	AffinityGainNanoseconds *int64 `protobuf:"varint,15,opt,name=affinity_gain_nanoseconds,json=affinityGainNanoseconds,proto3,oneof" json:"affinity_gain_nanoseconds,omitempty"`
 	// v2. Reservations without recent tokens whose server has a free slot.
 	FreeSlotSerials []uint64 `protobuf:"varint,16,rep,packed,name=free_slot_serials,json=freeSlotSerials,proto3" json:"free_slot_serials,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// v3. The fields Wait and MissCost of cell.Load, and the result of cell.Cell.GetCacheGain.
+	WaitNanoseconds      int64 `protobuf:"varint,51,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
+	MissCostNanoseconds  int64 `protobuf:"varint,52,opt,name=miss_cost_nanoseconds,json=missCostNanoseconds,proto3" json:"miss_cost_nanoseconds,omitempty"`
+	CacheGainNanoseconds int64 `protobuf:"varint,53,opt,name=cache_gain_nanoseconds,json=cacheGainNanoseconds,proto3" json:"cache_gain_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CellMessage) Reset() {
 	*x = CellMessage{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +950,7 @@ func (x *CellMessage) String() string {
 func (*CellMessage) ProtoMessage() {}
 
 func (x *CellMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[6]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +963,7 @@ func (x *CellMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellMessage.ProtoReflect.Descriptor instead.
 func (*CellMessage) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{6}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CellMessage) GetHeader() *Header {
@@ -1021,6 +1078,27 @@ func (x *CellMessage) GetFreeSlotSerials() []uint64 {
 	return nil
 }
 
+func (x *CellMessage) GetWaitNanoseconds() int64 {
+	if x != nil {
+		return x.WaitNanoseconds
+	}
+	return 0
+}
+
+func (x *CellMessage) GetMissCostNanoseconds() int64 {
+	if x != nil {
+		return x.MissCostNanoseconds
+	}
+	return 0
+}
+
+func (x *CellMessage) GetCacheGainNanoseconds() int64 {
+	if x != nil {
+		return x.CacheGainNanoseconds
+	}
+	return 0
+}
+
 // Lease is a slot, with its admission, for one future request.
 type Lease struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1034,7 +1112,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1124,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[7]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1137,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{7}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1095,7 +1173,7 @@ type HealthReport struct {
 
 func (x *HealthReport) Reset() {
 	*x = HealthReport{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1185,7 @@ func (x *HealthReport) String() string {
 func (*HealthReport) ProtoMessage() {}
 
 func (x *HealthReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[8]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1198,7 @@ func (x *HealthReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
 func (*HealthReport) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{8}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HealthReport) GetDownServers() []string {
@@ -1153,7 +1231,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1243,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[9]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1256,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{9}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decision) GetSerial() uint64 {
@@ -1234,7 +1312,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1324,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[10]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1337,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{10}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Announcement) GetShard() uint32 {
@@ -1286,7 +1364,7 @@ type ServerSample struct {
 
 func (x *ServerSample) Reset() {
 	*x = ServerSample{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1376,7 @@ func (x *ServerSample) String() string {
 func (*ServerSample) ProtoMessage() {}
 
 func (x *ServerSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[11]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1389,7 @@ func (x *ServerSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerSample.ProtoReflect.Descriptor instead.
 func (*ServerSample) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{11}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServerSample) GetTargets() []*ServerSample_Target {
@@ -1331,7 +1409,7 @@ type ReadinessQuery struct {
 
 func (x *ReadinessQuery) Reset() {
 	*x = ReadinessQuery{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1421,7 @@ func (x *ReadinessQuery) String() string {
 func (*ReadinessQuery) ProtoMessage() {}
 
 func (x *ReadinessQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[12]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1434,7 @@ func (x *ReadinessQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadinessQuery.ProtoReflect.Descriptor instead.
 func (*ReadinessQuery) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{12}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadinessQuery) GetIsAnswer() bool {
@@ -1376,7 +1454,7 @@ type ServerSample_Target struct {
 
 func (x *ServerSample_Target) Reset() {
 	*x = ServerSample_Target{}
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[13]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1466,7 @@ func (x *ServerSample_Target) String() string {
 func (*ServerSample_Target) ProtoMessage() {}
 
 func (x *ServerSample_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[13]
+	mi := &file_internal_scheduling_cellservice_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1479,7 @@ func (x *ServerSample_Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerSample_Target.ProtoReflect.Descriptor instead.
 func (*ServerSample_Target) Descriptor() ([]byte, []int) {
-	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_scheduling_cellservice_link_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ServerSample_Target) GetModel() string {
@@ -1449,7 +1527,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"hasNoLease\x12,\n" +
 	"\x12returned_lease_ids\x18\v \x03(\x04R\x10returnedLeaseIds\x12\x1f\n" +
 	"\vkeeps_slots\x18\x14 \x01(\bR\n" +
-	"keepsSlots\"\xa0\x02\n" +
+	"keepsSlots\"\x9c\x03\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\rR\tcellCount\x12/\n" +
@@ -1457,7 +1535,12 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x10predecessor_term\x18\x03 \x01(\x04R\x0fpredecessorTerm\x12/\n" +
 	"\x13predecessor_servers\x18\x04 \x03(\tR\x12predecessorServers\x125\n" +
 	"\x06health\x18\x05 \x01(\v2\x1d.lengthwise.cell.HealthReportR\x06health\x121\n" +
-	"\aorphans\x18\x06 \x03(\v2\x17.lengthwise.cell.OrphanR\aorphans\"m\n" +
+	"\aorphans\x18\x06 \x03(\v2\x17.lengthwise.cell.OrphanR\aorphans\x124\n" +
+	"\x16cache_gain_nanoseconds\x182 \x01(\x03R\x14cacheGainNanoseconds\x12D\n" +
+	"\x0ecached_prompts\x183 \x03(\v2\x1d.lengthwise.cell.CachedPromptR\rcachedPrompts\"K\n" +
+	"\fCachedPrompt\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\x12#\n" +
+	"\rprefix_hashes\x18\x02 \x03(\x06R\fprefixHashes\"m\n" +
 	"\x06Orphan\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1485,7 +1568,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\flow_priority\x18\x15 \x01(\bR\vlowPriority\x12\x19\n" +
 	"\blease_id\x18\x16 \x01(\x04R\aleaseId\x12#\n" +
 	"\rprefix_hashes\x182 \x03(\x06R\fprefixHashes\x12!\n" +
-	"\fchoice_count\x183 \x01(\rR\vchoiceCountJ\x04\b\x0f\x10\x10\"\x8e\x04\n" +
+	"\fchoice_count\x183 \x01(\rR\vchoiceCountJ\x04\b\x0f\x10\x10\"\xbe\x03\n" +
 	"\x11ReservationUpdate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12J\n" +
 	"\toperation\x18\x02 \x01(\x0e2,.lengthwise.cell.ReservationUpdate.OperationR\toperation\x12\x1f\n" +
@@ -1495,9 +1578,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"tokenCount\x12\x1f\n" +
 	"\vattempt_end\x18\x05 \x01(\rR\n" +
 	"attemptEnd\x12!\n" +
-	"\flow_priority\x18\x06 \x01(\bR\vlowPriority\x126\n" +
-	"\x17first_token_nanoseconds\x18\a \x01(\x03R\x15firstTokenNanoseconds\x12\"\n" +
-	"\ris_later_turn\x18\b \x01(\bR\visLaterTurn\x12/\n" +
+	"\flow_priority\x18\x06 \x01(\bR\vlowPriority\x12/\n" +
 	"\x06orphan\x18\n" +
 	" \x01(\v2\x17.lengthwise.cell.OrphanR\x06orphan\x12,\n" +
 	"\x0fcached_fraction\x182 \x01(\x02H\x00R\x0ecachedFraction\x88\x01\x01\":\n" +
@@ -1507,8 +1588,8 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x03PIN\x10\x02\x12\n" +
 	"\n" +
 	"\x06REPORT\x10\x03B\x12\n" +
-	"\x10_cached_fractionJ\x04\b\t\x10\n" +
-	"\"\xdd\x05\n" +
+	"\x10_cached_fractionJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\xf2\x06\n" +
 	"\vCellMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x127\n" +
@@ -1529,7 +1610,10 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x06leases\x18\r \x03(\v2\x16.lengthwise.cell.LeaseR\x06leases\x12*\n" +
 	"\x11revoked_lease_ids\x18\x0e \x03(\x04R\x0frevokedLeaseIds\x12?\n" +
 	"\x19affinity_gain_nanoseconds\x18\x0f \x01(\x03H\x00R\x17affinityGainNanoseconds\x88\x01\x01\x12*\n" +
-	"\x11free_slot_serials\x18\x10 \x03(\x04R\x0ffreeSlotSerialsB\x1c\n" +
+	"\x11free_slot_serials\x18\x10 \x03(\x04R\x0ffreeSlotSerials\x12)\n" +
+	"\x10wait_nanoseconds\x183 \x01(\x03R\x0fwaitNanoseconds\x122\n" +
+	"\x15miss_cost_nanoseconds\x184 \x01(\x03R\x13missCostNanoseconds\x124\n" +
+	"\x16cache_gain_nanoseconds\x185 \x01(\x03R\x14cacheGainNanosecondsB\x1c\n" +
 	"\x1a_affinity_gain_nanoseconds\"d\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -1576,45 +1660,47 @@ func file_internal_scheduling_cellservice_link_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_scheduling_cellservice_link_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_scheduling_cellservice_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_scheduling_cellservice_link_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_scheduling_cellservice_link_proto_goTypes = []any{
 	(ReservationUpdate_Operation)(0), // 0: lengthwise.cell.ReservationUpdate.Operation
 	(Decision_Action)(0),             // 1: lengthwise.cell.Decision.Action
 	(*Header)(nil),                   // 2: lengthwise.cell.Header
 	(*SessionMessage)(nil),           // 3: lengthwise.cell.SessionMessage
 	(*Snapshot)(nil),                 // 4: lengthwise.cell.Snapshot
-	(*Orphan)(nil),                   // 5: lengthwise.cell.Orphan
-	(*ReservationState)(nil),         // 6: lengthwise.cell.ReservationState
-	(*ReservationUpdate)(nil),        // 7: lengthwise.cell.ReservationUpdate
-	(*CellMessage)(nil),              // 8: lengthwise.cell.CellMessage
-	(*Lease)(nil),                    // 9: lengthwise.cell.Lease
-	(*HealthReport)(nil),             // 10: lengthwise.cell.HealthReport
-	(*Decision)(nil),                 // 11: lengthwise.cell.Decision
-	(*Announcement)(nil),             // 12: lengthwise.cell.Announcement
-	(*ServerSample)(nil),             // 13: lengthwise.cell.ServerSample
-	(*ReadinessQuery)(nil),           // 14: lengthwise.cell.ReadinessQuery
-	(*ServerSample_Target)(nil),      // 15: lengthwise.cell.ServerSample.Target
+	(*CachedPrompt)(nil),             // 5: lengthwise.cell.CachedPrompt
+	(*Orphan)(nil),                   // 6: lengthwise.cell.Orphan
+	(*ReservationState)(nil),         // 7: lengthwise.cell.ReservationState
+	(*ReservationUpdate)(nil),        // 8: lengthwise.cell.ReservationUpdate
+	(*CellMessage)(nil),              // 9: lengthwise.cell.CellMessage
+	(*Lease)(nil),                    // 10: lengthwise.cell.Lease
+	(*HealthReport)(nil),             // 11: lengthwise.cell.HealthReport
+	(*Decision)(nil),                 // 12: lengthwise.cell.Decision
+	(*Announcement)(nil),             // 13: lengthwise.cell.Announcement
+	(*ServerSample)(nil),             // 14: lengthwise.cell.ServerSample
+	(*ReadinessQuery)(nil),           // 15: lengthwise.cell.ReadinessQuery
+	(*ServerSample_Target)(nil),      // 16: lengthwise.cell.ServerSample.Target
 }
 var file_internal_scheduling_cellservice_link_proto_depIdxs = []int32{
 	2,  // 0: lengthwise.cell.SessionMessage.header:type_name -> lengthwise.cell.Header
 	4,  // 1: lengthwise.cell.SessionMessage.snapshot:type_name -> lengthwise.cell.Snapshot
-	6,  // 2: lengthwise.cell.SessionMessage.reservations:type_name -> lengthwise.cell.ReservationState
-	7,  // 3: lengthwise.cell.SessionMessage.update:type_name -> lengthwise.cell.ReservationUpdate
-	10, // 4: lengthwise.cell.Snapshot.health:type_name -> lengthwise.cell.HealthReport
-	5,  // 5: lengthwise.cell.Snapshot.orphans:type_name -> lengthwise.cell.Orphan
-	0,  // 6: lengthwise.cell.ReservationUpdate.operation:type_name -> lengthwise.cell.ReservationUpdate.Operation
-	5,  // 7: lengthwise.cell.ReservationUpdate.orphan:type_name -> lengthwise.cell.Orphan
-	2,  // 8: lengthwise.cell.CellMessage.header:type_name -> lengthwise.cell.Header
-	11, // 9: lengthwise.cell.CellMessage.decisions:type_name -> lengthwise.cell.Decision
-	10, // 10: lengthwise.cell.CellMessage.health:type_name -> lengthwise.cell.HealthReport
-	9,  // 11: lengthwise.cell.CellMessage.leases:type_name -> lengthwise.cell.Lease
-	1,  // 12: lengthwise.cell.Decision.action:type_name -> lengthwise.cell.Decision.Action
-	15, // 13: lengthwise.cell.ServerSample.targets:type_name -> lengthwise.cell.ServerSample.Target
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 2: lengthwise.cell.SessionMessage.reservations:type_name -> lengthwise.cell.ReservationState
+	8,  // 3: lengthwise.cell.SessionMessage.update:type_name -> lengthwise.cell.ReservationUpdate
+	11, // 4: lengthwise.cell.Snapshot.health:type_name -> lengthwise.cell.HealthReport
+	6,  // 5: lengthwise.cell.Snapshot.orphans:type_name -> lengthwise.cell.Orphan
+	5,  // 6: lengthwise.cell.Snapshot.cached_prompts:type_name -> lengthwise.cell.CachedPrompt
+	0,  // 7: lengthwise.cell.ReservationUpdate.operation:type_name -> lengthwise.cell.ReservationUpdate.Operation
+	6,  // 8: lengthwise.cell.ReservationUpdate.orphan:type_name -> lengthwise.cell.Orphan
+	2,  // 9: lengthwise.cell.CellMessage.header:type_name -> lengthwise.cell.Header
+	12, // 10: lengthwise.cell.CellMessage.decisions:type_name -> lengthwise.cell.Decision
+	11, // 11: lengthwise.cell.CellMessage.health:type_name -> lengthwise.cell.HealthReport
+	10, // 12: lengthwise.cell.CellMessage.leases:type_name -> lengthwise.cell.Lease
+	1,  // 13: lengthwise.cell.Decision.action:type_name -> lengthwise.cell.Decision.Action
+	16, // 14: lengthwise.cell.ServerSample.targets:type_name -> lengthwise.cell.ServerSample.Target
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_scheduling_cellservice_link_proto_init() }
@@ -1622,15 +1708,15 @@ func file_internal_scheduling_cellservice_link_proto_init() {
 	if File_internal_scheduling_cellservice_link_proto != nil {
 		return
 	}
-	file_internal_scheduling_cellservice_link_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_scheduling_cellservice_link_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_scheduling_cellservice_link_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_scheduling_cellservice_link_proto_rawDesc), len(file_internal_scheduling_cellservice_link_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

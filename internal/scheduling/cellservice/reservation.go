@@ -83,8 +83,6 @@ type SlotReservation struct {
 	serial                                uint64
 	server, previousServer                string
 	acceptTime, waitStartTime, attachTime time.Time
-	// firstGrantTime is set from the first grant of a new request until its first token or the end of that attempt.
-	firstGrantTime time.Time
 	// cachedFraction is the result of ReportCachedTokens for the current attempt, or nil.
 	cachedFraction *float32
 	// grantTokenCount is the token count at the start of the attempt, or 0 if another session started it.
@@ -102,6 +100,7 @@ func newReservation(pool *sessionPool, job Job, claimant Claimant, state reserva
 	if stopReason == request.StopReason_SERVER_FAILED || stopReason == request.StopReason_SERVER_BUSY {
 		job.PreviousServer = "" // The cell would prefer that server.
 	}
+	pool.liveKeys.Add(getAffinityKeys(job.Spec))
 	return &SlotReservation{
 		pool: pool, claimant: claimant, grants: make(chan Grant, 1), answered: make(chan struct{}, 1),
 		spec: job.Spec, state: state, previousServer: job.PreviousServer,
@@ -135,10 +134,7 @@ func (reservation *SlotReservation) ReportProgress() {
 	reservation.pool.session.mutex.Lock()
 	defer reservation.pool.session.mutex.Unlock()
 	if reservation.state == stateRunning {
-		update := &ReservationUpdate{Operation: ReservationUpdate_REPORT, IsLaterTurn: !reservation.spec.StartsConversation}
-		if !reservation.firstGrantTime.IsZero() {
-			update.FirstTokenNanoseconds, reservation.firstGrantTime = int64(time.Since(reservation.firstGrantTime)), time.Time{}
-		}
+		update := &ReservationUpdate{Operation: ReservationUpdate_REPORT}
 		// After a failure, this token lets the cell eject the failed server.
 		reservation.sendUpdate(update, urgency(reservation.isInterrupted))
 	}
@@ -193,7 +189,6 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *requ
 	default:
 	}
 	reservation.state, reservation.previousServer, reservation.server = stateWaiting, reservation.server, ""
-	reservation.firstGrantTime = time.Time{}
 	reservation.isServerSuspected.Store(false)
 	reservation.freeSlotTime.Store(nil)
 	if reservation.isInterrupted = end != cell.EndDisconnected; reservation.isInterrupted {
@@ -214,9 +209,16 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *requ
 func (reservation *SlotReservation) Release(end cell.AttemptEnd) {
 	reservation.pool.session.mutex.Lock()
 	defer reservation.pool.session.mutex.Unlock()
+	if reservation.state == stateReleased {
+		return
+	}
 	if reservation.state != stateRunning {
 		end = cell.EndUnused // A grant in flight was never used.
 	}
+	if end == cell.EndCompleted {
+		reservation.link.recordPrompt(reservation.server, reservation.spec.PrefixHashes)
+	}
+	reservation.pool.liveKeys.Remove(getAffinityKeys(reservation.spec))
 	reservation.withdraw(end)
 	reservation.state = stateReleased
 }
@@ -331,9 +333,6 @@ func (reservation *SlotReservation) applyDecision(decision *Decision, hasCapacit
 }
 
 func (reservation *SlotReservation) grantSlot(server string) {
-	if reservation.previousServer == "" && !reservation.isInterrupted {
-		reservation.firstGrantTime = time.Now()
-	}
 	reservation.state, reservation.server = stateRunning, server
 	reservation.grantTokenCount = reservation.claimant.GetTokenCount()
 	reservation.grants <- Grant{Server: server}

@@ -58,6 +58,7 @@ func (session *Session) Reserve(ctx context.Context, job Job, claimant Claimant)
 			return reservation, nil
 		} else if refusal != nil {
 			session.service.refusalCount.Add(1)
+			reservation.Release(cell.EndUnused)
 			return nil, refusal
 		}
 	}
@@ -93,23 +94,34 @@ func (reservation *SlotReservation) advanceAdmission(timeout *time.Duration) (is
 	return false, nil
 }
 
+// listLoads returns the cells' loads in a buffer that the next call reuses.
+// Their sizes come from the topology, so that all sessions map a key to the same cell from the start.
+func (pool *sessionPool) listLoads() []cell.Load {
+	layout := pool.session.service.getPools()[pool.model]
+	pool.loads = pool.loads[:0]
+	for index, link := range pool.links {
+		if pool.loads = append(pool.loads, link.load); layout != nil && layout.cellCount == len(pool.links) {
+			pool.loads[index].ConfiguredSlotCount = layout.cellSlotCounts[index]
+		}
+	}
+	return pool.loads
+}
+
 func (pool *sessionPool) getAffineLink(reservation *SlotReservation) *cellLink {
-	return pool.links[cell.FindAffineCell(reservation.spec.AffinityKey, len(pool.links), pool.session.random)]
+	return pool.links[cell.FindAffineCell(pool.listLoads(), reservation.selectKey(), pool.session.random)]
 }
 
 // selectLink returns a usable cell with capacity, a slow one only if no other is left, or nil.
 func (pool *sessionPool) selectLink(reservation *SlotReservation, excluded []*cellLink) *cellLink {
-	now := time.Now()
+	now, key := time.Now(), reservation.selectKey()
 	for _, acceptsSlow := range [...]bool{false, true} {
-		pool.loads = pool.loads[:0]
-		for _, link := range pool.links {
-			load := link.load
+		loads := pool.listLoads()
+		for index, link := range pool.links {
 			if !link.isUsable() || link.isSlow(now) && !acceptsSlow || slices.Contains(excluded, link) {
-				load.SlotCount = 0
+				loads[index].SlotCount = 0
 			}
-			pool.loads = append(pool.loads, load)
 		}
-		if index := cell.SelectCell(pool.loads, reservation.spec.AffinityKey, pool.session.random); index >= 0 {
+		if index := cell.SelectCell(loads, key, int(reservation.spec.PromptTokenCount), pool.session.random); index >= 0 {
 			return pool.links[index]
 		}
 	}

@@ -36,7 +36,8 @@ type sessionPool struct {
 	links []*cellLink
 	// roundTrip is the recent mean time for which Reserve waited for a cell.
 	roundTrip time.Duration
-	// loads is the buffer of selectLink.
+	liveKeys  cell.KeyCounter
+	// loads is the buffer of listLoads.
 	loads []cell.Load
 }
 

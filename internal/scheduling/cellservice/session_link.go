@@ -100,6 +100,7 @@ func (host *host) applySnapshot(from string, message *SessionMessage) {
 	}
 	host.invalidateLeases(link)
 	host.releaseHeldSlots(key, true)
+	host.restoreCache(message.Snapshot)
 	host.applyChanges(link, message)
 	link.markUnflushed(urgent)
 	host.refreshOwnership()
@@ -198,9 +199,9 @@ func (host *host) sendMessage(link *sessionLink, message *CellMessage) {
 	message.Recovering, message.CellCount = host.isRecovering(), uint32(host.layout.cellCount)
 	// A deferred release is missed only if the free slots run out before it arrives.
 	message.HasSpareSlots = host.cell.CountFreeSlots() >= len(host.links)
-	if gain, isKnown := host.cell.GetAffinityGain(); isKnown {
-		message.AffinityGainNanoseconds = new(int64(gain))
-	}
+	message.WaitNanoseconds, message.MissCostNanoseconds = int64(load.Wait), int64(load.MissCost)
+	message.CacheGainNanoseconds = int64(host.cell.GetCacheGain())
+	message.AffinityGainNanoseconds = new(int64(host.cell.GetAffinityGain()))
 	if !host.isRecovering() && link.health != host.health {
 		message.Health, link.health = host.health, host.health
 	}

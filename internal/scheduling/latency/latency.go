@@ -89,6 +89,15 @@ func (model *Model) EstimateTypicalPrefill() Estimate {
 	return model.EstimatePrefill(int(model.prefill.size.value))
 }
 
+// GetTypicalPromptSize returns the mean size of the recent prompts, and at least 1.
+func (model *Model) GetTypicalPromptSize() int { return max(1, int(model.prefill.size.value)) }
+
+// EstimateScaledPrefill returns the mean prefill time, scaled up in proportion for a prompt above the mean size.
+func (model *Model) EstimateScaledPrefill(promptTokenCount int) time.Duration {
+	factor := max(1, float64(promptTokenCount)/float64(model.GetTypicalPromptSize()))
+	return time.Duration(factor * model.prefill.duration.value)
+}
+
 // EstimateRelease returns the time for which server, which may be nil, holds a slot after a disconnect.
 // An engine detects the disconnect when it writes the next token.
 func (model *Model) EstimateRelease(server *Server) Estimate {

@@ -34,6 +34,9 @@ func CountTokens(blockCount int) int {
 
 // CountCommonTokens returns the number of tokens in the blocks with which both prompts begin.
 func (hashes Hashes) CountCommonTokens(other Hashes) int {
+	if len(hashes) == 0 || len(other) == 0 || hashes[0] != other[0] {
+		return 0
+	}
 	return CountTokens(sort.Search(min(len(hashes), len(other)), func(index int) bool {
 		return hashes[index] != other[index]
 	}))

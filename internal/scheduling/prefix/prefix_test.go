@@ -41,24 +41,20 @@ func TestOpaquePartCountsItsTokensAndNotItsBytes(t *testing.T) {
 	}
 }
 
-func TestSelectAffinityBlock(t *testing.T) {
+func TestSelectKey(t *testing.T) {
+	hashes := hashTexts(strings.Repeat("word", 40000))
 	testCases := []struct {
-		name                             string
-		systemTokenCount, userTokenCount int
-		isFirstTurn                      bool
-		expectedTokenCount               int
+		name                                                 string
+		systemTokenCount, userTokenCount, expectedTokenCount int
 	}{
-		{"a short opening counts as a whole", 200, 100, true, 0},
-		{"a first turn goes by its long system text", 6000, 100, true, 5632},
-		{"later turns on one system text are spread", 6000, 100, false, 0},
-		{"a document counts without the question", 0, 12000, true, 4096},
-		{"its later turns agree", 0, 12000, false, 4096},
-		{"the block extends past the system text", 16000, 8000, false, 16384},
+		{"a short opening has none", 200, 1500, 0},
+		{"a long system text counts without the question", 6000, 100, 5632},
+		{"so does a document", 0, 12000, 4096},
+		{"a document after a system text", 6000, 9000, 9216},
 	}
 	for _, testCase := range testCases {
-		openingTokenCount := testCase.systemTokenCount + testCase.userTokenCount
-		index := SelectAffinityBlock(testCase.systemTokenCount, openingTokenCount, testCase.isFirstTurn)
-		if actual := CountTokens(index + 1); actual != testCase.expectedTokenCount {
+		key := hashes.SelectKey(testCase.systemTokenCount, testCase.systemTokenCount+testCase.userTokenCount)
+		if actual := CountTokens(slices.Index(hashes, key) + 1); actual != testCase.expectedTokenCount {
 			t.Errorf("%s: expected a prefix of %d tokens, actual %d", testCase.name, testCase.expectedTokenCount, actual)
 		}
 	}

@@ -46,6 +46,7 @@ func (scheduler *Scheduler) Admit(job Job, now time.Time) *Refusal {
 		return nil
 	}
 	record := scheduler.newJobRecord(&job)
+	record.cachedTokenCount = scheduler.findLongestMatch(record)
 	reason := scheduler.findRefusalReason(record)
 	if reason == ReasonMaxSlowdown {
 		scheduler.recordLongDemand(record)

@@ -61,6 +61,8 @@ func (scheduler *Scheduler) computeRank(job *jobRecord) float64 {
 }
 
 // computePreemptionCost returns the logarithm of the prefill time that a preemption repeats, divided by the job's aged rank.
+// A job normally resumes on its server, so with a prefix cache its size does not matter.
 func (scheduler *Scheduler) computePreemptionCost(job *jobRecord) float64 {
-	return math.Log(float64(scheduler.latency.EstimatePrefill(job.getInputTokenCount()).Mean)) - scheduler.computeRank(job)
+	prefill := scheduler.latency.EstimatePrefill(scheduler.countPrefillTokens(job, job.getInputTokenCount()))
+	return math.Log(float64(prefill.Mean)) - scheduler.computeRank(job)
 }

@@ -8,7 +8,11 @@ import (
 
 // deadlineQueue holds waiting jobs, earliest deadline first. It is a sorted slice and not a heap because
 // slack depends on a job's index. Nearly all insertions are at the end, and nearly all removals at the front.
-type deadlineQueue struct{ jobs []*jobRecord }
+type deadlineQueue struct {
+	jobs []*jobRecord
+	// readyJobs holds those that await no particular server, in the same order.
+	readyJobs priorityQueue[jobRecord]
+}
 
 func (queue *deadlineQueue) Len() int { return len(queue.jobs) }
 
@@ -35,6 +39,7 @@ func (queue *deadlineQueue) setDeadline(job *jobRecord, deadline time.Duration) 
 	}
 	job.deadline, job.deadlineQueue = deadline, queue
 	queue.jobs = slices.Insert(queue.jobs, queue.countUntil(deadline), job)
+	job.queueJob(&queue.readyJobs, float64(deadline))
 }
 
 func (queue *deadlineQueue) removeJob(job *jobRecord) {

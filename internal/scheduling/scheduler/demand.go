@@ -22,6 +22,8 @@ type demand struct {
 	blockedTime   time.Duration
 	// pinnedCount counts the jobs that cannot be preempted, and yieldingCount the others that have low priority.
 	pinnedCount, yieldingCount int
+	// yieldedCount counts the jobs of stateYielded.
+	yieldedCount int
 	// resumedCount counts the running jobs within the quantum that follows stateDue.
 	resumedCount int
 	// longCount and pinnedLongCount are the expected numbers of preemptible and of pinned jobs that outlast their first quantum.
@@ -43,6 +45,7 @@ func (total *demand) addScaled(term *demand, factor int) {
 	total.blockedTime += time.Duration(factor) * term.blockedTime
 	total.pinnedCount += factor * term.pinnedCount
 	total.yieldingCount += factor * term.yieldingCount
+	total.yieldedCount += factor * term.yieldedCount
 	total.resumedCount += factor * term.resumedCount
 	total.longCount += float64(factor) * term.longCount
 	total.pinnedLongCount += float64(factor) * term.pinnedLongCount
@@ -65,6 +68,9 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 		result.pinnedCount, result.pinnedLongCount = job.ChoiceCount, float64(job.ChoiceCount)*job.forecast.longProbability
 	case job.LowPriority:
 		result = demand{slotCount: 1, yieldingCount: 1}
+		if job.state == stateYielded {
+			result.yieldedCount = 1
+		}
 	default:
 		result.longCount = job.forecast.longProbability
 		result.longPromptCount = result.longCount * float64(job.PromptTokenCount)
@@ -76,7 +82,7 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 	case result.pinnedCount > 0, hasTurn && job.MayPin:
 		duration := scaleDuration(scheduler.latency.EstimateTokenInterval(nil).Upper, float64(remainingCount))
 		if !job.attempt.hasProgressed {
-			duration += scheduler.latency.EstimatePrefill(job.getInputTokenCount()).Mean
+			duration += scheduler.latency.EstimatePrefill(scheduler.countPrefillTokens(job, job.cachedTokenCount)).Mean
 		}
 		horizon := max(1, scheduler.options.MaxWait-scheduler.computeMargin(scheduler.options.MaxWait))
 		result.blockingCount = job.ChoiceCount
@@ -86,7 +92,7 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 		result.turnCount = 1
 		result.turnTokenCount = min(remainingCount, max(1, scheduler.options.QuantumTokenCount-job.tokenCount))
 		if !job.attempt.hasProgressed {
-			result.prefillCount, result.prefillTokenCount = 1, job.getInputTokenCount()
+			result.prefillCount, result.prefillTokenCount = 1, scheduler.countPrefillTokens(job, job.cachedTokenCount)
 		}
 		if !job.hasStarted {
 			result.unprovenCount = 1
@@ -123,7 +129,8 @@ func (evidence *queueEvidence) estimateTurn() time.Duration {
 	return scaleDuration(1, evidence.slotTime/evidence.endCount)
 }
 
-func (scheduler *Scheduler) recordTurnEnd() {
+func (scheduler *Scheduler) recordTurnEnd(job *jobRecord) {
+	scheduler.typicalTurn.addSample((scheduler.now - job.attempt.grantTime).Seconds())
 	scheduler.evidence.endCount++
 	scheduler.pinProbability -= scheduler.pinProbability / sampleWindow
 }

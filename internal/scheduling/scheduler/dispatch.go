@@ -39,17 +39,20 @@ func (scheduler *Scheduler) Schedule(now time.Time) Decisions {
 	scheduler.expireJobTimers()
 	scheduler.preemptOutgrownJobs()
 	scheduler.relieveServers()
+	scheduler.selectAwaitedServers()
+	scheduler.offerFreeSlots()
 	headroom, hysteresis := scheduler.computeHeadroom()
 	for scheduler.freeCount > 0 {
-		if job := scheduler.selectWaitingJob(headroom, hysteresis); job == nil || !scheduler.placeJob(job) {
+		if job, isCritical := scheduler.selectWaitingJob(headroom, hysteresis); job == nil || !scheduler.placeJob(job, isCritical) {
 			break
 		}
 	}
 	serverWakeTime := scheduler.relieveServers()
+	scheduler.selectAwaitedServers()
 	critical := scheduler.computeUrgency()
 	scheduler.preemptVictims(critical, headroom, hysteresis)
 	wakeTime := min(serverWakeTime, critical.nextTime, getFirstTime(&scheduler.releases),
-		getFirstTime(&scheduler.dueTimers), getFirstTime(&scheduler.preemptionTimers))
+		getFirstTime(&scheduler.dueTimers), getFirstTime(&scheduler.preemptionTimers), getFirstTime(&scheduler.choiceTimers))
 	if wakeTime < never {
 		decisions.WakeTime = scheduler.epoch.Add(wakeTime)
 	}
@@ -116,21 +119,32 @@ func (scheduler *Scheduler) HasStandingQueue() bool {
 }
 
 // selectWaitingJob returns the job that gets the next free slot, or nil to keep the slot free.
-func (scheduler *Scheduler) selectWaitingJob(headroom, hysteresis int) *jobRecord {
-	critical := scheduler.computeUrgency()
-	hasStart, hasResumption := scheduler.starts.Len() > 0, scheduler.resumptions.Len() > 0
+// A job without slack takes any slot, even if it awaits another server.
+func (scheduler *Scheduler) selectWaitingJob(headroom, hysteresis int) (job *jobRecord, isCritical bool) {
+	switch critical := scheduler.computeUrgency(); {
+	case critical.startCount > 0:
+		return scheduler.starts.jobs[0], true
+	case critical.resumptionCount > 0 && scheduler.resumptions.getFirstDeadline() < scheduler.continuations.getFirstDeadline():
+		return scheduler.resumptions.jobs[0], true
+	case critical.continuationCount+critical.resumptionCount > 0:
+		return scheduler.continuations.jobs[0], true
+	default:
+		return scheduler.selectReadyJob(headroom, hysteresis), false
+	}
+}
+
+func (scheduler *Scheduler) selectReadyJob(headroom, hysteresis int) *jobRecord {
+	starts, continuations := &scheduler.starts.readyJobs, &scheduler.continuations.readyJobs
+	resumptions := &scheduler.resumptions.readyJobs
+	hasStart, hasResumption := starts.Len() > 0, resumptions.Len() > 0
 	isShareUnused := hasResumption && scheduler.demand.resumedCount < scheduler.computeLongShare()
 	switch {
-	case critical.startCount > 0:
-		return scheduler.starts.jobs[0]
-	case critical.resumptionCount > 0 && scheduler.resumptions.getFirstDeadline() < scheduler.continuations.getFirstDeadline():
-		return scheduler.resumptions.jobs[0]
-	case scheduler.continuations.Len() > 0:
-		return scheduler.continuations.jobs[0]
+	case continuations.Len() > 0:
+		return continuations.getFirst()
 	case hasStart && (!isShareUnused || !scheduler.HasStandingQueue()):
-		return scheduler.starts.jobs[0]
+		return starts.getFirst()
 	case hasStart, hasResumption && scheduler.freeCount > headroom, isShareUnused && scheduler.runningJobs[tierRanked].Len() == 0:
-		return scheduler.resumptions.jobs[0]
+		return resumptions.getFirst()
 	case scheduler.freeCount <= headroom+hysteresis:
 		return nil
 	case scheduler.pausedJobs.Len() > 0:
@@ -143,8 +157,10 @@ func (scheduler *Scheduler) selectWaitingJob(headroom, hysteresis int) *jobRecor
 // preemptVictims preempts jobs, lowest tier first, until the slots that are free or about to be cover the claims on each tier.
 func (scheduler *Scheduler) preemptVictims(critical urgency, headroom, hysteresis int) {
 	criticalCount := critical.startCount + critical.continuationCount + critical.resumptionCount
-	urgentCount := scheduler.starts.Len() + scheduler.continuations.Len() + critical.resumptionCount
-	dueCount := scheduler.starts.Len() + scheduler.continuations.Len() + scheduler.resumptions.Len() + headroom
+	readyCount := scheduler.starts.readyJobs.Len() + scheduler.continuations.readyJobs.Len()
+	claimedCount := scheduler.preemptForWaitingJobs()
+	urgentCount := max(criticalCount, claimedCount+readyCount+critical.resumptionCount)
+	dueCount := max(criticalCount, claimedCount+readyCount+scheduler.resumptions.readyJobs.Len()) + headroom
 	for tier := tierLowPriority; tier < tierStarting; tier++ {
 		for victims := &scheduler.runningJobs[tier]; victims.Len() > 0; scheduler.preemptJob(victims.getFirst()) {
 			var claimCount int

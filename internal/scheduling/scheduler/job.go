@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lengthwise/internal/scheduling/predictor"
+	"lengthwise/internal/scheduling/prefix"
 )
 
 // JobID identifies a job. The caller chooses it, and it must be unique among live jobs.
@@ -19,7 +20,9 @@ type Job struct {
 	// ChoiceCount is the number of replies, each of which needs a slot of the same server. 0 means 1.
 	// A job with several is never preempted. MaxTokenCount applies to each, and reported token counts to their sum.
 	ChoiceCount int
-	// AffinityKey is equal for jobs that share a prompt prefix, or 0.
+	// PrefixHashes describes the prompt to the model of the servers' prefix caches.
+	PrefixHashes prefix.Hashes
+	// AffinityKey is equal for a job and its retry, or 0.
 	AffinityKey uint64
 	// Source names the replica that connects to the job's servers, or is "".
 	Source string
@@ -97,11 +100,19 @@ type attempt struct {
 	progressTime time.Duration
 	// quantumEnd is the token count at which tierResumed ends.
 	quantumEnd int
+	grantTime  time.Duration
 	// startTokenCount is the job's token count at the grant.
 	startTokenCount int
 	// While withheldTokenCount is positive, the client has had deliveredTokenCount tokens since withholdTime.
 	withheldTokenCount, deliveredTokenCount int
 	withholdTime                            time.Duration
+	// prefillTokenCount is the result of countPrefillTokens at the grant.
+	prefillTokenCount int
+	// matchedFraction and matchAge describe the longest prefix of the input that the server has had, however long ago.
+	matchAge        int
+	matchedFraction float64
+	// isBehindPrefill tells that the time to the first token includes a significant part of other prefills.
+	isBehindPrefill bool
 	// footprint is the job's part of server.tokenCount.
 	footprint     int
 	hasProgressed bool
@@ -129,15 +140,23 @@ type jobRecord struct {
 	maxWait                   time.Duration
 	acceptTime, waitStartTime time.Duration
 	// failedServer is the server of the last attempt that failed or was refused.
-	previousServer, failedServer string
+	failedServer string
 	// backoff doubles with each failure since the last token. Until backoffEndTime the job takes no distrusted server.
 	backoff, backoffEndTime time.Duration
 	// retryTime follows a repeated failure. Until then the job distrusts every server.
-	retryTime           time.Duration
-	lifeTable           *lifeTable
-	forecast            lengthForecast
-	demand              demand
-	rankNode, timerNode queueNode[jobRecord]
+	retryTime                       time.Duration
+	lifeTable                       *lifeTable
+	forecast                        lengthForecast
+	demand                          demand
+	rankNode, timerNode, choiceNode queueNode[jobRecord]
+	// contextServer last computed the job's whole input, when the clock of its cache was contextUseTime.
+	contextServer  *serverRecord
+	contextUseTime int
+	// awaitedServer is nil unless the job waits for that server alone. Otherwise a waiting job is in readyQueue.
+	awaitedServer *serverRecord
+	readyQueue    *priorityQueue[jobRecord]
+	// cachedTokenCount is the part of the input that the job expects to find cached in its current or next attempt.
+	cachedTokenCount int
 	// deadline is the job's key in deadlineQueue, which is nil unless the job is in one.
 	deadline      time.Duration
 	deadlineQueue *deadlineQueue
@@ -150,7 +169,7 @@ func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 	}
 	record.ChoiceCount = max(1, job.ChoiceCount)
 	record.Continuable = job.Continuable && record.ChoiceCount == 1
-	record.rankNode.item, record.timerNode.item = record, record
+	record.rankNode.item, record.timerNode.item, record.choiceNode.item = record, record, record
 	class := classifyPrediction(&job.Distribution)
 	if record.lifeTable = scheduler.lifeTables[class]; record.lifeTable == nil {
 		record.lifeTable = &lifeTable{}
@@ -232,6 +251,7 @@ func (scheduler *Scheduler) classifyRunningJob(job *jobRecord) (tier, float64) {
 }
 
 func (scheduler *Scheduler) dequeueJob(job *jobRecord) {
+	scheduler.endServerWait(job)
 	job.rankNode.remove()
 	job.timerNode.remove()
 	if job.deadlineQueue != nil {
@@ -242,6 +262,10 @@ func (scheduler *Scheduler) dequeueJob(job *jobRecord) {
 func (scheduler *Scheduler) setState(job *jobRecord, state jobState) {
 	scheduler.dequeueJob(job)
 	job.state = state
+	if state < stateReserved && scheduler.isPlacedByCost(job) {
+		job.cachedTokenCount = scheduler.findLongestMatch(job)
+		scheduler.choiceTimers.setKey(&job.choiceNode, float64(scheduler.now))
+	}
 	if state == statePreempting {
 		scheduler.preemptionTimers.setKey(&job.timerNode, float64(scheduler.now+safetyFactor*reportLatency))
 	}
@@ -259,11 +283,12 @@ func (scheduler *Scheduler) updateJob(job *jobRecord) {
 	case stateDue:
 		scheduler.resumptions.setDeadline(job, job.waitStartTime+scheduler.options.MaxPause)
 	case statePaused:
-		scheduler.pausedJobs.setKey(&job.rankNode, scheduler.computeRank(job))
+		job.queueJob(&scheduler.pausedJobs, scheduler.computeRank(job))
 		scheduler.dueTimers.setKey(&job.timerNode, float64(min(scheduler.computeDueTime(job), scheduler.computeNextAgingTime())))
 	case stateYielded:
-		scheduler.yieldedJobs.setKey(&job.rankNode, job.forecast.rank)
+		job.queueJob(&scheduler.yieldedJobs, job.forecast.rank)
 	case stateReserved, stateRunning, statePreempting:
+		job.attempt.server.outlook.isCurrent = false
 		tier, key := scheduler.classifyRunningJob(job)
 		scheduler.setFootprint(job, tier, scheduler.computeFootprint(job, job.attempt.server))
 		if job.state == stateRunning {

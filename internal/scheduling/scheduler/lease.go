@@ -22,15 +22,11 @@ func (scheduler *Scheduler) TakeSpareServer(source string) (name string, maxToke
 func (scheduler *Scheduler) AdmitOn(job Job, serverName string, now time.Time) bool {
 	scheduler.advanceClock(now)
 	record := scheduler.newJobRecord(&job)
+	record.cachedTokenCount = scheduler.findLongestMatch(record)
 	isAdmissible := scheduler.findRefusalReason(record) == ""
 	scheduler.recordArrival(record)
 	scheduler.admissionCount++
 	scheduler.jobs[job.ID] = record
 	scheduler.occupySlot(record, scheduler.ensureServer(serverName), stateRunning)
 	return isAdmissible
-}
-
-// GetAffineServer returns the server of the last attempt with affinityKey, or "".
-func (scheduler *Scheduler) GetAffineServer(affinityKey uint64) string {
-	return scheduler.affinity.findValue(affinityKey)
 }

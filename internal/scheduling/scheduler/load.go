@@ -9,7 +9,7 @@ import (
 
 // offeredLoad holds exponentially weighted rates of arrivals, refused ones included.
 type offeredLoad struct {
-	// arrivalRate is per second.
+	// arrivalRate is per second, and counts the arrivals that any free slot would serve.
 	arrivalRate float64
 	// shortSlotCount is the mean number of slots needed by the jobs that end within their first quantum.
 	// continuableSlotCount is the part of that for preemptible jobs.
@@ -58,16 +58,25 @@ func (scheduler *Scheduler) recordLongDemand(job *jobRecord) {
 }
 
 func (scheduler *Scheduler) recordArrival(job *jobRecord) {
-	scheduler.typicalFootprint.addSample(float64(scheduler.computeFootprint(job, nil)))
+	scheduler.typicalFootprint.addSample(float64(scheduler.computeLeastFootprint(job)))
+	cachedFraction := 0.0
+	if isHit(job.PromptTokenCount, job.cachedTokenCount) {
+		cachedFraction = float64(job.cachedTokenCount) / float64(job.PromptTokenCount)
+	}
+	scheduler.typicalCachedFraction.addSample(cachedFraction)
 	if job.LowPriority {
 		return
 	}
 	scheduler.recordLongDemand(job)
 	window, load := scheduler.computeLoadWindow(), &scheduler.load
-	prefill := scaleDuration(scheduler.latency.EstimatePrefill(job.PromptTokenCount).Mean, 1-job.forecast.longProbability)
+	prefill := scheduler.latency.EstimatePrefill(scheduler.countPrefillTokens(job, job.cachedTokenCount)).Mean
+	prefill = scaleDuration(prefill, 1-job.forecast.longProbability)
 	slotCount := float64(prefill+scheduler.computeDecodingTime(job.forecast.shortTokenCount)) / float64(window)
 	slotCount *= float64(job.ChoiceCount)
-	load.arrivalRate += 1 / window.Seconds()
+	// Free slots are of no use to an arrival that would rather preempt on the server that has its prefix.
+	if time.Duration(job.cachedTokenCount)*scheduler.GetMeasuredCacheGain() < scheduler.computePoolReleaseDelay() {
+		load.arrivalRate += 1 / window.Seconds()
+	}
 	load.shortSlotCount += slotCount
 	if job.isPreemptible() {
 		load.continuableSlotCount += slotCount

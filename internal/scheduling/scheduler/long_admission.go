@@ -36,7 +36,7 @@ func (scheduler *Scheduler) countSlotGroups(slotCount int) (groupCount int) {
 // canMeetMaxSlowdown is the demand-bound test over the lifetime of a long job. Short jobs need their mean demand, and the
 // long ones share the other slots. Above that bound the admitted work falls continuously, so the longest predictions go first.
 func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
-	waitingCount := scheduler.demand.slotCount - scheduler.occupiedCount - scheduler.yieldedJobs.Len()
+	waitingCount := scheduler.demand.slotCount - scheduler.occupiedCount - scheduler.demand.yieldedCount
 	// A job that takes a free slot and yields it later delays no other.
 	yieldingCount := int(math.Round((1 - scheduler.pinProbability) * float64(scheduler.freeCount)))
 	if !job.wasPolicyPreemptive || job.isPreemptible() && yieldingCount > waitingCount {

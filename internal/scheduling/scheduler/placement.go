@@ -111,11 +111,8 @@ func (server *serverRecord) canHoldBeside(minTier tier, total occupancy) bool {
 // one to which its source has an idle connection, and the least-loaded one. Otherwise it scans for the best fitness.
 func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness) {
 	candidates := [...]*serverRecord{
-		scheduler.probeServers.getFirst(), nil, nil, scheduler.findConnectedServer(job.Source), scheduler.availableServers.getFirst(),
-	}
-	if !scheduler.options.DisableAffinity {
-		candidates[1] = scheduler.servers[job.previousServer]
-		candidates[2] = scheduler.servers[scheduler.affinity.findValue(job.AffinityKey)]
+		scheduler.probeServers.getFirst(), scheduler.findFreeHolder(job), scheduler.findConnectedServer(job.Source),
+		scheduler.availableServers.getFirst(),
 	}
 	for _, server := range candidates {
 		if server != nil && scheduler.computeFitness(job, server) == fitnessFree {
@@ -133,9 +130,45 @@ func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness
 	return best, bestFitness
 }
 
+// findFreeHolder returns the server with the longest prefix of job among those that are free for it, or nil.
+func (scheduler *Scheduler) findFreeHolder(job *jobRecord) (best *serverRecord) {
+	bestCount := 0
+	for server := range scheduler.iterateHolders(job) {
+		if server.freeCount == 0 {
+			continue
+		}
+		count := scheduler.countCachedTokens(job, server)
+		isBetter := count > bestCount || best != nil && count == bestCount && server.computeLoad() < best.computeLoad()
+		if isBetter && scheduler.computeFitness(job, server) == fitnessFree {
+			best, bestCount = server, count
+		}
+	}
+	return best
+}
+
 // placeJob gives a waiting job a slot, or takes it out of the way of the others. It returns false if it did neither.
-func (scheduler *Scheduler) placeJob(job *jobRecord) bool {
-	server, fitness := scheduler.selectServer(job)
+func (scheduler *Scheduler) placeJob(job *jobRecord, isCritical bool) bool {
+	var server *serverRecord
+	var fitness fitness
+	if probe := scheduler.probeServers.getFirst(); scheduler.isPlacedByCost(job) &&
+		(probe == nil || scheduler.computeFitness(job, probe) != fitnessFree) {
+		best, bestFree := scheduler.selectByCost(job)
+		if server = bestFree.server; best.server != server && !isCritical && scheduler.shouldAwait(job, best) {
+			if best.server.freeCount == 0 || job.deadlineQueue == nil {
+				scheduler.awaitServer(job, best)
+				return true
+			}
+			// The server has a slot, but its KV cache is full.
+			if fitness = scheduler.computeFitness(job, best.server); fitness < fitnessDistrusted {
+				server = best.server
+			} else {
+				fitness = fitnessFree
+			}
+		}
+	}
+	if server == nil {
+		server, fitness = scheduler.selectServer(job)
+	}
 	switch {
 	case fitness <= fitnessRisky, fitness == fitnessDistrusted && job.backoffEndTime <= scheduler.now:
 		scheduler.takeIdleConnection(job.Source, server)

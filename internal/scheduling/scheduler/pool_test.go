@@ -25,6 +25,9 @@ type testPool struct {
 	jobs                   map[JobID]*testJob
 	// arrivals holds the jobs without a decision, in arrival order.
 	arrivals, running []*testJob
+	// cachedKeys lists the prompts in each server's cache, least recently used first. It is nil without caches.
+	cachedKeys        map[string][]uint64
+	maxCachedKeyCount int
 	shownEvents       []string
 	log               []logEntry
 }
@@ -175,7 +178,16 @@ func (pool *testPool) startAttempt(job *testJob, server string) {
 	}
 	job.startTokenCount = job.tokenCount
 	// Prefill takes pool.prefill for every started 1,000 input tokens.
-	job.nextTokenTime = pool.now.Add(pool.prefill * time.Duration(1+(job.PromptTokenCount+job.tokenCount)/1000))
+	inputTokenCount := job.PromptTokenCount + job.tokenCount
+	if pool.cachedKeys != nil {
+		keys, cachedFraction := pool.cachedKeys[server], 0.0
+		if index := slices.Index(keys, job.AffinityKey); index >= 0 {
+			keys, inputTokenCount, cachedFraction = slices.Delete(keys, index, index+1), 0, 1
+		}
+		pool.cachedKeys[server] = append(keys[max(0, len(keys)+1-pool.maxCachedKeyCount):], job.AffinityKey)
+		pool.scheduler.ReportCachedFraction(job.ID, cachedFraction)
+	}
+	job.nextTokenTime = pool.now.Add(pool.prefill * time.Duration(1+inputTokenCount/1000))
 	job.reportTime, pool.running = time.Time{}, append(pool.running, job)
 	if len(pool.scheduler.servers) > 1 {
 		pool.logEvent("grant", job.ID, " on "+server)

@@ -17,8 +17,9 @@ func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand,
 		Continuable: random.IntN(4) > 0, MayPin: random.IntN(8) == 0, LowPriority: random.IntN(8) == 0,
 		ChoiceCount: 1 + random.IntN(4)*(random.IntN(8)/7),
 	}
+	job.PrefixHashes = hashPrompt(job.AffinityKey, job.PromptTokenCount)
 	reason := request.StopReason(random.IntN(6))
-	switch random.IntN(20) {
+	switch random.IntN(21) {
 	case 0:
 		scheduler.SetServer(server, random.IntN(8))
 	case 1:
@@ -47,6 +48,8 @@ func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand,
 		scheduler.SetLowPriority(id, random.IntN(2) == 0, now)
 	case 14:
 		scheduler.SetWithheldTokens(id, random.IntN(2)*random.IntN(300), now)
+	case 16:
+		scheduler.ReportCachedFraction(id, random.Float64())
 	case 15:
 		scheduler.PreemptOn(server, now)
 	default:
@@ -71,7 +74,11 @@ func checkStepInvariants(t *testing.T, scheduler *Scheduler, now time.Time) {
 			}
 		case job.attempt.server != nil:
 			runningCounts[job.attempt.server.name] += job.ChoiceCount
-		case job.rankNode.queue == nil && job.deadlineQueue == nil:
+		case job.awaitedServer != nil:
+			if job.choiceNode.queue == nil || job.rankNode.queue != nil || job.awaitedServer.awaitedNode.queue == nil {
+				t.Fatalf("job %d awaits a server, but is ready or would never select another", job.ID)
+			}
+		case job.rankNode.queue == nil:
 			t.Fatalf("waiting job %d in state %d is in no queue", job.ID, job.state)
 		}
 	}
@@ -93,6 +100,7 @@ func TestRandomOperationsNeverOvercommitOrLeakSlots(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			now, random := testEpoch, rand.New(rand.NewPCG(seed, 0))
 			scheduler := New(Options{}, now)
+			scheduler.RestoreCacheGain(time.Duration(seed%2) * 100 * time.Microsecond)
 			for range 2000 {
 				now = now.Add(time.Duration(random.IntN(3)*random.IntN(100)) * time.Millisecond)
 				applyRandomOperation(t, scheduler, random, now)
@@ -105,7 +113,8 @@ func TestRandomOperationsNeverOvercommitOrLeakSlots(t *testing.T) {
 				t.Errorf("expected an idle cell, actual %+v with wake time %s", scheduler.GetStatus(), wakeTime)
 			}
 			for _, server := range scheduler.serverList {
-				if server.tokenCount != 0 || server.reservedCount != 0 || server.tierOccupancies != [tierCount]occupancy{} {
+				if server.tokenCount != 0 || server.reservedCount+server.occupiedCount+len(server.waitingJobs) != 0 ||
+					server.tierOccupancies != [tierCount]occupancy{} {
 					t.Errorf("expected an empty server, actual %+v", server)
 				}
 			}

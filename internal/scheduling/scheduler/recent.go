@@ -1,6 +1,6 @@
 package scheduler
 
-// recentEntriesPerSlot sizes one generation of a recentTable.
+// recentEntriesPerSlot sizes one generation of a recentTable that covers the cell's arrivals.
 const recentEntriesPerSlot = 16
 
 // recentTable is a map of bounded size that keeps its two most recent generations of entries.
@@ -14,12 +14,12 @@ func (table *recentTable[Value]) findValue(key uint64) Value {
 	return table.previous[key]
 }
 
-// storeValue ignores the key 0. slotCount is the size of the cell.
-func (table *recentTable[Value]) storeValue(key uint64, value Value, slotCount int) {
+// storeValue ignores the key 0. generationSize is the number of entries of one generation.
+func (table *recentTable[Value]) storeValue(key uint64, value Value, generationSize int) {
 	if key == 0 {
 		return
 	}
-	if table.current == nil || len(table.current) >= recentEntriesPerSlot*slotCount {
+	if table.current == nil || len(table.current) >= generationSize {
 		table.previous, table.current = table.current, make(map[uint64]Value)
 	}
 	table.current[key] = value

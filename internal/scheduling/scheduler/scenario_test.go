@@ -11,6 +11,7 @@ import (
 
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/predictor"
+	"lengthwise/internal/scheduling/prefix"
 )
 
 // TestScenarios runs the scripts in testdata. Each shows one rule, and has another output without it. Every "run" starts
@@ -106,8 +107,17 @@ func (arguments arguments) takeJob() testJob {
 		MayPin: arguments.takeFlag("may-pin"), LowPriority: arguments.takeFlag("low"),
 		ChoiceCount: arguments.takeInteger("choices", 0),
 	}
+	job.PrefixHashes = hashPrompt(job.AffinityKey, job.PromptTokenCount)
 	job.Distribution = buildDistribution(arguments.takeInteger("predict", job.length), arguments.takeFloat("long", 0))
 	return job
+}
+
+// hashPrompt describes the first tokenCount tokens of the text that key names. The key 0 gives no hashes.
+func hashPrompt(key uint64, tokenCount int) (hashes prefix.Hashes) {
+	for key != 0 && prefix.CountTokens(len(hashes)+1) <= tokenCount {
+		hashes = append(hashes, key<<8+uint64(len(hashes)))
+	}
+	return hashes
 }
 
 func buildDistribution(tokenCount int, longProbability float64) (distribution predictor.Distribution) {
@@ -141,15 +151,28 @@ func (pool *testPool) applyCommand(command string, arguments arguments) {
 		pool.scheduler.PreemptOn(arguments.first, pool.now)
 	case "speed":
 		pool.prefill, pool.tokenInterval = arguments.takeDuration("prefill", pool.prefill), arguments.takeDuration("token", pool.tokenInterval)
+	case "cache": // The servers cache prefixes from now on. With restored, the scheduler knows the gain.
+		pool.cachedKeys = map[string][]uint64{}
+		if pool.maxCachedKeyCount = arguments.takeInteger("keys", 1000); arguments.first == "restored" {
+			pool.scheduler.RestoreCacheGain(pool.prefill / 1000)
+		}
+	case "gain":
+		pool.logText("measured gain %s per token", pool.scheduler.GetMeasuredCacheGain().Round(10*time.Microsecond))
+	case "clear-cache": // clear-cache SERVER
+		pool.scheduler.ClearCache(arguments.first)
 	case "show": // show EVENT,EVENT...
 		pool.shownEvents = strings.Split(arguments.first, ",")
 	case "advance": // advance DURATION
 		arguments.named["duration"] = arguments.first
 		pool.advanceClock(arguments.takeDuration("duration", 0))
 	case "submit": // submit IDS. With every, the jobs arrive one by one while the following commands run.
+		// With keys, they cycle through that many keys.
 		job, gap := arguments.takeJob(), arguments.takeDuration("every", 0)
+		firstKey, keyCount := job.AffinityKey, arguments.takeInteger("keys", 1)
 		for index, id := range arguments.listIDs() {
 			job.ID, job.arrivalTime = id, pool.now.Add(time.Duration(index)*gap)
+			job.AffinityKey = firstKey + uint64(index%keyCount)
+			job.PrefixHashes = hashPrompt(job.AffinityKey, job.PromptTokenCount)
 			pool.addArrival(job)
 		}
 	case "adopt": // adopt IDS

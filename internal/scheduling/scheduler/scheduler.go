@@ -52,8 +52,15 @@ type Scheduler struct {
 	releases             priorityQueue[slotRelease]
 	// vacantCount counts the usable slots that are free or under release. A release on a failed server yields no slot.
 	vacantCount int
-	// affinity maps an affinity key to the server of its last attempt.
-	affinity        recentTable[string]
+	// awaitedServers holds the servers with waitingJobs. choiceTimers makes waiting jobs select a server again.
+	awaitedServers priorityQueue[serverRecord]
+	choiceTimers   priorityQueue[jobRecord]
+	// selectionCount counts the calls of selectByCost.
+	selectionCount uint64
+	// prefixHolders maps the hash of a first block to the servers that have received it.
+	prefixHolders   recentTable[[]*serverRecord]
+	evictions       evictionModel
+	gain            cacheGain
 	idleConnections idleConnections
 	// capacity counts the usable slots, freeCount the grantable ones, and occupiedCount those that jobs hold.
 	capacity, freeCount, occupiedCount int
@@ -75,7 +82,11 @@ type Scheduler struct {
 	pinProbability float64
 	// typicalFootprint is the recent mean of the arrivals' KV cache tokens.
 	typicalFootprint sampleMean
-	retries          retrySchedule
+	// typicalCachedFraction is the recent mean part of a prompt that some server has cached.
+	typicalCachedFraction sampleMean
+	// typicalTurn is the recent mean duration of a first turn, in seconds.
+	typicalTurn sampleMean
+	retries     retrySchedule
 
 	admissionCount, refusalCount, preemptionCount uint64
 }
@@ -130,7 +141,11 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 	scheduler.Finish(job.ID, request.StopReason_LEADER_CHANGED, now)
 	record := scheduler.newJobRecord(&job)
 	scheduler.jobs[job.ID] = record
-	record.tokenCount, record.previousServer = record.countTokensPerChoice(history.TokenCount), history.PreviousServer
+	record.tokenCount = record.countTokensPerChoice(history.TokenCount)
+	if history.PreviousServer != "" && history.RunningOn == "" {
+		server := scheduler.ensureServer(history.PreviousServer)
+		scheduler.storeContext(record, server, record.getInputTokenCount()-scheduler.countCachedTokens(record, server))
+	}
 	record.hasStarted = history.Started || history.TokenCount > 0
 	record.acceptTime -= history.Age
 	record.waitStartTime -= history.Waited
@@ -167,7 +182,7 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 	}
 	scheduler.updateJob(job)
 	if wasProtected && !job.isProtected() {
-		scheduler.recordTurnEnd()
+		scheduler.recordTurnEnd(job)
 	}
 }
 
@@ -266,7 +281,7 @@ func (scheduler *Scheduler) Finish(id JobID, reason request.StopReason, now time
 			scheduler.cellLifeTable.recordEnd(job.tokenCount)
 			scheduler.addIdleConnection(job.Source, job.attempt.server)
 			if job.isProtected() {
-				scheduler.recordTurnEnd()
+				scheduler.recordTurnEnd(job)
 			}
 		}
 		scheduler.vacateSlot(job, reason)

@@ -31,8 +31,16 @@ type serverRecord struct {
 	requestedPreemptionCount int
 	latency                  latency.Server
 	// lastRelease is the most recent completed release after a disconnect, until a refusal is attributed to it.
-	lastRelease                         *slotRelease
-	loadNode, probeNode, overcommitNode queueNode[serverRecord]
+	lastRelease                                      *slotRelease
+	loadNode, probeNode, overcommitNode, awaitedNode queueNode[serverRecord]
+	cache                                            prefixCache
+	// waitingJobs holds the jobs that wait for this server alone.
+	waitingJobs []*jobRecord
+	outlook     serverOutlook
+	// fullTime is the last time at which the server had no free slot.
+	fullTime time.Duration
+	// selectionCount is that of the last selectByCost call that has considered the server.
+	selectionCount uint64
 }
 
 // slotRelease is a slot that the server may still hold after an attempt.
@@ -65,6 +73,7 @@ func (scheduler *Scheduler) ensureServer(name string) *serverRecord {
 	if server == nil {
 		server = &serverRecord{name: name}
 		server.loadNode.item, server.probeNode.item, server.overcommitNode.item = server, server, server
+		server.awaitedNode.item = server
 		scheduler.servers[name] = server
 		scheduler.serverList = append(scheduler.serverList, server)
 	}
@@ -95,6 +104,9 @@ func (scheduler *Scheduler) indexServer(server *serverRecord) {
 	vacantCount := max(0, usableCount-server.occupiedCount)
 	scheduler.vacantCount += vacantCount - server.vacantCount
 	server.vacantCount = vacantCount
+	if server.freeCount == 0 && server.usableCount > 0 {
+		server.fullTime = scheduler.now
+	}
 	server.usableCount, server.freeCount = usableCount, freeCount
 	scheduler.availableServers.setMembership(&server.loadNode, freeCount > 0, server.computeLoad())
 	scheduler.probeServers.setMembership(&server.probeNode, freeCount > 0 && server.Preference == PreferenceProbe, 0)
@@ -109,7 +121,9 @@ func (scheduler *Scheduler) indexServer(server *serverRecord) {
 
 // occupySlot gives job a slot of server, in stateReserved or stateRunning.
 func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, state jobState) {
-	job.attempt = attempt{server: server, progressTime: scheduler.now, startTokenCount: job.tokenCount}
+	job.attempt = attempt{server: server, grantTime: scheduler.now, progressTime: scheduler.now, startTokenCount: job.tokenCount}
+	scheduler.dequeueJob(job)
+	scheduler.startPrefill(job)
 	if release := server.lastRelease; release != nil && server.freeCount == 1 {
 		job.attempt.isTestingRelease = scheduler.now-time.Duration(release.node.key) < reportLatency
 	}
@@ -124,7 +138,6 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, sta
 	server.occupiedCount += job.ChoiceCount
 	scheduler.occupiedCount += job.ChoiceCount
 	scheduler.runningCount++
-	scheduler.affinity.storeValue(job.AffinityKey, server.name, scheduler.capacity)
 	scheduler.setState(job, state)
 	scheduler.indexServer(server)
 }
@@ -132,14 +145,18 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, sta
 // vacateSlot ends job's attempt. Unless the reply finished, the slot stays unused for the release delay.
 func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason) {
 	server, footprint := job.attempt.server, job.attempt.footprint
+	isFailure := reason == request.StopReason_SERVER_FAILED || reason == request.StopReason_SERVER_BUSY
 	scheduler.setFootprint(job, job.attempt.tier, 0)
 	server.tierOccupancies[job.attempt.tier].slotCount -= job.ChoiceCount
 	server.occupiedCount -= job.ChoiceCount
 	scheduler.occupiedCount -= job.ChoiceCount
-	job.attempt, job.previousServer = attempt{}, server.name
+	if job.attempt.hasProgressed && !isFailure {
+		scheduler.storeContext(job, server, job.tokenCount-job.attempt.startTokenCount)
+	}
+	job.attempt, server.outlook.isCurrent = attempt{}, false
 	server.jobs = slices.DeleteFunc(server.jobs, func(other *jobRecord) bool { return other == job })
 	scheduler.runningCount--
-	isFailure := reason == request.StopReason_SERVER_FAILED || reason == request.StopReason_SERVER_BUSY
+	scheduler.refreshSharedFootprints(server, job)
 	if isFailure {
 		job.failedServer = server.name
 	} else if job.state != stateReserved {

@@ -48,6 +48,9 @@ func (scheduler *Scheduler) GetStatus() Status {
 		ReleaseDelay:    scheduler.computePoolReleaseDelay(),
 	}
 	for _, server := range scheduler.serverList {
+		if !server.isListed && server.getUsedCount() == 0 {
+			continue // Only its cache is known.
+		}
 		longCount := 0
 		for _, job := range server.jobs {
 			if job.tokenCount >= scheduler.options.QuantumTokenCount {
@@ -71,7 +74,13 @@ func (scheduler *Scheduler) GetLoad() float64 {
 	if scheduler.capacity == 0 {
 		return math.Inf(1)
 	}
-	return float64(scheduler.demand.slotCount-scheduler.yieldedJobs.Len()) / float64(scheduler.capacity)
+	return float64(scheduler.demand.slotCount-scheduler.demand.yieldedCount) / float64(scheduler.capacity)
+}
+
+// EstimateWait returns the mean time for which an arrival waits for the end of other jobs' turns.
+func (scheduler *Scheduler) EstimateWait() time.Duration {
+	excessCount := max(0, scheduler.demand.turnCount+scheduler.demand.blockingCount-scheduler.capacity)
+	return scaleDuration(time.Second, scheduler.typicalTurn.value*float64(excessCount)/float64(max(1, scheduler.capacity)))
 }
 
 // GetFreeSlotCount returns the number of slots that can be granted now.

@@ -68,7 +68,11 @@ func (scheduler *Scheduler) learnLatency(job *jobRecord, addedCount int) {
 	switch {
 	case attempt.isAdopted:
 	case !attempt.hasProgressed:
-		scheduler.latency.AddPrefillSample(server, job.getInputTokenCount(), elapsed, addedCount)
+		scheduler.latency.AddPrefillSample(server, attempt.prefillTokenCount, elapsed, addedCount)
+		if !attempt.isBehindPrefill {
+			prefill := max(0, elapsed-scheduler.computeDecodingTime(float64(addedCount-1)))
+			scheduler.gain.addSample(job.getInputTokenCount(), job.cachedTokenCount, prefill)
+		}
 		scheduler.evidence.isFirstTokenPending = false
 		scheduler.hasTestedRelease = scheduler.hasTestedRelease || attempt.isTestingRelease
 	case job.state != statePreempting: // The last report of a preempted attempt covers too short a time, and would bias the mean.
@@ -86,7 +90,7 @@ func (scheduler *Scheduler) GetServerTokenInterval(name string) time.Duration {
 	return scheduler.latency.EstimateTokenInterval(&server.latency).Mean
 }
 
-// EstimatePrefill returns the mean time to the first token of an input of tokenCount tokens.
+// EstimatePrefill returns the mean time to the first token of an input of tokenCount tokens, none of them cached.
 func (scheduler *Scheduler) EstimatePrefill(tokenCount int) time.Duration {
-	return scheduler.latency.EstimatePrefill(tokenCount).Mean
+	return max(scheduler.latency.EstimatePrefill(tokenCount).Mean, time.Duration(tokenCount)*scheduler.getCacheGain())
 }

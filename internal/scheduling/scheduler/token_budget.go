@@ -16,8 +16,55 @@ func (scheduler *Scheduler) computeFootprint(job *jobRecord, server *serverRecor
 	case job.PromptTokenCount > server.TokenBudget:
 		return 0 // There is no budget, or the engine rejects the prompt and emptying the server would gain nothing.
 	default:
-		return min(footprint, server.TokenBudget)
+		return min(footprint, server.TokenBudget) - scheduler.countSharedTokens(job, server)
 	}
+}
+
+// countSharedTokens returns the length of the longest prefix that job shares with an earlier job of server.
+// An engine with a prefix cache stores it once.
+func (scheduler *Scheduler) countSharedTokens(job *jobRecord, server *serverRecord) (tokenCount int) {
+	if len(job.PrefixHashes) == 0 || scheduler.options.DisableAffinity || scheduler.gain.isRefuted() {
+		return 0
+	}
+	for _, other := range server.jobs {
+		if other == job {
+			break
+		}
+		tokenCount = max(tokenCount, min(job.PrefixHashes.CountCommonTokens(other.PrefixHashes), other.PromptTokenCount))
+	}
+	return min(tokenCount, job.PromptTokenCount)
+}
+
+// refreshSharedFootprints charges the prefix of a job that has left server to the next job that shares it.
+func (scheduler *Scheduler) refreshSharedFootprints(server *serverRecord, left *jobRecord) {
+	for _, job := range server.jobs {
+		if server.TokenBudget > 0 && job.PrefixHashes.CountCommonTokens(left.PrefixHashes) > 0 {
+			scheduler.setFootprint(job, job.attempt.tier, scheduler.computeFootprint(job, server))
+		}
+	}
+}
+
+// computeLeastFootprint returns the footprint of an arrival on the server where it shares the most.
+func (scheduler *Scheduler) computeLeastFootprint(job *jobRecord) int {
+	sharedCount := 0
+	for server := range scheduler.iterateHolders(job) {
+		if server.TokenBudget > 0 {
+			sharedCount = max(sharedCount, scheduler.countSharedTokens(job, server))
+		}
+	}
+	return scheduler.computeFootprint(job, nil) - sharedCount
+}
+
+// CountContextTokens returns the number of KV cache tokens that the running jobs of a server use now.
+func (scheduler *Scheduler) CountContextTokens(serverName string) (tokenCount int) {
+	if server := scheduler.servers[serverName]; server != nil {
+		for _, job := range server.jobs {
+			if job.state != stateReserved {
+				tokenCount += job.PromptTokenCount + job.ChoiceCount*job.tokenCount - scheduler.countSharedTokens(job, server)
+			}
+		}
+	}
+	return tokenCount
 }
 
 // occupancy is an amount of a server's slots and KV cache.

@@ -3,16 +3,31 @@ package simulator
 import (
 	"slices"
 
+	"lengthwise/internal/scheduling/prefix"
 	"lengthwise/internal/tools/simserver"
 )
 
 // listSegments describes the job's input followed by its first tokenCount output tokens to a prefix cache.
 func (job *job) listSegments(tokenCount int) []simserver.Segment {
-	prefix := job.arrival.Prefix
+	text := job.arrival.Prefix
 	return []simserver.Segment{
-		{Key: prefix.SharedKey, TokenCount: prefix.SharedTokenCount},
-		{Key: prefix.Key, TokenCount: job.inputTokenCount + tokenCount - prefix.SharedTokenCount},
+		{Key: text.SharedKey, TokenCount: text.SharedTokenCount},
+		{Key: text.Key, TokenCount: job.inputTokenCount + tokenCount - text.SharedTokenCount},
 	}
+}
+
+// hashPrefixes returns what a gateway would compute from the text of the job's prompt.
+func (job *job) hashPrefixes() (hashes prefix.Hashes) {
+	for prefix.CountTokens(len(hashes)+1) <= job.inputTokenCount {
+		hashes = append(hashes, job.arrival.Prefix.HashTokens(prefix.CountTokens(len(hashes)+1)))
+	}
+	return hashes
+}
+
+// selectPrefixKey returns the request.Spec.PrefixKey of the job.
+func (job *job) selectPrefixKey() uint64 {
+	systemTokenCount := job.arrival.GetSystemPromptTokenCount()
+	return job.description.PrefixHashes.SelectKey(systemTokenCount, systemTokenCount)
 }
 
 // joinBatch starts an attempt on a caching server.

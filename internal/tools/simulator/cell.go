@@ -91,6 +91,10 @@ func (host *cellHost) finishJob(job *job) {
 func (host *cellHost) reportFirstToken(attempt *attempt) {
 	job := attempt.job
 	progress := cell.Progress{job.describeProgress(attempt.prefixTokenCount + 1)}
+	if sequence := attempt.sequence; sequence != nil {
+		fraction := float64(sequence.CachedTokenCount) / float64(sequence.InputTokenCount)
+		host.runStep(cell.CachedFraction{Job: job.id, Fraction: fraction})
+	}
 	if host.simulation.options.PinsReasoning && job.arrival.ReasoningTokenCount > 0 {
 		job.isPinned = true
 		host.runStep(cell.Pin{Job: job.id}, progress)

@@ -18,9 +18,10 @@ type job struct {
 	// tokenCount counts the tokens kept from the attempts that have ended, and generatedTokenCount the discarded ones too.
 	tokenCount, generatedTokenCount, inputTokenCount int
 	isPinned, hasStarted                             bool
-	retryCount                                       int
+	leaderIndex, retryCount                          int
 	submitTime, acceptTime, pauseTime, lastTokenTime time.Duration
 	description                                      scheduler.Job
+	affinityKeys                                     cell.AffinityKeys
 	// triedCells holds the indexes of the cells that got the current submission.
 	triedCells []int
 	// host is nil without RoutingCells, and attempt is nil while the job waits in its cell.
@@ -81,6 +82,9 @@ func (simulation *simulation) submitJob(job *job) {
 		return
 	}
 	job.description, job.triedCells = simulation.describeJob(job), nil
+	job.leaderIndex = int(uint64(job.id) * 0x9e3779b97f4a7c15 >> 32 % replicaCount) // A hash selects the shard.
+	job.affinityKeys = cell.AffinityKeys{job.selectPrefixKey(), job.description.AffinityKey}
+	simulation.keyCounters[job.leaderIndex].Add(job.affinityKeys)
 	simulation.submitToCell(job, max(0, simulation.selectCell(job)))
 }
 
@@ -92,7 +96,7 @@ func (simulation *simulation) handleRefusal(job *job, refusal *scheduler.Refusal
 			return
 		}
 	}
-	delete(simulation.jobs, job.id)
+	simulation.removeJob(job)
 	if job.retryCount == simulation.options.MaxRetryCount {
 		job.sample.Outcome = report.Refused
 		simulation.collector.Add(job.sample)
@@ -119,6 +123,7 @@ func (job *job) describeProgress(tokenCount int) cell.JobProgress {
 func (simulation *simulation) describeJob(job *job) scheduler.Job {
 	input := simulation.generator.BuildPredictorInput(job.arrival)
 	description := scheduler.Job{ID: job.id, PromptTokenCount: job.inputTokenCount, AffinityKey: input.UserKey, Continuable: !job.isPinned}
+	description.PrefixHashes = job.hashPrefixes()
 	if job.session != nil {
 		description.AffinityKey = job.arrival.Prefix.Key
 	}
@@ -197,7 +202,7 @@ func (simulation *simulation) completeJob(job *job) {
 	if job.host != nil {
 		job.host.finishJob(job)
 	}
-	delete(simulation.jobs, job.id)
+	simulation.removeJob(job)
 	if job.session != nil {
 		job.session.CompleteTurn(job.sample.OutputTokenCount)
 		simulation.scheduleNextTurn(job.session)

@@ -18,9 +18,16 @@ const maxRefusalCount = 2
 func (simulation *simulation) selectCell(job *job) int {
 	loads := slices.Clone(simulation.cellLoadView)
 	for _, index := range job.triedCells {
-		loads[index] = cell.Load{}
+		loads[index].SlotCount = 0
 	}
-	return cell.SelectCell(loads, job.description.AffinityKey, simulation.random)
+	key := simulation.keyCounters[job.leaderIndex].SelectKey(job.affinityKeys)
+	return cell.SelectCell(loads, key, job.inputTokenCount, simulation.random)
+}
+
+// removeJob forgets a job that was refused or has completed.
+func (simulation *simulation) removeJob(job *job) {
+	delete(simulation.jobs, job.id)
+	simulation.keyCounters[job.leaderIndex].Remove(job.affinityKeys)
 }
 
 func (simulation *simulation) submitToCell(job *job, index int) {

@@ -63,6 +63,7 @@ type simulation struct {
 	cellLoadView           []cell.Load
 	serverLoadViews        [replicaCount][]float64
 	jobs                   map[scheduler.JobID]*job
+	keyCounters            [replicaCount]cell.KeyCounter
 	pendingSubmissionCount int
 	// overtakenCount counts the preemptions within a first quantum.
 	overtakenCount int

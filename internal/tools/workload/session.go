@@ -148,6 +148,14 @@ func (session *Session) startDialogue() *dialogue {
 	return started
 }
 
+// GetSystemPromptTokenCount returns the size of the result of Generator.BuildSystemPrompt.
+func (arrival *Arrival) GetSystemPromptTokenCount() int {
+	if arrival.dialogue == nil {
+		return 0
+	}
+	return arrival.dialogue.systemPromptTokenCount
+}
+
 // BuildSystemPrompt returns the first message of a Session's request, or "" for an open-loop arrival.
 func (generator *Generator) BuildSystemPrompt(arrival Arrival) string {
 	if arrival.dialogue == nil {

@@ -1,0 +1,177 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+// The cost of a job on a server is the time that it and the server's other jobs lose: its wait for a slot, the prefills
+// before its own, its uncached prefill, and the same time again for each job that this prefill delays.
+// journal/prefix-cache.md has the measurements of each term, and of those that were left out.
+
+// serverOutlook summarizes what a job would meet on a server.
+type serverOutlook struct {
+	isCurrent bool
+	// prefillTokenCount sums the uncached input of the attempts without a token and of the queued jobs.
+	prefillTokenCount int
+	// protectedCount counts the slots that are in a turn, and yieldingCount those that a preemption frees at once.
+	protectedCount, yieldingCount int
+	// queuedCount counts the waiting jobs with a deadline.
+	queuedCount int
+}
+
+func (server *serverRecord) getOutlook() *serverOutlook {
+	outlook := &server.outlook
+	if outlook.isCurrent {
+		return outlook
+	}
+	*outlook = serverOutlook{isCurrent: true}
+	for _, job := range server.jobs {
+		if !job.attempt.hasProgressed {
+			outlook.prefillTokenCount += job.countUncachedTokens()
+		}
+		if job.state == statePreempting || job.attempt.tier < tierProtected {
+			outlook.yieldingCount++
+		} else if job.attempt.tier < tierPinned {
+			outlook.protectedCount++
+		}
+	}
+	for _, job := range server.waitingJobs {
+		if job.deadlineQueue != nil {
+			outlook.queuedCount++
+			outlook.prefillTokenCount += job.countUncachedTokens()
+		}
+	}
+	return outlook
+}
+
+func (job *jobRecord) countUncachedTokens() int {
+	return max(0, job.getInputTokenCount()-job.cachedTokenCount)
+}
+
+// serverChoice is a server with its cost for one job. Times are in seconds.
+type serverChoice struct {
+	server           *serverRecord
+	cost, wait       float64
+	cachedTokenCount int
+}
+
+// costModel holds the values that all servers' costs for one job have in common. Times are in seconds.
+type costModel struct {
+	job                                     *jobRecord
+	tokenTime, turn, preemptionTime, waited float64
+	// spareTime is the latest serverRecord.fullTime of a server that has a slot to spare.
+	spareTime time.Duration
+}
+
+func (scheduler *Scheduler) buildCostModel(job *jobRecord) costModel {
+	return costModel{
+		job: job, tokenTime: scheduler.getCacheGain().Seconds(),
+		turn:           scheduler.typicalTurn.computePosterior(scheduler.computeLoadWindow().Seconds()),
+		preemptionTime: scheduler.computePoolReleaseDelay().Seconds(),
+		waited:         (scheduler.now - job.waitStartTime).Seconds(),
+		spareTime:      max(0, scheduler.now-scheduler.computeLoadWindow()),
+	}
+}
+
+// computeWait returns the time until the job gets a slot of server. It is infinite if pinned jobs hold them all.
+func (model *costModel) computeWait(server *serverRecord, cachedTokenCount int) float64 {
+	job, outlook := model.job, server.getOutlook()
+	if job.deadlineQueue == nil {
+		// A slot that is free only between two turns of the server's conversations is not worth a prefill.
+		isWorthTaking := isHit(job.getInputTokenCount(), cachedTokenCount) || server.fullTime <= model.spareTime
+		if server.freeCount > outlook.queuedCount && isWorthTaking {
+			return 0
+		}
+		// Nothing tells when a slot will be spare. Expecting a pause to last as long again as it has
+		// costs at most twice as much as knowing it, as in the ski rental problem.
+		return model.waited
+	}
+	aheadCount := 0
+	for _, other := range server.waitingJobs {
+		if other.deadlineQueue != nil && precedes(other, job) {
+			aheadCount++
+		}
+	}
+	readyCount := server.vacantCount + outlook.yieldingCount
+	switch {
+	case aheadCount < server.freeCount:
+		return 0
+	case aheadCount < readyCount:
+		return model.preemptionTime
+	default:
+		return model.turn * float64(aheadCount+1-readyCount) / float64(outlook.protectedCount+readyCount)
+	}
+}
+
+// countSharers returns the number of other queued jobs of server with the job's prefix, each in proportion to that part.
+func (model *costModel) countSharers(server *serverRecord) float64 {
+	job, tokenCount := model.job, 0
+	for _, other := range server.waitingJobs {
+		if other != job && other.deadlineQueue != nil {
+			tokenCount += job.PrefixHashes.CountCommonTokens(other.PrefixHashes)
+		}
+	}
+	return float64(tokenCount) / float64(max(1, job.getInputTokenCount()))
+}
+
+func (model *costModel) computeChoice(server *serverRecord, cachedTokenCount int) serverChoice {
+	job, outlook := model.job, server.getOutlook()
+	otherCount, backlog := server.occupiedCount+outlook.queuedCount, outlook.prefillTokenCount
+	if job.awaitedServer == server && job.deadlineQueue != nil {
+		otherCount, backlog = otherCount-1, backlog-job.countUncachedTokens()
+	}
+	choice := serverChoice{server: server, cachedTokenCount: cachedTokenCount, wait: model.computeWait(server, cachedTokenCount)}
+	choice.cost = choice.wait
+	if choice.wait > model.preemptionTime && cachedTokenCount > 0 {
+		// A copy of the prefix on another server would end the wait of the jobs that share it too.
+		choice.cost *= 1 + model.countSharers(server)
+	}
+	choice.cost += model.tokenTime * float64(backlog+(job.getInputTokenCount()-cachedTokenCount)*(1+otherCount))
+	return choice
+}
+
+// selectByCost returns the cheapest server at which job would meet its deadline,
+// and the cheapest one that is free for it. Either may be missing.
+func (scheduler *Scheduler) selectByCost(job *jobRecord) (best, bestFree serverChoice) {
+	model, maxWait := scheduler.buildCostModel(job), math.Inf(1)
+	if job.deadlineQueue != nil {
+		maxWait = max(0, job.deadline-scheduler.computeStartMargin()-scheduler.now).Seconds()
+	}
+	best.cost, bestFree.cost = math.Inf(1), math.Inf(1)
+	scheduler.selectionCount++
+	consider := func(server *serverRecord, cachedTokenCount int) {
+		server.selectionCount = scheduler.selectionCount
+		isDistrusted := server.Preference == PreferenceProbe || server.Preference == PreferenceFailing
+		if isDistrusted || scheduler.isExcluded(job, server) {
+			return
+		}
+		choice := model.computeChoice(server, cachedTokenCount)
+		if choice.cost < bestFree.cost && server.freeCount > 0 && scheduler.computeFitness(job, server) == fitnessFree {
+			bestFree = choice
+		}
+		if choice.cost < best.cost && choice.wait <= maxWait {
+			best = choice
+		}
+	}
+	for server := range scheduler.iterateHolders(job) {
+		if server.selectionCount != scheduler.selectionCount {
+			consider(server, scheduler.countCachedTokens(job, server))
+		}
+	}
+	// No other server costs less than the whole prefill.
+	if best.cost > model.tokenTime*float64(job.getInputTokenCount()) {
+		for _, server := range scheduler.serverList {
+			if server.selectionCount != scheduler.selectionCount {
+				consider(server, 0)
+			}
+		}
+	}
+	return best, bestFree
+}
+
+// isPlacedByCost reports whether a cached prefix can matter to job. After a failure, avoiding the next one matters more.
+func (scheduler *Scheduler) isPlacedByCost(job *jobRecord) bool {
+	return scheduler.getCacheGain() > 0 && (len(job.PrefixHashes) > 0 || job.contextServer != nil) &&
+		job.failedServer == "" && job.ChoiceCount == 1
+}
