@@ -3,15 +3,18 @@ package request
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
 const (
-	// Entries in this size range are compressed: one replica pays for that, and every replica
-	// receives and writes fewer bytes. A larger entry holds a large prompt, whose compression
-	// would delay the shard's other requests. See journal/scale.md.
+	// A shard compresses while its entries exceed this rate. Compression halves the bytes that a leader sends, which
+	// limit a very busy cluster, but doubles the time that each replica needs to apply them. See journal/follower-cost.md.
+	minCompressedBytesPerSecond = 512 << 10
+	// Only entries in this size range are compressed. A larger one holds a large prompt, whose compression
+	// would delay the shard's other requests.
 	minCompressedBytes = 8 << 10
 	maxCompressedBytes = 256 << 10
 )
@@ -28,12 +31,28 @@ type EntryCodec struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
 	buffer  []byte
+	// byteCount is the size of the entries in the given second of the shard clock, and lastByteCount that in the one before.
+	second                   int64
+	byteCount, lastByteCount int
+}
+
+// recordEntry adds an entry to the measured rate, and returns true if that calls for compression.
+func (codec *EntryCodec) recordEntry(clock int64, size int) bool {
+	switch second := clock / time.Second.Microseconds(); second {
+	case codec.second:
+	case codec.second + 1:
+		codec.second, codec.byteCount, codec.lastByteCount = second, 0, codec.byteCount
+	default:
+		codec.second, codec.byteCount, codec.lastByteCount = second, 0, 0
+	}
+	codec.byteCount += size
+	return max(codec.byteCount, codec.lastByteCount) > minCompressedBytesPerSecond
 }
 
 // Encode returns the log data of entry.
 func (codec *EntryCodec) Encode(entry *Entry) ([]byte, error) {
 	size := entry.SizeVT()
-	if size < minCompressedBytes || size > maxCompressedBytes {
+	if !codec.recordEntry(entry.Clock, size) || size < minCompressedBytes || size > maxCompressedBytes {
 		return entry.MarshalVT()
 	}
 	codec.buffer = slices.Grow(codec.buffer[:0], 2*size)[:size]

@@ -33,25 +33,35 @@ func (outputs *Outputs) Append(fragment Fragment) {
 // All iterates over the record's fragments in order. Their events alias the record.
 func (outputs *Outputs) All() iter.Seq[Fragment] {
 	return func(yield func(Fragment) bool) {
-		remainder := outputs.Fragments
-		readField := func() uint64 {
-			value, size := binary.Uvarint(remainder)
-			remainder = remainder[size:]
-			return value
-		}
-		for len(remainder) > 0 {
-			serial, attempt, taggedTokenCount, byteCount := readField(), readField(), readField(), readField()
-			fragment := Fragment{
-				Serial:     serial,
-				Attempt:    uint32(attempt),
-				TokenCount: int(taggedTokenCount >> 1),
-				Pinned:     taggedTokenCount&1 != 0,
-				Events:     remainder[:byteCount],
-			}
-			remainder = remainder[byteCount:]
-			if !yield(fragment) {
+		for offset := 0; offset < len(outputs.Fragments); {
+			var fragment Fragment
+			if offset = outputs.DecodeFragment(offset, &fragment); !yield(fragment) {
 				return
 			}
+		}
+	}
+}
+
+// DecodeFragment fills fragment from the given offset of Fragments, and returns the offset of the next one.
+func (outputs *Outputs) DecodeFragment(offset int, fragment *Fragment) int {
+	encoded := outputs.Fragments
+	serial, offset := decodeVarint(encoded, offset)
+	attempt, offset := decodeVarint(encoded, offset)
+	taggedTokenCount, offset := decodeVarint(encoded, offset)
+	byteCount, offset := decodeVarint(encoded, offset)
+	fragment.Serial, fragment.Attempt = serial, uint32(attempt)
+	fragment.TokenCount, fragment.Pinned = int(taggedTokenCount>>1), taggedTokenCount&1 != 0
+	fragment.Events = encoded[offset : offset+int(byteCount)]
+	return offset + int(byteCount)
+}
+
+// decodeVarint is binary.Uvarint without its checks, which makes it small enough to be inlined.
+func decodeVarint(encoded []byte, offset int) (value uint64, nextOffset int) {
+	for shift := 0; ; shift += 7 {
+		group := encoded[offset]
+		value |= uint64(group&0x7f) << (shift & 63)
+		if offset++; group < 0x80 {
+			return value, offset
 		}
 	}
 }

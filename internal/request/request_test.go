@@ -49,7 +49,7 @@ func TestFragmentsRoundTrip(t *testing.T) {
 }
 
 func TestEntriesRoundTripAtEverySize(t *testing.T) {
-	var codec EntryCodec
+	codec := EntryCodec{lastByteCount: 2 * minCompressedBytesPerSecond}
 	for size, expectsCompression := range map[int]bool{0: false, 4000: false, 20_000: true, 200_000: true, 2_000_000: false} {
 		expected := &Entry{Sequence: 7, Records: []*Record{{Operation: &Record_Accept{Accept: &Accept{Spec: &Spec{Body: make([]byte, size)}}}}}}
 		data, err := codec.Encode(expected)
@@ -58,6 +58,22 @@ func TestEntriesRoundTripAtEverySize(t *testing.T) {
 		}
 		if actual, err := codec.Decode(data); err != nil || !proto.Equal(actual, expected) {
 			t.Errorf("body of %d bytes: decoded another entry, with error %v", size, err)
+		}
+	}
+}
+
+func TestEntriesAreCompressedOnlyAtHighRate(t *testing.T) {
+	const entryBytes = 20_000
+	var codec EntryCodec
+	entry := &Entry{Records: []*Record{{Operation: &Record_Outputs{Outputs: &Outputs{Fragments: make([]byte, entryBytes)}}}}}
+	for _, entriesPerSecond := range []int64{20, 100, 20} {
+		var data []byte
+		for range 3 * entriesPerSecond {
+			entry.Clock += 1e6 / entriesPerSecond
+			data, _ = codec.Encode(entry)
+		}
+		if expected := entriesPerSecond == 100; (len(data) < entryBytes) != expected {
+			t.Errorf("%d entries a second: expected compression=%t, actual %d bytes", entriesPerSecond, expected, len(data))
 		}
 	}
 }

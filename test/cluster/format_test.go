@@ -199,7 +199,7 @@ func (f fixture) waitForCheckpoints() {
 }
 
 func (f fixture) storeRequests(keyPrefix string) []storedRequest {
-	// The log entry of this 12 KiB prompt is compressed.
+	// Formats 1 and 2 compressed the log entry of this 12 KiB prompt.
 	largePrompt := strings.Repeat("Hello ", 2048)
 	// This one is in the body store, and a new leader needs it to continue.
 	chunkedPrompt := strings.Repeat(keyPrefix, 12_000)

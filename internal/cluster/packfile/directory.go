@@ -22,8 +22,8 @@ import (
 
 const (
 	fileSuffix = ".pack"
-	// bufferBytes is the size of one read of a scan and of one write.
-	bufferBytes = 1 << 20
+	// bufferBytes is the size of one read of a scan and of one write. It fits in a processor's own cache.
+	bufferBytes = 256 << 10
 )
 
 // ErrDamaged reports a record that is missing, erased, unreadable or fails its checksum. Other records are unaffected.

@@ -14,7 +14,7 @@ import (
 const maxFileBytes = 64 << 20
 
 // writeBuffers holds a *[]byte for each Writer that is between an Add and the next Sync.
-var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var writeBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, bufferBytes+bufferBytes/8)) }}
 
 // Writer appends records to a Directory. It belongs to one goroutine at a time.
 type Writer struct {

@@ -60,12 +60,7 @@ func (shard *Shard) applyRecord(entry *request.Entry, record *request.Record) er
 	case *request.Record_Start:
 		shard.updateLive(operation.Start.Serial, func(state *requestState) bool { return state.view.ApplyStart(entry, operation.Start) })
 	case *request.Record_Outputs:
-		shard.buffers.prefetch(operation.Outputs)
-		for fragment := range operation.Outputs.All() {
-			if !shard.buffers.tryAppend(fragment) {
-				shard.applyUnbuffered(entry, fragment)
-			}
-		}
+		shard.applyOutputs(entry, operation.Outputs)
 	case *request.Record_Stop:
 		shard.updateLive(operation.Stop.Serial, func(state *requestState) bool { return state.view.ApplyStop(entry, operation.Stop) })
 	case *request.Record_Finish:
@@ -137,6 +132,23 @@ func (shard *Shard) isKeyKnown(accept *request.Accept) (bool, error) {
 		}
 	}
 	return record != nil && !hasExpired(record.ExpiryClock, shard.clock), nil
+}
+
+// applyOutputs works on groups of fragments, so that the cache misses of a group's buffers overlap.
+func (shard *Shard) applyOutputs(entry *request.Entry, outputs *request.Outputs) {
+	var group [prefetchCount]request.Fragment
+	for offset := 0; offset < len(outputs.Fragments); {
+		count := 0
+		for ; count < len(group) && offset < len(outputs.Fragments); count++ {
+			offset = outputs.DecodeFragment(offset, &group[count])
+		}
+		shard.buffers.prefetch(group[:count])
+		for index := range count {
+			if !shard.buffers.tryAppend(&group[index]) {
+				shard.applyUnbuffered(entry, group[index])
+			}
+		}
+	}
 }
 
 // applyUnbuffered applies fragment, and buffers the attempt's following ones unless they are large or have a subscriber.

@@ -9,30 +9,38 @@ import (
 
 const (
 	minBufferCount = 64
-	// maxBufferedBytes is the capacity of an outputBuffer.
-	maxBufferedBytes = 112
+	// maxBufferedBytes is the capacity of an outputBuffer. See journal/follower-cost.md.
+	maxBufferedBytes = 512
+	// blockStride is an odd number of cache lines, so that equal offsets of many blocks do not share a few cache sets.
+	blockStride = maxBufferedBytes + 64
+	// prefetchCount is the number of fragments whose buffers are loaded together.
+	prefetchCount = 64
 )
 
-// outputBuffer combines consecutive fragments of one attempt. It fills two cache lines.
+// outputBuffer combines consecutive fragments of one attempt.
 type outputBuffer struct {
 	serial uint64
 	// attempt is 0 while the buffer is closed.
-	attempt    uint32
-	tokenCount uint16
-	length     uint16
-	events     [maxBufferedBytes]byte
+	attempt uint32
+	// blockOffset is the start of the events in bufferTable.blocks.
+	blockOffset uint32
+	tokenCount  uint16
+	length      uint16
 }
 
-// bufferTable holds the output buffers of the requests that nobody reads on this
-// replica, which are nearly all. Updating a request costs several dependent
-// cache misses, and appending to its buffer one. See journal/state-store.md.
+// bufferTable holds the output buffers of the requests that nobody reads on this replica, which are nearly all.
+// Updating a request costs several dependent cache misses and an allocation, and appending to its buffer one miss.
+// It has no pointers, so the garbage collector skips it.
 //
 // It is an open-addressing table without deletion, emptied at each checkpoint.
 type bufferTable struct {
 	buffers   []outputBuffer
 	usedCount int
-	// prefetchIndexes is scratch space.
-	prefetchIndexes []uint64
+	// blocks has maxBufferedBytes for each open buffer. freeOffsets lists those of the closed ones.
+	blocks      []byte
+	freeOffsets []uint32
+	// prefetchSum keeps the compiler from removing the loads of prefetch.
+	prefetchSum uint64
 }
 
 func (table *bufferTable) computeHomeIndex(serial uint64) uint64 {
@@ -41,18 +49,14 @@ func (table *bufferTable) computeHomeIndex(serial uint64) uint64 {
 	return index
 }
 
-// prefetch loads the buffers of outputs into the cache. No branch depends on the loads, so their misses overlap.
-func (table *bufferTable) prefetch(outputs *request.Outputs) {
-	indexes := table.prefetchIndexes[:0]
-	for fragment := range outputs.All() {
-		indexes = append(indexes, table.computeHomeIndex(fragment.Serial))
+// prefetch loads the buffers of fragments into the cache. No branch depends on the loads, so their misses overlap.
+func (table *bufferTable) prefetch(fragments []request.Fragment) {
+	var sum uint64
+	for index := range fragments {
+		buffer := &table.buffers[table.computeHomeIndex(fragments[index].Serial)]
+		sum += uint64(table.blocks[:cap(table.blocks)][buffer.blockOffset+uint32(buffer.length%maxBufferedBytes)])
 	}
-	for position, index := range indexes {
-		// Storing the values keeps the compiler from removing the loads.
-		buffer := &table.buffers[index]
-		indexes[position] = buffer.serial + uint64(buffer.events[len(buffer.events)-1])
-	}
-	table.prefetchIndexes = indexes
+	table.prefetchSum = sum
 }
 
 // find returns the buffer of serial, or the unused one where it belongs. The table must not be empty.
@@ -68,34 +72,44 @@ func (table *bufferTable) find(serial uint64) *outputBuffer {
 }
 
 // tryAppend returns false if fragment's attempt has no open buffer with enough space.
-func (table *bufferTable) tryAppend(fragment request.Fragment) bool {
+func (table *bufferTable) tryAppend(fragment *request.Fragment) bool {
 	buffer := table.find(fragment.Serial)
-	tokenCount := int(buffer.tokenCount) + fragment.TokenCount
-	if buffer.attempt != fragment.Attempt || fragment.Pinned ||
-		tokenCount > math.MaxUint16 || int(buffer.length)+len(fragment.Events) > len(buffer.events) {
+	tokenCount, length := int(buffer.tokenCount)+fragment.TokenCount, int(buffer.length)+len(fragment.Events)
+	if buffer.attempt != fragment.Attempt || fragment.Pinned || tokenCount > math.MaxUint16 || length > maxBufferedBytes {
 		return false
 	}
-	buffer.length += uint16(copy(buffer.events[buffer.length:], fragment.Events))
-	buffer.tokenCount = uint16(tokenCount)
+	copy(table.blocks[buffer.blockOffset+uint32(buffer.length):], fragment.Events)
+	buffer.tokenCount, buffer.length = uint16(tokenCount), uint16(length)
 	return true
 }
 
-// open lets the following fragments of the attempt be buffered. The table must not be full.
+// open lets the following fragments of the attempt be buffered. Its buffer must be closed, and the table not full.
 func (table *bufferTable) open(serial uint64, attempt uint32) {
 	buffer := table.find(serial)
 	if buffer.serial == 0 {
 		table.usedCount++
 	}
-	buffer.serial, buffer.attempt, buffer.tokenCount, buffer.length = serial, attempt, 0, 0
+	*buffer = outputBuffer{serial: serial, attempt: attempt, blockOffset: uint32(len(table.blocks))}
+	if last := len(table.freeOffsets) - 1; last >= 0 {
+		buffer.blockOffset, table.freeOffsets = table.freeOffsets[last], table.freeOffsets[:last]
+	} else {
+		table.blocks = append(table.blocks, make([]byte, blockStride)...)
+	}
 }
 
 // close returns the buffered output of serial as one fragment, valid until the next open.
 // It returns false if serial has no open buffer.
 func (table *bufferTable) close(serial uint64) (request.Fragment, bool) {
 	buffer := table.find(serial)
-	fragment := request.Fragment{Serial: serial, Attempt: buffer.attempt, TokenCount: int(buffer.tokenCount), Events: buffer.events[:buffer.length]}
-	buffer.attempt = 0
-	return fragment, fragment.Attempt != 0
+	if buffer.attempt == 0 {
+		return request.Fragment{}, false
+	}
+	fragment := request.Fragment{
+		Serial: serial, Attempt: buffer.attempt, TokenCount: int(buffer.tokenCount),
+		Events: table.blocks[buffer.blockOffset:][:buffer.length],
+	}
+	buffer.attempt, table.freeOffsets = 0, append(table.freeOffsets, buffer.blockOffset)
+	return fragment, true
 }
 
 // listFilled iterates over the serials of the open buffers that hold output.
@@ -114,9 +128,9 @@ func (table *bufferTable) isFull() bool { return 3*table.usedCount >= 2*len(tabl
 func (table *bufferTable) reset(liveCount int) {
 	size := max(minBufferCount, 2*liveCount, 2*table.usedCount)
 	if size > len(table.buffers) || 4*size < len(table.buffers) {
-		table.buffers = make([]outputBuffer, size+size/4)
+		table.buffers, table.blocks = make([]outputBuffer, size+size/4), make([]byte, 0, blockStride)
 	} else {
 		clear(table.buffers)
 	}
-	table.usedCount = 0
+	table.usedCount, table.blocks, table.freeOffsets = 0, table.blocks[:0], table.freeOffsets[:0]
 }

@@ -18,6 +18,8 @@ type capture struct {
 	changes []requestChange
 	// rewrites names the stored requests whose records move to the current files.
 	rewrites []rewrite
+	// segment is scratch space.
+	segment Segment
 	// keys holds the key records of finished requests.
 	keys map[request.KeyDigest]*KeyRecord
 }
@@ -156,19 +158,15 @@ func (captured *capture) writeChange(writer *writeBatch, change *requestChange) 
 	var spec *request.Spec
 	switch {
 	case !isFirst:
-	case isLive:
+	case isLive || len(change.keptBody) == 0:
 		spec = change.view.Spec
 	default:
 		spec = change.view.Spec.WithBody(change.keptBody)
 	}
-	segment := &Segment{
-		Summary:     change.view.WithSpec(spec),
-		Output:      change.view.Output,
-		TokenCount:  uint32(change.view.TokenCount),
-		ExpiryClock: change.expiryClock,
-		Deleted:     change.isDeleted,
-	}
-	writer.recordError(captured.packs.moveContent(segment))
+	segment := &captured.segment
+	*segment = Segment{TokenCount: uint32(change.view.TokenCount), ExpiryClock: change.expiryClock, Deleted: change.isDeleted}
+	writer.recordError(captured.packs.addSummary(segment, change.view.Summary, spec))
+	captured.packs.addOutput(segment, change.view.Output)
 	if isFirst {
 		files.writeClock = captured.checkpoint.Clock
 	}

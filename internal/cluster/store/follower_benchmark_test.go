@@ -18,10 +18,11 @@ import (
 )
 
 var (
-	followerScale   = flag.Int("scale", 1, "BenchmarkFollower: multiple of the reference load")
-	followerSeconds = flag.Int("seconds", 300, "BenchmarkFollower: duration of the log")
-	fragmentTokens  = flag.Int("fragment-tokens", 1, "BenchmarkFollower: tokens per fragment")
-	retention       = flag.Duration("retention", time.Hour, "BenchmarkFollower: retention of results; keys are kept 24 times as long")
+	followerScale      = flag.Int("scale", 1, "BenchmarkFollower: multiple of the reference load")
+	followerSeconds    = flag.Int("seconds", 300, "BenchmarkFollower: duration of the log")
+	fragmentTokens     = flag.Int("fragment-tokens", 1, "BenchmarkFollower: tokens per fragment")
+	checkpointInterval = flag.Duration("checkpoint-interval", defaultCheckpointInterval, "BenchmarkFollower: log time")
+	retention          = flag.Duration("retention", time.Hour, "BenchmarkFollower: retention of results; keys are kept 24 times as long")
 )
 
 const (
@@ -34,6 +35,7 @@ type loadGenerator struct {
 	shard      int
 	random     *rand.Rand
 	text       []byte
+	textOffset int
 	codec      request.EntryCodec
 	streams    []generatedStream
 	lastSerial uint64
@@ -49,7 +51,11 @@ type generatedStream struct {
 }
 
 func (generator *loadGenerator) drawText(size int) []byte {
-	return generator.text[generator.random.IntN(len(generator.text)-size):][:size]
+	// Sequential reads keep the generator from evicting the store's data from the processor's caches.
+	if generator.textOffset += size; generator.textOffset+size > len(generator.text) {
+		generator.textOffset = 0
+	}
+	return generator.text[generator.textOffset:][:size]
 }
 
 func (generator *loadGenerator) buildAccept(clock time.Duration, tokenCount int) *request.Record {
@@ -120,6 +126,12 @@ func readCPUTime(clockID int32) time.Duration {
 	return time.Duration(value.Nano())
 }
 
+func readAllocatedBytes() uint64 {
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return statistics.TotalAlloc
+}
+
 func openFollower(b *testing.B, options Options) (*Store, []loadGenerator) {
 	options.Directory, options.ShardCount, options.Logger = b.TempDir(), benchmarkShardCount, slog.New(slog.DiscardHandler)
 	options.GetClusterVersion = func() int { return packFormat }
@@ -129,6 +141,7 @@ func openFollower(b *testing.B, options Options) (*Store, []loadGenerator) {
 	generators, text := make([]loadGenerator, benchmarkShardCount), generateProse()
 	for shard := range generators {
 		generators[shard] = loadGenerator{shard: shard, random: rand.New(rand.NewPCG(uint64(shard), 1)), text: text}
+		generators[shard].textOffset = shard * len(text) / benchmarkShardCount
 	}
 	return opened, generators
 }
@@ -139,6 +152,8 @@ func BenchmarkFollower(b *testing.B) {
 	opened, generators := openFollower(b, Options{CheckpointInterval: time.Hour, MemoryBytes: 256 << 20})
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	entryByteCount := 0
+	startAllocatedBytes := readAllocatedBytes()
 	var generateTime, applyTime time.Duration
 	entries, tokenCount, startTime := make([][]byte, benchmarkShardCount), 0, readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
 	for step := range int(time.Duration(*followerSeconds) * time.Second / benchmarkTokenTime) {
@@ -146,6 +161,7 @@ func BenchmarkFollower(b *testing.B) {
 		for shard := range generators {
 			data, count := generators[shard].buildEntry(step)
 			entries[shard], tokenCount = data, tokenCount+count
+			entryByteCount += len(data)
 		}
 		applyStart := readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		for shard, data := range entries {
@@ -153,13 +169,16 @@ func BenchmarkFollower(b *testing.B) {
 		}
 		generateTime += applyStart - generateStart
 		applyTime += readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - applyStart
-		if (step+1)%int(defaultCheckpointInterval/benchmarkTokenTime) == 0 {
+		if (step+1)%int(*checkpointInterval/benchmarkTokenTime) == 0 {
 			testutil.RequireNoError(b, opened.checkpointShards(func(*Shard) {}))
 		}
 	}
 	reportPerToken := func(value float64, unit string) { b.ReportMetric(value/float64(tokenCount), unit+"/token") }
 	reportPerToken(float64(applyTime), "apply-ns")
 	reportPerToken(float64(readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)-startTime-applyTime-generateTime), "other-ns")
+	reportPerToken(float64(readAllocatedBytes()-startAllocatedBytes), "allocated-B")
+	reportPerToken(float64(entryByteCount), "entry-B")
+	reportPerToken(float64(generateTime), "generate-ns")
 	reportPerToken(float64(opened.GetDiskBytes()), "stored-B")
 	b.ReportMetric(float64(opened.database.Metrics().DiskSpaceUsage())/1e6, "index-MB")
 	if process, err := procfs.Self(); err == nil {

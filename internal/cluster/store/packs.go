@@ -13,6 +13,7 @@ import (
 
 	"lengthwise/internal/cluster/database"
 	"lengthwise/internal/cluster/packfile"
+	"lengthwise/internal/request"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	// minCompressedBytes is above the plain text of one checkpoint, which shrinks little, and below that of JSON chunks.
 	minCompressedBytes = 4 << 10
 	// rotationCheckpointCount is the number of checkpoints after which a file takes no more data, so that it can be removed.
-	rotationCheckpointCount = 12
+	rotationCheckpointCount = 4
 )
 
 // packSet holds the content of one keyspace. Prompts have their own series of files,
@@ -103,36 +104,49 @@ func (store *Store) removeOtherPacks(space keyspace) error {
 	return errors.Join(err, database.SyncDirectory(store.options.FS, store.getPackRoot()))
 }
 
-// moveContent appends the summary, output and body of segment to the files, and leaves their locations in segment.
+// moveContent appends the summary, output and body of an inline segment to the files, and leaves their locations.
 // It keeps each lostLocation.
 func (packs *packSet) moveContent(segment *Segment) (err error) {
-	addRecord := func(series *packSeries, data []byte) []byte {
-		location := series.addRecord(data)
-		packs.byteCount.Add(int64(location.Size))
-		return location.Encode()
-	}
 	if summary := segment.Summary; summary != nil {
-		if spec := summary.Spec; len(spec.GetBody()) > 0 {
-			if summary = summary.WithSpec(spec.WithBody(nil)); spec.KeepsBody {
-				segment.KeptBodyLocation = addRecord(&packs.results, spec.Body)
-			} else {
-				segment.PromptLocation = addRecord(&packs.prompts, spec.Body)
-			}
-		}
-		size := summary.SizeVT()
-		packs.buffer = slices.Grow(packs.buffer[:0], size)[:size]
-		_, err = summary.MarshalToSizedBufferVT(packs.buffer)
-		segment.SummaryLocation = addRecord(&packs.results, packs.buffer)
+		err = packs.addSummary(segment, summary, summary.Spec)
 	}
-	if output := segment.Output; len(output) >= minCompressedBytes {
-		packs.buffer = packs.codec.encoder.EncodeAll(output, packs.buffer[:0])
-		segment.OutputCompressed, segment.OutputByteCount = true, uint32(len(output))
-		segment.OutputLocation = addRecord(&packs.results, packs.buffer)
-	} else if len(output) > 0 {
-		segment.OutputLocation = addRecord(&packs.results, output)
-	}
+	packs.addOutput(segment, segment.Output)
 	segment.Summary, segment.Output = nil, nil
 	return err
+}
+
+func (packs *packSet) addRecord(series *packSeries, data []byte) (encodedLocation []byte) {
+	location := series.addRecord(data)
+	packs.byteCount.Add(int64(location.Size))
+	return location.Encode()
+}
+
+// addSummary stores summary with spec, which may be nil, and the body of spec as a record of its own.
+func (packs *packSet) addSummary(segment *Segment, summary *request.Summary, spec *request.Spec) error {
+	if body := spec.GetBody(); len(body) > 0 {
+		if spec = spec.WithBody(nil); spec.KeepsBody {
+			segment.KeptBodyLocation = packs.addRecord(&packs.results, body)
+		} else {
+			segment.PromptLocation = packs.addRecord(&packs.prompts, body)
+		}
+	}
+	summary = summary.WithSpec(spec)
+	size := summary.SizeVT()
+	packs.buffer = slices.Grow(packs.buffer[:0], size)[:size]
+	_, err := summary.MarshalToSizedBufferVT(packs.buffer)
+	segment.SummaryLocation = packs.addRecord(&packs.results, packs.buffer)
+	return err
+}
+
+func (packs *packSet) addOutput(segment *Segment, output []byte) {
+	if len(output) >= minCompressedBytes {
+		segment.OutputCompressed, segment.OutputByteCount = true, uint32(len(output))
+		packs.buffer = packs.codec.encoder.EncodeAll(output, packs.buffer[:0])
+		output = packs.buffer
+	}
+	if len(output) > 0 {
+		segment.OutputLocation = packs.addRecord(&packs.results, output)
+	}
 }
 
 // addErasures makes the next cleanup overwrite the records of segments.

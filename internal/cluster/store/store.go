@@ -38,7 +38,9 @@ const (
 	// flushTimeout stops a replica whose tables cannot be written. Pebble would retry for ever, while the log grows.
 	flushTimeout = 2 * time.Minute
 
-	defaultCheckpointInterval = 5 * time.Second
+	// defaultCheckpointInterval is several times the duration of a short request, so most are written once, without
+	// their prompt. A longer one would lengthen the replay at a start. See journal/follower-cost.md.
+	defaultCheckpointInterval = 15 * time.Second
 	defaultMemoryBytes        = 128 << 20
 )
 
