@@ -17,3 +17,10 @@ writes a checkpoint was wrong: the state database was empty and everything came 
 
 Format 2 has its own fixture, with live requests whose prompts are only in the body store. A binary that looks for them in another
 directory is caught: the requests end in `prompt_lost`.
+
+## Replayed streams
+
+The fixture compared texts and event numbers, and only of chat completions. So it missed that the second release changed the last event of a cancelled Response.
+A second kind of fixture now holds the exact bytes of the streams of 18 finished requests in all four APIs. The file for format 2 was written by the released binary.
+
+A replica now repairs a record that it cannot read, which would hide a misread format just as a discarded directory does. Both tests therefore also require that no replica reports damage.

@@ -54,6 +54,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The replica refuses requests because its disk is nearly full.
+      - alert: LengthwiseDataDamaged
+        expr: lengthwise_data_damaged + lengthwise_unrepaired_requests > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The replica has damaged data that its peers could not replace.
       - alert: LengthwiseDiskFilling
         expr: |
           predict_linear(lengthwise_disk_free_bytes[15m], 3600) < 0

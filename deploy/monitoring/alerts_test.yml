@@ -85,6 +85,18 @@ tests:
         exp_alerts:
           - exp_labels: {job: lengthwise, instance: gw1, severity: critical}
             exp_annotations: {summary: "The replica refuses requests because its disk is nearly full."}
+  - name: DataDamaged
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_data_damaged{job="lengthwise",instance="gw1"}', values: 0x71}
+      - {series: 'lengthwise_unrepaired_requests{job="lengthwise",instance="gw1"}', values: 0x10 1x60}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseDataDamaged
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, instance: gw1, severity: critical}
+            exp_annotations: {summary: "The replica has damaged data that its peers could not replace."}
   - name: DiskFilling
     interval: 1m
     input_series:

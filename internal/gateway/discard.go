@@ -102,7 +102,7 @@ func (replica *replica) waitUntilPeersHoldData(ctx context.Context, damage error
 		}
 	}
 	replica.options.Logger.Error("the data directory is damaged, and is kept because too few replicas have intact "+
-		"data; start the other replicas, or see \"Damaged data\" in docs/operations.md",
+		"data; start the other replicas, or see docs/damaged-data.md",
 		"intact_replicas", intact, "error", damage)
 	return false
 }

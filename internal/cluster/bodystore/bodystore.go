@@ -34,8 +34,6 @@ const (
 const (
 	defaultMaxInlineBytes = 16 << 10
 	defaultRetention      = 2 * time.Minute
-	// RequiredClusterVersion is the first version in which every replica has a body store.
-	RequiredClusterVersion = 2
 	// presentationClusterVersion is the first version in which a presentation may be in the body store.
 	presentationClusterVersion = 3
 

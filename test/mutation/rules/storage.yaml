@@ -1,0 +1,72 @@
+- name: data-is-discarded-only-when-peers-hold-it
+  rule: A replica discards a damaged log or index only once the intact peers intersect every majority.
+  package: test/simulation
+  test: TestDamagedIndexIsKeptUntilPeersHoldData
+  mutations:
+    - file: internal/gateway/discard.go
+      original: 'if 2*otherCount > len(report.Voters) {'
+      replacement: 'if otherCount > len(report.Voters) {'
+- name: damaged-record-is-repaired
+  rule: A scrub finds a damaged or missing record, and a peer's copy replaces it.
+  package: internal/cluster/store
+  test: TestScrubRepairsAnyDamageFromPeer
+  mutations:
+    - file: internal/cluster/store/scrub.go
+      original: 'if len(resultFiles)+len(promptFiles) == 0 {'
+      replacement: 'if len(resultFiles)+len(promptFiles) >= 0 {'
+- name: repair-supersedes-live-summary
+  rule: A repair never leaves a peer's summary as the current one of a live request.
+  package: internal/cluster/store
+  test: TestSnapshotNeverTakesLiveSummaryFromPeer
+  mutations:
+    - file: internal/cluster/store/rewrite.go
+      original: 'state.isDirty = true'
+      replacement: 'state.isDirty = state.isDirty || false'
+- name: snapshot-has-own-live-summary
+  rule: A snapshot never takes the current summary of a live request from a peer.
+  package: internal/cluster/store
+  test: TestSnapshotNeverTakesLiveSummaryFromPeer
+  mutations:
+    - file: internal/cluster/store/snapshot.go
+      original: 'source.filled, false)'
+      replacement: 'source.filled, true)'
+- name: holds-of-previous-release-are-expanded
+  rule: A hold that the previous release wrote keeps all later pack files.
+  package: internal/cluster/store
+  test: TestHoldOfPreviousReleaseCoversLaterFiles
+  mutations:
+    - file: internal/cluster/store/packs.go
+      original: 'if !state.HoldsAreExact {'
+      replacement: 'if state.HoldsAreExact {'
+- name: start-revokes-body-confirmations
+  rule: A replica is ready only once no leader counts a confirmation of a body from before its start.
+  package: internal/cluster/bodystore
+  test: TestDiskReplacedBeforeCommitIsFilledAgain
+  mutations:
+    - file: internal/cluster/bodystore/maintenance.go
+      original: 'store.revokeConfirmations()'
+      replacement: ''
+- name: body-confirmations-are-checked-after-commit
+  rule: A request is accepted only with confirmations of its body that were still valid at its commit.
+  package: internal/cluster/bodystore
+  test: TestDiskReplacedBeforeCommitIsFilledAgain
+  mutations:
+    - file: internal/cluster/bodystore/upload.go
+      original: 'err != nil || store.isValid(confirmed) {'
+      replacement: 'err != nil || store.isValid(store.beginConfirmation()) {'
+- name: body-is-on-majority-of-remaining-voters
+  rule: A body needs a majority of the voters that remain after the pending removals.
+  package: internal/cluster/bodystore
+  test: TestBodyNeedsMajorityOfRemainingVoters
+  mutations:
+    - file: internal/cluster/bodystore/upload.go
+      original: ' || 2*remainingCount <= len(remaining); {'
+      replacement: '; {'
+- name: unread-body-is-not-lost
+  rule: A replica says that it lacks a chunk only after it has read all of its files.
+  package: internal/cluster/bodystore
+  test: TestUnindexedBodyIsUnavailableAndNewestComesFirst
+  mutations:
+    - file: internal/cluster/bodystore/scan.go
+      original: 'failed = append(failed, file)'
+      replacement: ''
