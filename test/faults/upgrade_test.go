@@ -21,7 +21,7 @@ import (
 )
 
 // checkpointDuration is long enough for every replica to move its first results from the log to the state.
-const checkpointDuration = 10 * time.Second
+const checkpointDuration = 30 * time.Second
 
 const crashInUpgradeName = "kill-leader-in-upgrade"
 

@@ -122,7 +122,7 @@ func (v *verdict) RecordRequest(request *history.Request) error {
 	case client.Ending == history.Ending_REFUSED:
 		v.findFigures(client.EndTime).refusedCount++
 		v.refusalCounts[client.Exchanges[len(client.Exchanges)-1].Error]++
-	case request.IsLostSchemaReply(client) && isPinned(request) && !v.isPlannedStop(client.EndTime):
+	case request.IsLostSchemaReply(client) && isPinned(request) && !v.isPlannedStop(request):
 		v.findFigures(client.EndTime).lostSchemaCount++
 	case client.Ending != history.Ending_COMPLETED:
 		v.recordError(request)
@@ -174,10 +174,12 @@ func isPinned(request *history.Request) bool {
 	return workload.Kind(request.Kind) == workload.KindSchema && *engineName != simserver.EngineLlamaCpp
 }
 
-// isPlannedStop reports whether offset belongs to a SIGTERM of a replica or a sidecar, which must end no reply in an error.
-func (v *verdict) isPlannedStop(offset int64) bool {
-	figures := v.findFigures(offset)
-	return figures == v.figures["terminate-cell"] || figures == v.figures["sidecar-terminate"]
+// isPlannedStop reports whether the request ended during a SIGTERM that had to let it complete.
+// A sidecar waits only for its shutdown grace period, which a report can exceed.
+func (v *verdict) isPlannedStop(request *history.Request) bool {
+	figures := v.findFigures(request.Clients[0].EndTime)
+	isShort := report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort
+	return figures == v.figures["terminate-cell"] || figures == v.figures["sidecar-terminate"] && isShort
 }
 
 func (v *verdict) convertOffset(offset int64) time.Time {
