@@ -24,7 +24,7 @@ func runConfiguredScript(t *testing.T, serverCount int, configure, script func(c
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, settings{
 			Seed: 1, ReplicaCount: 3, ShardCount: 1, ServerCount: serverCount, SlotCount: 2,
-			TimeScale: 1, Engine: "plain", NetworkLatency: time.Millisecond,
+			TimeScale: 1, Engine: "plain", NetworkLatency: time.Millisecond, CheckpointInterval: 5 * time.Second,
 		}, &operationLog{})
 		defer c.stopAll()
 		configure(c)
