@@ -76,10 +76,14 @@ func TestExplicitZeroTurnsHeadroomOff(t *testing.T) {
 	checkEqual(t, "HeadroomFraction", -1, options.HeadroomFraction)
 }
 
-func TestOlderSchedulerSettingsLoad(t *testing.T) {
-	for name, expected := range map[string]string{"Feedback": "gittins", "shortest-preemptive": "gittins", "shortest": "fcfs"} {
-		config := parseValidText(t, minimalFile+"scheduler: {victim: cheapest, aging_rate: 0, policy: "+name+"}")
-		checkEqual(t, "policy", expected, config.Pools[0].Scheduler.Policy)
+func TestRemovedSchedulerSettingsAreRefused(t *testing.T) {
+	for setting, expected := range map[string]string{
+		"victim: cheapest": `unknown key "victim"`, "aging_rate: 0": `unknown key "aging_rate"`,
+		"policy: feedback": `unknown policy "feedback"`,
+	} {
+		if _, err := Parse("test.yaml", []byte(minimalFile+"scheduler: {"+setting+"}")); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: expected an error containing %q, actual %v", setting, expected, err)
+		}
 	}
 }
 

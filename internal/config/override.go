@@ -12,22 +12,19 @@ import (
 // restartSchedulerKeys are read only when a replica starts.
 var restartSchedulerKeys = []string{"predictor", "predictor_model", "load_view_delay"}
 
-// ignoredSchedulerKeys have no effect. They are accepted, so that older files and stored settings load, but never listed.
-var ignoredSchedulerKeys = []string{"victim", "aging_rate"}
-
 // ListLiveSchedulerKeys returns the keys of the scheduler section that can change while the cluster runs.
 func ListLiveSchedulerKeys() []string {
 	return slices.DeleteFunc(listFieldNames(reflect.TypeFor[Scheduler]()), func(key string) bool {
-		return slices.Contains(restartSchedulerKeys, key) || slices.Contains(ignoredSchedulerKeys, key)
+		return slices.Contains(restartSchedulerKeys, key)
 	})
 }
 
-// CheckLiveSchedulerKey returns an error unless key is one of ListLiveSchedulerKeys or an ignored key.
+// CheckLiveSchedulerKey returns an error unless key is one of ListLiveSchedulerKeys.
 func CheckLiveSchedulerKey(key string) error {
 	switch liveKeys := ListLiveSchedulerKeys(); {
 	case slices.Contains(restartSchedulerKeys, key):
 		return fmt.Errorf("%s cannot change while running; edit the configuration file and restart", key)
-	case !slices.Contains(liveKeys, key) && !slices.Contains(ignoredSchedulerKeys, key):
+	case !slices.Contains(liveKeys, key):
 		return fmt.Errorf("unknown key %.80q; %s", key, suggestChoice(key[:min(len(key), 80)], liveKeys))
 	}
 	return nil

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"cmp"
 	"fmt"
 	"reflect"
 	"strings"
@@ -15,9 +14,6 @@ import (
 // scheduler.Options documents the fields that it shares.
 type Scheduler struct {
 	Policy string `yaml:"policy,omitempty"`
-	// Victim and AgingRate are accepted so that older files load, and have no effect.
-	Victim    string   `yaml:"victim,omitempty"`
-	AgingRate *float64 `yaml:"aging_rate,omitempty" minimum:"0"`
 	// Predictor is one of predictor.ListVariants.
 	Predictor string `yaml:"predictor,omitempty"`
 	// PredictorModel names a file written by `lengthwise train`, which replaces the embedded model.
@@ -33,11 +29,6 @@ type Scheduler struct {
 	DisableCalibration bool          `yaml:"disable_calibration,omitempty"`
 	// LoadViewDelay makes the load figures that select a cell stale, to test for herding. See cell.Options.
 	LoadViewDelay time.Duration `yaml:"load_view_delay,omitempty" minimum:"0"`
-}
-
-// policyAliases maps the policy names of older files to the policy that preempts, or does not, as they did.
-var policyAliases = map[string]scheduler.Policy{
-	"feedback": scheduler.PolicyGittins, "shortest-preemptive": scheduler.PolicyGittins, "shortest": scheduler.PolicyFCFS,
 }
 
 func newDefaultScheduler() Scheduler {
@@ -102,7 +93,6 @@ func LoadPredictorModel(path string) (*predictor.Model, error) {
 
 func (d *document) validateScheduler(key string, settings *Scheduler) {
 	settings.Policy = strings.ToLower(settings.Policy)
-	settings.Policy = cmp.Or(string(policyAliases[settings.Policy]), settings.Policy)
 	if _, err := scheduler.ParsePolicy(settings.Policy); err != nil {
 		d.reportError(key+".policy", "%v", err)
 	}

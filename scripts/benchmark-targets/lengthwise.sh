@@ -1,7 +1,7 @@
 # Lengthwise replicas. Sourced by scripts/benchmark-local.
 
 # A policy that never preempts can keep a short max_wait only by refusing requests, which would hide its queueing delay.
-if [[ $policy == fcfs || $policy == shortest ]]; then
+if [[ $policy == fcfs ]]; then
   max_wait=${max_wait:-24h}
   scheduler_config=${scheduler_config:-max_slowdown: 1000}
 fi

@@ -100,7 +100,7 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 		"expected a positive duration":     set("max_wait", "-1s"),
 		"expected a value":                 set("max_pause", ""),
 		"expected a number greater than 1": set("max_slowdown", "0.5"),
-		"expected a positive number":       set("aging_rate", "NaN"),
+		"expected a positive number":       set("headroom_fraction", "NaN"),
 		"expected true or false":           set("disable_affinity", "2"),
 		`unknown policy "random"`:          set("policy", "random"),
 		"cannot change while running":      set("predictor", "constant"),
@@ -115,6 +115,17 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 	} {
 		if _, err := BuildUpdate(change, testPools)(nil); !errors.Is(err, ErrInvalidChange) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("change %+v: expected an error containing %q, actual %v", change, expected, err)
+		}
+	}
+}
+
+func TestStoredSettingsOfEarlierReleasesAreMigrated(t *testing.T) {
+	for name, expected := range map[string]string{"Feedback": "gittins", "shortest-preemptive": "gittins", "shortest": "fcfs"} {
+		overrides, decodeErr := DecodeOverrides([]byte(`{"format":1,"pools":{"chat":{"scheduler":` +
+			`{"victim":"cheapest","aging_rate":"0","policy":"` + name + `"}}}}`))
+		resolved, err := overrides.ResolveScheduler(testPools[0])
+		if err = errors.Join(decodeErr, err); err != nil || resolved.Policy != expected {
+			t.Errorf("stored policy %q: expected %q, actual %q with error %v", name, expected, resolved.Policy, err)
 		}
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"lengthwise/internal/config"
+	"lengthwise/internal/scheduling/scheduler"
 )
 
 // format changes whenever an older release would misread the stored document or drop a part of it.
@@ -75,7 +77,24 @@ func DecodeOverrides(data []byte) (Overrides, error) {
 	if err := json.Unmarshal(data, &stored); err != nil || stored.Format != format {
 		return nil, errors.Join(fmt.Errorf("live settings have format %d, expected %d; upgrade this replica", stored.Format, format), err)
 	}
+	for _, pool := range stored.Pools {
+		pool.migrateScheduler()
+	}
 	return stored.Pools, nil
+}
+
+// storedPolicyNames maps the policies that earlier releases could store to the one that preempts, or does not, as they did.
+var storedPolicyNames = map[string]scheduler.Policy{
+	"feedback": scheduler.PolicyGittins, "shortest-preemptive": scheduler.PolicyGittins, "shortest": scheduler.PolicyFCFS,
+}
+
+// migrateScheduler replaces the settings that no longer exist. Unlike a file, the log cannot be edited before a start.
+func (stored PoolOverrides) migrateScheduler() {
+	delete(stored.Scheduler, "victim")
+	delete(stored.Scheduler, "aging_rate")
+	if policy, isReplaced := storedPolicyNames[strings.ToLower(stored.Scheduler["policy"])]; isReplaced {
+		stored.Scheduler["policy"] = string(policy)
+	}
 }
 
 // Encode returns the stored form, which is equal for equal overrides.
