@@ -85,7 +85,7 @@ func runSidecars(command *cobra.Command, values sidecarFlags) error {
 	group, ctx := errgroup.WithContext(command.Context())
 	sidecars := make([]*sidecar.Sidecar, values.count)
 	for index, address := range listenAddresses {
-		listener, err := net.Listen("tcp", address)
+		listener, err := (&net.ListenConfig{KeepAlive: sidecar.KeepAliveInterval}).Listen(ctx, "tcp", address)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}

@@ -51,6 +51,7 @@ func (job *job) attachAttempt() {
 	view := job.machine.GetView()
 	attach := &runner.Attach{
 		Target: job.buildTarget(view), Replica: view.GetLastAttempt().Runner.GetReplica(), ByteOffset: uint64(len(view.Output)),
+		Pinned: view.Pinned,
 	}
 	job.followAttempt(view, urgent, func(observer runner.Observer) runner.Handle {
 		return job.leader.service.options.Runners.Attach(attach, observer)

@@ -152,7 +152,9 @@ func (directory *Directory) Attach(attach *Attach, observer Observer) Handle {
 		name = attach.Target.Server
 	}
 	if name != "" && name != directory.options.Name {
-		return directory.openStream(name, &remoteStream{target: attach.Target, observer: observer}, attach.ByteOffset)
+		stream := &remoteStream{target: attach.Target, observer: observer}
+		stream.isPinned.Store(attach.Pinned)
+		return directory.openStream(name, stream, attach.ByteOffset)
 	}
 	follower := &follower{observer: observer}
 	directory.local.attachAttempt(attach, follower)

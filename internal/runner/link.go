@@ -297,7 +297,7 @@ func (link *link) failStreams(cause error, isGone bool, isSelected func(*remoteS
 			Reason: getLossReason(link.isSidecar), Error: fmt.Sprintf("runner %s is lost: %v", link.name, cause),
 			IsUnreached: isUnreached, IsRunnerLost: !isGone && !isUnreached,
 		}
-		if isGone || isUnreached {
+		if isGone || isUnreached || stream.isDetached && !stream.isReleased { // A detached attempt is the successor's.
 			delete(link.streams, number)
 		} else {
 			stream.isReleased = true

@@ -74,6 +74,32 @@ func TestPinnedReplySurvivesAShortPartition(t *testing.T) {
 	})
 }
 
+func TestSuccessorWaitsForAPinnedReplyThroughAShortPartition(t *testing.T) {
+	runInWorld(t, func(t *testing.T, w *world) {
+		b, first := w.startReplica("b"), w.start(w.startReplica("a"), w.newStart(sidecarServer, 500, schemaFields))
+		time.Sleep(time.Second)
+		w.partitionSidecar("b")
+		second := w.attach(b, "", first.getCommitted())
+		time.Sleep(2 * time.Second)
+		w.network.Heal()
+		second.expectWholeReply(500)
+	})
+}
+
+func TestDeposedLeaderLeavesItsAttemptWhenTheLinkReturns(t *testing.T) {
+	runInWorld(t, func(t *testing.T, w *world) {
+		first := w.start(w.startReplica("a"), w.newStart(sidecarServer, 500, ""))
+		time.Sleep(time.Second)
+		w.partitionSidecar("a")
+		time.Sleep(50 * time.Millisecond)
+		first.Detach()
+		time.Sleep(time.Second)
+		w.network.Heal()
+		time.Sleep(1500 * time.Millisecond)
+		w.attach(w.startReplica("b"), "", first.getCommitted()).expectWholeReply(500)
+	})
+}
+
 func TestStopSurvivesTheLossOfItsConnection(t *testing.T) {
 	runInWorld(t, func(t *testing.T, w *world) {
 		reply := w.start(w.startReplica("a"), w.newStart(sidecarServer, 5000, schemaFields))

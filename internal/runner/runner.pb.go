@@ -313,7 +313,9 @@ type Attach struct {
 	// The replica whose runner holds the connection, or empty if target.server is a sidecar.
 	Replica string `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	// The size of the request's committed output, from which the updates continue.
-	ByteOffset    uint64 `protobuf:"varint,3,opt,name=byte_offset,json=byteOffset,proto3" json:"byte_offset,omitempty"`
+	ByteOffset uint64 `protobuf:"varint,3,opt,name=byte_offset,json=byteOffset,proto3" json:"byte_offset,omitempty"`
+	// The committed output cannot be continued, so the leader waits longer for a silent runner.
+	Pinned        bool `protobuf:"varint,4,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *Attach) GetByteOffset() uint64 {
 		return x.ByteOffset
 	}
 	return 0
+}
+
+func (x *Attach) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
 }
 
 // Update is one step of an attempt.
@@ -665,12 +674,13 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\x14has_discarded_output\x18\x02 \x01(\bR\x12hasDiscardedOutput\x12.\n" +
 	"\x13prefill_stall_count\x18\x03 \x01(\rR\x11prefillStallCount\x122\n" +
 	"\x15prefill_stall_servers\x18\x04 \x03(\tR\x13prefillStallServers\x12,\n" +
-	"\x12decode_stall_count\x18\x05 \x01(\rR\x10decodeStallCount\"v\n" +
+	"\x12decode_stall_count\x18\x05 \x01(\rR\x10decodeStallCount\"\x8e\x01\n" +
 	"\x06Attach\x121\n" +
 	"\x06target\x18\x01 \x01(\v2\x19.lengthwise.runner.TargetR\x06target\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x1f\n" +
 	"\vbyte_offset\x18\x03 \x01(\x04R\n" +
-	"byteOffset\"\x85\x02\n" +
+	"byteOffset\x12\x16\n" +
+	"\x06pinned\x18\x04 \x01(\bR\x06pinned\"\x85\x02\n" +
 	"\x06Update\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\x04R\n" +
 	"byteOffset\x12\x16\n" +

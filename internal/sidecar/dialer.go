@@ -6,10 +6,15 @@ import (
 	"fmt"
 	"net"
 	"syscall"
+	"time"
 
 	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/runner"
 )
+
+// KeepAliveInterval is the idle time after which TCP tests whether the other end's host still has the connection.
+// With Go's default of 15 s, 8,000 idle sidecars would cost each replica 1,000 packets per second.
+const KeepAliveInterval = 2 * time.Minute
 
 // DialFunc opens a connection, like net.Dialer.DialContext.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -41,7 +46,7 @@ func (dialer Dialer) DialServer(ctx context.Context, network, address string) (n
 func (dialer Dialer) dialSidecar(ctx context.Context, address string, requested purpose) (net.Conn, error) {
 	dial := dialer.Dial
 	if dial == nil {
-		dial = new(net.Dialer).DialContext // Its keep-alive probes replace an idle connection to a host that has restarted.
+		dial = (&net.Dialer{KeepAlive: KeepAliveInterval}).DialContext
 	}
 	socket, err := dial(ctx, "tcp", address)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -62,7 +63,7 @@ func TestSidecarVerifiesAReplicaThatAcceptsItsKey(t *testing.T) {
 		testutil.ExpectErrorContains(t, connectToRunner(t.Context(), dial, deriveTestCredentials(t, "new", "old")), "secret mismatch")
 		synctest.Wait()
 		recorder := httptest.NewRecorder()
-		NewAdminHandler([]*Sidecar{started}).ServeHTTP(recorder, httptest.NewRequest("GET", "/metrics", nil))
+		NewAdminHandler([]*Sidecar{started}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 		if expected := `lengthwise_sidecar_rejected_connections_total{engine="engine:8000"} 1`; !strings.Contains(recorder.Body.String(), expected) {
 			t.Errorf("metrics: expected %q, actual %s", expected, recorder.Body)
 		}

@@ -100,8 +100,16 @@
   test: TestSilentSidecarIsLostAndStopsTheAttemptWhenItReturns
   mutations:
     - file: internal/runner/link.go
-      original: 'if isGone || isUnreached {'
-      replacement: 'if true {'
+      original: 'if isGone || isUnreached ||'
+      replacement: 'if true ||'
+- name: detached-attempt-is-not-stopped
+  rule: A leader that has detached from an attempt does not stop it when its link to the runner returns.
+  package: internal/runner
+  test: TestDeposedLeaderLeavesItsAttemptWhenTheLinkReturns
+  mutations:
+    - file: internal/runner/link.go
+      original: '|| stream.isDetached && !stream.isReleased { //'
+      replacement: '{ //'
 - name: retained-output-is-bounded
   rule: A runner stops reading an engine at MaxRetainedBytes of unacknowledged output.
   package: internal/runner
