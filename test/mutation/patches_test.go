@@ -1,17 +1,21 @@
-//go:build faults
-
 package mutation
 
-import "slices"
+import (
+	"slices"
+	"testing"
+)
 
 func insertBefore(path, anchor, code string) patch { return patch{path, anchor, code + "\n" + anchor} }
 
 // idBeforeCommit makes a shard leader apply and confirm an acceptance when it proposes it.
 var idBeforeCommit = []patch{
-	{"internal/executor/acceptance.go", `applied := leader.proposer.addRecord(&request.Record{Operation: &request.Record_Accept{Accept: accept}}, job.reader, urgency)`, `
-		record, applied := &request.Record{Operation: &request.Record_Accept{Accept: accept}}, make(chan struct{})
-		leader.state.ApplyUncommitted(record, func() { leader.proposer.addRecord(record, job.reader, urgency) })
-		close(applied)`},
+	insertBefore("internal/executor/job_log.go", `return leader.commit(leader.ctx, &request.Record{`, `
+		if record := (&request.Record{Operation: &request.Record_Accept{Accept: accept}}); record != nil {
+			leader.state.ApplyUncommitted(record, func() {
+				leader.proposer.addRecords([]*request.Record{record}, job.getReader(), urgent, func() {})
+			})
+			return nil
+		}`),
 	{path: "internal/cluster/store/mutant.go", replacement: `package store
 		import ("sync"; "time"; "lengthwise/internal/request")
 		var proposalOrder sync.Mutex
@@ -25,19 +29,22 @@ var idBeforeCommit = []patch{
 		}`},
 }
 
+const fragmentProposal = `job.leader.proposer.addFragment(request.Fragment{`
+
 // tokenBeforeCommit makes a shard leader show its own clients each token when it proposes it.
 var tokenBeforeCommit = []patch{
-	insertBefore("internal/executor/attempt.go", `job.proposeFragment(fragment, sink.isFirstOutput)`, `sink.publishUncommitted(events)`),
+	insertBefore("internal/executor/job_attempt.go", fragmentProposal, `attempt.publishUncommitted(update.Events)`),
 	{"internal/executor/readers.go", `*clientSubscription) Read(`, `*clientSubscription) readCommitted(`},
 	{path: "internal/executor/mutant.go", replacement: `package executor
 		import ("slices"; "sync"; "lengthwise/internal/request")
-		var outputsBySink, outputsByID sync.Map
-		func (sink *attemptSink) publishUncommitted(events request.Output) {
-			previous, _ := outputsBySink.LoadOrStore(sink, sink.job.view.Output)
+		var outputsByAttempt, outputsByID sync.Map
+		func (attempt *followedAttempt) publishUncommitted(events request.Output) {
+			view, _ := attempt.subscription.Read()
+			previous, _ := outputsByAttempt.LoadOrStore(attempt, view.Output)
 			output := slices.Concat(previous.(request.Output), events)
-			outputsBySink.Store(sink, output)
-			outputsByID.Store(sink.job.id, output)
-			sink.job.leader.state.WakeSubscribers()
+			outputsByAttempt.Store(attempt, output)
+			outputsByID.Store(attempt.job.id, output)
+			attempt.job.leader.state.WakeSubscribers()
 		}
 		func (subscription *clientSubscription) Read() (request.View, error) {
 			view, err := subscription.readCommitted()
@@ -53,21 +60,13 @@ var noDeduplication = []patch{
 	insertBefore("internal/executor/client.go", `if idempotencyKey == "" {`, `idempotencyKey = ""`),
 }
 
-// staleAttempts lets a preempted attempt go on proposing tokens. Fencing alone then keeps them out of the reply.
+// staleAttempts also proposes a continuation's tokens as the previous attempt's. Fencing keeps those out of the reply.
 var staleAttempts = []patch{
-	{"internal/executor/attempt.go", `job.pool.EnginePool.Generate(`, `job.generateWithoutStopping(`},
-	{path: "internal/executor/mutant.go", replacement: `package executor
-		import ("context"; "lengthwise/internal/request"; "lengthwise/internal/engine")
-		func (job *job) generateWithoutStopping(ctx context.Context, attempt engine.Attempt, sink engine.Sink) engine.Outcome {
-			outcomes := make(chan engine.Outcome, 1)
-			go func() { outcomes <- job.pool.EnginePool.Generate(job.ctx, attempt, sink) }()
-			select {
-			case outcome := <-outcomes:
-				return outcome
-			case <-ctx.Done():
-				return engine.Outcome{Reason: request.StopReason_PREEMPTED}
-			}
-		}`},
+	insertBefore("internal/executor/job_attempt.go", fragmentProposal, `
+		if stale := (request.Fragment{Serial: attempt.serial, Attempt: attempt.number - 1}); stale.Attempt > 0 {
+			stale.TokenCount, stale.Events = int(update.TokenCount), update.Events
+			job.leader.proposer.addFragment(stale, job.getReader(), urgency)
+		}`),
 }
 
 // noFencing applies the tokens of stale attempts.
@@ -76,12 +75,18 @@ var noFencing = slices.Concat(staleAttempts, []patch{
 })
 
 // noAdmissionControl accepts every request, so those that miss max_wait end in an error.
-var noAdmissionControl = []patch{
-	{"internal/executor/commands.go", `leader.session.Reserve(ctx, job.describe(view), job)`, `leader.session.Enqueue(job.describe(view), job), nil`},
-}
+var noAdmissionControl = []patch{{
+	"internal/executor/commands.go",
+	`leader.session.Reserve(ctx, slotRequest, job)`, `leader.session.Enqueue(slotRequest, job), error(nil)`,
+}}
 
-// noDeadline accepts every request and lets it wait without bound.
+// noDeadline accepts every request and lets it wait for an hour.
 var noDeadline = slices.Concat(noAdmissionControl, []patch{
-	{"internal/executor/start.go", `if job.view.StartTime == 0 {`, `if false {`},
-	{"internal/executor/start.go", `if job.view.FirstTokenTime == 0 {`, `if false {`},
+	{"internal/executor/commands.go", `spec.MaxWait = pool.MaxWait.Microseconds()`, `spec.MaxWait = 3600e6`},
 })
+
+func TestGatewayMutantsMatchSources(t *testing.T) {
+	for _, patches := range [][]patch{idBeforeCommit, tokenBeforeCommit, noDeduplication, noFencing, noDeadline} {
+		applyPatches(t, patches)
+	}
+}
