@@ -102,9 +102,6 @@ type Options struct {
 	// IsTransferSafe, if set, can postpone a transfer for balance, a drain or a removal. It
 	// runs on the event loop and must not block.
 	IsTransferSafe func(shard int) bool
-	// PrepareTransfer, if set, is called at each heartbeat until it returns true, and only then
-	// does a transfer start, which includes every proposal made until then. It runs on the event loop and must not block.
-	PrepareTransfer func(shard int) bool
 
 	// HasDiscardedData means that this replica once had data that was moved aside. It may
 	// join a cluster, but no cluster is founded with it: that would hide the loss of the earlier one.

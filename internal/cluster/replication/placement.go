@@ -148,17 +148,13 @@ func (s *shard) balanceLeadership() {
 // for up to electionTimeout if the successor fails, so attempts within a term are spaced.
 func (s *shard) transferLeadership(id uint64) bool {
 	n, l := s.node, s.leadership
-	if id == raft.None || n.now < l.nextTransferTime || n.options.PrepareTransfer != nil && !n.options.PrepareTransfer(s.number) {
+	if id == raft.None || n.now < l.nextTransferTime {
 		return false
 	}
 	l.nextTransferTime = n.now + electionTimeout + placement.RebalanceInterval
-	n.postFunction(func() { // This follows the proposals that PrepareTransfer has made.
-		if s.leadership == l {
-			s.submitProposals()
-			s.raft.TransferLeader(id)
-			n.scheduleUrgentBatch(n.peers[id])
-			s.markPending()
-		}
-	})
+	s.submitProposals()
+	s.raft.TransferLeader(id)
+	n.scheduleUrgentBatch(n.peers[id])
+	s.markPending()
 	return true
 }
