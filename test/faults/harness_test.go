@@ -62,7 +62,9 @@ func startHarness(t *testing.T, gatewayBinary string) *harness {
 		ServerArguments: []string{"--tokens-per-chunk", strconv.Itoa(*tokensPerChunk), "--engine", *engineName},
 		EditConfig: func(generated *config.Config) {
 			generated.Streams.KeepAlive, generated.Limits.MinFreeDisk = keepAliveInterval, minFreeDiskBytes
-			generated.Retention.Results = 3 * retryTimeout
+			if gatewayBinary == "" { // An upgrade reads its first results again at its end.
+				generated.Retention.Results = 3 * retryTimeout
+			}
 			if pool := &generated.Pools[0]; *engineName != simserver.EnginePlain {
 				pool.Continuation, pool.ReasoningContinuation = "auto", "auto"
 			}

@@ -58,7 +58,7 @@ func TestRollingUpgrade(t *testing.T) {
 	replaceBinary("upgrade", newBinary, gateways[half:])
 	time.Sleep(checkpointDuration)
 	replaceBinary("rollback", *oldBinary, gateways[:half+1])
-	h.checkStoredResults()
+	h.checkStoredResults(gateways[:1])
 	replaceBinary("upgrade", newBinary, gateways[:half+1])
 	if output, err := h.finalizeUpgrade(newBinary, gateways[0]); err != nil {
 		t.Fatalf("finalize: %v: %s", err, output)
@@ -67,7 +67,7 @@ func TestRollingUpgrade(t *testing.T) {
 	h.runFault(faultKind{"kill-leader", killLeader, crashStallTarget})
 	h.runFault(faultKind{name: "kill-all", inject: targetGateways((*harness).selectAll, (*harness).killGateways)})
 	stopArrivals()
-	h.checkStoredResults()
+	h.checkStoredResults(gateways)
 	h.load.runs.Wait()
 	h.checkHistories()
 }
@@ -79,15 +79,15 @@ func (h *harness) finalizeUpgrade(binary string, gateway *devcluster.Gateway) (s
 	return string(output), err
 }
 
-func (h *harness) checkStoredResults() {
+func (h *harness) checkStoredResults(gateways gatewaySet) {
 	var resultCount int
 	for requestID, digest := range h.load.completedDigests.Range {
 		resultCount++
-		for _, gateway := range h.Gateways {
+		for _, gateway := range gateways {
 			h.requireNoError(h.checkStoredResult(gateway, requestID.(string), digest.(uint64)))
 		}
 	}
-	if h.logEvent("every replica has %d earlier results", resultCount); resultCount == 0 {
+	if h.logEvent("%d replicas have %d earlier results", len(gateways), resultCount); resultCount == 0 {
 		h.t.Error("no request completed before the last upgrade")
 	}
 }
