@@ -21,6 +21,8 @@ const (
 	// lostTickCount is the silence after which a leader gives up an attempt that another runner can continue. A live
 	// runner is silent for at most heartbeatTickCount, so this tolerates a delay of 400 ms, or a TCP retransmission.
 	lostTickCount = 8
+	// suspectedTickCount applies instead if the cell has found the sidecar's server down: one missed heartbeat.
+	suspectedTickCount = heartbeatTickCount + 1
 	// heartbeatsPerTimeout is the number of a leader's heartbeats, with its acknowledgements, in a detach timeout.
 	heartbeatsPerTimeout = 5
 
@@ -313,7 +315,7 @@ func (link *link) failStreams(cause error, isGone bool, isSelected func(*remoteS
 // checkLiveness runs once per tick, and returns the number of attempts that the link follows.
 func (link *link) checkLiveness() (streamCount int) {
 	streamCount, silentTickCount := link.advanceTick()
-	if silentTickCount < lostTickCount || streamCount == 0 {
+	if silentTickCount < suspectedTickCount || streamCount == 0 {
 		return streamCount
 	}
 	cause := fmt.Errorf("no packet for %s", time.Duration(silentTickCount)*tickInterval)
@@ -321,6 +323,8 @@ func (link *link) checkLiveness() (streamCount int) {
 		tickLimit := lostTickCount
 		if stream.isPinned.Load() { // Giving up fails the request, so it waits for as long as the runner would.
 			tickLimit = getDetachTickCount(link.isSidecar)
+		} else if link.isSidecar && stream.evidence.isSuspected {
+			tickLimit = suspectedTickCount
 		}
 		return !stream.isReleased && min(silentTickCount, stream.tickCount) >= tickLimit
 	})

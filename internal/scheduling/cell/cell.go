@@ -109,6 +109,7 @@ func (cell *Cell) runTick() {
 		server.capacity.AdvanceClock(cell.now)
 		if server.isOwned {
 			cell.requestDueCheck(server)
+			cell.requestDuePing(server)
 		}
 		cell.checkSilentAttempts(server)
 		cell.publishServer(server)

@@ -17,6 +17,8 @@ type server struct {
 	jobs                []*job
 	leasedCount         int
 
+	ping pingState
+
 	checkTime, lastCheckTime time.Time
 	// isVerified is set once the server has passed a health check in this epoch.
 	isCheckRunning, isVerified bool

@@ -171,6 +171,7 @@ func (cluster *testCluster) startReplica(index int) {
 		},
 		HasDetachedAttempts: func(int) bool { return replica.hasDetachedAttempts.Load() },
 		WarmConnection:      func(_, url string) { go cluster.warmConnection(index, url) },
+		PingHost:            func(context.Context, string) bool { return true },
 		IsReachable: func(ctx context.Context, _, url string) bool {
 			return cluster.checkHealth(ctx, name, url) == capacity.CheckPassed
 		},

@@ -130,6 +130,9 @@ func (host *host) runStep(now time.Time) time.Time {
 	for _, check := range output.Checks {
 		host.startCheck(check)
 	}
+	for _, serverURL := range output.Pings {
+		host.startPing(serverURL)
+	}
 	for _, event := range output.Events {
 		host.enqueueLog("server state changed", "server", event.Server, "state", event.State, "cause", event.Cause)
 	}
@@ -179,6 +182,9 @@ func (host *host) checkRecovery(now time.Time) {
 	}
 	start.DownServers, start.EjectedServers = buildSortedSet(start.DownServers), buildSortedSet(start.EjectedServers)
 	host.addInput(start)
+	if host.service.hasSilentPeer() {
+		host.addInput(cell.PingAll{})
+	}
 	host.health = &HealthReport{DownServers: start.DownServers, EjectedServers: start.EjectedServers}
 }
 
@@ -193,11 +199,7 @@ func (host *host) startCheck(check cell.Check) {
 	host.service.goroutines.Go(func() {
 		ctx, cancel := context.WithTimeout(host.ctx, cell.CheckTimeout)
 		defer cancel()
-		result := host.service.options.CheckServer(ctx, host.model, check)
-		select {
-		case host.inbox <- func() { host.addInput(result) }:
-		case <-host.ctx.Done():
-		}
+		host.deliverInput(host.service.options.CheckServer(ctx, host.model, check))
 	})
 }
 

@@ -58,9 +58,7 @@ func (service *Service) isHostSilent(key cellKey) bool {
 	if leader, _ := service.options.GetLeader(key.getShard(service.options.ShardCount)); leader != "" || len(service.listSessions()) == 0 {
 		return false
 	}
-	return slices.ContainsFunc(service.options.Transport.GetStatus(), func(peer transport.PeerStatus) bool {
-		return peer.State == transport.Silent
-	})
+	return service.hasSilentPeer()
 }
 
 // runSampler keeps the checks, which block, out of the tick.

@@ -61,6 +61,8 @@ type Options struct {
 	IsReachable func(ctx context.Context, model, serverURL string) bool
 	// HasDetachedAttempts reports whether this replica runs an attempt of shard that no leader follows. It must not block.
 	HasDetachedAttempts func(shard int) bool
+	// PingHost reports whether the server's host accepts or refuses a connection before ctx ends.
+	PingHost func(ctx context.Context, serverURL string) bool
 	// WarmConnection announces a request to the server. It must not block.
 	WarmConnection func(model, serverURL string)
 	Logger         *slog.Logger
@@ -234,13 +236,17 @@ func (service *Service) runTick() {
 	}
 }
 
-// handlePeerState reacts to a crash at once, not at the next tick.
-func (service *Service) handlePeerState(_ string, state transport.PeerState) {
-	if state != transport.Down || service.ctx.Err() != nil {
+// handlePeerState acts on the transport's failure detector at once, as the elections do, not at the next tick.
+func (service *Service) handlePeerState(replica string, state transport.PeerState) {
+	if state == transport.Connected || service.ctx.Err() != nil {
 		return
 	}
 	for _, hosted := range service.listHosts() {
-		hosted.post(hosted.closeCrashedSessions)
+		if state == transport.Silent {
+			hosted.post(func() { hosted.handleSilentPeer(replica) })
+		} else {
+			hosted.post(hosted.closeCrashedSessions)
+		}
 	}
 	for _, session := range service.listSessions() {
 		session.leaveCrashedCells()

@@ -70,3 +70,11 @@
     - file: internal/cluster/replication/cluster_version.go
       original: "if !p.isReachable() {"
       replacement: "if false {"
+- name: lost-host-keeps-pinned-replies
+  rule: A failed ping moves only the replies that can be continued.
+  package: internal/scheduling/cell
+  test: TestPingsFindOnlyLostHosts
+  mutations:
+    - file: internal/scheduling/cell/reachability.go
+      original: "if job.Continuable {"
+      replacement: "if true {"
