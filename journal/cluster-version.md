@@ -18,3 +18,12 @@ The stored version is the first byte of a log record, which the first release re
 an old replica's own log says why it cannot join.
 
 The restart of the last member ends the possibility of a rollback.
+
+## An explicit finalization
+
+That turned out to be the wrong trade. The version rose as soon as the last replica had started, before it was even ready, so an operator had no time to
+watch the new release, and no way back. From version 3 on, only `lengthwise upgrade finalize` raises it. The mechanism is unchanged: one replica raises the
+number once it hears support from all members. Against a forgotten step, `lengthwise status` names it on every call. A new cluster starts at the latest version.
+
+The price is that each release must run well at the previous version, and must leave files that the previous release can open. The upgrade test therefore rolls a
+majority back before it finalizes.

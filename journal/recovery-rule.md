@@ -48,3 +48,32 @@ from four voters to three, the quorum drops to two and Raft commits immediately.
 - `AssumeIntactLog` counts the replica's own log as a report. It is off because that is exactly the assumption that the test above breaks.
 - `ForceMembers` commits a membership entry on the most advanced survivor without a quorum. It is off because it gives up entries that only
   the lost majority held. It changes the cluster ID, so that a returning majority cannot overwrite the survivors.
+
+## An orderly restart with a bare majority
+
+With two of five replicas down, a restarted survivor hears two peers and needs three, so a routine restart stopped the service until an operator
+passed `--assume-intact-log`. A marker of a clean stop proves nothing, because a copy carries it too. What is needed is proof that no later run existed.
+
+Before it stops, a replica has its reachable peers note a random token, and it writes the token as its last record. A peer keeps it in memory and confirms it only
+to the first incarnation that it meets afterwards. At the next start all holders must confirm it, and they must form a majority with the replica. Any run in
+between that could have promised something has met a holder: either it used the token, or it heard N − quorum + 1 peers, which intersect the holders.
+
+| Tempting simplification | Why it is wrong |
+| --- | --- |
+| Any majority of peers confirms | Of four holders, two pairs could each confirm one copy of the disk. |
+| Write the token when the peers have noted it | The replica goes on acknowledging, so a copy from that moment lacks entries. |
+| Peers store the token on disk | Their disks may be old copies too. |
+| Ignore the membership | After a change, a run can pass the recovery rule without meeting a holder, even if the change is later reverted. |
+
+The token replaces a noted log position, because it is itself the last record. The restart takes 0.05 to 0.3 s of virtual time. A crash, or two survivors that
+restart at once, still need a further replica or the operator.
+
+## Which copy a forced membership continues
+
+The survivors compared the index of a checkpoint with the last index of a log, without terms. A deposed leader with 200 uncommitted entries thus beat a replica
+that had applied 10 committed ones at the same indexes, and the two continued with different states.
+
+Comparing (term, index) pairs fixes that case but not its kind. An entry of term 2 can be committed in term 4, while another log has term 3 at the same index
+(figure 8 of the Raft paper), and Raft excludes that log only through a majority. Survivors therefore report where each term starts in their logs. The
+most advanced log that contains the last entry known to be committed wins, and if none does, the state machine that holds it. Independently, a replica now
+stops if the log has another term at the index of its checkpoint.
