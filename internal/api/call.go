@@ -80,14 +80,15 @@ func (call *call) runHandler(handle handler) {
 	if call.connection.exceedsLimit || call.server.isDraining.Load() {
 		call.writer.Header().Set("Connection", "close")
 	}
+	switch {
 	// A failed liveness probe would restart a busy replica.
-	if (call.connection.exceedsLimit || exceedsCallLimit) && call.observation.Route != healthRoute {
+	case (call.connection.exceedsLimit || exceedsCallLimit) && call.observation.Route != healthRoute:
 		err = call.newCapacityError("too_many_connections",
 			"This replica has reached its limit of %d connections or HTTP/2 streams, or of open files.", limits.MaxConnections)
-	} else if countHeaderBytes(call.request) > limits.MaxHeaderBytes {
+	case countHeaderBytes(call.request) > limits.MaxHeaderBytes:
 		err = newError(http.StatusRequestHeaderFieldsTooLarge, "headers_too_large",
 			"The request's URL and headers exceed the limit of %d bytes.", limits.MaxHeaderBytes)
-	} else {
+	default:
 		err = handle(call)
 	}
 	switch {

@@ -37,7 +37,9 @@ func (listener clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	socket := nonblocking.NewDeferringConn(connection)
-	return &headerTimeoutConn{coalescingConn: coalescingConn{DeferringConn: socket}, isEncrypted: listener.isEncrypted}, nil
+	return &headerTimeoutConn{
+		coalescingConn: coalescingConn{DeferringConn: socket}, isEncrypted: listener.isEncrypted,
+	}, nil
 }
 
 // headerTimeoutConn answers a timeout within a request's headers. net/http would parse the truncated line and

@@ -18,7 +18,8 @@ const (
 )
 
 var errReaderMemory = &request.RefusedError{
-	Cause: readerMemoryCause, Reason: "this gateway replica has reached limits.max_reader_bytes", RetryAfter: time.Second,
+	Cause: readerMemoryCause, RetryAfter: time.Second,
+	Reason: "this gateway replica has reached limits.max_reader_bytes",
 }
 
 // readerBudget counts what the calls that read requests hold. Only the start of a call can be refused.

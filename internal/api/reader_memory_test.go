@@ -36,7 +36,8 @@ func TestBlockedReadersFillOnlyTheirBudget(t *testing.T) {
 			testutil.ExpectInRange(f, "reader bytes", limit/2, limit, f.server.GetStatus().ReaderByteCount)
 			f.sendGet(path).assertError(http.StatusServiceUnavailable, "reader_memory_full")
 			f.sendPost("/v1/responses", body).assertError(http.StatusTooManyRequests, "overloaded")
-			f.sendPost("/v1/responses", body, "Idempotency-Key: new").assertError(http.StatusTooManyRequests, "overloaded")
+			f.sendPost("/v1/responses", body, "Idempotency-Key: new").
+				assertError(http.StatusTooManyRequests, "overloaded")
 			f.sendPost("/v1/responses", body, "Idempotency-Key: stored").
 				assertError(http.StatusServiceUnavailable, "reader_memory_full")
 			testutil.ExpectEqual(f, "stored requests", 1, len(f.backend.requests))

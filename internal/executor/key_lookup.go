@@ -55,7 +55,8 @@ func (service *Service) IsKeyUnused(ctx context.Context, caller, idempotencyKey 
 			return state == keyUnused, nil
 		}
 	}
-	reply, err := service.runCommand(ctx, &Command{Shard: uint32(shard), Operation: &Command_FindKey{FindKey: digest[:]}})
+	command := &Command{Shard: uint32(shard), Operation: &Command_FindKey{FindKey: digest[:]}}
+	reply, err := service.runCommand(ctx, command)
 	return err == nil && len(reply.Id) == 0, err
 }
 

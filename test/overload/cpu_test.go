@@ -41,7 +41,9 @@ const (
 )
 
 var (
-	serverCost = simserver.CostModel{Fixed: 20 * time.Millisecond, PerInputToken: time.Microsecond, PerOutputToken: 5 * time.Millisecond}
+	serverCost = simserver.CostModel{
+		Fixed: 20 * time.Millisecond, PerInputToken: time.Microsecond, PerOutputToken: 5 * time.Millisecond,
+	}
 
 	knownCapacity    = flag.Float64("capacity", 0, "requests a second that the replicas carry (default: measure it)")
 	overloadFactor   = flag.Float64("factor", 3, "arrival rate during the overload, relative to the capacity")
@@ -76,7 +78,8 @@ func TestSaturatedReplicasRefuseTheExcess(t *testing.T) {
 		phase{normalLoadFactor * capacity, recoveryDuration + normalDuration})
 
 	overloaded := summarize(recorded, 0, *overloadDuration)
-	recovered := summarize(recorded, *overloadDuration+recoveryDuration, *overloadDuration+recoveryDuration+normalDuration)
+	recoveryOffset := *overloadDuration + recoveryDuration
+	recovered := summarize(recorded, recoveryOffset, recoveryOffset+normalDuration)
 	t.Logf("capacity %.0f/s; overload: %s; afterwards: %s", capacity, overloaded, recovered)
 	if overloaded.completedRate < minCompletedShare*capacity {
 		t.Errorf("completed %.0f/s, expected at least %.0f/s", overloaded.completedRate, minCompletedShare*capacity)

@@ -88,7 +88,8 @@ func TestSaturatedReplicaRefusesOnlyNewRequests(t *testing.T) {
 			testutil.ExpectEqual(t, "ID of the retry", id, c.requireStatus(stored, http.StatusOK).requestID)
 			stored.idempotencyKey = id
 			c.requireStatus(stored, http.StatusOK)
-			c.requireStatus(httpCall{method: http.MethodGet, address: follower.Listen, path: requestsPath + id}, http.StatusOK)
+			read := httpCall{method: http.MethodGet, address: follower.Listen, path: requestsPath + id}
+			c.requireStatus(read, http.StatusOK)
 			c.expectMetric(follower, `lengthwise_refusals_total{cause="cpu",model="sim"} 2`)
 		})
 	}
@@ -133,8 +134,10 @@ func TestLiveBytesBudgetRefusesOnlyNewLargeRequests(t *testing.T) {
 		buildLargeRequest := func(nonce uint64) httpCall {
 			reply := simtext.Reply{Nonce: nonce, TokenCount: 200}
 			return httpCall{
-				method: http.MethodPost, address: c.replicas[nonce%3].Listen, path: chatPath, idempotencyKey: fmt.Sprint(nonce),
-				body: fmt.Sprintf(`{"model":"sim","stream":true,"user":"%s","messages":[{"role":"user","content":"a"}],%s}`,
+				method: http.MethodPost, address: c.replicas[nonce%3].Listen, path: chatPath,
+				idempotencyKey: fmt.Sprint(nonce),
+				body: fmt.Sprintf(
+					`{"model":"sim","stream":true,"user":"%s","messages":[{"role":"user","content":"a"}],%s}`,
 					strings.Repeat("a", 300_000), reply.AppendField(nil)),
 			}
 		}

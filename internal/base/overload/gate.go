@@ -20,7 +20,8 @@ const (
 	// targetDelay is the scheduling delay above which the limit falls. It is far below the failure detector's timeouts.
 	// A lower one costs throughput, because the log's batches shrink.
 	targetDelay = 40 * time.Millisecond
-	// minLimit keeps new work flowing while the delay has another cause, such as other processes or the refusals themselves.
+	// minLimit keeps new work flowing while the delay has another cause, such as other processes or the
+	// refusals themselves.
 	minLimit = 64
 	// Each sample adds 1 and a growthDivisor-th to the limit, or takes a reductionDivisor-th from what is in progress.
 	growthDivisor, reductionDivisor = 64, 10

@@ -74,7 +74,7 @@ func (p *Planner) RecordSample(view *View, sample Sample) {
 	if sample.Lateness >= minStallDuration || sample.IsSaturated {
 		h.pausingUntil = view.Now + pausingDuration
 	}
-	// If most replicas pause or are saturated, the cluster lacks CPU, and concentrating the leadership would add to that.
+	// If most replicas pause or are saturated, the cluster lacks CPU, and fewer leaders would add to that.
 	pausingCount := 1 + view.countPeers(func(r Report) bool { return r.IsPausing })
 	lacksCPU := view.Now < h.pausingUntil && 2*pausingCount > len(p.layout.Voters)
 	h.recordLateness(view, sample.Lateness, lacksCPU)

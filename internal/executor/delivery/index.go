@@ -76,7 +76,8 @@ func (index *index) recordEnd(id request.ID, summary *request.Summary) {
 	if summary.Status == request.Status_FAILED {
 		index.removeLocked(id)
 	} else if ended, exists := index.candidates[id]; exists {
-		index.candidates[id] = candidate{key: ended.key, expiryTime: time.UnixMicro(summary.FinishTime).Add(finishedRetention)}
+		expiryTime := time.UnixMicro(summary.FinishTime).Add(finishedRetention)
+		index.candidates[id] = candidate{key: ended.key, expiryTime: expiryTime}
 	}
 }
 
@@ -128,7 +129,8 @@ func (index *index) removeExpired(now time.Time) {
 		}
 	}
 	for id, state := range index.states {
-		if _, isCandidate := index.candidates[id]; !isCandidate && state != held && now.Sub(id.Time()) > finishedRetention {
+		_, isCandidate := index.candidates[id]
+		if !isCandidate && state != held && now.Sub(id.Time()) > finishedRetention {
 			delete(index.states, id)
 		}
 	}

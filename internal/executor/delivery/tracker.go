@@ -4,8 +4,8 @@
 // so a retry takes a request only on proof that no other call has received it or waits for it:
 //
 //   - The replica whose call ended without a response hands the request over, once.
-//   - Every replica either has no call for it or has lost its process, and the request is neither streamed nor finished,
-//     so a lost replica cannot have answered.
+//   - Every replica either has no call for it or has lost its process, and the request is neither streamed nor
+//     finished, so a lost replica cannot have answered.
 //
 // Otherwise the retry becomes a new request. A first try sends no message. See journal/keyless-retries.md.
 package delivery
@@ -70,7 +70,8 @@ func (tracker *Tracker) Run(ctx context.Context) {
 // RecordAcceptance indexes a request that the local log has accepted.
 func (tracker *Tracker) RecordAcceptance(summary *request.Summary) {
 	if spec := summary.Spec; spec.GetRetriable() {
-		tracker.index.addCandidate(request.ID(summary.Id), newBodyKey(spec), openai.HasTrait(spec, openai.TraitUnstreamed))
+		isUnstreamed := openai.HasTrait(spec, openai.TraitUnstreamed)
+		tracker.index.addCandidate(request.ID(summary.Id), newBodyKey(spec), isUnstreamed)
 	}
 }
 
