@@ -31,6 +31,9 @@ const (
 	maxLimit = 1 << 14
 	// burstDuration is the age from which a queue that has not been empty counts as standing.
 	burstDuration = time.Second
+	// maxRefusalsPerSample keeps refusals, which take CPU too, from delaying heartbeats: a sample waits its turn in the
+	// run queue, so no more than this many are runnable at a time. Slower refusals also slow the clients' retries.
+	maxRefusalsPerSample = 256
 	// maxClockStep is the most that one sample adds to the gate's clock, so that a pause of the process expires nothing.
 	maxClockStep = 100 * time.Millisecond
 )
@@ -213,8 +216,9 @@ func (queue *queue) refuseOverdue(now time.Duration) {
 	if !queue.isStanding(now) {
 		return
 	}
-	for oldest := queue.waiters.Front(); oldest != nil; oldest = queue.waiters.Front() {
-		if now-oldest.Value.(*waiter).arrivalTime < standingWait {
+	for range maxRefusalsPerSample {
+		oldest := queue.waiters.Front()
+		if oldest == nil || now-oldest.Value.(*waiter).arrivalTime < standingWait {
 			break
 		}
 		queue.refusalTime = now

@@ -174,3 +174,22 @@ func TestCancelledWaiterHoldsNothing(t *testing.T) {
 		testutil.ExpectEqual(t, "active submissions", 0, m.gate.countActive())
 	})
 }
+
+func TestRefusalsArePacedBySamples(t *testing.T) {
+	runModel(t, func(m *model) {
+		defer m.fillGate(Peer)()
+		var clients sync.WaitGroup
+		var mutex sync.Mutex
+		countsByTime := map[time.Time]int{}
+		for range 10 * maxRefusalsPerSample {
+			clients.Go(func() {
+				testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
+				mutex.Lock()
+				defer mutex.Unlock()
+				countsByTime[time.Now()]++
+			})
+		}
+		clients.Wait()
+		testutil.ExpectEqual(t, "samples with refusals", 10, len(countsByTime))
+	})
+}
