@@ -44,7 +44,7 @@ func newSidecarCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sidecar --engine URL --listen HOST:PORT",
 		Short: "Run beside one generation server, so that its generations outlive any replica",
-		Long: "Run beside one generation server and hold the connections to it, so that its generations outlive any replica.\n" +
+		Long: "Run beside one generation server and hold its connections, so that generations outlive any replica.\n" +
 			"A pool lists the server as sidecar://HOST:PORT. The pool's options come from the replicas.\n" +
 			"Off loopback, the sidecar and the replicas need the same " + config.SidecarSecretVariable + ".",
 		Example: "  lengthwise sidecar --engine http://127.0.0.1:8000 --listen 127.0.0.1:7100",
@@ -56,7 +56,12 @@ func newSidecarCommand() *cobra.Command {
 	flags.StringVar(&values.engineURL, "engine", "", "base `URL` of the generation server, as http://HOST:PORT")
 	flags.StringVar(&values.listenAddress, "listen", "", "`address` at which the replicas reach the sidecar")
 	flags.IntVar(&values.count, "count", 1, "number of independent sidecars, on consecutive ports of both addresses")
-	flags.StringVar(&values.adminAddress, "admin", "", "serve /metrics and /healthz, without authentication, at this `address`")
+	flags.StringVar(
+		&values.adminAddress,
+		"admin",
+		"",
+		"serve /metrics and /healthz, without authentication, at this `address`",
+	)
 	flags.DurationVar(&values.shutdownGrace, "shutdown-grace", sidecar.DefaultShutdownGrace,
 		"longest time for which replies may finish after SIGTERM")
 	flags.TextVar(&values.logLevel, "log-level", slog.LevelInfo, "least severe `level` to log: debug, info, warn or error")

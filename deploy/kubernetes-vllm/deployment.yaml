@@ -65,7 +65,8 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
           lifecycle:
-            # Both containers are told to stop at once. This keeps vLLM running until the sidecar has drained and exited.
+            # Both containers are told to stop at once.
+            # This keeps vLLM running until the sidecar has drained and exited.
             preStop:
               exec:
                 command:

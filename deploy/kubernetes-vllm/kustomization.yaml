@@ -1,4 +1,5 @@
-# vLLM with a sidecar in each pod. Create the Secret first; see docs/sidecar.md. Then: kubectl apply -k deploy/kubernetes-vllm
+# vLLM with a sidecar in each pod. Create the Secret first; see docs/sidecar.md.
+# Then: kubectl apply -k deploy/kubernetes-vllm
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources:

@@ -35,8 +35,12 @@ func LoadSidecarSecrets(getenv func(string) string) (secrets SidecarSecrets, err
 	case slices.ContainsFunc([]string{secrets.Primary, secrets.Secondary}, func(secret string) bool {
 		return secret != "" && len(secret) < minSecretLength
 	}):
-		return SidecarSecrets{}, fmt.Errorf("%s or %s is too short, expected at least %d characters, as from `openssl rand -hex 32`",
-			SidecarSecretVariable, SidecarSecondarySecretVariable, minSecretLength)
+		return SidecarSecrets{}, fmt.Errorf(
+			"%s or %s is too short, expected at least %d characters, as from `openssl rand -hex 32`",
+			SidecarSecretVariable,
+			SidecarSecondarySecretVariable,
+			minSecretLength,
+		)
 	}
 	return secrets, nil
 }
@@ -57,7 +61,8 @@ func (s SidecarSecrets) containsAny(others ...string) bool {
 
 func normalizeSidecarURL(parsed *url.URL) (string, error) {
 	path := strings.ToLower(strings.TrimRight(parsed.Path, "/"))
-	if parsed.Hostname() == "" || parsed.Port() == "" || path != "" && path != "/v1" || parsed.RawQuery+parsed.Fragment != "" {
+	if parsed.Hostname() == "" || parsed.Port() == "" || path != "" && path != "/v1" ||
+		parsed.RawQuery+parsed.Fragment != "" {
 		return "", fmt.Errorf("invalid URL %q, expected sidecar://host:port with a port and without a path", parsed)
 	}
 	address, err := NormalizeAddress(parsed.Host)

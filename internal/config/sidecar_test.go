@@ -13,7 +13,7 @@ func TestSidecarURLIsNormalized(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		testutil.ExpectEqual(t, text, "sidecar://gpu1:7100", actual)
 	}
-	for _, text := range []string{"sidecar://gpu1", "sidecar://gpu1:7100/model", "sidecar://:7100", "sidecar://gpu1:7100?a"} {
+	for _, text := range []string{"sidecar://gpu1", "sidecar://gpu1:1/model", "sidecar://:1", "sidecar://gpu1:1?a"} {
 		_, err := NormalizeServerURL(text)
 		testutil.ExpectErrorContains(t, err, "expected sidecar://host:port")
 	}
@@ -21,7 +21,10 @@ func TestSidecarURLIsNormalized(t *testing.T) {
 
 func TestDNSDiscoversSidecars(t *testing.T) {
 	pool := Pool{ServersDNS: "sidecar://servers:7100", Slots: 1}
-	servers, err := pool.DiscoverServers(t.Context(), func(context.Context, string) ([]string, error) { return []string{"::1"}, nil })
+	servers, err := pool.DiscoverServers(
+		t.Context(),
+		func(context.Context, string) ([]string, error) { return []string{"::1"}, nil },
+	)
 	testutil.RequireNoError(t, err)
 	testutil.ExpectEqual(t, "URL", "sidecar://[::1]:7100", servers[0].URL)
 }

@@ -10,7 +10,8 @@ import (
 // remotePrefillStep rounds RemoteState.Prefill, which each prefill on a plain server would otherwise change.
 const remotePrefillStep = 100 * time.Millisecond
 
-// RemoteSettings is what a sidecar needs to run attempts as a replica's Pool would. Its JSON is part of the sidecar format.
+// RemoteSettings is what a sidecar needs to run attempts as a replica's Pool would. Its JSON is part of the sidecar
+// format.
 type RemoteSettings struct {
 	Options RemoteOptions `json:"options"`
 	State   RemoteState   `json:"state"`

@@ -30,7 +30,8 @@ func TestEveryPoolOptionReachesASidecar(t *testing.T) {
 	options := Options{
 		Continuation: ContinuationPrefill, ReasoningContinuation: "field", Adapter: adapter.Find("vllm"),
 		ReasoningMarkers: adapter.Markers{Opening: "[", Closing: "]"}, StreamsToolCalls: true, StreamInterval: 3,
-		UsesNativePriority: true, FirstTokenTimeout: time.Second, StallTimeout: time.Minute, MaxOutputBytes: 5, MaxEventBytes: 6,
+		UsesNativePriority: true, FirstTokenTimeout: time.Second, StallTimeout: time.Minute,
+		MaxOutputBytes: 5, MaxEventBytes: 6,
 	}
 	pool := newTestPool(t, options)
 	expected, actual := reflect.ValueOf(pool.options), reflect.ValueOf(newTestRemotePool(t, pool).options)

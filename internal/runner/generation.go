@@ -85,7 +85,8 @@ func convertOutcome(outcome *engine.Outcome) *End {
 func (attempt *attempt) hasOutput() bool {
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
-	return attempt.output.getEnd().byteOffset > uint64(len(attempt.job.start.Output)) || attempt.state.withheldTokenCount > 0
+	return attempt.output.getEnd().byteOffset > uint64(len(attempt.job.start.Output)) ||
+		attempt.state.withheldTokenCount > 0
 }
 
 // isHealthCheckRefused excludes a check without an answer, which a partition or a long prefill also causes.

@@ -241,9 +241,26 @@ func (l *leader) getCommitted() committed {
 // attach follows the attempt in the next term. holder is the replica that has started it.
 func (w *world) attach(from *replica, holder string, state committed) *leader {
 	old := state.target
-	target := &runner.Target{Id: old.Id, AttemptNumber: old.AttemptNumber, Term: old.Term + 1, Model: model, Server: old.Server}
-	created := &leader{t: w.t, target: target, done: make(chan struct{}), output: state.output, tokenCount: state.tokenCount}
-	attach := &runner.Attach{Target: target, Replica: holder, ByteOffset: uint64(len(state.output)), Pinned: state.isPinned}
+	target := &runner.Target{
+		Id:            old.Id,
+		AttemptNumber: old.AttemptNumber,
+		Term:          old.Term + 1,
+		Model:         model,
+		Server:        old.Server,
+	}
+	created := &leader{
+		t:          w.t,
+		target:     target,
+		done:       make(chan struct{}),
+		output:     state.output,
+		tokenCount: state.tokenCount,
+	}
+	attach := &runner.Attach{
+		Target:     target,
+		Replica:    holder,
+		ByteOffset: uint64(len(state.output)),
+		Pinned:     state.isPinned,
+	}
 	created.Handle = from.Attach(attach, runner.Observer{OnUpdate: created.recordUpdate})
 	return created
 }

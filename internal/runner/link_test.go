@@ -129,7 +129,12 @@ func TestLostPeerIsALeaderChange(t *testing.T) {
 		second := w.attach(w.startReplica("b"), "a", first.getCommitted())
 		time.Sleep(time.Second)
 		w.network.Partition([]string{"a"}, []string{"b"})
-		testutil.ExpectEqual(t, "is runner lost", true, second.waitForEnd(request.StopReason_LEADER_CHANGED, time.Second).IsRunnerLost)
+		testutil.ExpectEqual(
+			t,
+			"is runner lost",
+			true,
+			second.waitForEnd(request.StopReason_LEADER_CHANGED, time.Second).IsRunnerLost,
+		)
 		time.Sleep(runner.ReplicaDetachTimeout)
 		testutil.ExpectEqual(t, "running generations", 0, w.runningCount.Load())
 	})

@@ -59,13 +59,22 @@ func (output *retainedOutput) getEventsFrom(start position) []byte {
 	return output.events[start.byteOffset-output.boundaries[0].byteOffset:]
 }
 
-// compact drops the acknowledged output once it is at least half of the buffer, so that a byte is moved once on average.
+// compact drops the acknowledged output once it is at least half of the buffer, so that a byte is moved once on
+// average.
 func (output *retainedOutput) compact() {
 	droppedSize := int(output.acknowledgedOffset - output.boundaries[0].byteOffset)
 	if droppedSize == 0 || 2*droppedSize < len(output.events) {
 		return
 	}
 	if index, exists := output.findBoundary(output.acknowledgedOffset); exists {
-		output.events, output.boundaries = slices.Delete(output.events, 0, droppedSize), slices.Delete(output.boundaries, 0, index)
+		output.events, output.boundaries = slices.Delete(
+			output.events,
+			0,
+			droppedSize,
+		), slices.Delete(
+			output.boundaries,
+			0,
+			index,
+		)
 	}
 }

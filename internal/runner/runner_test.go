@@ -195,7 +195,8 @@ func TestRejectionIsLeftToTheLeader(t *testing.T) {
 	for status, isMisconfigured := range map[int]bool{http.StatusBadRequest: false, http.StatusNotFound: true} {
 		runOnBothRunners(t, func(t *testing.T, w *world, server string) {
 			w.generate = func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "no", status) }
-			end := w.start(w.startReplica("a"), w.newStart(server, 5, "")).waitForEnd(request.StopReason_SERVER_FAILED, time.Second)
+			end := w.start(w.startReplica("a"), w.newStart(server, 5, "")).
+				waitForEnd(request.StopReason_SERVER_FAILED, time.Second)
 			testutil.ExpectEqual(t, "status", uint32(status), end.Rejection.GetHttpStatus())
 			testutil.ExpectEqual(t, "is misconfigured", isMisconfigured, end.IsMisconfigured)
 		})
@@ -211,7 +212,8 @@ func TestCrashIsToldFromAFailedRequest(t *testing.T) {
 				}
 				panic(http.ErrAbortHandler)
 			}
-			end := w.start(w.startReplica("a"), w.newStart(server, 5, "")).waitForEnd(request.StopReason_SERVER_FAILED, time.Second)
+			end := w.start(w.startReplica("a"), w.newStart(server, 5, "")).
+				waitForEnd(request.StopReason_SERVER_FAILED, time.Second)
 			testutil.ExpectEqual(t, "has server crashed", crashes, end.HasServerCrashed)
 		})
 	}

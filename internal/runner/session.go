@@ -100,7 +100,12 @@ func (runner *Runner) listSessions(yield func(*session) bool) {
 
 // ShareServerProfile passes what a sidecar has learned about its engine to the connected replicas. It does not block.
 func (runner *Runner) ShareServerProfile(model, server string, profile engine.Profile) {
-	shared := &ServerProfile{Model: model, Server: server, Continuation: profile.Continuation, Reasoning: profile.Reasoning}
+	shared := &ServerProfile{
+		Model:        model,
+		Server:       server,
+		Continuation: profile.Continuation,
+		Reasoning:    profile.Reasoning,
+	}
 	for session := range runner.listSessions {
 		session.sendReport(&Report{Profile: shared})
 	}
@@ -176,7 +181,8 @@ func (session *session) openStream(call *Call, opened *follower) error {
 		return fmt.Errorf("stream_number=%d is already open", call.StreamNumber)
 	case isValidTarget(call.Attach.GetTarget()):
 		runner.attachAttempt(call.Attach, opened)
-	case isValidTarget(start.GetTarget()) && start.Spec != nil && session.poolSettings != nil && runner.options.OpenPool != nil:
+	case isValidTarget(start.GetTarget()) && start.Spec != nil && session.poolSettings != nil &&
+		runner.options.OpenPool != nil:
 		start.Spec.Traceparent = call.Traceparent
 		pool := runner.options.OpenPool(start.Target.Server, session.poolSettings)
 		runner.startAttempt(job{start: start, pool: pool, slotCount: int(call.SlotCount)}, opened)
@@ -222,7 +228,8 @@ func (session *session) sendReport(report *Report) {
 	wakeup.Send(session.flushNow)
 }
 
-// writePackets puts everything that is pending into each packet, so that the attempts of one leader share their packets.
+// writePackets puts everything that is pending into each packet, so that the attempts of one leader share their
+// packets.
 func (session *session) writePackets(ctx context.Context) {
 	var packet []byte
 	var followers []*follower

@@ -137,21 +137,26 @@ func (sidecar *Sidecar) acceptConnections(ctx context.Context, listener net.List
 func (sidecar *Sidecar) serveSocket(running, serving context.Context, socket net.Conn) {
 	var engineSocket net.Conn
 	answer := statusAccepted
-	connection, err := sidecar.options.Credentials.runHandshake(serving, socket, tls.Server, func(connection net.Conn) error {
-		requested, err := readByte(connection)
-		if err != nil {
+	connection, err := sidecar.options.Credentials.runHandshake(
+		serving,
+		socket,
+		tls.Server,
+		func(connection net.Conn) error {
+			requested, err := readByte(connection)
+			if err != nil {
+				return err
+			}
+			switch purpose(requested) {
+			case purposeRunner:
+			case purposeTunnel:
+				engineSocket, answer = sidecar.openTunnel(running)
+			default:
+				answer = statusUnknownPurpose
+			}
+			_, err = connection.Write([]byte{byte(answer)})
 			return err
-		}
-		switch purpose(requested) {
-		case purposeRunner:
-		case purposeTunnel:
-			engineSocket, answer = sidecar.openTunnel(running)
-		default:
-			answer = statusUnknownPurpose
-		}
-		_, err = connection.Write([]byte{byte(answer)})
-		return err
-	})
+		},
+	)
 	sidecar.handshakes.Release(1)
 	defer socket.Close()
 	if engineSocket != nil {

@@ -29,7 +29,8 @@ func startTestSidecar(t *testing.T, credentials Credentials) (*Sidecar, DialFunc
 	listener, err := network.Listen(testAddress)
 	testutil.RequireNoError(t, err)
 	started := New(Options{
-		EngineAddress: "engine:8000", Credentials: credentials, Dial: network.NewDialer("sidecar"), Logger: slog.New(slog.DiscardHandler),
+		EngineAddress: "engine:8000", Credentials: credentials, Dial: network.NewDialer("sidecar"),
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	done := make(chan error, 1)
 	go func() { done <- started.Serve(t.Context(), listener) }()
@@ -38,7 +39,13 @@ func startTestSidecar(t *testing.T, credentials Credentials) (*Sidecar, DialFunc
 }
 
 func connectToRunner(ctx context.Context, dial DialFunc, credentials Credentials) error {
-	connection, err := Dialer{Dial: dial, GetCredentials: func() Credentials { return credentials }}.DialRunner(ctx, testAddress)
+	connection, err := Dialer{
+		Dial:           dial,
+		GetCredentials: func() Credentials { return credentials },
+	}.DialRunner(
+		ctx,
+		testAddress,
+	)
 	if err == nil {
 		_ = connection.Close()
 	}
@@ -60,11 +67,18 @@ func TestSecretRotatesWithoutARefusal(t *testing.T) {
 func TestSidecarVerifiesAReplicaThatAcceptsItsKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		started, dial := startTestSidecar(t, deriveTestCredentials(t, "old", ""))
-		testutil.ExpectErrorContains(t, connectToRunner(t.Context(), dial, deriveTestCredentials(t, "new", "old")), "secret mismatch")
+		testutil.ExpectErrorContains(
+			t,
+			connectToRunner(t.Context(), dial, deriveTestCredentials(t, "new", "old")),
+			"secret mismatch",
+		)
 		synctest.Wait()
 		recorder := httptest.NewRecorder()
 		NewAdminHandler([]*Sidecar{started}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
-		if expected := `lengthwise_sidecar_rejected_connections_total{engine="engine:8000"} 1`; !strings.Contains(recorder.Body.String(), expected) {
+		if expected := `lengthwise_sidecar_rejected_connections_total{engine="engine:8000"} 1`; !strings.Contains(
+			recorder.Body.String(),
+			expected,
+		) {
 			t.Errorf("metrics: expected %q, actual %s", expected, recorder.Body)
 		}
 	})
@@ -97,6 +111,12 @@ func TestSilentConnectionIsClosed(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		startTime := time.Now()
 		_, _ = io.ReadAll(connection)
-		testutil.ExpectInRange(t, "time until the close", handshakeTimeout-time.Second, handshakeTimeout+time.Second, time.Since(startTime))
+		testutil.ExpectInRange(
+			t,
+			"time until the close",
+			handshakeTimeout-time.Second,
+			handshakeTimeout+time.Second,
+			time.Since(startTime),
+		)
 	})
 }

@@ -15,7 +15,8 @@ import (
 const (
 	twoChoicesField = `"n":2,`
 	// textSchemaField selects the object that simtext.MessageVerifier expects.
-	textSchemaField = `"response_format":{"type":"json_schema","json_schema":{"name":"a","schema":{"properties":{"text":{}}}}},`
+	textSchemaField = `"response_format":{"type":"json_schema",` +
+		`"json_schema":{"name":"a","schema":{"properties":{"text":{}}}}},`
 )
 
 func startSidecarFixture(t *testing.T) fixture {
@@ -71,7 +72,10 @@ func TestSidecarKeepsGenerationThroughLeaderFailure(t *testing.T) {
 
 func TestReplyContinuesElsewhereAfterSidecarFailure(t *testing.T) {
 	t.Parallel()
-	faults := map[string]func(*devcluster.Process){"killed": (*devcluster.Process).Kill, "paused": (*devcluster.Process).Pause}
+	faults := map[string]func(*devcluster.Process){
+		"killed": (*devcluster.Process).Kill,
+		"paused": (*devcluster.Process).Pause,
+	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			f := startSidecarFixture(t)

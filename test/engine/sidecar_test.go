@@ -25,7 +25,9 @@ func startSidecar(t *testing.T, engineURL string) string {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
 		return byteConn{conn}, err
 	}
-	started := sidecar.New(sidecar.Options{EngineAddress: strings.TrimPrefix(engineURL, "http://"), ShutdownGrace: -1, Dial: dial})
+	started := sidecar.New(
+		sidecar.Options{EngineAddress: strings.TrimPrefix(engineURL, "http://"), ShutdownGrace: -1, Dial: dial},
+	)
 	done := make(chan error, 1)
 	go func() { done <- started.Serve(t.Context(), listener) }()
 	t.Cleanup(func() { testutil.RequireNoError(t, <-done) })
@@ -69,8 +71,13 @@ func (reply *reply) completeOnSidecar(t *testing.T, directory *runner.Directory)
 		reply.Number++
 		ends, outputs := make(chan *runner.End, 1), make(chan struct{}, 1)
 		handle := directory.Start(&runner.Start{
-			Target: &runner.Target{Id: reply.ID[:], AttemptNumber: uint32(reply.Number), Model: tinyModelName, Server: reply.Server},
-			Spec:   reply.Spec, Output: reply.Output, TokenCount: uint32(reply.TokenCount), History: history,
+			Target: &runner.Target{
+				Id:            reply.ID[:],
+				AttemptNumber: uint32(reply.Number),
+				Model:         tinyModelName,
+				Server:        reply.Server,
+			},
+			Spec: reply.Spec, Output: reply.Output, TokenCount: uint32(reply.TokenCount), History: history,
 		}, runner.Observer{OnUpdate: func(update *runner.Update) {
 			reply.Output, reply.TokenCount = append(reply.Output, update.Events...), reply.TokenCount+int(update.TokenCount)
 			if len(update.Events) > 0 || update.End != nil {

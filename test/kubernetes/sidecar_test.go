@@ -36,7 +36,12 @@ func TestSidecarExampleIsConsistent(t *testing.T) {
 		}
 	}
 	sidecar, engine := pod.Spec.Containers[0], pod.Spec.Containers[1]
-	expectEqual(t, "--engine", "http://"+findFlag(engine, "--host")+":"+findFlag(engine, "--port"), findFlag(sidecar, "--engine"))
+	expectEqual(
+		t,
+		"--engine",
+		"http://"+findFlag(engine, "--host")+":"+findFlag(engine, "--port"),
+		findFlag(sidecar, "--engine"),
+	)
 	expectEqual(t, "--listen", fmt.Sprintf("0.0.0.0:%d", service.Ports[0].Port), findFlag(sidecar, "--listen"))
 	expectEqual(t, "allowed port", service.Ports[0].Port, policy.Ingress[0].Ports[0].Port.IntVal)
 	expectEqual(t, "clusterIP", corev1.ClusterIPNone, service.ClusterIP)
@@ -45,5 +50,10 @@ func TestSidecarExampleIsConsistent(t *testing.T) {
 		labels.Set(policy.Ingress[0].From[0].PodSelector.MatchLabels).String())
 	grace, err := time.ParseDuration(findFlag(sidecar, "--shutdown-grace"))
 	requireNoError(t, err)
-	expectEqual(t, "termination grace exceeds --shutdown-grace", true, *pod.Spec.TerminationGracePeriodSeconds > int64(grace.Seconds()))
+	expectEqual(
+		t,
+		"termination grace exceeds --shutdown-grace",
+		true,
+		*pod.Spec.TerminationGracePeriodSeconds > int64(grace.Seconds()),
+	)
 }

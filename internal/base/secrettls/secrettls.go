@@ -56,7 +56,8 @@ func DeriveConfig(salt, secret, secondarySecret string, mismatchError error) (*t
 			if len(state.PeerCertificates) == 0 {
 				return mismatchError
 			}
-			if presented := state.PeerCertificates[0].PublicKey; !publicKey.Equal(presented) && !secondaryPublicKey.Equal(presented) {
+			if presented := state.PeerCertificates[0].PublicKey; !publicKey.Equal(presented) &&
+				!secondaryPublicKey.Equal(presented) {
 				return mismatchError
 			}
 			return nil

@@ -25,7 +25,12 @@ func (c *Cluster) addSidecar(index int, server *Server) error {
 	address, adminAddress := formatAddress(c.options.ServerHost, port), formatAddress(loopbackHost, adminPort)
 	process := c.newProcess("sidecar"+strconv.Itoa(index+1),
 		"sidecar", "--engine", server.URL, "--listen", address, "--admin", adminAddress)
-	server.Sidecar = &Sidecar{Process: process, URL: "sidecar://" + address, AdminURL: "http://" + adminAddress, cluster: c}
+	server.Sidecar = &Sidecar{
+		Process:  process,
+		URL:      "sidecar://" + address,
+		AdminURL: "http://" + adminAddress,
+		cluster:  c,
+	}
 	c.Sidecars = append(c.Sidecars, server.Sidecar)
 	return nil
 }

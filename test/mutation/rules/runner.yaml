@@ -132,5 +132,5 @@
   test: TestSidecarVerifiesAReplicaThatAcceptsItsKey
   mutations:
     - file: internal/base/secrettls/secrettls.go
-      original: '!publicKey.Equal(presented) && !secondaryPublicKey.Equal(presented)'
-      replacement: '!publicKey.Equal(presented) && !secondaryPublicKey.Equal(presented) && false'
+      original: '!secondaryPublicKey.Equal(presented)'
+      replacement: '!secondaryPublicKey.Equal(presented) && false'
