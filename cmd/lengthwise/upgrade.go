@@ -12,7 +12,7 @@ func init() {
 	finalize := &cobra.Command{
 		Use:   "finalize",
 		Short: "Raise the cluster version, which ends the possibility of a rollback",
-		Long: "Raise the cluster version, which turns on the formats of this build and ends the possibility of a rollback.\n" +
+		Long: "Raise the cluster version, which turns on the formats of this build and rules out a rollback.\n" +
 			"The command changes nothing unless every member is running a build that supports that version.",
 		Args: cobra.NoArgs,
 	}

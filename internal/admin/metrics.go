@@ -91,7 +91,8 @@ func (server *Server) collectReplication(writer metricWriter) {
 		unavailableCount += convertToNumber(shard.Leader == "" || !shard.Current)
 		unappliedCount += max(0, float64(shard.CommitIndex)-float64(shard.AppliedIndex))
 	}
-	writer.writeGauge("cluster_version", "Version of the formats in use.", float64(server.options.Node.GetClusterVersion()))
+	writer.writeGauge("cluster_version", "Version of the formats in use.",
+		float64(server.options.Node.GetClusterVersion()))
 	writer.writeGauge("members", "Replicas in the replicated membership.", float64(len(server.options.Node.GetMembers())))
 	writer.writeGauge("shards_led", "Shards that this replica leads.", ledCount)
 	writer.writeGauge("shards_unavailable", "Shards that have no leader or that this replica does not follow.", unavailableCount)

@@ -57,7 +57,8 @@ func TestParseAppliesDefaults(t *testing.T) {
 	checkEqual(t, "retention", Retention{time.Hour, 24 * time.Hour}, config.Retention)
 	checkEqual(t, "max_body_bytes", 32<<20, config.Limits.MaxBodyBytes)
 	checkEqual(t, "continuation", "auto", pool.Continuation)
-	checkEqual(t, "servers", []Server{{URL: "http://a:10001", Slots: 16}, {URL: "http://b:10002", Slots: 4}}, pool.Servers)
+	expectedServers := []Server{{URL: "http://a:10001", Slots: 16}, {URL: "http://b:10002", Slots: 4}}
+	checkEqual(t, "servers", expectedServers, pool.Servers)
 	checkEqual(t, "max_wait", 10*time.Second, pool.Scheduler.MaxWait)
 	checkEqual(t, "max_pause", time.Minute, pool.Scheduler.MaxPause)
 }

@@ -39,7 +39,10 @@ func TestDiscoverServersMergesSources(t *testing.T) {
 		return []string{"::1", "127.0.0.2"}, nil
 	})
 	checkEqual(t, "error", nil, err)
-	expected := []Server{{URL: "http://127.0.0.2:8000", Slots: 2}, {URL: "http://[::1]:8000", Slots: 8}, {URL: "http://a:1", Slots: 8}, {URL: "http://b:1", Slots: 3}}
+	expected := []Server{
+		{URL: "http://127.0.0.2:8000", Slots: 2}, {URL: "http://[::1]:8000", Slots: 8},
+		{URL: "http://a:1", Slots: 8}, {URL: "http://b:1", Slots: 3},
+	}
 	checkEqual(t, "servers", expected, actual)
 }
 

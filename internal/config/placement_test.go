@@ -22,7 +22,8 @@ func TestDescribeZoneLosses(t *testing.T) {
 		",,": "",
 		"a,B,b,c,c": "The cluster survives the loss of its largest zone, b: 3 of 5 replicas remain, and it needs 3. " +
 			"Model sim keeps 12 of 20 slots without its largest zone, b.",
-		"a,a,b,c": "The cluster does not survive the loss of its largest zone, a: 2 of 4 replicas remain, and it needs 3. " +
+		"a,a,b,c": "The cluster does not survive the loss of its largest zone, a: " +
+			"2 of 4 replicas remain, and it needs 3. " +
 			"Model sim keeps 8 of 16 slots without its largest zone, a.",
 	} {
 		config := parseValidText(t, buildZonedFile(strings.Split(zones, ",")...))

@@ -8,7 +8,9 @@ import (
 
 // reloadableKeys and reloadablePoolKeys take effect in a running replica, as do ListLiveSchedulerKeys. Every other key needs a restart.
 var (
-	reloadableKeys     = []string{"replicas", "leaders", "pools", "shutdown_grace", "limits.min_free_disk", "tls.cert_file", "tls.key_file"}
+	reloadableKeys = []string{
+		"replicas", "leaders", "pools", "shutdown_grace", "limits.min_free_disk", "tls.cert_file", "tls.key_file",
+	}
 	reloadablePoolKeys = []string{"slots", "servers", "servers_file", "servers_dns", "api_key_env", "max_attempts"}
 )
 

@@ -25,6 +25,7 @@ func TestResolveLeaderCount(t *testing.T) {
 		for _, url := range testCase.urls {
 			topology.Pools = append(topology.Pools, cell.Pool{Servers: []cell.Server{{URL: url}}})
 		}
-		testutil.ExpectEqual(t, fmt.Sprint(testCase), testCase.expectedCount, resolveLeaderCount(testCase.leaders, topology))
+		actual := resolveLeaderCount(testCase.leaders, topology)
+		testutil.ExpectEqual(t, fmt.Sprint(testCase), testCase.expectedCount, actual)
 	}
 }

@@ -33,7 +33,8 @@ func TestReplicaCommandsUnderLoad(t *testing.T) {
 	f.expectCommandError("no majority of the voters is reachable", "replica", "remove", added.Name)
 	f.runCommand("replica", "remove", lost.Name)
 	f.waitUntilHealthy()
-	expectText(t, "is not a member, so nothing changed. The members are gw1, gw4", f.runCommand("replica", "remove", lost.Name))
+	expectText(t, "is not a member, so nothing changed. The members are gw1, gw4",
+		f.runCommand("replica", "remove", lost.Name))
 	stopAndCheck()
 	if members := f.getStatus(added).Replicas; len(members) != 2 {
 		t.Errorf("expected gw1 and gw4, actual %+v", members)

@@ -69,6 +69,7 @@ func (console Console) RemoveReplica(ctx context.Context, name string) error {
 		})
 	}
 	return printResult(console, admin.Member{Name: name}, func(output io.Writer, _ admin.Member) {
-		writeText(output, "Replica %s is not a member, so nothing changed. The members are %s.\n", name, strings.Join(names, ", "))
+		writeText(output, "Replica %s is not a member, so nothing changed. The members are %s.\n",
+			name, strings.Join(names, ", "))
 	})
 }

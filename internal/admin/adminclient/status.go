@@ -58,7 +58,8 @@ func writeStatus(output io.Writer, status *admin.ClusterStatus) {
 	if problems := listProblems(status); len(problems) > 0 {
 		verdict = "degraded: " + strings.Join(problems, "; ")
 	}
-	writeText(output, "Cluster %s, seen from %s, is %s.\n", cmp.Or(status.ClusterID, "(not founded)"), status.Replica, verdict)
+	writeText(output, "Cluster %s, seen from %s, is %s.\n",
+		cmp.Or(status.ClusterID, "(not founded)"), status.Replica, verdict)
 	if status.ClusterID != "" {
 		writePendingUpgrade(output, status.Versions)
 	}

@@ -44,7 +44,7 @@ func TestOrderIsPermutationWithEvenLeaders(t *testing.T) {
 					}
 				}
 				actual := computeMaxShardCount(layout, func(Voter) bool { return false })
-				testutil.ExpectEqual(t, fmt.Sprintf("%+v: shards per leader", layout), layout.computeShardsPerLeader(), actual)
+				testutil.ExpectEqual(t, fmt.Sprint(layout), layout.computeShardsPerLeader(), actual)
 			}
 		}
 	}
@@ -79,7 +79,9 @@ func TestLostReplicaOrZoneRaisesNoLoadAboveThatOfALeader(t *testing.T) {
 					}
 					testutil.ExpectInRange(t, fmt.Sprintf("%+v without %v", layout, lost), 1, expected, replicaCount)
 					if zoneCount > 2 && layout.LeaderCount != AllLeaders {
-						actual := computeMaxShardCount(layout, func(voter Voter) bool { return voter.Zone == lost.Zone })
+						actual := computeMaxShardCount(layout, func(voter Voter) bool {
+							return voter.Zone == lost.Zone
+						})
 						testutil.ExpectInRange(t, fmt.Sprintf("%+v without %s", layout, lost.Zone), 1, limit, actual)
 					}
 				}
@@ -94,7 +96,8 @@ func TestLeadersAndSuccessorsAlternateZones(t *testing.T) {
 		getZone := func(shard, rank int) string { return layout.Voters[layout.OrderVoters(shard)[rank]-1].Zone }
 		for shard := range layout.ShardCount - 1 {
 			if zone := getZone(shard, 0); zone == getZone(shard, 1) || zone == getZone(shard+1, 0) {
-				t.Errorf("leaderCount=%d shard=%d: expected its successor and the next shard outside %s", leaderCount, shard, zone)
+				t.Errorf("leaderCount=%d shard=%d: expected its successor and the next shard outside %s",
+					leaderCount, shard, zone)
 			}
 		}
 	}

@@ -88,7 +88,8 @@ func (p *Planner) PlanTransfer(view *View, shard int, canLead func(id uint64) bo
 	if state.successorID != preferredID {
 		*state = preference{preferredID, view.Now}
 	}
-	if preferredID != 0 && view.Now >= max(state.startTime+RebalanceDelay, p.transfers.rebalanceTime+RebalanceInterval) {
+	dueTime := max(state.startTime+RebalanceDelay, p.transfers.rebalanceTime+RebalanceInterval)
+	if preferredID != 0 && view.Now >= dueTime {
 		transfer = Transfer{preferredID, Balance}
 	}
 	return transfer, transfer.SuccessorID != 0

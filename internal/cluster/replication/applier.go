@@ -104,7 +104,8 @@ func (a *applier) applyEntries(task applyTask) error {
 	byteCount := 0
 	for _, entry := range task.entries {
 		byteCount += len(entry.Data)
-		if state := a.initialPosition; entry.GetIndex() == state.index && state.term != 0 && entry.GetTerm() != state.term {
+		state := a.initialPosition
+		if entry.GetIndex() == state.index && state.term != 0 && entry.GetTerm() != state.term {
 			return fmt.Errorf("%w: the entry at index=%d has term=%d in the log and term=%d in the state",
 				errStateDiverged, state.index, entry.GetTerm(), state.term)
 		}

@@ -26,7 +26,7 @@ type electionState struct {
 	termCount int
 	// refusingIDs are the voters that have refused the latest pre-vote, and lostIDs those that have lost theirs in this election.
 	refusingIDs, lostIDs []uint64
-	// supportedIDs are the candidates that this replica has yielded to in this election, most recently until yieldEndTime.
+	// supportedIDs are the candidates that this replica has yielded to in this election, until yieldEndTime.
 	supportedIDs []uint64
 	yieldEndTime time.Duration
 }
@@ -209,7 +209,8 @@ func (s *shard) scheduleElection(termChanged bool) {
 		e.termTime = now
 		e.termCount++
 		// Replicas that disagree on the order must not collide in the same way in every term.
-		e.startTime += s.computeVoteTimeout() + rand.N(time.Duration(min(e.termCount, maxJitterTermCount))*campaignStagger)
+		jitter := rand.N(time.Duration(min(e.termCount, maxJitterTermCount)) * campaignStagger)
+		e.startTime += s.computeVoteTimeout() + jitter
 	}
 	if s.leaderID != raft.None {
 		e.termCount = 0

@@ -155,7 +155,8 @@ func TestFaultSchedulesWithOrderlyRestarts(t *testing.T) {
 	for seed := range uint64(*scheduleCount / 2) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runWithCluster(t, clusterOptions{replicaCount: 3 + 2*int(seed%2), shardCount: 2, seed: seed}, func(c *testCluster) {
+			options := clusterOptions{replicaCount: 3 + 2*int(seed%2), shardCount: 2, seed: seed}
+			runWithCluster(t, options, func(c *testCluster) {
 				f := &faultSchedule{testCluster: c, random: rand.New(rand.NewPCG(seed, 1))}
 				for range 4 {
 					f.restoreCopyAcrossPartitions()

@@ -48,7 +48,8 @@ func (n *Node) restoreIdentity(stored *schema.ReplicaRecord) {
 
 // addForcedFields completes the report from which the survivors select the copy to continue.
 func (s *shard) addForcedFields(report *schema.ShardReport) {
-	report.Commit, report.Committed = s.log.commit, &schema.Position{Term: s.log.getTerm(s.log.commit), Index: s.log.commit}
+	report.Commit = s.log.commit
+	report.Committed = &schema.Position{Term: s.log.getTerm(s.log.commit), Index: s.log.commit}
 	if state := s.applier.initialPosition; state.index > s.log.commit {
 		report.Committed = &schema.Position{Term: state.term, Index: state.index}
 	}
@@ -86,7 +87,8 @@ func (s *shard) selectSurvivor() (name string, usesLog bool) {
 			reports[index] = s.node.getPeer(survivor).report.Shards[s.number]
 		}
 		other := reports[index].Committed
-		order := cmp.Or(cmp.Compare(other.GetIndex(), committed.GetIndex()), cmp.Compare(other.GetTerm(), committed.GetTerm()))
+		order := cmp.Or(cmp.Compare(other.GetIndex(), committed.GetIndex()),
+			cmp.Compare(other.GetTerm(), committed.GetTerm()))
 		if index == 0 || order > 0 {
 			name, committed = survivor, other
 		}
@@ -117,7 +119,8 @@ func (s *shard) forceMembership() {
 	})
 	s.abstainThroughTerm(s.log.term + 1)
 	if !usesLog {
-		s.log.discardEntries(&schema.Base{Index: s.applier.initialPosition.index, Term: s.log.term, Membership: membership})
+		index := s.applier.initialPosition.index
+		s.log.discardEntries(&schema.Base{Index: index, Term: s.log.term, Membership: membership})
 		s.queueShardRecord()
 	}
 	entry := encodeMembershipEntry(membership)

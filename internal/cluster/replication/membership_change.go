@@ -210,7 +210,8 @@ func (s *shard) proposeMember(name string, replacement *schema.Member) bool {
 		return false
 	}
 	if name == s.node.options.Name && replacement == nil {
-		s.transferLeadership(placement.FindSuccessor(&s.node.placement.view, s.voters, placement.Ineligible, s.canSucceed))
+		successorID := placement.FindSuccessor(&s.node.placement.view, s.voters, placement.Ineligible, s.canSucceed)
+		s.transferLeadership(successorID)
 		return true
 	}
 	membership.Revision = s.node.members.Load().Revision

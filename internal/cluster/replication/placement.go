@@ -69,7 +69,8 @@ func (n *Node) listVoters(membership *schema.Membership) []placement.Voter {
 	var voters []placement.Voter
 	for _, member := range membership.GetMembers() {
 		if !member.Learner {
-			voters = append(voters, placement.Voter{ID: computeRaftID(member.Name), Zone: n.placement.policy.Zones[member.Name]})
+			zone := n.placement.policy.Zones[member.Name]
+			voters = append(voters, placement.Voter{ID: computeRaftID(member.Name), Zone: zone})
 		}
 	}
 	return voters

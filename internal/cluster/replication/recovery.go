@@ -141,7 +141,8 @@ func (s *shard) advanceRecovery() {
 		}
 	}
 	isForced := len(s.node.options.ForceMembers) > 0
-	isSufficient := s.hasEnoughReports(best.CommittedVoters) && s.hasEnoughReports(best.LatestVoters) || s.isLogProvenLatest()
+	isSufficient := s.hasEnoughReports(best.CommittedVoters) && s.hasEnoughReports(best.LatestVoters) ||
+		s.isLogProvenLatest()
 	if isForced {
 		isSufficient = s.node.haveAllReported(s.node.options.ForceMembers)
 	}

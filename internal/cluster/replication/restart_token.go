@@ -113,7 +113,8 @@ func (s *shard) isLogProvenLatest() bool {
 		}
 		report := p.report.Shards[s.number]
 		hasSameMembership := p.report.Membership.GetRevision() == n.members.Load().Revision &&
-			slices.Equal(report.CommittedVoters, own.CommittedVoters) && slices.Equal(report.LatestVoters, own.CommittedVoters)
+			slices.Equal(report.CommittedVoters, own.CommittedVoters) &&
+			slices.Equal(report.LatestVoters, own.CommittedVoters)
 		if !hasSameMembership {
 			return false
 		}

@@ -72,7 +72,8 @@ func TestSlowLeadersShedOneAtATime(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 7, shardCount: 7}, func(c *testCluster) {
 		time.Sleep(placement.ShedInterval)
 		isSlow := func(r *testReplica) bool { return slices.Contains(c.replicas[:2], r) }
-		c.requireLeaderChanges("first interval", 1, c.runWithSlowHosts(placement.EvidenceDuration+placement.ShedInterval/2, isSlow))
+		c.requireLeaderChanges("first interval", 1,
+			c.runWithSlowHosts(placement.EvidenceDuration+placement.ShedInterval/2, isSlow))
 		c.requireLeaderChanges("later", 1, c.runWithSlowHosts(2*placement.ShedInterval, isSlow))
 	})
 }
@@ -80,7 +81,9 @@ func TestSlowLeadersShedOneAtATime(t *testing.T) {
 func TestBriefOrGeneralSlownessMovesNoLeadership(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 5}, func(c *testCluster) {
 		time.Sleep(placement.ShedInterval)
-		c.requireLeaderChanges("brief", 0, c.runWithSlowHosts(placement.EvidenceDuration/2, func(r *testReplica) bool { return r == c.replicas[0] }))
-		c.requireLeaderChanges("general", 0, c.runWithSlowHosts(3*placement.EvidenceDuration, func(*testReplica) bool { return true }))
+		c.requireLeaderChanges("brief", 0,
+			c.runWithSlowHosts(placement.EvidenceDuration/2, func(r *testReplica) bool { return r == c.replicas[0] }))
+		c.requireLeaderChanges("general", 0,
+			c.runWithSlowHosts(3*placement.EvidenceDuration, func(*testReplica) bool { return true }))
 	})
 }

@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"errors"
 	"net"
 	"syscall"
 	"testing"
@@ -17,7 +18,7 @@ func TestPingHostFailsOnlyWithoutAnAnswer(t *testing.T) {
 		defer cancel()
 		dial := func(_ context.Context, _, address string) (net.Conn, error) {
 			testutil.ExpectEqual(t, "address", "engine:443", address)
-			if dialError == context.Canceled {
+			if errors.Is(dialError, context.Canceled) {
 				cancel()
 			}
 			return nil, dialError

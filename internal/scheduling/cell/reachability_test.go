@@ -2,7 +2,6 @@ package cell
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -90,9 +89,18 @@ func TestPingsFindOnlyLostHosts(t *testing.T) {
 			name: "a silent replica starts the pings at once", roundTrips: map[string]time.Duration{"c": lost},
 			pingsAll: true, expected: []string{"300ms c down"},
 		},
-		{name: "tokens outweigh a ping", roundTrips: map[string]time.Duration{"a": lost}, isProducing: true, pingsAll: true},
-		{name: "an isolated cell blames no host", roundTrips: map[string]time.Duration{"a": lost, "b": lost, "c": lost}},
-		{name: "distant hosts get more time", roundTrips: map[string]time.Duration{"a": 2 * distant, "b": distant, "c": distant}},
+		{
+			name:       "tokens outweigh a ping",
+			roundTrips: map[string]time.Duration{"a": lost}, isProducing: true, pingsAll: true,
+		},
+		{
+			name:       "an isolated cell blames no host",
+			roundTrips: map[string]time.Duration{"a": lost, "b": lost, "c": lost},
+		},
+		{
+			name:       "distant hosts get more time",
+			roundTrips: map[string]time.Duration{"a": 2 * distant, "b": distant, "c": distant},
+		},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			run := newPingRun(testCase.roundTrips)
@@ -100,7 +108,7 @@ func TestPingsFindOnlyLostHosts(t *testing.T) {
 				run.step(PingAll{})
 			}
 			run.advanceClock(5 * time.Second)
-			testutil.ExpectEqual(t, fmt.Sprint("events ", run.events), true, slices.Equal(testCase.expected, run.events))
+			testutil.ExpectEqual(t, "events", fmt.Sprint(testCase.expected), fmt.Sprint(run.events))
 		})
 	}
 }
