@@ -44,9 +44,8 @@ type chunkParser struct {
 	isChat       bool
 	keepsTimings bool
 	// hidesReasoning keeps reasoning out of the stored chunks. The payload still has it, for its token count.
-	hidesReasoning        bool
-	storesReasoningAsText bool
-	template              chunkTemplate
+	hidesReasoning bool
+	template       chunkTemplate
 	// toolCallIndexers has an entry for each choice with a tool call.
 	toolCallIndexers map[int64]*openai.ToolCallIndexer
 	// hasFunctionCall is set once choice 0 has the deprecated form of a tool call.
@@ -199,7 +198,7 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 	chunk.isOpaque = chunk.isOpaque || isOpaque
 	chunk.hasToolCalls = chunk.hasToolCalls || choice.toolCalls.Exists() || choice.hasFunctionCall
 	chunk.isStructured = chunk.isStructured || isOpaque || len(choice.deltaFields) > 0 || len(choice.extraFields) > 0 ||
-		len(choice.reasoningFields) > 0 && (!parser.storesReasoningAsText || choice.reasoningKind == 0)
+		len(choice.reasoningFields) > 0 && choice.reasoningKind == 0
 	chunk.choices = choice.appendJSON(jsonwrite.AppendSeparator(chunk.choices), parser.isChat)
 	return nil
 }

@@ -61,7 +61,7 @@ func FuzzChunkParser(f *testing.F) {
 	}
 	f.Add([]byte(`{"choices":[{"index":1,"text":"a","finish_reason":"stop"}],"x":1}`), []byte(`{"error":{"code":503}}`))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		fast := chunkParser{isChat: true, storesReasoningAsText: true, hidesReasoning: len(first)%2 == 0}
+		fast := chunkParser{isChat: true, hidesReasoning: len(first)%2 == 0}
 		full := fast
 		_, _ = fast.parseChunk(first, &payload{}), full.parseChunk(first, &payload{})
 		full.template = chunkTemplate{}

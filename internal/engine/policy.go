@@ -6,9 +6,6 @@ import (
 	"lengthwise/internal/request"
 )
 
-// reasoningVersion is the cluster version from which every replica can read and continue reasoning events.
-const reasoningVersion = 2
-
 // cutPolicy tells from which output of a request a later attempt can continue. Other
 // output is withheld until the reply ends if the client can wait for it, and otherwise pins the reply.
 type cutPolicy struct {
@@ -16,8 +13,6 @@ type cutPolicy struct {
 	// isUnstreamed means that all other output can be withheld.
 	isUnstreamed       bool
 	withholdsToolCalls bool
-	// storesReasoningAsText selects reasoning events instead of chunk events.
-	storesReasoningAsText bool
 	// refusesMarkedText rules out the continuation of text that starts with the opening marker of reasoning.
 	refusesMarkedText bool
 }
@@ -25,15 +20,14 @@ type cutPolicy struct {
 // getCutPolicy does not start on reasoning that no probe has verified. With committed reasoning, a probe will come first.
 func (pool *Pool) getCutPolicy(spec *request.Spec, hasReasoning bool) cutPolicy {
 	policy := cutPolicy{
-		isUnstreamed:          openai.HasTrait(spec, openai.TraitUnstreamed),
-		withholdsToolCalls:    !pool.options.StreamsToolCalls,
-		storesReasoningAsText: pool.options.GetClusterVersion() >= reasoningVersion,
+		isUnstreamed:       openai.HasTrait(spec, openai.TraitUnstreamed),
+		withholdsToolCalls: !pool.options.StreamsToolCalls,
 	}
 	if (spec.Continuable || openai.HasTrait(spec, openai.TraitConstrained)) && pool.CanContinue() {
 		policy.continuesText = spec.Continuable || pool.records.getCommonAdapter().ExactTraits&openai.TraitConstrained != 0
 		// Engines apply a grammar only after the reasoning.
 		profile := pool.prober.getProfile()
-		policy.continuesReasoning = policy.storesReasoningAsText && spec.Endpoint == request.Endpoint_CHAT &&
+		policy.continuesReasoning = spec.Endpoint == request.Endpoint_CHAT &&
 			(profile.continuesReasoning() || hasReasoning && profile.mayContinueAll())
 		// On a server without a reasoning parser, the probe has itself continued such text.
 		policy.refusesMarkedText = spec.Endpoint == request.Endpoint_CHAT && profile.mayContinueAll()

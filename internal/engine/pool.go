@@ -55,8 +55,6 @@ type Options struct {
 	// UsesNativePriority lets SGLang pause long replies that the gateway cannot. It is off because it needs more slots
 	// than SGLang runs, and that pause has no bound. Turn it on if most replies are constrained. See journal/withheld-output.md.
 	UsesNativePriority bool
-	// GetClusterVersion defaults to the current version.
-	GetClusterVersion func() int
 	// DefersProbe makes the initial probe wait for StartProbe or SetProbeResult.
 	DefersProbe bool
 	// ShareServerProfile receives each result for the other replicas' SetServerProfile. It must not block.
@@ -88,9 +86,6 @@ func (options *Options) setDefaults() {
 	options.MaxOutputBytes = cmp.Or(options.MaxOutputBytes, DefaultMaxOutputBytes)
 	options.MaxEventBytes = cmp.Or(options.MaxEventBytes, sse.DefaultMaxEventBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	if options.GetClusterVersion == nil {
-		options.GetClusterVersion = func() int { return reasoningVersion }
-	}
 	if options.GetAPIKey == nil {
 		options.GetAPIKey = func() string { return "" }
 	}

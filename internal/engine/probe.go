@@ -188,7 +188,7 @@ func (probe *probe) generateSample(ctx context.Context, parameters string, prefi
 	if probe.remainingWait > 0 { // The short timeout is only for finding a server that answers.
 		probe.remainingWait = maxProbeWait
 	}
-	policy := cutPolicy{continuesText: true, continuesReasoning: true, storesReasoningAsText: true}
+	policy := cutPolicy{continuesText: true, continuesReasoning: true}
 	sample.outcome = probe.pool.runAttempt(ctx, attempt, attemptPlan{adapter: probe.adapter, policy: policy, prefix: prefix}, sample)
 	if len(sample.pieces) > probeTokenCount { // The server ignores max_tokens, and Append ended the attempt.
 		sample.outcome.Reason, sample.outcome.Result = request.StopReason_FINISHED, &request.Result{}

@@ -36,9 +36,8 @@ type RemoteOptions struct {
 
 // RemoteState holds what a replica knows about a pool as a whole. A sidecar verifies its own server itself.
 type RemoteState struct {
-	APIKey         string  `json:"api_key"`
-	ClusterVersion int     `json:"cluster_version"`
-	PoolProfile    Profile `json:"pool_profile"`
+	APIKey      string  `json:"api_key"`
+	PoolProfile Profile `json:"pool_profile"`
 	// BestProfile allows whatever the profile of some server allows.
 	BestProfile   Profile        `json:"best_profile"`
 	Sampler       SamplerProfile `json:"sampler"`
@@ -60,7 +59,7 @@ func (pool *Pool) GetRemoteSettings() RemoteSettings {
 			MaxOutputBytes: options.MaxOutputBytes, MaxEventBytes: options.MaxEventBytes,
 		},
 		State: RemoteState{
-			APIKey: options.GetAPIKey(), ClusterVersion: options.GetClusterVersion(),
+			APIKey:      options.GetAPIKey(),
 			PoolProfile: pool.prober.getProfile(), BestProfile: unverifiedProfile,
 			CommonAdapter: pool.records.getCommonAdapter().Name, Sampler: *pool.prober.getSamplerProfile(),
 		},
@@ -93,7 +92,6 @@ func NewRemotePool(server string, settings *RemoteSettings, local Options) *Pool
 	local.MaxOutputBytes, local.MaxEventBytes = remote.MaxOutputBytes, remote.MaxEventBytes
 	var pool *Pool
 	local.GetAPIKey = func() string { return pool.records.remote.Load().APIKey }
-	local.GetClusterVersion = func() int { return pool.records.remote.Load().ClusterVersion }
 	pool = NewPool(local) // It sends nothing before SetServers.
 	pool.SetRemoteState(settings.State)
 	pool.SetServers([]string{server})

@@ -25,7 +25,7 @@ func newTestRemotePool(t *testing.T, pool *Pool) *Pool {
 func TestEveryPoolOptionReachesASidecar(t *testing.T) {
 	localFields := []string{
 		"DefersProbe", "ShareServerProfile", "TLS", "Dial", "MaxIdleCount", "BuildTraceparent", "RunPollCycle", "Logger",
-		"GetClusterVersion", "GetAPIKey", // These are in RemoteState.
+		"GetAPIKey", // It is in RemoteState.
 	}
 	options := Options{
 		Continuation: ContinuationPrefill, ReasoningContinuation: "field", Adapter: adapter.Find("vllm"),

@@ -72,7 +72,7 @@ func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body,
 		decoder: sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes},
 		parser: chunkParser{
 			isChat: isChat, keepsTimings: body.KeepsTimings,
-			hidesReasoning: body.HidesReasoning, storesReasoningAsText: plan.policy.storesReasoningAsText,
+			hidesReasoning: body.HidesReasoning,
 		},
 		buffer:       buffer,
 		outputBytes:  len(attempt.Output),

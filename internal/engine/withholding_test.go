@@ -100,7 +100,6 @@ func TestOutputThatPinsReply(t *testing.T) {
 		expectedPinned       bool
 	}{
 		{name: "reasoning and text", stream: encodeReasoning("a") + encodeTokens("b")},
-		{name: "reasoning before cluster version 2", stream: encodeReasoning("a"), options: Options{GetClusterVersion: func() int { return 1 }}, expectedPinned: true},
 		{name: "reasoning after text", stream: encodeTokens("b") + encodeReasoning("a"), expectedPinned: true},
 		{name: "reasoning under a schema", fields: withSchema, stream: encodeReasoning("a") + encodeTokens("\n\n")},
 		{name: "text under a schema", fields: withSchema, stream: encodeReasoning("a") + encodeTokens("{"), expectedPinned: true},
@@ -116,11 +115,6 @@ func TestOutputThatPinsReply(t *testing.T) {
 			state.runAttempt(t, pool, startScriptedServer(t, sendAndDisconnect(testCase.stream)).URL)
 			testutil.ExpectEqual(t, "pinned", testCase.expectedPinned, state.pinned)
 			testutil.ExpectEqual(t, "resumable", true, state.pinned || pool.CanResume(state.Spec, state.Output))
-			for event := range state.Output.Events() {
-				if testCase.options.GetClusterVersion != nil && event.Kind != request.ChunkEvent {
-					t.Errorf("event kind: expected one that version 1 reads, actual %d", event.Kind)
-				}
-			}
 		})
 	}
 }

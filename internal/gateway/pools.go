@@ -93,7 +93,6 @@ func (replica *replica) openPool(poolConfig *config.Pool, poolCount int) (*pool,
 		StreamsToolCalls:      poolConfig.StreamToolCalls,
 		StreamInterval:        poolConfig.StreamInterval,
 		UsesNativePriority:    poolConfig.NativePriority,
-		GetClusterVersion:     func() int { return replica.node.GetClusterVersion() },
 		ShareServerProfile: func(server string, profile engine.Profile) {
 			replica.shareServerProfile(poolConfig.Model, server, profile)
 		},

@@ -13,8 +13,6 @@ const (
 	probeResultInterval = 50 * time.Millisecond
 	// probingShard's leader runs the initial continuation probes for the whole cluster.
 	probingShard = 0
-	// serverProfileVersion is the cluster version from which replicas tell a server's profile from the pool's.
-	serverProfileVersion = 2
 )
 
 // probeResultMessage has the result of a pool's initial probe or, with Server, the profile of one server.
@@ -64,7 +62,7 @@ func (replica *replica) sendProbeResult(peer string, model []byte) {
 // shareServerProfile may lose messages: a replica without the profile probes the server itself.
 func (replica *replica) shareServerProfile(model, server string, profile engine.Profile) {
 	payload, err := json.Marshal(probeResultMessage{Model: model, Server: server, ProbeResult: engine.ProbeResult{Profile: profile}})
-	if err != nil || replica.node.GetClusterVersion() < serverProfileVersion {
+	if err != nil {
 		return
 	}
 	for _, member := range replica.node.GetMembers() {

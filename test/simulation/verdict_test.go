@@ -61,7 +61,7 @@ func (c *cluster) checkRecovered() error {
 	cells, err := c.fetchCells()
 	for _, hosted := range cells {
 		for _, status := range hosted.Servers {
-			if status.State != cell.ServerHealthy && status.State != cell.ServerWarming {
+			if status.State != cell.ServerHealthy {
 				// An ejected server is readmitted only by a request that it completes.
 				_, trialError := c.fetchBody(c.replicas[0].buildShortRequest(), callTimeout)
 				return errors.Join(fmt.Errorf("%s has state=%s, expected it in service", status.URL, status.State), trialError)

@@ -20,7 +20,7 @@ const (
 	EndCannotContinue
 )
 
-// GetStopReason returns the reason that has the same effect on a scheduler, or on a cell of cluster version 1.
+// GetStopReason returns the reason that has the same effect on a scheduler.
 func (end AttemptEnd) GetStopReason() request.StopReason {
 	switch end {
 	case EndCompleted:

@@ -13,8 +13,6 @@ type ServerState string
 const (
 	// ServerHealthy has a closed circuit breaker.
 	ServerHealthy ServerState = "healthy"
-	// ServerWarming is reported only by replicas of cluster version 1, for a server that is returning to service.
-	ServerWarming ServerState = "warming"
 	// ServerDown fails its health check.
 	ServerDown ServerState = "down"
 	// ServerEjected has an open circuit breaker.

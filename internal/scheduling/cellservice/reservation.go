@@ -113,7 +113,7 @@ func newReservation(pool *sessionPool, job Job, claimant Claimant, state reserva
 func (reservation *SlotReservation) Grants() <-chan Grant { return reservation.grants }
 
 // GetServerProgressCount returns a number that changes, about twice a second, while the attempt
-// is silent and others on its server produce tokens. It never changes in a cell of cluster version 1.
+// is silent and others on its server produce tokens.
 func (reservation *SlotReservation) GetServerProgressCount() uint64 {
 	return reservation.serverProgressCount.Load()
 }
