@@ -34,15 +34,15 @@ func (s *shard) startSnapshotTransfer(id, term uint64) {
 	s.snapshotRecipients[id] = cancel
 	n.goroutines.Go(func() {
 		defer cancel()
-		status := raft.SnapshotFinish
 		if err := s.sendSnapshot(ctx, p.name, term); err != nil {
-			status = raft.SnapshotFailure
 			s.logger.Info("snapshot transfer failed", "peer", p.name, "error", err)
 			timing.Sleep(ctx, snapshotRetryDelay)
 		}
 		n.postFunction(func() {
 			delete(s.snapshotRecipients, id)
-			s.raft.ReportSnapshot(id, status)
+			// Also after a failure, Raft then first probes at the snapshot's index. A restarted peer often has that
+			// entry, and an unneeded snapshot would interrupt its clients. Any other peer rejects the probe.
+			s.raft.ReportSnapshot(id, raft.SnapshotFinish)
 			s.markPending()
 		})
 	})
