@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/nonblocking"
+	"lengthwise/internal/base/overload"
 )
 
 // clientConnection is the value of connectionKey in a request's context.
@@ -29,6 +30,7 @@ type connectionKey struct{}
 type clientListener struct {
 	net.Listener
 	isEncrypted bool
+	gate        *overload.Gate
 }
 
 func (listener clientListener) Accept() (net.Conn, error) {
@@ -37,16 +39,17 @@ func (listener clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	socket := nonblocking.NewDeferringConn(connection)
-	return &headerTimeoutConn{
-		coalescingConn: coalescingConn{DeferringConn: socket}, isEncrypted: listener.isEncrypted,
+	return &intakeConn{
+		coalescingConn: coalescingConn{DeferringConn: socket}, isEncrypted: listener.isEncrypted, gate: listener.gate,
 	}, nil
 }
 
-// headerTimeoutConn answers a timeout within a request's headers. net/http would parse the truncated line and
-// answer 400, which no client retries.
-type headerTimeoutConn struct {
+// intakeConn controls the reading of a request's headers. It paces them on a saturated replica, and it answers
+// a timeout within them: net/http would parse the truncated line and answer 400, which no client retries.
+type intakeConn struct {
 	coalescingConn
 	isEncrypted bool
+	gate        *overload.Gate
 	// isActive is set from the end of a request's headers to the end of its response.
 	isActive atomic.Bool
 	// hasPartialHeaders is set if data has arrived while isActive was not set.
@@ -55,12 +58,14 @@ type headerTimeoutConn struct {
 
 const headerTimeoutResponse = "HTTP/1.1 408 Request Timeout\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
 
-func (conn *headerTimeoutConn) Read(buffer []byte) (int, error) {
+func (conn *intakeConn) Read(buffer []byte) (int, error) {
 	byteCount, err := conn.coalescingConn.Read(buffer)
 	switch {
 	case conn.isActive.Load():
 	case byteCount > 0:
-		conn.hasPartialHeaders.Store(true)
+		if !conn.hasPartialHeaders.Swap(true) {
+			conn.gate.WaitForIntake()
+		}
 	case errors.Is(err, os.ErrDeadlineExceeded) && conn.hasPartialHeaders.Load():
 		if !conn.isEncrypted { // Below TLS, closing is the only retryable answer.
 			_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
@@ -71,11 +76,11 @@ func (conn *headerTimeoutConn) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func unwrapConnection(connection net.Conn) *headerTimeoutConn {
+func unwrapConnection(connection net.Conn) *intakeConn {
 	if encrypted, ok := connection.(*tls.Conn); ok {
 		connection = encrypted.NetConn()
 	}
-	return connection.(*headerTimeoutConn)
+	return connection.(*intakeConn)
 }
 
 func (server *Server) registerConnection(ctx context.Context, connection net.Conn) context.Context {

@@ -73,7 +73,7 @@ func NewServer(options Options) *Server {
 
 // Serve accepts connections until Close, and then returns nil. It closes listener.
 func (server *Server) Serve(listener net.Listener) error {
-	listener = clientListener{Listener: listener, isEncrypted: server.options.TLS != nil}
+	listener = clientListener{Listener: listener, isEncrypted: server.options.TLS != nil, gate: server.options.Gate}
 	if server.options.TLS != nil {
 		config := server.options.TLS.Clone()
 		config.NextProtos = []string{"h2", "http/1.1"}

@@ -31,9 +31,9 @@ const (
 	maxLimit = 1 << 14
 	// burstDuration is the age from which a queue that has not been empty counts as standing.
 	burstDuration = time.Second
-	// maxRefusalsPerSample keeps refusals, which take CPU too, from delaying heartbeats: a sample waits its turn in the
-	// run queue, so no more than this many are runnable at a time. Slower refusals also slow the clients' retries.
-	maxRefusalsPerSample = 256
+	// maxWakeupsPerSample bounds the refusals, and the requests that a saturated replica parses, between two samples. A
+	// sample waits in the run queue, so this bounds the runnable goroutines before the reader of a heartbeat.
+	maxWakeupsPerSample = 192
 	// maxClockStep is the most that one sample adds to the gate's clock, so that a pause of the process expires nothing.
 	maxClockStep = 100 * time.Millisecond
 )
@@ -73,10 +73,13 @@ type Gate struct {
 	// activity wakes Run, which takes no samples while the gate is unused.
 	activity    chan struct{}
 	isSaturated atomic.Bool
+	// stopped is closed when Run returns.
+	stopped chan struct{}
 
 	mutex  sync.Mutex
 	limit  int
 	queues [2]queue
+	intake intake
 	// now is the gate's clock, which advances with each sample.
 	now, lastUseTime, lastWaitTime time.Duration
 }
@@ -84,7 +87,10 @@ type Gate struct {
 // NewGate returns a gate whose signal is sampleDelay, such as SampleSchedulingDelay. Each call of it must block for a
 // few milliseconds. The caller must call Run.
 func NewGate(sampleDelay func() time.Duration) *Gate {
-	return &Gate{sampleDelay: sampleDelay, activity: make(chan struct{}, 1), limit: maxLimit, now: burstDuration}
+	return &Gate{
+		sampleDelay: sampleDelay, activity: make(chan struct{}, 1), stopped: make(chan struct{}),
+		limit: maxLimit, now: burstDuration,
+	}
 }
 
 // Enter waits until the submission may proceed. After a nil result the caller must call Leave.
@@ -139,6 +145,7 @@ func (gate *Gate) IsSaturated() bool { return gate != nil && gate.isSaturated.Lo
 
 // Run adapts the limit and refuses overdue waiters until ctx ends.
 func (gate *Gate) Run(ctx context.Context) {
+	defer close(gate.stopped)
 	for {
 		select {
 		case <-gate.activity:
@@ -164,12 +171,16 @@ func (gate *Gate) addSample(delay, elapsed time.Duration) bool {
 	case activeCount > minLimit:
 		gate.limit = max(min(gate.limit, activeCount)*(reductionDivisor-1)/reductionDivisor, minLimit)
 	}
+	gate.intake.refill()
 	gate.admitWaiters()
 	for origin := range gate.queues {
+		if gate.queues[origin].waiters.Len() > 0 {
+			gate.lastWaitTime = gate.now
+		}
 		gate.queues[origin].refuseOverdue(gate.now)
 	}
 	gate.isSaturated.Store(gate.now-gate.lastWaitTime < burstDuration)
-	if gate.countActive() > 0 {
+	if gate.countActive() > 0 || gate.intake.waiters.Len() > 0 {
 		gate.lastUseTime = gate.now
 	}
 	if !gate.isInUse() {
@@ -216,7 +227,7 @@ func (queue *queue) refuseOverdue(now time.Duration) {
 	if !queue.isStanding(now) {
 		return
 	}
-	for range maxRefusalsPerSample {
+	for range maxWakeupsPerSample {
 		oldest := queue.waiters.Front()
 		if oldest == nil || now-oldest.Value.(*waiter).arrivalTime < standingWait {
 			break

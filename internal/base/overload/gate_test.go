@@ -181,7 +181,7 @@ func TestRefusalsArePacedBySamples(t *testing.T) {
 		var clients sync.WaitGroup
 		var mutex sync.Mutex
 		countsByTime := map[time.Time]int{}
-		for range 10 * maxRefusalsPerSample {
+		for range 10 * maxWakeupsPerSample {
 			clients.Go(func() {
 				testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
 				mutex.Lock()
@@ -191,5 +191,22 @@ func TestRefusalsArePacedBySamples(t *testing.T) {
 		}
 		clients.Wait()
 		testutil.ExpectEqual(t, "samples with refusals", 10, len(countsByTime))
+	})
+}
+
+func TestIntakeIsPacedOnlyWhileSaturated(t *testing.T) {
+	runModel(t, func(m *model) {
+		measureIntake := func() time.Duration {
+			startTime := time.Now()
+			for range 4 * maxWakeupsPerSample {
+				m.gate.WaitForIntake()
+			}
+			return time.Since(startTime)
+		}
+		defer m.fillGate(Peer)()
+		testutil.ExpectEqual(t, "virtual time before any submission waits", 0, measureIntake())
+		testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
+		samplePeriod := sampleInterval + 2*targetDelay
+		testutil.ExpectInRange(t, "virtual time while saturated", 2*samplePeriod, 4*samplePeriod, measureIntake())
 	})
 }
