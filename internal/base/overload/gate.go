@@ -31,9 +31,11 @@ const (
 	maxLimit = 1 << 14
 	// burstDuration is the age from which a queue that has not been empty counts as standing.
 	burstDuration = time.Second
-	// maxWakeupsPerSample bounds the refusals, and the requests that a saturated replica parses, between two samples. A
-	// sample waits in the run queue, so this bounds the runnable goroutines before the reader of a heartbeat.
-	maxWakeupsPerSample = 192
+	// maxIntakePerSample bounds the requests that a saturated replica parses between two samples. A sample waits in the
+	// run queue, so this bounds the runnable goroutines before the reader of a heartbeat.
+	maxIntakePerSample = 128
+	// maxRefusalsPerSample spreads the refusals of a long queue. It exceeds the intake, so that the queue shrinks.
+	maxRefusalsPerSample = 2 * maxIntakePerSample
 	// maxClockStep is the most that one sample adds to the gate's clock, so that a pause of the process expires nothing.
 	maxClockStep = 100 * time.Millisecond
 )
@@ -227,7 +229,7 @@ func (queue *queue) refuseOverdue(now time.Duration) {
 	if !queue.isStanding(now) {
 		return
 	}
-	for range maxWakeupsPerSample {
+	for range maxRefusalsPerSample {
 		oldest := queue.waiters.Front()
 		if oldest == nil || now-oldest.Value.(*waiter).arrivalTime < standingWait {
 			break

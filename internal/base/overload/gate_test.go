@@ -181,7 +181,7 @@ func TestRefusalsArePacedBySamples(t *testing.T) {
 		var clients sync.WaitGroup
 		var mutex sync.Mutex
 		countsByTime := map[time.Time]int{}
-		for range 10 * maxWakeupsPerSample {
+		for range 10 * maxRefusalsPerSample {
 			clients.Go(func() {
 				testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
 				mutex.Lock()
@@ -198,7 +198,7 @@ func TestIntakeIsPacedOnlyWhileSaturated(t *testing.T) {
 	runModel(t, func(m *model) {
 		measureIntake := func() time.Duration {
 			startTime := time.Now()
-			for range 4 * maxWakeupsPerSample {
+			for range 4 * maxIntakePerSample {
 				m.gate.WaitForIntake()
 			}
 			return time.Since(startTime)

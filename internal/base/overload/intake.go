@@ -32,7 +32,7 @@ func (gate *Gate) WaitForIntake() {
 }
 
 func (intake *intake) refill() {
-	for intake.credit = maxWakeupsPerSample; intake.credit > 0 && intake.waiters.Len() > 0; intake.credit-- {
+	for intake.credit = maxIntakePerSample; intake.credit > 0 && intake.waiters.Len() > 0; intake.credit-- {
 		close(intake.waiters.Remove(intake.waiters.Front()).(chan struct{}))
 	}
 }
