@@ -61,7 +61,36 @@ No variant collapsed. What the runs showed:
 - **Placement fought the gate.** The busiest replica looked impaired, and lost its shards in 3 of about 35 runs. A saturated replica now
   announces that it lacks CPU, and while most do, neither lateness nor round trips count against one.
 
-FINAL
+## When refusals alone saturate a replica
+
+The short runs hid a second collapse. The first full run found a capacity of 1,231, and so offered 3,700 requests a second, or about
+10,000 calls with the retries. The busiest replica got half of them on a third of two cores. A refusal costs roughly 100 µs there, mostly
+in net/http and its system calls, so that replica was saturated before it accepted anything. Its peers found it silent, and the 503s that
+followed were retried within 320 ms.
+
+Two more bounds followed, both clocked by the samples: on the refusals between two samples, and on the requests whose headers a saturated
+replica parses. The machine's load average was 50 to 100 during these runs, and most of them shared their cores with other work. Each row
+is one run.
+
+| Build | 429 retries | Capacity | Length | Completed | Other failures | Leader changes | Normal after 5 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Neither bound | 2 | 1,231 | 60 s | 539 | 1,762,199 | Every shard, 3 to 7 times | No |
+| Neither bound | 2 | 1,100, assumed | 20 s | 417 | 94,459 | Every shard, 4 to 7 times | No |
+| 256 refusals | 2 | 1,100, assumed | 20 s | 612 | 30,150 | 13 shards | No |
+| 256 refusals, target 25 ms, least limit 16 | 2 | 1,100, assumed | 20 s | 762 | 1 | None | No |
+| 128 refusals, 128 parsed | 2 | 1,100, assumed | 20 s | 1,012 | 2 | None | No |
+| 192 refusals, 192 parsed | 2 | 1,100, assumed | 20 s | 754 | 6,850 | 7 shards | No |
+| 256 refusals | 0 | 1,231 | 60 s | 1,231 | 0 | None | Yes |
+| 256 refusals, 128 parsed (chosen) | 0 | 1,231 | 60 s | 1,033 | 0 | None | Yes |
+| The same | 2 | 1,070 | 60 s | 656 | 360,028 | None | No |
+| The same | 2 | 1,200, assumed | 20 s | 690 | 91,010 | 7 shards | No |
+
+So three times the capacity is refused cleanly if clients retry only failures. If they also retry every 429 twice, which is about eight
+times the capacity in calls, the test still fails. The calls that wait to be parsed pile up, connections time out, and in the run of 60 s
+158 clients gave up on requests whose results were stored. To complete 90% at that rate, a refusal must cost about 30 µs.
+
+Not tried: answering a refusal below net/http, a `Retry-After` that grows with the backlog, and a least limit that falls while the intake
+is behind. The run with a lower target suggests that the last would trade throughput for stability.
 
 ## The cost of a keyed refusal
 
