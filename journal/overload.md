@@ -82,6 +82,7 @@ is one run.
 | 192 refusals, 192 parsed | 2 | 1,100, assumed | 20 s | 754 | 6,850 | 7 shards | No |
 | 256 refusals | 0 | 1,231 | 60 s | 1,231 | 0 | None | Yes |
 | 256 refusals, 128 parsed (chosen) | 0 | 1,231 | 60 s | 1,033 | 0 | None | Yes |
+| The same | 0 | 1,200, assumed | 60 s | 1,705 | 0 | None | Yes |
 | The same | 2 | 1,070 | 60 s | 656 | 360,028 | None | No |
 | The same | 2 | 1,200, assumed | 20 s | 690 | 91,010 | 7 shards | No |
 
