@@ -324,7 +324,7 @@ func (link *link) checkLiveness() (streamCount int) {
 		if stream.isPinned.Load() { // Giving up fails the request, so it waits for as long as the runner would.
 			tickLimit = getDetachTickCount(link.isSidecar)
 		} else if link.isSidecar && stream.evidence.isSuspected {
-			tickLimit = suspectedTickCount
+			return !stream.isReleased
 		}
 		return !stream.isReleased && min(silentTickCount, stream.tickCount) >= tickLimit
 	})
