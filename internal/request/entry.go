@@ -31,7 +31,7 @@ type EntryCodec struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
 	buffer  []byte
-	// byteCount is the size of the entries in the given second of the shard clock, and lastByteCount that in the one before.
+	// byteCount is the size of the entries in one second of the shard clock, and lastByteCount in the one before.
 	second                   int64
 	byteCount, lastByteCount int
 }

@@ -89,7 +89,8 @@ func writeReplayFixture(t *testing.T) {
 		store := func(name string, reply simtext.Reply, limit int, fields string) {
 			body := fmt.Sprintf(`{"model":"sim","stream":true,%s,%q:%d,%s%s}`,
 				api.prompt, api.limitName, limit, fields, reply.AppendField(nil))
-			replays = append(replays, f.storeReplays(name+" on "+api.path, api.path, body, reply.TokenCount == longTokenCount)...)
+			isCancelled := reply.TokenCount == longTokenCount
+			replays = append(replays, f.storeReplays(name+" on "+api.path, api.path, body, isCancelled)...)
 		}
 		store("text", simtext.Reply{Nonce: 1, TokenCount: 10}, 100, "")
 		store("output limit", simtext.Reply{Nonce: 2, TokenCount: 40}, 16, "")

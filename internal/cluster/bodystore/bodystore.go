@@ -28,7 +28,7 @@ const (
 	kindPut     transport.Kind = 160 + iota // records; the reply lists the digests that are still missing
 	kindFetch                               // digests; the reply holds the first records that exist
 	kindRepair                              // no payload; the reply follows a complete repair
-	kindRestart                             // no payload; the sender has started, and may have lost the chunks that it confirmed
+	kindRestart                             // no payload; the sender may have lost the chunks that it confirmed
 )
 
 const (

@@ -54,7 +54,9 @@ func runCluster(t *testing.T, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{T: t, network: memnet.New(memnet.Options{Latency: time.Millisecond})}
 		for index, replica := range []**testReplica{&c.a, &c.b, &c.c} {
-			*replica = &testReplica{cluster: c, name: voterNames[index], files: vfs.NewCrashableMem(), version: presentationClusterVersion}
+			*replica = &testReplica{
+				cluster: c, name: voterNames[index], files: vfs.NewCrashableMem(), version: presentationClusterVersion,
+			}
 			(*replica).start()
 			defer func() { (*replica).stop() }()
 		}

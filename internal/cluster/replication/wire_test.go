@@ -36,7 +36,7 @@ func TestMessageEncodingRoundTripsAndDetectsTruncation(t *testing.T) {
 func TestOversizedProposalEndsTerm(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 1, shardCount: 1}, func(c *testCluster) {
 		node := c.replicas[0].node
-		c.replicas[0].proposeEntry( 0, 1, make([]byte, MaxProposalBytes+1), Delivery{})
+		c.replicas[0].proposeEntry(0, 1, make([]byte, MaxProposalBytes+1), Delivery{})
 		c.requireProgress(c.replicas...)
 		if _, term := node.GetLeader(0); term == 1 {
 			c.t.Error("expected a term after 1, actual 1")

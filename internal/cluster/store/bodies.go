@@ -37,8 +37,8 @@ func (shard *Shard) ReadKeptBody(caller string, id request.ID) (*request.Spec, e
 	return spec.WithBody(body), err
 }
 
-// listChunks returns the digests of the chunks that spec needs. A request's end removes those of its body from the spec,
-// unless it has Spec.KeepsBody.
+// listChunks returns the digests of the chunks that spec needs. A request's end removes those of its body
+// from the spec, unless it has Spec.KeepsBody.
 func listChunks(spec *request.Spec) []byte {
 	if len(spec.PresentationChunks) == 0 {
 		return spec.BodyChunks
@@ -46,7 +46,7 @@ func listChunks(spec *request.Spec) []byte {
 	return slices.Concat(spec.BodyChunks, spec.PresentationChunks)
 }
 
-// ListRecentBodies returns the chunk digests of the live requests, and of those that finished since the last checkpoint.
+// ListRecentBodies returns the chunk digests of the live requests, and of those finished since the last checkpoint.
 func (shard *Shard) ListRecentBodies() [][]byte {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

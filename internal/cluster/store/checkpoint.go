@@ -164,7 +164,9 @@ func (captured *capture) writeChange(writer *writeBatch, change *requestChange) 
 		spec = change.view.Spec.WithBody(change.keptBody)
 	}
 	segment := &captured.segment
-	*segment = Segment{TokenCount: uint32(change.view.TokenCount), ExpiryClock: change.expiryClock, Deleted: change.isDeleted}
+	*segment = Segment{
+		TokenCount: uint32(change.view.TokenCount), ExpiryClock: change.expiryClock, Deleted: change.isDeleted,
+	}
 	writer.recordError(captured.packs.addSummary(segment, change.view.Summary, spec))
 	captured.packs.addOutput(segment, change.view.Output)
 	if isFirst {

@@ -22,7 +22,8 @@ var (
 	followerSeconds    = flag.Int("seconds", 300, "BenchmarkFollower: duration of the log")
 	fragmentTokens     = flag.Int("fragment-tokens", 1, "BenchmarkFollower: tokens per fragment")
 	checkpointInterval = flag.Duration("checkpoint-interval", defaultCheckpointInterval, "BenchmarkFollower: log time")
-	retention          = flag.Duration("retention", time.Hour, "BenchmarkFollower: retention of results; keys are kept 24 times as long")
+	retention          = flag.Duration("retention", time.Hour,
+		"BenchmarkFollower: retention of results; keys are kept 24 times as long")
 )
 
 const (

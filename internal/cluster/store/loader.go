@@ -19,7 +19,7 @@ import (
 const (
 	// maxConcurrentLoads bounds the threads, descriptors and temporary memory of reading requests from disk.
 	maxConcurrentLoads = 16
-	// minSharedBytes is the size from which a loaded output or presentation is shared for as long as anything refers to it.
+	// minSharedBytes is the size from which a loaded output or presentation is shared while anything refers to it.
 	minSharedBytes = 64 << 10
 )
 

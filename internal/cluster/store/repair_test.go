@@ -204,3 +204,35 @@ func TestSnapshotSurvivesDamagedResult(t *testing.T) {
 		})
 	}
 }
+
+// The previous release did not record the plain size of a compressed output, so only a final length gives its range.
+func TestOutputOfUnknownSizeIsRepairedAfterRequestEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log testLog
+		replica, peer := newTestReplica(t), newTestReplica(t)
+		id := log.addAccept("")
+		for _, text := range []string{"first", strings.Repeat(" word", minCompressedBytes), "last"} {
+			log.addText(text, 1)
+			replica.applyAndCheckpoint(&log)
+		}
+		stored, err := replica.getReader().readSegments(id)
+		testutil.RequireNoError(t, err)
+		compressed, writer := stored.segments[1], newWriteBatch(replica.store.database)
+		compressed.OutputByteCount = 0
+		writer.setMessage(replica.space.buildSegmentKey(id, 1), compressed)
+		location := packfile.DecodeLocation(compressed.OutputLocation)
+		testutil.RequireNoError(t, errors.Join(writer.commit(), replica.packs.results.Erase([]packfile.Location{location})))
+		peer.catchUp(&log)
+		replica.setPeers(peer)
+		for range 2 {
+			replica.expectError(id, request.ErrUnavailable)
+			time.Sleep(time.Second)
+		}
+
+		log.addFinish(1)
+		peer.catchUp(&log)
+		replica.applyAndCheckpoint(&log)
+		time.Sleep(maxRepairDelay)
+		replica.expectSameRequests(peer, []request.ID{id})
+	})
+}

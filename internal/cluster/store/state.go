@@ -21,8 +21,6 @@ type requestState struct {
 	isDeleted bool
 	// isReplaced reports that a snapshot replaced the shard's state, so view no longer advances.
 	isReplaced bool
-	// isOutputShared reports that a subscriber may have a View of the array of view.Output.
-	isOutputShared bool
 	// isPresentationEvicted reports that only the first segment has Spec.Presentation.
 	isPresentationEvicted bool
 	segmentCount          uint32
@@ -52,14 +50,10 @@ func (state *requestState) evict() {
 	if len(state.subscribers) > 0 {
 		return
 	}
-	var unstored request.Output
-	if output := state.view.Output; state.evictedSegmentCount == 0 {
+	if state.evictedSegmentCount == 0 {
 		state.view.Summary = state.view.WithSpec(state.view.Spec.WithBody(nil))
-	} else if state.view.Status == request.Status_RUNNING && !state.isOutputShared && cap(output) <= 3*len(output) {
-		unstored = output[:0] // A long reply adds about as much in each checkpoint interval.
 	}
-	unstored = append(unstored, state.getUnstoredOutput()...)
-	state.view.Output, state.isOutputShared = unstored, false
+	state.view.Output = append(request.Output(nil), state.getUnstoredOutput()...)
 	state.evictedSegmentCount, state.storedByteCount = state.segmentCount, 0
 }
 

@@ -97,7 +97,7 @@ func (shard *Shard) attach(subscription *Subscription, caller string) (evictedSe
 	if shard.live[state.view.Serial] == state {
 		shard.flushBuffer(state)
 	}
-	state.subscribers, state.isOutputShared = append(state.subscribers, subscription), true
+	state.subscribers = append(state.subscribers, subscription)
 	return state.evictedSegmentCount, nil
 }
 
