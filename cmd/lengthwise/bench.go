@@ -149,7 +149,8 @@ func runBench(command *cobra.Command, values benchFlags) (err error) {
 		return err
 	}
 	result := figures.BuildReport()
-	lateness, readErr := bench.ReadServerLateness(context.WithoutCancel(command.Context()), values.simServerURLs, serverKey)
+	uncancelled := context.WithoutCancel(command.Context())
+	lateness, readErr := bench.ReadServerLateness(uncancelled, values.simServerURLs, serverKey)
 	if readErr == nil {
 		result.ServerLateness = report.SummarizeValues(lateness.ListSecondsSince(initialLateness))
 	}

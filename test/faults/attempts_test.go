@@ -17,7 +17,9 @@ func (h *harness) readAttempts() (records []simserver.AttemptRecord) {
 	for _, server := range h.Servers {
 		log, err := os.Open(server.AttemptLogPath)
 		h.requireNoError(err)
-		h.requireNoError(simserver.ReadAttemptLog(log, func(record simserver.AttemptRecord) { records = append(records, record) }))
+		h.requireNoError(
+			simserver.ReadAttemptLog(log, func(record simserver.AttemptRecord) { records = append(records, record) }),
+		)
 		h.requireNoError(log.Close())
 	}
 	return h.removeEarlyDispatches(records)
@@ -33,7 +35,8 @@ func (h *harness) removeEarlyDispatches(records []simserver.AttemptRecord) []sim
 	crashTime, isOmitted := h.injections[index].injectedTime, map[uint64]bool{}
 	for _, record := range records {
 		age := crashTime.Sub(time.Unix(0, record.ArrivalTime))
-		if record.AttemptNumber == 1 && record.Outcome == simserver.OutcomeDisconnected && age >= 0 && age < earlyDispatchDuration {
+		if record.AttemptNumber == 1 && record.Outcome == simserver.OutcomeDisconnected && age >= 0 &&
+			age < earlyDispatchDuration {
 			isOmitted[record.AttemptID] = true
 		}
 	}

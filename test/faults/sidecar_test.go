@@ -49,8 +49,20 @@ func (h *harness) isolateSidecarsFromSomeGateways() repairFunc {
 		address, err := url.Parse(sidecar.URL)
 		h.requireNoError(err)
 		for _, host := range hosts {
-			fmt.Fprintf(&rules, "rule add priority 10 from %s to %s ipproto tcp dport %s blackhole\n", host, serverHost, address.Port())
-			fmt.Fprintf(&rules, "rule add priority 10 from %s to %s ipproto tcp sport %s blackhole\n", serverHost, host, address.Port())
+			fmt.Fprintf(
+				&rules,
+				"rule add priority 10 from %s to %s ipproto tcp dport %s blackhole\n",
+				host,
+				serverHost,
+				address.Port(),
+			)
+			fmt.Fprintf(
+				&rules,
+				"rule add priority 10 from %s to %s ipproto tcp sport %s blackhole\n",
+				serverHost,
+				host,
+				address.Port(),
+			)
 		}
 	}
 	return h.addRules(rules.String())

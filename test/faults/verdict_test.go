@@ -145,7 +145,8 @@ func (v *verdict) countRepeatedPrefill(request *history.Request) {
 	}
 	figures := v.findFigures(int64(disconnectTime.Sub(v.runStartTime)))
 	if figures.repeatedCount++; figures.keepsGenerations && figures.repeatedCount <= maxReportedErrorCount {
-		v.h.t.Logf("request %q lost an attempt at %s", request.FindAcceptance().GetRequestId(), disconnectTime.Format(time.StampMilli))
+		v.h.t.Logf("request %q lost an attempt at %s",
+			request.FindAcceptance().GetRequestId(), disconnectTime.Format(time.StampMilli))
 	}
 }
 
@@ -210,7 +211,8 @@ func (v *verdict) formatTable() string {
 		if figures.missesTarget() {
 			remark = "missed by " + figures.stalledRequest
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n", name, figures.injectionCount, figures.acceptedCount,
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\n",
+			name, figures.injectionCount, figures.acceptedCount,
 			figures.refusedCount, figures.errorCount, figures.lostSchemaCount, figures.repeatedCount,
 			figures.addedWait.Milliseconds(), figures.recovery.Milliseconds(),
 			figures.stall.Milliseconds(), figures.stallTarget.Milliseconds(), remark)
@@ -225,7 +227,7 @@ func (v *verdict) checkFigures() {
 			v.h.t.Errorf("%s: no request was accepted", name)
 		}
 		if figures.keepsGenerations && figures.repeatedCount+figures.lostSchemaCount > 0 {
-			v.h.t.Errorf("%s: %d short replies repeated their prefill and %d schema replies were lost, expected none with sidecars",
+			v.h.t.Errorf("%s: %d short replies repeated their prefill and %d schema replies were lost, expected none",
 				name, figures.repeatedCount, figures.lostSchemaCount)
 		}
 		if *enforceStalls && figures.missesTarget() {

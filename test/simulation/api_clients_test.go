@@ -113,7 +113,11 @@ func (reader *streamReader) followStream(stream *apiStream, target *replica, ran
 	defer func() { reader.endTime = time.Now() }()
 	for deadline := time.Now().Add(pinnedDrainTimeout); c.ctx.Err() == nil; time.Sleep(pollInterval) {
 		status, err := reader.readOnce(httpCall{
-			method: http.MethodPost, address: target.Listen, path: stream.api.path, body: stream.body, idempotencyKey: stream.key,
+			method:         http.MethodPost,
+			address:        target.Listen,
+			path:           stream.api.path,
+			body:           stream.body,
+			idempotencyKey: stream.key,
 		}, stream.api)
 		switch {
 		case errors.Is(err, errSecondID):
@@ -121,7 +125,14 @@ func (reader *streamReader) followStream(stream *apiStream, target *replica, ran
 		case status == http.StatusOK && err == nil, status == http.StatusTooManyRequests && reader.requestID == "":
 			return nil
 		case status != 0 && status != http.StatusOK && status < http.StatusInternalServerError:
-			return fmt.Errorf("%s with key=%s on %s: status=%d, expected 200: %w", stream.api.path, stream.key, target.Name, status, err)
+			return fmt.Errorf(
+				"%s with key=%s on %s: status=%d, expected 200: %w",
+				stream.api.path,
+				stream.key,
+				target.Name,
+				status,
+				err,
+			)
 		case time.Now().After(deadline):
 			return fmt.Errorf("%s with key=%s has not ended after %s: %w", stream.api.path, stream.key, pinnedDrainTimeout, err)
 		}
@@ -179,7 +190,10 @@ func (reader *streamReader) addEvent(event *sse.Event, api clientAPI) {
 
 // checkStream requires that every client of stream got the events of a replay without faults, and the whole reply.
 func (c *cluster) checkStream(stream *apiStream) error {
-	accepted := slices.DeleteFunc(slices.Clone(stream.readers), func(reader *streamReader) bool { return reader.requestID == "" })
+	accepted := slices.DeleteFunc(
+		slices.Clone(stream.readers),
+		func(reader *streamReader) bool { return reader.requestID == "" },
+	)
 	if len(accepted) == 0 {
 		return nil
 	}
@@ -199,7 +213,8 @@ func (c *cluster) checkStream(stream *apiStream) error {
 	}
 	lastEvent, wordCount := first.events[len(first.events)-1], len(strings.Fields(first.text.String()))
 	isCompleted := strings.Contains(lastEvent, stream.api.finalEvent)
-	if isCompleted && wordCount != stream.tokenCount || !isCompleted && !c.overlapsOutage(stream.startTime, first.endTime) {
+	if isCompleted && wordCount != stream.tokenCount ||
+		!isCompleted && !c.overlapsOutage(stream.startTime, first.endTime) {
 		return fmt.Errorf("%s: %s has %d tokens and ends in %q, expected %d tokens and %s",
 			stream.api.path, first.requestID, wordCount, lastEvent, stream.tokenCount, stream.api.finalEvent)
 	}
@@ -210,7 +225,10 @@ func (c *cluster) checkStream(stream *apiStream) error {
 func (c *cluster) replayStream(requestID string, api clientAPI) (replay *streamReader, err error) {
 	err = waitUntilSuccess(func() error {
 		replay = &streamReader{cluster: c}
-		status, err := replay.readOnce(httpCall{address: c.replicas[0].Listen, path: requestsPath + requestID + "/stream"}, api)
+		status, err := replay.readOnce(
+			httpCall{address: c.replicas[0].Listen, path: requestsPath + requestID + "/stream"},
+			api,
+		)
 		if c.isExpiry(status) {
 			replay, err = nil, nil
 		}

@@ -18,14 +18,24 @@ import (
 func (c *cluster) loseMajorityUnderLoad() {
 	random := newRandom(c.Seed + 2)
 	replicas := slices.Clone(c.replicas)
-	random.Shuffle(len(replicas), func(left, right int) { replicas[left], replicas[right] = replicas[right], replicas[left] })
+	random.Shuffle(
+		len(replicas),
+		func(left, right int) { replicas[left], replicas[right] = replicas[right], replicas[left] },
+	)
 	survivors, lost := replicas[:len(replicas)/2], replicas[len(replicas)/2:]
 	startTime := time.Now()
 	lossTime := startTime.Add(time.Second + drawDuration(random, 3*time.Second))
 	listAcceptedIDs := c.startShortRequests(lossTime)
 
 	time.Sleep(drawDuration(random, time.Until(lossTime)))
-	endLag := drawElement(random, survivors[0].disconnectFromPeers, survivors[0].blockOutbound, survivors[0].delaySyncs)(random)
+	endLag := drawElement(
+		random,
+		survivors[0].disconnectFromPeers,
+		survivors[0].blockOutbound,
+		survivors[0].delaySyncs,
+	)(
+		random,
+	)
 	time.Sleep(time.Until(lossTime))
 	c.logger.Info("LOSING A MAJORITY", "survivor", survivors[0].Name)
 	var survivorNames []string
@@ -96,12 +106,15 @@ func (c *cluster) checkSameAnswer(requestID string) error {
 	var expected httpReply
 	for index, r := range c.replicas {
 		actual, err := c.sendCall(httpCall{address: r.Listen, path: requestsPath + requestID}, callTimeout)
-		if index == 0 {
+		if err != nil {
+			return err
+		} else if index == 0 {
 			expected = actual
 		}
-		isDefinite := actual.statusCode == http.StatusOK || actual.statusCode == http.StatusNotFound || c.isExpiry(actual.statusCode)
-		if err != nil || !isDefinite || string(actual.body) != string(expected.body) {
-			return fmt.Errorf("%s answers %d %s with error %v, expected %s", r.Name, actual.statusCode, actual.body, err, expected.body)
+		isDefinite := actual.statusCode == http.StatusOK || actual.statusCode == http.StatusNotFound ||
+			c.isExpiry(actual.statusCode)
+		if !isDefinite || string(actual.body) != string(expected.body) {
+			return fmt.Errorf("%s answers %d %s, expected %s", r.Name, actual.statusCode, actual.body, expected.body)
 		}
 	}
 	return nil

@@ -10,9 +10,11 @@ import (
 
 // readAttempts requires that the servers have stopped.
 func (c *cluster) readAttempts() (records []simserver.AttemptRecord) {
-	c.requireNoError(simserver.ReadAttemptLog(bytes.NewReader(c.attemptBuffer.Bytes()), func(record simserver.AttemptRecord) {
-		records = append(records, record)
-	}))
+	c.requireNoError(
+		simserver.ReadAttemptLog(bytes.NewReader(c.attemptBuffer.Bytes()), func(record simserver.AttemptRecord) {
+			records = append(records, record)
+		}),
+	)
 	return records
 }
 
@@ -20,7 +22,11 @@ func (c *cluster) readAttempts() (records []simserver.AttemptRecord) {
 func (c *cluster) checkNoOverflowBeforeFaults(records []simserver.AttemptRecord) error {
 	firstFaultTime := c.firstFaultTime.Load()
 	for _, record := range records {
-		if arrivalTime := time.Unix(0, record.ArrivalTime); record.Full && (firstFaultTime == nil || arrivalTime.Before(*firstFaultTime)) {
+		if arrivalTime := time.Unix(
+			0,
+			record.ArrivalTime,
+		); record.Full &&
+			(firstFaultTime == nil || arrivalTime.Before(*firstFaultTime)) {
 			return fmt.Errorf("a request reached a full server at %s, before any fault: %+v", formatTime(arrivalTime), record)
 		}
 	}

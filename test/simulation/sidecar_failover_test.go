@@ -16,14 +16,21 @@ import (
 func TestSidecarsKeepEveryGenerationThroughReplicaFault(t *testing.T) {
 	const serverCount, faultDuration = 4, 4 * time.Second
 	for _, name := range []string{"crash", "power-loss", "pause", "graceful-restart", "partition", "empty-disk"} {
-		kind := replicaFaultKinds[slices.IndexFunc(replicaFaultKinds, func(kind *faultKind) bool { return kind.name == name })]
+		kindIndex := slices.IndexFunc(replicaFaultKinds, func(kind *faultKind) bool { return kind.name == name })
+		kind := replicaFaultKinds[kindIndex]
 		t.Run(name, func(t *testing.T) {
 			runConfiguredScript(t, serverCount, func(c *cluster) {
 				c.Kinds = workload.GetMixedKindShares()
 				c.addSidecars(serverCount)
 				c.resize(3, 2, 32)
 			}, func(c *cluster) {
-				load := steadyLoad{requestRate: 15, duration: 5 * time.Second, minTokenCount: 20, maxTokenCount: 200, kinds: c.Kinds}
+				load := steadyLoad{
+					requestRate:   15,
+					duration:      5 * time.Second,
+					minTokenCount: 20,
+					maxTokenCount: 200,
+					kinds:         c.Kinds,
+				}
 				finish, random := c.startSteadyLoad(load), newRandom(c.Seed)
 				time.Sleep(2 * time.Second)
 				checkChoices := c.submitTwoChoices()

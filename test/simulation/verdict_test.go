@@ -171,7 +171,8 @@ func (c *cluster) fetchCommonResult(requestID string) (expected []byte, err erro
 		// This read may be the first to find a corrupt block. The replica then restarts and catches up.
 		if err := waitUntilSuccess(func() error {
 			reply, err := c.sendCall(httpCall{address: r.Listen, path: requestsPath + requestID}, callTimeout)
-			if actual, isExpired = reply.body, c.isExpiry(reply.statusCode); err == nil && reply.statusCode != http.StatusOK && !isExpired {
+			actual, isExpired = reply.body, c.isExpiry(reply.statusCode)
+			if err == nil && reply.statusCode != http.StatusOK && !isExpired {
 				err = fmt.Errorf("%s has status=%d for %s, expected 200: %s", r.Name, reply.statusCode, requestID, reply.body)
 			}
 			return err

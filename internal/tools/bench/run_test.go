@@ -184,7 +184,8 @@ func TestAgentTurnsReuseCacheOfRealReplies(t *testing.T) {
 		observed := checker.Check(recorded, nil, checker.Options{}).Report.Throughput
 		if logged.TokenRate < 100 || logged.CachedInputShare < 0.8 || *logged.RepeatedPrefillShare > 0.01 ||
 			observed.CachedInputShare != logged.CachedInputShare {
-			t.Errorf("expected 100 tokens a second and 80%% cached input from logs and clients, actual %s and %s", logged, observed)
+			t.Errorf("expected 100 tokens a second and 80%% cached input from logs and clients, actual %s and %s",
+				logged, observed)
 		}
 	})
 }
@@ -193,7 +194,8 @@ func TestServerLatenessIsReadFromStatus(t *testing.T) {
 	server := httptest.NewServer(newServer(t, simserver.Options{TimeScale: 1000}))
 	defer server.Close()
 	rows := []workload.TraceRow{{OutputTokenCount: 1}, {Offset: time.Millisecond, OutputTokenCount: 1}}
-	options := Options{URLs: []string{server.URL}, Plain: true, Workload: workload.Options{Name: workload.Replay, Trace: rows}}
+	options := Options{URLs: []string{server.URL}, Plain: true}
+	options.Workload = workload.Options{Name: workload.Replay, Trace: rows}
 	_, runErr := Run(t.Context(), options)
 	lateness, readErr := ReadServerLateness(t.Context(), options.URLs, "")
 	if values := lateness.ListSecondsSince(simserver.LatenessHistogram{}); len(values) != len(rows) {

@@ -33,7 +33,11 @@ type CostModel struct {
 
 // GetDefaultCostModel returns the costs of the reference server.
 func GetDefaultCostModel() CostModel {
-	return CostModel{Fixed: 100 * time.Millisecond, PerInputToken: 50 * time.Microsecond, PerOutputToken: 30 * time.Millisecond}
+	return CostModel{
+		Fixed:          100 * time.Millisecond,
+		PerInputToken:  50 * time.Microsecond,
+		PerOutputToken: 30 * time.Millisecond,
+	}
 }
 
 // GetCachingCostModel returns the costs of the caching server.
@@ -60,7 +64,8 @@ func (model CostModel) IsCaching() bool { return model.PrefillChunkTokenCount > 
 
 // ApplyTimeScale returns the model with every duration divided by timeScale, which must be positive.
 func (model CostModel) ApplyTimeScale(timeScale float64) CostModel {
-	for _, duration := range []*time.Duration{&model.Fixed, &model.PerInputToken, &model.PerOutputToken, &model.PerStream} {
+	durations := []*time.Duration{&model.Fixed, &model.PerInputToken, &model.PerOutputToken, &model.PerStream}
+	for _, duration := range durations {
 		*duration = divideDuration(*duration, timeScale)
 	}
 	return model

@@ -36,8 +36,10 @@ func (router *cacheAwareRouter) selectServer(simulation *simulation, job *job) *
 	}
 	compareLoads := func(left, right *server) int { return left.countOpenRequests() - right.countOpenRequests() }
 	leastLoaded := slices.MinFunc(simulation.servers, compareLoads)
-	minLoad, maxLoad := leastLoaded.countOpenRequests(), slices.MaxFunc(simulation.servers, compareLoads).countOpenRequests()
-	isImbalanced := maxLoad-minLoad > simulation.options.BalanceThreshold && float64(maxLoad) > balanceRatio*float64(minLoad)
+	minLoad := leastLoaded.countOpenRequests()
+	maxLoad := slices.MaxFunc(simulation.servers, compareLoads).countOpenRequests()
+	isImbalanced := maxLoad-minLoad > simulation.options.BalanceThreshold &&
+		float64(maxLoad) > balanceRatio*float64(minLoad)
 	if isImbalanced || float64(matchTokenCount) <= minMatchShare*float64(job.inputTokenCount) {
 		selected = leastLoaded
 	}

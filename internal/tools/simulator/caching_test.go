@@ -26,7 +26,8 @@ func TestPauseIncludesRepeatedPrefill(t *testing.T) {
 	// One slot: the long reply is paused for the short one.
 	options := Options{Workload: workload.Options{Name: workload.Replay}, Servers: ServerOptions{Count: 1, SlotCount: 1}}
 	options.Workload.Trace = []workload.TraceRow{{InputTokenCount: 100, OutputTokenCount: 4000}}
-	options.Workload.Trace = append(options.Workload.Trace, workload.TraceRow{Offset: 30 * time.Second, OutputTokenCount: 100})
+	options.Workload.Trace = append(options.Workload.Trace,
+		workload.TraceRow{Offset: 30 * time.Second, OutputTokenCount: 100})
 	options.ExtraInputTokenCount = 40_000
 	result := runOrFail(t, options)
 	const prefillSeconds = 2

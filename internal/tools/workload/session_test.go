@@ -30,7 +30,10 @@ func TestAgentTurnExtendsPreviousTurnUnlessItFailed(t *testing.T) {
 			if isExtension != (turn.TurnIndex > 0) || turn.InputTokenCount <= agentContextTokenCount || indexes[turn.Index] {
 				t.Fatalf("turn %+v does not follow %+v", turn, previous)
 			}
-			if retry, hasRetry := session.Next(turn.Offset); hasRetry && (retry.Prompt != turn.Prompt || retry.Index == turn.Index) {
+			if retry, hasRetry := session.Next(
+				turn.Offset,
+			); hasRetry &&
+				(retry.Prompt != turn.Prompt || retry.Index == turn.Index) {
 				t.Fatalf("expected turn %+v again under another index, actual %+v", turn, retry)
 			}
 			session.CompleteTurn(100)
@@ -51,6 +54,11 @@ func TestSharedPrefixHashesAgreeWithSystemPrompts(t *testing.T) {
 		hashes[text], fullHashes[turn.Prefix.HashTokens(systemPromptTokenCount+1)] = hash, true
 	}
 	if len(hashes) < 20 || len(hashes) > 150 || len(fullHashes) != len(sessions) {
-		t.Errorf("expected 20 to 150 system prompts and %d questions, actual %d and %d", len(sessions), len(hashes), len(fullHashes))
+		t.Errorf(
+			"expected 20 to 150 system prompts and %d questions, actual %d and %d",
+			len(sessions),
+			len(hashes),
+			len(fullHashes),
+		)
 	}
 }
