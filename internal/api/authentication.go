@@ -45,6 +45,7 @@ func requireCaller(next handler) handler {
 		if call.observation.Caller, err = call.identifyCaller(); err != nil {
 			return err
 		}
+		call.announceDirectory()
 		return next(call)
 	}
 }

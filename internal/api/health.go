@@ -13,6 +13,7 @@ func checkReplicaReadiness(call *call) error {
 }
 
 func (call *call) writeReadiness(err error) error {
+	call.announceMemberID()
 	if err != nil {
 		return newError(http.StatusServiceUnavailable, "not_ready", "This replica is not ready: %v.", err)
 	}

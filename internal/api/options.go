@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"lengthwise/internal/api/directory"
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/request"
@@ -54,6 +55,8 @@ type Options struct {
 	CheckReplicaReady func() error
 	// CountPromptTokens, if set, asks a server for the size of a chat request's prompt.
 	CountPromptTokens func(ctx context.Context, model string, chatBody []byte) (tokenCount int, isKnown bool)
+	// GetAnnouncement, if set, returns what the replica tells proxies. It is called for each of their calls.
+	GetAnnouncement func() directory.Announcement
 	// APIKeys maps each bearer key to its caller. A caller may have several keys.
 	// Without any, every client is AnonymousCaller and calls from unlisted web pages are refused. See Server.SetAPIKeys.
 	APIKeys map[string]string

@@ -31,6 +31,7 @@ func createRequest(call *call) error {
 	case call.observation.Stream:
 		return call.streamStored(resumeAfter, newRenderer)
 	case !spec.Background:
+		call.announceAcceptance()
 		return call.writeView(call.waitForSuccess, call.protocol.EncodeResult)
 	case key != "":
 		return call.writeView(call.readLocalView, call.protocol.EncodeResult)

@@ -66,8 +66,8 @@ func NormalizeAddress(address string) (string, error) {
 	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), nil
 }
 
-// isLoopbackAddress does not resolve names: every name except localhost counts as a network address.
-func isLoopbackAddress(address string) bool {
+// IsLoopbackAddress does not resolve names: every name except localhost counts as a network address.
+func IsLoopbackAddress(address string) bool {
 	host, _, _ := net.SplitHostPort(address)
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }

@@ -130,7 +130,7 @@ func loadAPIKeys(getenv func(string) string) (map[string]string, error) {
 func (s Secrets) CheckListeners(replica Replica) error {
 	var problems []error
 	requireVariable := func(variable, key, address string) {
-		if !isLoopbackAddress(address) {
+		if !IsLoopbackAddress(address) {
 			problems = append(problems, fmt.Errorf("%s is required because the %s address %s of replica %q is not loopback",
 				variable, key, address, replica.Name))
 		}
@@ -160,7 +160,7 @@ func (s Secrets) HasShortSecret(replica Replica) bool {
 }
 
 func computeMinSecretLength(replica Replica) int {
-	if isLoopbackAddress(replica.Peer) && isLoopbackAddress(replica.Admin) {
+	if IsLoopbackAddress(replica.Peer) && IsLoopbackAddress(replica.Admin) {
 		return minLoopbackSecretLength
 	}
 	return minSecretLength

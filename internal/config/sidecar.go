@@ -47,7 +47,7 @@ func LoadSidecarSecrets(getenv func(string) string) (secrets SidecarSecrets, err
 
 // CheckListener returns an error if a sidecar would listen on address off loopback without a secret.
 func (s SidecarSecrets) CheckListener(address string) error {
-	if s.Primary == "" && !isLoopbackAddress(address) {
+	if s.Primary == "" && !IsLoopbackAddress(address) {
 		return fmt.Errorf("%s is required because the address %s is not loopback", SidecarSecretVariable, address)
 	}
 	return nil

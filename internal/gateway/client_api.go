@@ -25,6 +25,7 @@ func (replica *replica) startClientAPI() error {
 		Predict:           replica.pools.predict,
 		CountPromptTokens: replica.pools.countPromptTokens,
 		GetModels:         replica.pools.getModels,
+		GetAnnouncement:   (&announcer{replica: replica}).getAnnouncement,
 		APIKeys:           replica.GetSecrets().APIKeys,
 		AllowedOrigins:    replica.config.CORS.Origins,
 		TLS:               replica.buildListenerTLS(),

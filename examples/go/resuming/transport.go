@@ -3,11 +3,13 @@
 //	client := openai.NewClient(option.WithBaseURL(url), option.WithHTTPClient(resuming.NewClient()))
 //
 // A broken stream continues after its last complete event. It uses only the standard library, so the file can be copied.
+// `lengthwise proxy` resumes its streams with this package too.
 package resuming
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,9 +22,9 @@ import (
 )
 
 const (
-	retryDelay       = 250 * time.Millisecond
-	resumeTimeout    = 30 * time.Second
-	retryCountHeader = "X-Stainless-Retry-Count"
+	retryDelay           = 250 * time.Millisecond
+	defaultResumeTimeout = 30 * time.Second
+	retryCountHeader     = "X-Stainless-Retry-Count"
 )
 
 // Transport is an http.RoundTripper that uses one replica until it fails.
@@ -30,8 +32,10 @@ type Transport struct {
 	// ReplicaURLs replace the scheme and host of each request. Leave it empty behind a load balancer.
 	ReplicaURLs []string
 	// Base is http.DefaultTransport if nil.
-	Base         http.RoundTripper
-	failureCount atomic.Int64
+	Base http.RoundTripper
+	// ResumeTimeout bounds the attempts to continue a broken stream. The default is 30 s.
+	ResumeTimeout time.Duration
+	failureCount  atomic.Int64
 }
 
 // NewClient returns a client with a Transport.
@@ -104,7 +108,10 @@ type stream struct {
 	reader        *bufio.Reader
 	closeBody     func()
 	reportFailure func()
-	event         []byte
+	// unread is the rest of the last event, and storage the memory of an event of ordinary size.
+	unread      []byte
+	storage     [1024]byte
+	lastEventID []byte
 }
 
 func (transport *Transport) newStream(original *http.Request, response *http.Response, reportFailure func()) *stream {
@@ -128,32 +135,41 @@ func (stream *stream) setSource(body io.ReadCloser, reportFailure func()) {
 	stream.reader, stream.closeBody, stream.reportFailure = bufio.NewReader(body), closeBody, reportFailure
 }
 
-func (stream *stream) Read(buffer []byte) (int, error) {
-	for len(stream.event) == 0 {
+// Read returns as many events as have arrived and fit into buffer.
+func (stream *stream) Read(buffer []byte) (byteCount int, err error) {
+	for {
+		copiedCount := copy(buffer[byteCount:], stream.unread)
+		byteCount, stream.unread = byteCount+copiedCount, stream.unread[copiedCount:]
+		if byteCount == len(buffer) || byteCount > 0 && !stream.hasBufferedEvent() {
+			return byteCount, nil
+		}
 		if err := stream.readEvent(); err != nil && (errors.Is(err, io.EOF) || !stream.reconnect()) {
 			return 0, err
 		}
 	}
-	byteCount := copy(buffer, stream.event)
-	stream.event = stream.event[byteCount:]
-	return byteCount, nil
 }
 
+func (stream *stream) hasBufferedEvent() bool {
+	buffered, _ := stream.reader.Peek(stream.reader.Buffered())
+	return bytes.Contains(buffered, []byte("\n\n"))
+}
+
+// readEvent reads a complete event, or a comment line between events, such as a keep-alive.
 func (stream *stream) readEvent() error {
-	var event, eventID []byte
-	for !bytes.HasSuffix(event, []byte("\n\n")) {
-		line, err := stream.reader.ReadBytes('\n')
-		if err != nil {
+	event := stream.storage[:0]
+	for !bytes.HasSuffix(event, []byte("\n\n")) && !(bytes.HasSuffix(event, []byte("\n")) && event[0] == ':') {
+		fragment, err := stream.reader.ReadSlice('\n')
+		if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
 			return err
 		}
+		event = append(event, fragment...)
+	}
+	for line := range bytes.Lines(event) {
 		if value, isID := bytes.CutPrefix(line, []byte("id: ")); isID {
-			eventID = bytes.TrimSpace(value)
+			stream.lastEventID = append(stream.lastEventID[:0], bytes.TrimSpace(value)...)
 		}
-		event = append(event, line...)
 	}
-	if stream.event = event; eventID != nil {
-		stream.request.Header.Set("Last-Event-ID", string(eventID))
-	}
+	stream.unread = event
 	return nil
 }
 
@@ -163,7 +179,11 @@ func (stream *stream) reconnect() bool {
 		return false
 	}
 	stream.reportFailure()
-	for deadline := time.Now().Add(resumeTimeout); time.Now().Before(deadline); {
+	if len(stream.lastEventID) > 0 {
+		stream.request.Header.Set("Last-Event-ID", string(stream.lastEventID))
+	}
+	timeout := cmp.Or(stream.transport.ResumeTimeout, defaultResumeTimeout)
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
 		if response, reportFailure, err := stream.transport.sendToReplica(stream.request.Clone(ctx)); err == nil {
 			if response.StatusCode == http.StatusOK {
 				stream.setSource(response.Body, reportFailure)

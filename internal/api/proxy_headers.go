@@ -1,0 +1,56 @@
+package api
+
+import (
+	"net/http"
+	"net/url"
+	"time"
+
+	"lengthwise/internal/api/directory"
+	"lengthwise/internal/openai"
+)
+
+// getAnnouncement returns false unless the call comes from `lengthwise proxy` and the replica knows its cluster.
+func (call *call) getAnnouncement() (directory.Announcement, bool) {
+	getAnnouncement := call.server.options.GetAnnouncement
+	if getAnnouncement == nil || call.request.Header.Get(directory.ProxyHeader) == "" {
+		return directory.Announcement{}, false
+	}
+	announcement := getAnnouncement()
+	return announcement, announcement.MemberID != ""
+}
+
+// announceDirectory must follow authentication, because the directory holds the replicas' addresses.
+func (call *call) announceDirectory() {
+	announcement, ok := call.getAnnouncement()
+	if !ok {
+		return
+	}
+	header := call.writer.Header()
+	header.Set(directory.CallerHeader, url.QueryEscape(call.observation.Caller))
+	if call.request.Header.Get(directory.ProxyHeader) != announcement.Version {
+		header.Set(directory.DirectoryHeader, announcement.Encoded)
+	}
+}
+
+func (call *call) announceMemberID() {
+	if announcement, ok := call.getAnnouncement(); ok {
+		call.writer.Header().Set(directory.ReplicaHeader, announcement.MemberID)
+	}
+}
+
+// announceAcceptance gives a proxy the ID of a non-streaming request, which it needs to cancel the request.
+func (call *call) announceAcceptance() {
+	header := call.request.Header
+	isRequested := call.isMultiplexed() || header.Get("Connection") == directory.InterimOption
+	if !isRequested || header.Get(directory.ProxyHeader) == "" {
+		return
+	}
+	call.extendWriteDeadline()
+	call.writer.WriteHeader(http.StatusProcessing)
+	_ = http.NewResponseController(call.writer).SetWriteDeadline(time.Time{}) // It would reset an HTTP/2 stream.
+}
+
+// NewError returns an error with the type that belongs to status, so that a proxy's own errors equal a replica's.
+func NewError(status int, code, format string, arguments ...any) *openai.Error {
+	return newError(status, code, format, arguments...)
+}

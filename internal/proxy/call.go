@@ -1,0 +1,234 @@
+package proxy
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/api"
+	"lengthwise/internal/api/directory"
+)
+
+const (
+	idempotencyKeyHeader = "Idempotency-Key"
+	lastEventIDHeader    = "Last-Event-ID"
+	requestIDHeader      = "X-Request-Id"
+	retryCountHeader     = "X-Stainless-Retry-Count"
+
+	// statusPath is answered by the proxy itself, to clients on loopback.
+	statusPath      = "/proxy/status"
+	copyBufferBytes = 4 << 10
+	// lingerTimeout is the time for which a response is still read after its client has left. SDKs disconnect at the
+	// last event, just before the end of the body, and that should cost neither a cancellation nor the connection.
+	lingerTimeout = 50 * time.Millisecond
+)
+
+var (
+	creationPaths = []string{"/v1/chat/completions", "/v1/completions", "/v1/responses", "/v1/messages"}
+	// unforwardedHeaders concern one connection only.
+	unforwardedHeaders = []string{
+		"Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization", "Proxy-Connection", "Te", "Trailer",
+		"Transfer-Encoding", "Upgrade", "Http2-Settings", "Expect", "Accept-Encoding",
+		directory.DirectoryHeader, directory.CallerHeader, directory.ReplicaHeader,
+	}
+	copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
+)
+
+// call is the state of one client's exchange.
+type call struct {
+	proxy  *Proxy
+	writer http.ResponseWriter
+	source *http.Request
+	body   requestBody
+	// ctx bounds the attempts. It outlives the client's connection until the request has an ID.
+	ctx  context.Context
+	stop context.CancelFunc
+	// key is the idempotency key that the proxy added, or "".
+	key string
+	// fingerprint is set if the client is an SDK, which may repeat the call without knowing key.
+	fingerprint *fingerprint
+	// isCancellable reports that the request must end when the client leaves.
+	isCancellable bool
+	// preferredReplica, if set, gets the first attempt.
+	preferredReplica *replica
+	// isInDoubt reports that a replica may have stored the request in an attempt that failed.
+	isInDoubt atomic.Bool
+	// hasResponded reports that the client has been sent the headers.
+	hasResponded atomic.Bool
+	abandonOnce  sync.Once
+
+	// requestID is set, and accepted closed, once a replica has stored the request.
+	requestID atomic.Pointer[string]
+	accepted  chan struct{}
+}
+
+type callKey struct{}
+
+func isCreation(source *http.Request) bool {
+	return source.Method == http.MethodPost && slices.Contains(creationPaths, source.URL.Path)
+}
+
+func (proxy *Proxy) serveCall(writer http.ResponseWriter, source *http.Request) {
+	source.URL.Path = path.Clean("/" + source.URL.Path)
+	if proxy.answerLocally(writer, source) {
+		return
+	}
+	proxy.counters.calls.Add(1)
+	call := &call{proxy: proxy, writer: writer, source: source, accepted: make(chan struct{})}
+	call.body.reservation = proxy.bodies.NewReservation()
+	defer call.body.release()
+	data, err := call.body.read(writer, source, proxy.options.MaxBodyBytes)
+	if err != nil {
+		writeRefusal(writer, source, err)
+		return
+	}
+	removeUnforwardedHeaders(source.Header)
+	if isCreation(source) {
+		call.assignKey(data)
+	}
+	if !call.forward(int64(len(data))) {
+		panic(http.ErrAbortHandler) // A clean end would make a broken stream look complete.
+	}
+}
+
+func (proxy *Proxy) answerLocally(writer http.ResponseWriter, source *http.Request) bool {
+	switch urlPath := source.URL.Path; {
+	case source.Method != http.MethodGet && source.Method != http.MethodHead:
+		return false
+	case urlPath == "/healthz":
+		writeJSON(writer, http.StatusOK, []byte(`{"status":"ok"}`))
+	case strings.HasPrefix(urlPath, "/readyz") && !proxy.pool.hasReadyReplica():
+		writeError(writer, source, api.NewError(http.StatusServiceUnavailable, "not_ready", "No replica is ready."))
+	case urlPath == statusPath && isLocalProgram(source):
+		body, _ := json.Marshal(proxy.GetStatus()) // Strings and integers always encode.
+		writeJSON(writer, http.StatusOK, body)
+	default:
+		return false
+	}
+	return true
+}
+
+// assignKey leaves a client's own key alone. That client can return for its request, which therefore keeps running.
+func (call *call) assignKey(data []byte) {
+	header := call.source.Header
+	if len(header.Values(idempotencyKeyHeader)) > 0 {
+		return
+	}
+	// A new key would splice a new generation onto the events that the client has. A replica refuses the call instead.
+	if text := header.Get(lastEventIDHeader); text != "" && text != "-1" && strings.Trim(text, "0") != "" {
+		return
+	}
+	header.Del(lastEventIDHeader)
+	call.isCancellable = call.source.URL.Path != "/v1/responses" || !gjson.GetBytes(data, "background").Bool()
+	if retryCount, err := strconv.Atoi(header.Get(retryCountHeader)); err == nil {
+		call.fingerprint = computeFingerprint(call.source, data)
+		if retryCount > 0 {
+			call.adoptHeldKey()
+		}
+	}
+	if call.key == "" {
+		call.key, call.preferredReplica = call.proxy.pool.generateKey(header)
+	}
+	header.Set(idempotencyKeyHeader, call.key)
+}
+
+// forward returns false if the client's response is incomplete.
+func (call *call) forward(bodySize int64) (isComplete bool) {
+	call.ctx, call.stop = context.WithCancel(context.WithValue(call.proxy.ctx, callKey{}, call))
+	defer call.stop()
+	defer context.AfterFunc(call.source.Context(), call.handleDisconnect)()
+
+	outgoing := (&http.Request{
+		Method: call.source.Method, Header: call.source.Header,
+		URL: &url.URL{Path: call.source.URL.Path, RawQuery: call.source.URL.RawQuery},
+	}).WithContext(call.ctx)
+	if bodySize > 0 {
+		outgoing.ContentLength, outgoing.GetBody = bodySize, call.body.open
+		outgoing.Body, _ = call.body.open()
+	}
+	response, err := call.proxy.transport.RoundTrip(outgoing)
+	if err == nil {
+		defer response.Body.Close()
+	}
+	call.body.release()
+	hasLeft := call.source.Context().Err() != nil
+	isRefused := err != nil || response.StatusCode == http.StatusTooManyRequests || isRetriable(response)
+	if hasLeft || isRefused && call.isInDoubt.Load() {
+		call.abandonRequest() // The key must be held before the client sees the refusal, because it may retry at once.
+	}
+	call.hasResponded.Store(true)
+	switch {
+	case hasLeft:
+		return false
+	case err != nil:
+		call.writeUnavailable()
+	case !call.copyResponse(response):
+		call.abandonRequest()
+		return false
+	}
+	call.abandonOnce.Do(func() {}) // A disconnect from here on abandons nothing.
+	return true
+}
+
+func (call *call) writeUnavailable() {
+	if id := call.requestID.Load(); id != nil {
+		call.writer.Header().Set(requestIDHeader, *id)
+	}
+	writeError(call.writer, call.source, api.NewError(http.StatusServiceUnavailable, "unavailable",
+		"No replica answered within %s. The proxy's log has the cause.", call.proxy.options.RetryTimeout))
+}
+
+func (call *call) recordAcceptance(requestID string) {
+	if requestID != "" && call.requestID.CompareAndSwap(nil, &requestID) {
+		close(call.accepted)
+	}
+}
+
+// copyResponse reports whether it reached the end of the body.
+func (call *call) copyResponse(response *http.Response) bool {
+	removeUnforwardedHeaders(response.Header)
+	maps.Copy(call.writer.Header(), response.Header)
+	call.writer.WriteHeader(response.StatusCode)
+	controller, buffer := http.NewResponseController(call.writer), copyBuffers.Get().(*[copyBufferBytes]byte)
+	defer copyBuffers.Put(buffer)
+	var deadlineTime time.Time
+	for {
+		byteCount, err := response.Body.Read(buffer[:])
+		if byteCount > 0 {
+			if now := time.Now(); now.Sub(deadlineTime) > time.Second { // A call for each token would be costly.
+				deadlineTime = now
+				_ = controller.SetWriteDeadline(now.Add(writeTimeout))
+			}
+			if _, err := call.writer.Write(buffer[:byteCount]); err != nil || controller.Flush() != nil {
+				return false
+			}
+		}
+		if err != nil {
+			return errors.Is(err, io.EOF)
+		}
+	}
+}
+
+func removeUnforwardedHeaders(header http.Header) {
+	for _, value := range header.Values("Connection") {
+		for name := range strings.SplitSeq(value, ",") {
+			header.Del(strings.TrimSpace(name))
+		}
+	}
+	for _, name := range unforwardedHeaders {
+		delete(header, name)
+	}
+}

@@ -1,0 +1,148 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"lengthwise/internal/api/directory"
+	"lengthwise/internal/base/overload"
+	"lengthwise/internal/base/timing"
+)
+
+const (
+	// immediateRetryCount retries have no delay, because another replica can usually serve the call at once.
+	immediateRetryCount = 2
+	minRetryDelay       = 20 * time.Millisecond
+	maxRetryDelay       = 250 * time.Millisecond
+	// minProgressDuration is the time for which a replica must have served a call to restart its retry timeout.
+	minProgressDuration = 10 * time.Second
+)
+
+var errNoReplica = errors.New("no replica may be used")
+
+// pool is an http.RoundTripper over all replicas. Every call of the client API can be repeated, given its key.
+type pool struct {
+	options  *Options
+	bodies   *overload.Budget
+	counters *counters
+
+	mutex    sync.Mutex
+	replicas []*replica
+	// directory is the last one that a replica announced, and directoryVersion its version.
+	directory        *directory.Directory
+	directoryVersion string
+	// callers maps a digest of credentials to the caller's name, which determines the shard of a key.
+	callers map[[32]byte]string
+}
+
+func newPool(options *Options, bodies *overload.Budget, counters *counters) *pool {
+	created := &pool{
+		options: options, bodies: bodies, counters: counters,
+		directory: &directory.Directory{}, directoryVersion: directory.NoVersion, callers: map[[32]byte]string{},
+	}
+	for _, baseURL := range options.URLs {
+		created.replicas = append(created.replicas, newReplica(options, baseURL, ""))
+	}
+	return created
+}
+
+// RoundTrip repeats outgoing until a replica answers it, or until Options.RetryTimeout passes without progress.
+// It then returns the last refusal, if the last attempt got one.
+func (pool *pool) RoundTrip(outgoing *http.Request) (*http.Response, error) {
+	ctx, deadline := outgoing.Context(), time.Now().Add(pool.options.RetryTimeout)
+	owner, _ := ctx.Value(callKey{}).(*call)
+	var preferred, avoided *replica
+	if owner != nil {
+		preferred, owner.preferredReplica = owner.preferredReplica, nil
+	}
+	for failureCount := 0; ; failureCount++ {
+		var response *http.Response
+		err, isFinal := errNoReplica, false
+		if attempt := pool.startAttempt(ctx, owner, preferred, avoided); attempt != nil {
+			if response, err = attempt.send(outgoing); err == nil && !isRetriable(response) {
+				return response, nil
+			}
+			if _, wasUnsent := errors.AsType[dialError](err); owner != nil && !wasUnsent {
+				owner.isInDoubt.Store(true)
+			}
+			if attempt.hasMadeProgress(err) {
+				deadline = time.Now().Add(pool.options.RetryTimeout)
+			}
+			// Overload must reach the client quickly, and so must the answer to a readiness check.
+			isFinal = err == nil && attempt.isRefusalFinal && failureCount >= immediateRetryCount
+			preferred, avoided = nil, attempt.replica
+		}
+		if isFinal || !time.Now().Before(deadline) {
+			if err != nil {
+				pool.options.Logger.Warn("no replica answered a call", "path", outgoing.URL.Path, "error", err)
+			}
+			return response, err
+		}
+		if response != nil {
+			_ = response.Body.Close()
+		}
+		if !waitBeforeRetry(ctx, failureCount) || owner != nil && owner.isObsolete() {
+			return nil, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		pool.counters.retries.Add(1)
+	}
+}
+
+// isRetriable includes the errors of a load balancer. A request's own failure has X-Should-Retry.
+func isRetriable(response *http.Response) bool {
+	status := response.StatusCode
+	return status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout &&
+		response.Header.Get("X-Should-Retry") != "false"
+}
+
+func waitBeforeRetry(ctx context.Context, failureCount int) bool {
+	if failureCount < immediateRetryCount {
+		return ctx.Err() == nil
+	}
+	delay := min(minRetryDelay<<min(failureCount-immediateRetryCount, 8), maxRetryDelay)
+	return timing.Sleep(ctx, delay/2+rand.N(delay/2))
+}
+
+func (pool *pool) hasReadyReplica() bool {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	selected := pool.selectReplicaLocked(nil)
+	return selected != nil && selected.getState() <= stateSlow
+}
+
+// selectReplicaLocked returns the less busy of two random replicas among those in the best state. The least busy of
+// all would get every new call after its restart. It returns avoided only if no other replica answers.
+func (pool *pool) selectReplicaLocked(avoided *replica) *replica {
+	var storage [32]*replica
+	candidates, bestRank := storage[:0], 2*stateExcluded-1
+	for _, replica := range pool.replicas {
+		rank := 2 * replica.getState()
+		if replica == avoided {
+			rank = max(rank, 2*stateUnready) + 1
+		}
+		if rank < bestRank {
+			candidates, bestRank = candidates[:0], rank
+		}
+		if rank == bestRank {
+			candidates = append(candidates, replica)
+		}
+	}
+	switch len(candidates) {
+	case 0:
+		return nil
+	case 1:
+		return candidates[0]
+	}
+	index := rand.IntN(len(candidates))
+	first, second := candidates[index], candidates[(index+1+rand.IntN(len(candidates)-1))%len(candidates)]
+	if len(second.attempts) < len(first.attempts) {
+		return second
+	}
+	return first
+}

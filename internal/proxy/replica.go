@@ -1,0 +1,140 @@
+package proxy
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// idleConnectionTimeout is below a replica's 120 s, so that no call is sent on a connection that is closing.
+	idleConnectionTimeout = 90 * time.Second
+	// streamWindowBytes bounds what one HTTP/2 stream buffers for a client that does not read.
+	streamWindowBytes = 128 << 10
+	// connectionPingTimeout finds a lost HTTP/2 connection, which every retry on its replica would use again.
+	connectionPingTimeout  = 2 * time.Second
+	maxResponseHeaderBytes = 256 << 10
+	// probeSampleCount is the number of probes in a row that must be slow, so that one lost packet changes nothing.
+	probeSampleCount = 3
+)
+
+// state orders the replicas. A call goes to one of those with the lowest state.
+type state int
+
+const (
+	stateReady state = iota
+	stateSlow
+	// stateUnready means that the replica's last call or readiness check failed.
+	stateUnready
+	// stateSilent means that a readiness check is overdue, or got no answer.
+	stateSilent
+	// stateExcluded means that the replica must not get calls, or credentials.
+	stateExcluded
+)
+
+var stateNames = [...]string{"ready", "slow", "unready", "silent", "excluded"}
+
+// replica is one address that serves the client API.
+type replica struct {
+	url       *url.URL
+	transport *http.Transport
+	// announcedID is the member ID that the directory gave for url. It is empty for one of Options.URLs.
+	announcedID string
+	// hasSentData is set by every read from the replica, and cleared by each tick of the monitor.
+	hasSentData atomic.Bool
+
+	// The other fields are guarded by pool.mutex.
+	attempts map[*attempt]struct{}
+	// memberID is what the last readiness check returned.
+	memberID string
+	// exclusionReason is nil if the replica may receive credentials.
+	exclusionReason error
+	// failure is the last error of a call or a probe. A successful probe clears it.
+	failure error
+	// isRetired marks a replica that has left the directory, and isDuplicate one that Options.URLs also reaches.
+	isRetired, isDuplicate bool
+	isSlow, isSilent       bool
+	hasFailedProbe         bool
+	loggedState            state
+
+	isProbing bool
+	// silentTickCount counts the ticks without data while a call or a probe waited for some.
+	silentTickCount int
+	lastDataTime    time.Time
+	nextProbeTime   time.Time
+	probeDurations  [probeSampleCount]time.Duration
+	probeCount      int
+}
+
+func newReplica(options *Options, baseURL, announcedID string) *replica {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(!options.UsesHTTP2)
+	protocols.SetHTTP2(options.UsesHTTP2)
+	protocols.SetUnencryptedHTTP2(options.UsesHTTP2)
+	created := &replica{
+		url: parseURL(baseURL), announcedID: announcedID, attempts: map[*attempt]struct{}{},
+		failure: errNotProbed, loggedState: -1,
+	}
+	created.revokeTrust(options)
+	// Proxy stays nil: the environment's HTTP_PROXY would receive the clients' credentials.
+	created.transport = &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			conn, err := options.Dial(ctx, network, address)
+			if err != nil {
+				return nil, dialError{err}
+			}
+			return conn, nil
+		},
+		TLSClientConfig: options.ReplicaTLS.Clone(), TLSHandshakeTimeout: dialTimeout, Protocols: protocols,
+		MaxIdleConnsPerHost: options.MaxConnections, IdleConnTimeout: idleConnectionTimeout,
+		DisableCompression: true, MaxResponseHeaderBytes: maxResponseHeaderBytes,
+		HTTP2: &http.HTTP2Config{
+			MaxReceiveBufferPerStream: streamWindowBytes,
+			SendPingTimeout:           connectionPingTimeout, PingTimeout: connectionPingTimeout,
+		},
+	}
+	return created
+}
+
+// dialError is the failure of an attempt that sent nothing.
+type dialError struct{ error }
+
+func (err dialError) Unwrap() error { return err.error }
+
+// revokeTrust excludes a replica that a probe must verify, because another process may take over its address.
+func (replica *replica) revokeTrust(options *Options) {
+	if replica.exclusionReason == nil && (replica.announcedID != "" || options.RequiresAPIKeys) {
+		replica.exclusionReason = errNotProbed
+	}
+}
+
+func (replica *replica) getState() state {
+	switch {
+	case replica.exclusionReason != nil || replica.isRetired || replica.isDuplicate:
+		return stateExcluded
+	case replica.isSilent || replica.hasFailedProbe:
+		return stateSilent
+	case replica.failure != nil:
+		return stateUnready
+	case replica.isSlow:
+		return stateSlow
+	}
+	return stateReady
+}
+
+// recordData avoids a write to the shared cache line for most tokens.
+func (replica *replica) recordData() {
+	if !replica.hasSentData.Load() {
+		replica.hasSentData.Store(true)
+	}
+}
+
+func (replica *replica) buildURL(path, rawQuery string) *url.URL {
+	return &url.URL{Scheme: replica.url.Scheme, Host: replica.url.Host, Path: replica.url.Path + path, RawQuery: rawQuery}
+}

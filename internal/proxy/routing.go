@@ -1,0 +1,87 @@
+package proxy
+
+import (
+	"crypto/rand"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"lengthwise/internal/api/directory"
+	"lengthwise/internal/request"
+)
+
+// Routing selects the replica and the key of a new request. See journal/proxy.md.
+type Routing string
+
+const (
+	// RoutingBalanced selects a replica by load, and a random key.
+	RoutingBalanced Routing = "balanced"
+	// RoutingOwnShard selects a replica by load, and a key of a shard that this replica leads, if it leads any.
+	RoutingOwnShard Routing = "own-shard"
+	// RoutingLeader selects a random key, and the leader of its shard.
+	RoutingLeader Routing = "leader"
+)
+
+var routings = []Routing{RoutingBalanced, RoutingOwnShard, RoutingLeader}
+
+const (
+	keyPrefix      = "proxy-"
+	maxCallerCount = 4096
+)
+
+// learnCaller records the caller that a replica derived from the credentials in header.
+func (pool *pool) learnCaller(header http.Header, encodedCaller string) {
+	caller, err := url.QueryUnescape(encodedCaller)
+	if pool.options.Routing == RoutingBalanced || caller == "" || err != nil {
+		return
+	}
+	digest := digestCredentials(header)
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if len(pool.callers) >= maxCallerCount {
+		clear(pool.callers)
+	}
+	pool.callers[digest] = caller
+}
+
+// generateKey returns a new idempotency key, and the replica that should get the call, or nil for any.
+func (pool *pool) generateKey(header http.Header) (key string, preferred *replica) {
+	key = keyPrefix + rand.Text()
+	if pool.options.Routing == RoutingBalanced {
+		return key, nil
+	}
+	digest := digestCredentials(header)
+	pool.mutex.Lock()
+	caller, view := pool.callers[digest], pool.directory
+	if caller == "" || len(view.Leaders) == 0 {
+		pool.mutex.Unlock()
+		return key, nil
+	}
+	findLeader := func(key string) int { return view.Leaders[request.DigestKey(caller, key).Shard(len(view.Leaders))] }
+	if pool.options.Routing == RoutingLeader {
+		defer pool.mutex.Unlock()
+		if index := findLeader(key); index >= 0 {
+			for _, known := range pool.replicas {
+				if known.memberID == view.Members[index].ID && known.getState() == stateReady {
+					return key, known
+				}
+			}
+		}
+		return key, nil
+	}
+	memberIndex := -1
+	if preferred = pool.selectReplicaLocked(nil); preferred != nil {
+		isPreferred := func(member directory.Member) bool { return member.ID == preferred.memberID }
+		memberIndex = slices.IndexFunc(view.Members, isPreferred)
+	}
+	pool.mutex.Unlock()
+	if memberIndex < 0 || !slices.Contains(view.Leaders, memberIndex) {
+		return key, preferred
+	}
+	for suffix := 0; ; suffix++ { // On average this takes at most one digest per shard.
+		if candidate := key + "-" + strconv.Itoa(suffix); findLeader(candidate) == memberIndex {
+			return candidate, preferred
+		}
+	}
+}
