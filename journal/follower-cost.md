@@ -3,7 +3,7 @@
 ## Problem
 
 Each of 20 replicas took about 0.8 cores at the reference load, whatever its share of the clients. The store's part is what it does for every token of every
-request: 430 to 480 ns, or 0.15 cores. The floor is one copy into memory and one into a file. A write of the 7 bytes takes about 12 ns here, and one cache miss 20 to 60 ns if
+request: 380 to 500 ns, or about 0.15 cores. The floor is one copy into memory and one into a file. A write of the 7 bytes takes about 12 ns here, and one cache miss 20 to 60 ns if
 misses overlap.
 
 ```sh
@@ -29,8 +29,12 @@ Nanoseconds per token in `Apply` + elsewhere, one run each. Each row is measured
 | Zstandard without entropy coding | C | 271 + 188 to 238 + 181 | 146 + 157 to 130 + 161 | No |
 | E. Entries without compression | C | 271 + 188 to 131 + 190 | 146 + 157 to 96 + 155 | Below 512 KiB a second and shard |
 
-Together, at scale 1 with a token per fragment, three pairs of runs gave 285 + 195, 255 + 172 and 284 + 200 before, and 133 + 109, 88 + 82 and 124 + 116 after.
-That is 0.15 to 0.16 cores per replica before, and 0.06 to 0.08 after.
+The final code against the start, at scale 1, in three pairs of runs:
+
+| Tokens per fragment | Before | After | Cores per replica |
+| --- | --- | --- | --- |
+| 1 | 233 + 143, 260 + 171, 248 + 171 | 89 + 86, 108 + 107, 103 + 109 | 0.13 to 0.15 before, 0.06 to 0.07 after |
+| 6 | 115 + 133, 122 + 146, 131 + 154 | 69 + 86, 72 + 103, 78 + 113 | 0.08 to 0.10 before, 0.05 to 0.06 after |
 
 Wrong guess: that the cost was in building each request's state. The largest single item was decompression, and the leader's compression was larger still: 570 ns
 per token. But an uncompressed entry has 21 bytes per token instead of 11, and [bytes were what limited ten times the load](scale.md). We estimate 5 ns per byte and follower for TLS, the
