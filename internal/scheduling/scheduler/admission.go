@@ -93,7 +93,7 @@ func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) boo
 	case scheduler.countRotatingSlots() <= 0:
 		return !scheduler.latency.HasTokenSample() // Token limits do not bound a duration yet.
 	default:
-		return !scheduler.canMeetMaxWait()
+		return !scheduler.canMeetMaxWait(0)
 	}
 }
 
@@ -113,7 +113,7 @@ func (scheduler *Scheduler) findRefusalReason(job *jobRecord) string {
 		return ReasonTokenBudget
 	case !job.isPreemptible() && !scheduler.canPinSlots(job.ChoiceCount):
 		return ReasonPinnedSlots
-	case !scheduler.hasOpenSlot() && !scheduler.canMeetMaxWait():
+	case !scheduler.hasOpenSlot() && !scheduler.canMeetMaxWait(job.forecast.longProbability):
 		return ReasonMaxWait
 	case !scheduler.canMeetMaxPause(job):
 		return ReasonMaxPause
@@ -155,7 +155,7 @@ func (scheduler *Scheduler) countRotatingSlots() float64 {
 // canMeetMaxWait applies the demand-bound test to the turns that precede an arrival. A turn lasts for its protected
 // tokens, or for safetyFactor times the observed mean if that is less. If the mean was wrong, a job without slack preempts
 // a protected one, so a turn is never counted as shorter than safetyFactor times what that takes.
-func (scheduler *Scheduler) canMeetMaxWait() bool {
+func (scheduler *Scheduler) canMeetMaxWait(longProbability float64) bool {
 	demand := &scheduler.demand
 	turnCount := max(1, demand.turnCount)
 	prefill := scheduler.latency.EstimatePrefill(demand.prefillTokenCount / max(1, demand.prefillCount))
@@ -173,9 +173,14 @@ func (scheduler *Scheduler) canMeetMaxWait() bool {
 	// The slowest prefill can delay a job once.
 	maxWait := scheduler.options.MaxWait - (prefill.Upper - prefill.Mean)
 	horizon := maxWait - scheduler.computeMargin(scheduler.options.MaxWait)
+	if horizon <= prefill.Mean {
+		return false
+	}
 	// Only a single turn may end after the time at which a queued job has no slack.
-	horizon = max(maxWait-scheduler.computeStartMargin(), min(turn, horizon))
-	return horizon > prefill.Mean && canServeTurns(demand.turnCount, slotCount, turn, horizon)
+	slackTime := maxWait - scheduler.computeStartMargin()
+	horizon = max(slackTime, min(turn, horizon))
+	return horizon > prefill.Mean && canServeTurns(demand.turnCount, slotCount, turn, horizon) ||
+		scheduler.canAbsorbArrival(queuedCount, slotCount, longProbability, safetyFactor*minTurn, slackTime)
 }
 
 // canMeetMaxPause applies the demand-bound test to all preemptible jobs, each of which needs a turn in every max_pause.

@@ -106,6 +106,10 @@ func (scheduler *Scheduler) canRotate() bool {
 
 // computeLongShare returns the number of slots in which due jobs complete their quanta whatever arrives.
 func (scheduler *Scheduler) computeLongShare() int {
+	// The queue of a brief overload was admitted to all slots, and drains within max_wait.
+	if scheduler.HasStandingQueue() && scheduler.isOverloadBrief(scheduler.options.MaxWait) {
+		return 0
+	}
 	return int(math.Ceil(minLongShare * float64(scheduler.capacity-scheduler.runningJobs[tierPinned].Len())))
 }
 

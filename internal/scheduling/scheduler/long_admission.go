@@ -42,6 +42,10 @@ func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
 	if !job.wasPolicyPreemptive || job.isPreemptible() && yieldingCount > waitingCount {
 		return true
 	}
+	// The backlog of a brief overload drains after it, so only a job that is probably long adds to a lasting one.
+	if job.forecast.longProbability < 0.5 && scheduler.HasStandingQueue() && scheduler.isOverloadBrief(0) {
+		return true
+	}
 	neededCount := scheduler.computeLongDemand()
 	headroom, _ := scheduler.computeHeadroom()
 	reserve := scheduler.computeReserve(scheduler.load.shortSlotCount, scheduler.demand.pinnedLongCount/max(1, neededCount))

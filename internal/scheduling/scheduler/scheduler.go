@@ -78,6 +78,8 @@ type Scheduler struct {
 	cellLifeTable    lifeTable
 	load             offeredLoad
 	evidence         queueEvidence
+	// overloadStartTime is the last time at which no job with a deadline waited or was paused.
+	overloadStartTime time.Duration
 	// pinProbability is 1 after a job without Job.MayPin was pinned in its turn, and decays with each job that was not.
 	pinProbability float64
 	// typicalFootprint is the recent mean of the arrivals' KV cache tokens.
@@ -124,6 +126,9 @@ func (scheduler *Scheduler) advanceClock(now time.Time) {
 		return
 	}
 	scheduler.now += elapsed
+	if len(scheduler.jobs) == scheduler.runningCount+scheduler.demand.yieldedCount {
+		scheduler.overloadStartTime = scheduler.now
+	}
 	scheduler.load.decay(elapsed, scheduler.computeLoadWindow())
 	scheduler.evidence.addSlotTime(elapsed, scheduler.countProtectedJobs(), scheduler.options.MaxWait)
 	scheduler.expireReleases()
@@ -149,6 +154,10 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 	record.hasStarted = history.Started || history.TokenCount > 0
 	record.acceptTime -= history.Age
 	record.waitStartTime -= history.Waited
+	if history.RunningOn == "" && !job.LowPriority {
+		// A new cell cannot tell for how long its predecessor was overloaded.
+		scheduler.overloadStartTime = min(scheduler.overloadStartTime, scheduler.now-scheduler.options.MaxPause-scheduler.options.MaxWait)
+	}
 	if history.RunningOn == "" {
 		scheduler.setState(record, scheduler.selectWaitingState(record, history.Interrupted))
 		return

@@ -1,0 +1,32 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+// A queue absorbs a brief overload, and only lengthens every wait of a lasting one. So at the start of an overload the
+// queue may use the whole of max_wait and all slots, and replies past their first quantum wait for its end.
+// Later the queue keeps a safety factor, and those replies get their share. journal/brief-overload.md has the figures.
+
+// briefOverloadFraction is the part of max_pause for which an overload counts as brief.
+// The replies that it pauses are not yet near max_pause when its queue has drained.
+const briefOverloadFraction = 0.5
+
+// isOverloadBrief reports whether the cell had no waiting job within the brief period and extension.
+func (scheduler *Scheduler) isOverloadBrief(extension time.Duration) bool {
+	duration := scheduler.now - scheduler.overloadStartTime
+	return duration < scaleDuration(scheduler.options.MaxPause, briefOverloadFraction)+extension
+}
+
+// canAbsorbArrival reports whether an arrival starts within horizon if turns go on ending at the observed rate.
+// If they do not, it preempts a protected job, which is why a turn is never counted as shorter than minTurn.
+// A job that is likely to be long keeps the safety factor, so it is refused first.
+func (scheduler *Scheduler) canAbsorbArrival(queuedCount, slotCount, longProbability float64, minTurn, horizon time.Duration) bool {
+	if !scheduler.isOverloadBrief(0) || slotCount <= 0 {
+		return false
+	}
+	// One standard deviation of the Poisson count of turns keeps first quanta from being cut.
+	turnCount := (queuedCount + math.Sqrt(queuedCount)) / slotCount * (1 + (safetyFactor-1)*longProbability)
+	return scaleDuration(max(scheduler.evidence.estimateTurn(), minTurn), turnCount) <= horizon
+}
