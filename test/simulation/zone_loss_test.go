@@ -146,12 +146,6 @@ func (c *cluster) runZoneLoss(loss zoneLoss) {
 
 // checkShortDelays covers the short replies that end after the fault.
 func (c *cluster) checkShortDelays(loss zoneLoss, recorded *history.History, faultOffset time.Duration) {
-	// A silent leader's connections keep their slots on plain servers. A cell later tests those slots with
-	// requests, which then wait in the engine's queue, so only the promises bound the delays of later arrivals.
-	lastOffset := time.Hour
-	if loss.isSilent && c.SidecarCount == 0 {
-		lastOffset = faultOffset + time.Second
-	}
 	var waits, stalls []time.Duration
 	for _, request := range recorded.Requests {
 		sample, _ := request.BuildSample()
@@ -160,7 +154,7 @@ func (c *cluster) checkShortDelays(loss zoneLoss, recorded *history.History, fau
 		}
 		client, wait := request.Clients[0], sample.FirstToken-sample.IdleFirstToken
 		waits, stalls = append(waits, wait), append(stalls, sample.Stall)
-		isLate := sample.Offset <= lastOffset && max(wait, sample.Stall) > loss.maxDelay
+		isLate := max(wait, sample.Stall) > loss.maxDelay
 		if isLate || client.Ending != history.Ending_COMPLETED {
 			c.t.Errorf("request at %s after the fault: expected delays up to %s, actual wait %s, stall %s, %s",
 				sample.Offset-faultOffset, loss.maxDelay, wait, sample.Stall, client.DescribeEnding())

@@ -16,6 +16,11 @@ type limit struct {
 // HasHeldSlots reports whether a deposed leader may hold a slot.
 func (server *Server) HasHeldSlots() bool { return server.limit.heldCount > 0 }
 
+// CountUnprovenSlots returns the part of GetLimit that a deposed leader may hold.
+func (server *Server) CountUnprovenSlots() int {
+	return max(0, server.GetLimit()+server.limit.heldCount-server.SlotCount)
+}
+
 // HoldSlot withholds one slot, whose attempt belongs to a deposed leader.
 func (server *Server) HoldSlot(now time.Time) {
 	server.limit.heldCount++

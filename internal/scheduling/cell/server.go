@@ -135,7 +135,8 @@ func (cell *Cell) computePlacement(server *server) scheduler.Placement {
 	// If no server continues replies, the executor ends them when they get a slot.
 	placement := scheduler.Placement{
 		TokenBudget: server.tokenBudget, ContextLength: server.contextLength,
-		CannotContinue: cell.hasContinuingServer && cell.now.Before(server.continuationTime),
+		UnprovenSlotCount: server.capacity.CountUnprovenSlots(),
+		CannotContinue:    cell.hasContinuingServer && cell.now.Before(server.continuationTime),
 	}
 	switch {
 	case server.state == capacity.StateHalfOpen:

@@ -120,6 +120,8 @@ type attempt struct {
 	isTestingRelease bool
 	// isDistrusted tells that the slot was reserved for lack of a better server.
 	isDistrusted bool
+	// avoidsUnproven tells that the slot was reserved for a preemption to free a slot that is not unproven.
+	avoidsUnproven bool
 	// isAdopted is set while progressTime is unknown.
 	isAdopted bool
 	// isUnresponsive is set from the timeout of a preemption to the next progress report.
@@ -279,9 +281,9 @@ func (scheduler *Scheduler) updateJob(job *jobRecord) {
 	case stateQueued:
 		scheduler.starts.setDeadline(job, job.waitStartTime+job.maxWait)
 	case stateInterrupted:
-		scheduler.continuations.setDeadline(job, job.waitStartTime+scheduler.options.MaxPause)
+		scheduler.continuations.setDeadline(job, scheduler.computeResumptionDeadline(job))
 	case stateDue:
-		scheduler.resumptions.setDeadline(job, job.waitStartTime+scheduler.options.MaxPause)
+		scheduler.resumptions.setDeadline(job, scheduler.computeResumptionDeadline(job))
 	case statePaused:
 		job.queueJob(&scheduler.pausedJobs, scheduler.computeRank(job))
 		scheduler.dueTimers.setKey(&job.timerNode, float64(min(scheduler.computeDueTime(job), scheduler.computeNextAgingTime())))

@@ -7,7 +7,8 @@ import "time"
 // No slot is spare while a server awaits a probe, which only a submitted job can run.
 func (scheduler *Scheduler) TakeSpareServer(source string) (name string, maxTokenCount int) {
 	server := scheduler.findConnectedServer(source)
-	if server == nil || scheduler.hasShortContext(server) || scheduler.probeServers.Len() > 0 ||
+	if server == nil || server.freeCount <= server.UnprovenSlotCount ||
+		scheduler.hasShortContext(server) || scheduler.probeServers.Len() > 0 ||
 		scheduler.freeCount <= scheduler.starts.Len()+scheduler.continuations.Len() {
 		return "", 0
 	}

@@ -25,6 +25,9 @@ type Placement struct {
 	Preference Preference
 	// TokenBudget is the size of the server's KV cache in tokens, or 0 if it is unknown.
 	TokenBudget int
+	// UnprovenSlotCount is the number of offered slots that a deposed leader's connections may still hold.
+	// An attempt in one may wait in the engine's queue, so a job with a deadline would rather preempt another.
+	UnprovenSlotCount int
 	// ContextLength is the server's limit on the input and output tokens of one reply, or 0 if it is unknown.
 	ContextLength int
 	// CannotContinue excludes the jobs that have tokens.
@@ -56,6 +59,8 @@ const (
 	fitnessRisky
 	// fitnessAfterPreemption has room once unprotected jobs are preempted.
 	fitnessAfterPreemption
+	// fitnessUnproven has room only in one of Placement.UnprovenSlotCount.
+	fitnessUnproven
 	// fitnessAfterTurn has room once protected jobs yield.
 	fitnessAfterTurn
 	// fitnessDistrusted has room, but has failed this job, or is failing or under probe while the job has failed elsewhere.
@@ -78,13 +83,18 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 		return fitnessExcluded
 	case hasRoom && isDistrusted:
 		return fitnessDistrusted
+	case hasRoom && job.deadlineQueue != nil && server.freeCount < job.ChoiceCount+server.UnprovenSlotCount:
+		if needed.slotCount += server.UnprovenSlotCount; server.canHoldBeside(tierProtected, needed) {
+			return fitnessAfterPreemption
+		}
+		return fitnessUnproven
 	case hasRoom && isRisky:
 		return fitnessRisky
 	case hasRoom:
 		return fitnessFree
 	case isDistrusted || isRisky:
 		return fitnessBlocked
-	case server.canHoldBeside(tierProtected, needed):
+	case server.canHoldBeside(tierProtected, occupancy{needed.slotCount + server.UnprovenSlotCount, footprint}):
 		return fitnessAfterPreemption
 	case server.canHoldBeside(tierPinned, needed):
 		return fitnessAfterTurn
@@ -170,7 +180,8 @@ func (scheduler *Scheduler) placeJob(job *jobRecord, isCritical bool) bool {
 		server, fitness = scheduler.selectServer(job)
 	}
 	switch {
-	case fitness <= fitnessRisky, fitness == fitnessDistrusted && job.backoffEndTime <= scheduler.now:
+	case fitness <= fitnessRisky, fitness == fitnessUnproven,
+		fitness == fitnessDistrusted && job.backoffEndTime <= scheduler.now:
 		scheduler.takeIdleConnection(job.Source, server)
 		scheduler.occupySlot(job, server, stateRunning)
 		scheduler.decisions.Grants = append(scheduler.decisions.Grants, Grant{Job: job.ID, Server: server.name})
@@ -178,6 +189,7 @@ func (scheduler *Scheduler) placeJob(job *jobRecord, isCritical bool) bool {
 		return false // A job with slack displaces no other.
 	case fitness < fitnessExcluded:
 		scheduler.occupySlot(job, server, stateReserved)
+		job.attempt.avoidsUnproven = fitness == fitnessAfterPreemption
 		job.attempt.isDistrusted = fitness >= fitnessDistrusted
 	default:
 		scheduler.setState(job, statePaused)

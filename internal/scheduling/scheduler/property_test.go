@@ -25,7 +25,8 @@ func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand,
 	case 1:
 		scheduler.SetPlacement(server, Placement{
 			Preference: Preference(random.IntN(4)), TokenBudget: 4000 * random.IntN(3),
-			ContextLength: 4000 * random.IntN(3), CannotContinue: random.IntN(4) == 0,
+			UnprovenSlotCount: random.IntN(2) * random.IntN(4),
+			ContextLength:     4000 * random.IntN(3), CannotContinue: random.IntN(4) == 0,
 		})
 	case 2:
 		scheduler.RemoveServer(fmt.Sprint("s", random.IntN(16)))

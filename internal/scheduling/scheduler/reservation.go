@@ -57,6 +57,7 @@ func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 		maxTier, wakeTime = tierRefilling, job.deadline-safetyFactor*reportLatency
 	}
 	isLate := wakeTime <= scheduler.now
+	job.attempt.avoidsUnproven = job.attempt.avoidsUnproven && maxTier == tierWithholding
 	current, final := scheduler.makeRoom(server, job, maxTier)
 	switch {
 	case server.canHold(current), isLate && current.slotCount <= server.slotCount:
@@ -94,6 +95,10 @@ func (scheduler *Scheduler) hasRoomFor(job *jobRecord) bool {
 // count. It returns their occupancy now, and after the outstanding preemptions and releases.
 func (scheduler *Scheduler) makeRoom(server *serverRecord, reserved *jobRecord, maxTier tier) (current, final occupancy) {
 	current = occupancy{slotCount: server.getUsedCount(), tokenCount: server.tokenCount}
+	if reserved != nil && reserved.attempt.avoidsUnproven {
+		current.slotCount += server.UnprovenSlotCount
+		final.slotCount += server.UnprovenSlotCount
+	}
 	for _, job := range server.jobs {
 		switch {
 		case job.state == stateReserved && job != reserved:

@@ -145,7 +145,8 @@ func (pool *testPool) applyCommand(command string, arguments arguments) {
 		pool.scheduler.SetServer(arguments.first, arguments.takeInteger("slots", 1))
 		pool.scheduler.SetPlacement(arguments.first, Placement{
 			Preference: preferences[arguments.takeText("preference")], TokenBudget: arguments.takeInteger("budget", 0),
-			CannotContinue: arguments.takeFlag("cannot-continue"), ContextLength: arguments.takeInteger("context", 0),
+			UnprovenSlotCount: arguments.takeInteger("unproven", 0),
+			CannotContinue:    arguments.takeFlag("cannot-continue"), ContextLength: arguments.takeInteger("context", 0),
 		})
 	case "preempt-on": // preempt-on SERVER
 		pool.scheduler.PreemptOn(arguments.first, pool.now)

@@ -84,7 +84,7 @@ func (server *serverRecord) getUsedCount() int { return server.occupiedCount + s
 
 // computeLoad returns the fraction of the slots or of the token budget that is in use after one more job starts.
 func (server *serverRecord) computeLoad() float64 {
-	load := float64(server.getUsedCount()+1) / float64(max(1, server.slotCount))
+	load := float64(server.getUsedCount()+server.UnprovenSlotCount+1) / float64(max(1, server.slotCount))
 	if server.TokenBudget > 0 {
 		return max(load, float64(server.tokenCount)/float64(server.TokenBudget))
 	}

@@ -30,11 +30,10 @@ func TestPauseIncludesRepeatedPrefill(t *testing.T) {
 		workload.TraceRow{Offset: 30 * time.Second, OutputTokenCount: 100})
 	options.ExtraInputTokenCount = 40_000
 	result := runOrFail(t, options)
-	const prefillSeconds = 2
-	if pause := float64(result.Reports.LongestPause.Max); result.Reports.PreemptionCount == 0 ||
-		pause < result.LongestSlotWaitSeconds+prefillSeconds {
-		t.Errorf("expected a pause of at least the slot wait of %.2fs and the repeated prefill, actual:\n%s",
-			result.LongestSlotWaitSeconds, formatResults(t, result))
+	// The short reply has a prefill of 2 s and 3 s of tokens, and the long one then repeats its own prefill.
+	const minPauseSeconds = 2 + 3 + 2
+	if pause := float64(result.Reports.LongestPause.Max); pause < minPauseSeconds {
+		t.Errorf("expected a pause of at least %ds, actual:\n%s", minPauseSeconds, formatResults(t, result))
 	}
 }
 

@@ -19,7 +19,7 @@ type job struct {
 	tokenCount, generatedTokenCount, inputTokenCount int
 	isPinned, hasStarted                             bool
 	leaderIndex, retryCount                          int
-	submitTime, acceptTime, pauseTime, lastTokenTime time.Duration
+	submitTime, acceptTime, lastTokenTime            time.Duration
 	description                                      scheduler.Job
 	affinityKeys                                     cell.AffinityKeys
 	// triedCells holds the indexes of the cells that got the current submission.
@@ -159,8 +159,6 @@ func (simulation *simulation) recordAcceptance(job *job) {
 func (simulation *simulation) recordStart(job *job) {
 	simulation.usage.waitingCount--
 	if job.hasStarted {
-		longest := &simulation.result.LongestSlotWaitSeconds
-		*longest = max(*longest, (simulation.clock.now - job.pauseTime).Seconds())
 		return
 	}
 	job.hasStarted = true
@@ -173,7 +171,6 @@ func (simulation *simulation) recordStart(job *job) {
 
 func (simulation *simulation) recordPause(job *job) {
 	simulation.usage.waitingCount++
-	job.pauseTime = simulation.clock.now
 	job.sample.PreemptionCount++
 	if job.generatedTokenCount < cmp.Or(simulation.options.Scheduler.QuantumTokenCount, scheduler.DefaultQuantumTokenCount) {
 		simulation.overtakenCount++

@@ -33,8 +33,6 @@ type Result struct {
 	ServerCount int    `json:"server_count"`
 	// LongestWaitSeconds is the longest time from an acceptance to a slot.
 	LongestWaitSeconds float64 `json:"longest_wait_seconds"`
-	// LongestSlotWaitSeconds is the longest time from a preemption to the next slot. A client's pause is longer.
-	LongestSlotWaitSeconds float64 `json:"longest_slot_wait_seconds"`
 	// SustainedLoad is the slot time that the last phase's requests needed, relative to what the pool has
 	// in that phase. Above 1, the run ended with a backlog that more of the same traffic would increase.
 	SustainedLoad float64 `json:"sustained_load"`

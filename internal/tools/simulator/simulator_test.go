@@ -76,7 +76,7 @@ func drawOverloadedOptions(seed uint64) Options {
 	cost := simserver.GetDefaultCostModel()
 	cost.PerOutputToken = drawChoice[time.Duration](random, 3, 30, 100) * time.Millisecond
 	releaseDelay := drawChoice(random, 0, 0, 2*time.Second)
-	return Options{
+	options := Options{
 		Workload: workload.Options{Name: workload.Overload, Seed: seed, Scale: drawChoice(random, 0.001, 0.01), WarmUp: -1, Peak: 5 * time.Minute},
 		Scheduler: scheduler.Options{
 			Policy:       drawChoice(random, append(scheduler.ListPolicies(), scheduler.PolicyGittins, scheduler.PolicyGittins, PolicyOracle)...),
@@ -90,6 +90,8 @@ func drawOverloadedOptions(seed uint64) Options {
 		NonContinuableFraction: drawChoice(random, 0, 0.3, 1),
 		ExtraInputTokenCount:   drawChoice(random, 0, 12000),
 	}
+	options.Servers.PrefixCacheTokenCount = drawChoice(random, 0, 0, 30_000, 1_000_000)
+	return options
 }
 
 func TestLoadNeverBreaksWaitOrPauseBounds(t *testing.T) {
