@@ -26,7 +26,9 @@ func (scheduler *Scheduler) canAbsorbArrival(queuedCount, slotCount, longProbabi
 	if !scheduler.isOverloadBrief(0) || slotCount <= 0 {
 		return false
 	}
-	// One standard deviation of the Poisson count of turns keeps first quanta from being cut.
-	turnCount := (queuedCount + math.Sqrt(queuedCount)) / slotCount * (1 + (safetyFactor-1)*longProbability)
-	return scaleDuration(max(scheduler.evidence.estimateTurn(), minTurn), turnCount) <= horizon
+	turn := max(scheduler.evidence.estimateTurn(), minTurn)
+	// The margin keeps first quanta from being cut. It is one standard deviation of a Poisson
+	// count of turns, and at least a short turn, because those of equal replies end together.
+	wait := scaleDuration(turn, queuedCount/slotCount) + max(minTurn, scaleDuration(turn, math.Sqrt(queuedCount)/slotCount))
+	return scaleDuration(wait, 1+(safetyFactor-1)*longProbability) <= horizon
 }
