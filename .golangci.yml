@@ -29,6 +29,7 @@ linters:
         pure:
           files:
             - "**/internal/request/*.go"
+            - "**/internal/executor/lifecycle/*.go"
             - "**/internal/scheduling/{scheduler,capacity,cell,latency,predictor}/*.go"
             - "!$test"
           deny:

@@ -45,3 +45,7 @@ an isolated replica ends its handover. A prefill or a buffered tool call that lo
 
 That a failed handover frees its slots. A replica that is cut off from the servers leaves its connections open there, and in a full pool a fifth of the runs
 queued a new attempt behind them for a stall of over 3 s. The cell now withholds those slots as it does a partitioned leader's. The longest of 47 runs then took 2.9 s.
+
+## Replaced
+A successor now attaches to the runner of each open attempt, after a planned transfer and after a failure alike, and the handover is deleted.
+See [request-lifecycle.md](request-lifecycle.md).
