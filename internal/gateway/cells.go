@@ -22,6 +22,7 @@ func (replica *replica) newCellService() *cellservice.Service {
 		PingHost:            replica.pingHost,
 		WarmConnection:      replica.runners.Warm,
 		HasDetachedAttempts: replica.runners.HasDetachedAttempts,
+		MapZones:            replica.MapZones,
 		LoadViewDelay:       replica.config.Scheduler.LoadViewDelay,
 		Logger:              replica.options.Logger,
 	})

@@ -26,8 +26,6 @@ type promptSummary struct {
 	replyTokenCounts []int
 	tokenCount       int
 	promptCount      int
-	// isFirstTurn is set for a chat without an assistant or tool message.
-	isFirstTurn bool
 	// extensible tells whether reply text can be appended to the input.
 	extensible bool
 	// hasher receives the input in the order in which a chat template renders it.
@@ -39,7 +37,7 @@ type promptSummary struct {
 const contentExpectation = "a string or an array of content parts"
 
 func readMessages(object *objectReader) promptSummary {
-	summary := promptSummary{promptCount: 1, isFirstTurn: true, extensible: true}
+	summary := promptSummary{promptCount: 1, extensible: true}
 	summary.addTexts(object.getValue("tools").Raw, object.getValue("functions").Raw)
 	messages, messageCount := object.GetMember("messages"), 0
 	if messages.IsArray() {
@@ -78,9 +76,7 @@ func (summary *promptSummary) addMessage(validator *Validator, message Object) {
 		summary.firstUserText, summary.lastUserText = cmp.Or(summary.firstUserText, text), text
 	case "assistant":
 		summary.replyTokenCounts = append(summary.replyTokenCounts, estimateTokenCount(text))
-		summary.isFirstTurn = false
 	case "tool", "function":
-		summary.isFirstTurn = false
 	default:
 		validator.Check(role, false, "one of system, developer, user, assistant, tool and function")
 	}

@@ -150,20 +150,19 @@ func (parsed *Request) BuildSpec(caller string) *request.Spec {
 	hashes := parsed.prompt.hasher.GetHashes().WithScope(hashStrings(caller, parsed.cacheSalt))
 	prefixKey, affinityKey := parsed.computeAffinityKeys(caller, hashes)
 	return &request.Spec{
-		Caller:             caller,
-		Model:              parsed.Model,
-		Endpoint:           parsed.Endpoint,
-		Body:               parsed.Body,
-		Continuable:        parsed.Continuable,
-		Traits:             uint32(parsed.traits),
-		StartsConversation: parsed.prompt.isFirstTurn,
-		OffersTools:        parsed.offersTools,
-		MaxTokenCount:      uint32(parsed.MaxTokenCount),
-		PromptTokenCount:   uint32(parsed.prompt.tokenCount),
-		AffinityKey:        affinityKey,
-		PrefixKey:          prefixKey,
-		PrefixHashes:       hashes,
-		ChoiceCount:        uint32(parsed.ChoiceCount),
+		Caller:           caller,
+		Model:            parsed.Model,
+		Endpoint:         parsed.Endpoint,
+		Body:             parsed.Body,
+		Continuable:      parsed.Continuable,
+		Traits:           uint32(parsed.traits),
+		OffersTools:      parsed.offersTools,
+		MaxTokenCount:    uint32(parsed.MaxTokenCount),
+		PromptTokenCount: uint32(parsed.prompt.tokenCount),
+		AffinityKey:      affinityKey,
+		PrefixKey:        prefixKey,
+		PrefixHashes:     hashes,
+		ChoiceCount:      uint32(parsed.ChoiceCount),
 	}
 }
 

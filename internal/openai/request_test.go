@@ -126,9 +126,6 @@ func TestRequestSummarizesConversation(t *testing.T) {
 	if !second.Stream || !second.IncludeUsage || !json.Valid(second.Body) {
 		t.Errorf("expected a streaming request with usage and a plain JSON body, actual %+v", second)
 	}
-	if !first.BuildSpec("a").StartsConversation || second.BuildSpec("a").StartsConversation {
-		t.Error("expected StartsConversation for the first turn only")
-	}
 	if key := second.BuildSpec("a").AffinityKey; key != first.BuildSpec("a").AffinityKey || key == first.BuildSpec("b").AffinityKey {
 		t.Error("expected one affinity key per caller and conversation")
 	}

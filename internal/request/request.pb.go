@@ -229,8 +229,6 @@ type Spec struct {
 	Transient bool `protobuf:"varint,30,opt,name=transient,proto3" json:"transient,omitempty"`
 	// If set, body is not in the log. These are the concatenated digests of its chunks in the body store.
 	BodyChunks []byte `protobuf:"bytes,31,opt,name=body_chunks,json=bodyChunks,proto3" json:"body_chunks,omitempty"`
-	// The request is the first turn of a conversation, so no server has cached its prefix.
-	StartsConversation bool `protobuf:"varint,32,opt,name=starts_conversation,json=startsConversation,proto3" json:"starts_conversation,omitempty"`
 	// Vendor entries of the client's W3C trace context, if any.
 	Tracestate string `protobuf:"bytes,33,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
 	// Unix microseconds at which a replica began to read the call, by that replica's clock.
@@ -424,13 +422,6 @@ func (x *Spec) GetBodyChunks() []byte {
 		return x.BodyChunks
 	}
 	return nil
-}
-
-func (x *Spec) GetStartsConversation() bool {
-	if x != nil {
-		return x.StartsConversation
-	}
-	return false
 }
 
 func (x *Spec) GetTracestate() string {
@@ -1027,7 +1018,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xf0\a\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xc5\a\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -1054,8 +1045,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"keeps_body\x18\x1d \x01(\bR\tkeepsBody\x12\x1c\n" +
 	"\ttransient\x18\x1e \x01(\bR\ttransient\x12\x1f\n" +
 	"\vbody_chunks\x18\x1f \x01(\fR\n" +
-	"bodyChunks\x12/\n" +
-	"\x13starts_conversation\x18  \x01(\bR\x12startsConversation\x12\x1e\n" +
+	"bodyChunks\x12\x1e\n" +
 	"\n" +
 	"tracestate\x18! \x01(\tR\n" +
 	"tracestate\x12!\n" +
@@ -1065,7 +1055,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\rprefix_hashes\x182 \x03(\x06R\fprefixHashes\x12!\n" +
 	"\fchoice_count\x183 \x01(\rR\vchoiceCount\x12\x1d\n" +
 	"\n" +
-	"prefix_key\x184 \x01(\x06R\tprefixKey\"\x85\x01\n" +
+	"prefix_key\x184 \x01(\x06R\tprefixKeyJ\x04\b \x10!\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +

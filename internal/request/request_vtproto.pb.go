@@ -43,7 +43,6 @@ func (m *Spec) CloneVT() *Spec {
 	r.LowPriority = m.LowPriority
 	r.KeepsBody = m.KeepsBody
 	r.Transient = m.Transient
-	r.StartsConversation = m.StartsConversation
 	r.Tracestate = m.Tracestate
 	r.ReceiveTime = m.ReceiveTime
 	r.ChunkedByteCount = m.ChunkedByteCount
@@ -338,18 +337,6 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x8a
-	}
-	if m.StartsConversation {
-		i--
-		if m.StartsConversation {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x80
 	}
 	if len(m.BodyChunks) > 0 {
 		i -= len(m.BodyChunks)
@@ -1058,9 +1045,6 @@ func (m *Spec) SizeVT() (n int) {
 	l = len(m.BodyChunks)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.StartsConversation {
-		n += 3
 	}
 	l = len(m.Tracestate)
 	if l > 0 {
@@ -1842,26 +1826,6 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				m.BodyChunks = []byte{}
 			}
 			iNdEx = postIndex
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartsConversation", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StartsConversation = bool(v != 0)
 		case 33:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tracestate", wireType)
@@ -3909,26 +3873,6 @@ func (m *Spec) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BodyChunks = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartsConversation", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StartsConversation = bool(v != 0)
 		case 33:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tracestate", wireType)

@@ -73,7 +73,6 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		KeepsBody:          spec.KeepsBody,
 		Transient:          spec.Transient,
 		BodyChunks:         spec.BodyChunks,
-		StartsConversation: spec.StartsConversation,
 		Tracestate:         spec.Tracestate,
 		ReceiveTime:        spec.ReceiveTime,
 		ChunkedByteCount:   spec.ChunkedByteCount,

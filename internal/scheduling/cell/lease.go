@@ -20,8 +20,8 @@ type lease struct {
 // RequestLease asks for a lease, under an ID that no job has. ActionLease or ActionRefuse follows.
 type RequestLease struct {
 	Lease scheduler.JobID
-	// Source is the scheduler.Job.Source of the job that will use it.
-	Source string
+	// Source and Zone are those of the scheduler.Job that will use it.
+	Source, Zone string
 }
 
 // ReturnLease ends an unused lease.
@@ -50,7 +50,7 @@ func (input RequestLease) applyTo(cell *Cell) {
 func (cell *Cell) decideLeases() {
 	for _, request := range cell.leaseRequests {
 		id := request.Lease
-		url, maxTokenCount := cell.scheduler.TakeSpareServer(request.Source)
+		url, maxTokenCount := cell.scheduler.TakeSpareServer(request.Source, request.Zone)
 		server := cell.serversByURL[url]
 		if server == nil || !server.canLease() || len(cell.leases) >= cell.GetLeaseLimit() {
 			cell.addDecision(Decision{Job: id, Action: ActionRefuse, Refusal: &scheduler.Refusal{}})

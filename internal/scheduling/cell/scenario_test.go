@@ -86,6 +86,10 @@ func (run *scenario) applyCommand(command string, arguments []string) {
 		run.results[arguments[0]] = CheckResult{CannotContinue: true}
 	case "load": // load SERVER USED_TOKENS TOKEN_CAPACITY
 		run.results[arguments[0]] = CheckResult{UsedTokenCount: run.parseInteger(arguments[1]), TokenCapacity: run.parseInteger(arguments[2])}
+	case "context": // context SERVER TOKEN_COUNT
+		run.results[arguments[0]] = CheckResult{ContextLength: run.parseInteger(arguments[1])}
+	case "restore-gain": // restore-gain DURATION_PER_TOKEN
+		run.step(RestoreCache{Gain: run.parseDuration(arguments[0])})
 	case "hold": // hold SERVER...
 		run.step(HoldSlots{Servers: arguments})
 	case "release": // release closed|adopted
@@ -184,6 +188,9 @@ func (run *scenario) step(inputs ...Input) {
 		result := run.results[check.Server]
 		if result.Server = check.Server; !check.NeedsLoad {
 			result.TokenCapacity = 0
+		}
+		if !check.NeedsContextLength {
+			result.ContextLength = 0
 		}
 		if results = append(results, result); run.shown == "checks" {
 			run.printLine("check", check.Server, map[bool]string{true: "with load"}[check.NeedsLoad])

@@ -12,6 +12,7 @@ import (
 // server is a cell's record of a server that it owns, or on which a job or a deposed leader holds a slot.
 type server struct {
 	url                 string
+	zone                string
 	isOwned, isDraining bool
 	capacity            capacity.Server
 	jobs                []*job
@@ -67,6 +68,7 @@ func (input Configure) applyTo(cell *Cell) {
 			cell.initializeHealth(server, input.AssumesHealthy)
 		}
 		server.capacity.SlotCount, server.isDraining, isOwned[server.url] = configured.Slots, configured.Draining, true
+		server.zone = configured.Zone
 		cell.configuredSlotCount += configured.Slots
 	}
 	for _, server := range cell.servers {
@@ -135,8 +137,8 @@ func (cell *Cell) computePlacement(server *server) scheduler.Placement {
 	// If no server continues replies, the executor ends them when they get a slot.
 	placement := scheduler.Placement{
 		TokenBudget: server.tokenBudget, ContextLength: server.contextLength,
-		UnprovenSlotCount: server.capacity.CountUnprovenSlots(),
-		CannotContinue:    cell.hasContinuingServer && cell.now.Before(server.continuationTime),
+		UnprovenSlotCount: server.capacity.CountUnprovenSlots(), Zone: server.zone,
+		CannotContinue: cell.hasContinuingServer && cell.now.Before(server.continuationTime),
 	}
 	switch {
 	case server.state == capacity.StateHalfOpen:

@@ -41,6 +41,8 @@ type host struct {
 	// health is immutable, and replaced when it changes.
 	health *HealthReport
 
+	// zones is the last result of Options.MapZones.
+	zones  map[string]string
 	layout *poolLayout
 	seed   uint64
 	// The cell owns the servers that all cellCounts assign to it. From moveDeadline on they equal liveCellCounts.
@@ -154,6 +156,9 @@ func (host *host) runStep(now time.Time) time.Time {
 func (host *host) addInput(input cell.Input) { host.inputs = append(host.inputs, input) }
 
 func (host *host) runTick() {
+	if mapZones := host.service.options.MapZones; mapZones != nil {
+		host.zones = mapZones()
+	}
 	host.closeCrashedSessions()
 	for _, link := range host.links {
 		host.checkSilence(link)

@@ -133,7 +133,7 @@ func (host *host) applyLeaseChanges(link *sessionLink, message *SessionMessage) 
 		host.lastJobID++
 		link.leaseCount++
 		host.leases[host.lastJobID] = &hostedLease{link: link, urgency: urgency(message.HasNoLease)}
-		host.addInput(cell.RequestLease{Lease: host.lastJobID, Source: link.replica})
+		host.addInput(cell.RequestLease{Lease: host.lastJobID, Source: link.replica, Zone: host.zones[link.replica]})
 	}
 }
 

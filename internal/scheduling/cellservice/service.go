@@ -63,6 +63,8 @@ type Options struct {
 	HasDetachedAttempts func(shard int) bool
 	// PingHost reports whether the server's host accepts or refuses a connection before ctx ends.
 	PingHost func(ctx context.Context, serverURL string) bool
+	// MapZones returns the zone of each replica that has one. It may be nil.
+	MapZones func() map[string]string
 	// WarmConnection announces a request to the server. It must not block.
 	WarmConnection func(model, serverURL string)
 	Logger         *slog.Logger

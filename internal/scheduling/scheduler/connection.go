@@ -29,18 +29,37 @@ func (scheduler *Scheduler) takeIdleConnection(source string, server *serverReco
 	}
 }
 
-// findConnectedServer returns the server of the newest idle connection of source that has
-// a free slot and no more than the mean load, or else the least-loaded server, or nil.
-func (scheduler *Scheduler) findConnectedServer(source string) *serverRecord {
+// findNearServer returns a server with a free slot, or nil. Among those with no more than the mean load it prefers the
+// source's zone, where tokens cross no zone boundary, and then the newest idle connection. The last resort is the least loaded.
+func (scheduler *Scheduler) findNearServer(source, zone string) *serverRecord {
+	isEligible := func(server *serverRecord) bool {
+		return server != nil && server.freeCount > 0 && server.Preference != PreferenceFailing &&
+			server.freeCount*scheduler.capacity >= scheduler.freeCount*server.usableCount
+	}
 	leastLoaded := scheduler.availableServers.getFirst()
-	if leastLoaded == nil {
-		return nil
+	if servers := scheduler.availableServersByZone[zone]; servers != nil && isEligible(servers.getFirst()) {
+		leastLoaded = servers.getFirst()
+	} else {
+		zone = ""
 	}
 	for _, server := range slices.Backward(scheduler.idleConnections[source]) {
-		isWithinMean := server.freeCount*scheduler.capacity >= scheduler.freeCount*server.usableCount
-		if server.freeCount > 0 && isWithinMean && server.Preference != PreferenceFailing {
+		if isEligible(server) && (zone == "" || server.Zone == zone) {
 			return server
 		}
 	}
 	return leastLoaded
+}
+
+// indexZone updates the position of server among the available servers of its zone.
+func (scheduler *Scheduler) indexZone(server *serverRecord) {
+	if server.Zone == "" || server.freeCount == 0 {
+		server.zoneNode.remove()
+		return
+	}
+	servers := scheduler.availableServersByZone[server.Zone]
+	if servers == nil {
+		servers = &priorityQueue[serverRecord]{}
+		scheduler.availableServersByZone[server.Zone] = servers
+	}
+	servers.setKey(&server.zoneNode, server.computeLoad())
 }

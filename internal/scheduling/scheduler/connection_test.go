@@ -40,7 +40,7 @@ func TestIdleConnectionSelectsServer(t *testing.T) {
 		scheduler.Finish(100, testCase.stopReason, now)
 		// The first lease uses up the connection.
 		for _, expected := range []string{testCase.expected, "empty"} {
-			if actual, _ := scheduler.TakeSpareServer("replica"); actual != expected {
+			if actual, _ := scheduler.TakeSpareServer("replica", ""); actual != expected {
 				t.Errorf("%s: expected server %q, actual %q", testCase.name, expected, actual)
 			}
 		}

@@ -56,6 +56,12 @@ type serverChoice struct {
 	cachedTokenCount int
 }
 
+// isBetterThan breaks a tie of the costs in favor of zone.
+func (choice serverChoice) isBetterThan(other serverChoice, zone string) bool {
+	return choice.cost < other.cost ||
+		choice.cost == other.cost && other.server != nil && choice.server.Zone == zone && other.server.Zone != zone
+}
+
 // costModel holds the values that all servers' costs for one job have in common. Times are in seconds.
 type costModel struct {
 	job                                     *jobRecord
@@ -147,10 +153,10 @@ func (scheduler *Scheduler) selectByCost(job *jobRecord) (best, bestFree serverC
 			return
 		}
 		choice := model.computeChoice(server, cachedTokenCount)
-		if choice.cost < bestFree.cost && server.freeCount > 0 && scheduler.computeFitness(job, server) == fitnessFree {
+		if choice.isBetterThan(bestFree, job.Zone) && server.freeCount > 0 && scheduler.computeFitness(job, server) == fitnessFree {
 			bestFree = choice
 		}
-		if choice.cost < best.cost && choice.wait <= maxWait {
+		if choice.isBetterThan(best, job.Zone) && choice.wait <= maxWait {
 			best = choice
 		}
 	}

@@ -26,6 +26,8 @@ type Job struct {
 	AffinityKey uint64
 	// Source names the replica that connects to the job's servers, or is "".
 	Source string
+	// Zone is that replica's zone, or "".
+	Zone string
 	// Continuable is false for a job that must never be preempted.
 	Continuable bool
 	// MayPin announces that the job may become non-continuable while it runs.

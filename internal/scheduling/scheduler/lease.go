@@ -2,11 +2,11 @@ package scheduler
 
 import "time"
 
-// TakeSpareServer returns a server for a job of source, with a slot that no queued job needs, or "". maxTokenCount is the longest
+// TakeSpareServer returns a server for a job of source in zone, with a slot that no queued job needs, or "". maxTokenCount is the longest
 // prompt that fits its share of the KV cache, or 0 for any. The caller withholds the slot with SetServer.
 // No slot is spare while a server awaits a probe, which only a submitted job can run.
-func (scheduler *Scheduler) TakeSpareServer(source string) (name string, maxTokenCount int) {
-	server := scheduler.findConnectedServer(source)
+func (scheduler *Scheduler) TakeSpareServer(source, zone string) (name string, maxTokenCount int) {
+	server := scheduler.findNearServer(source, zone)
 	if server == nil || server.freeCount <= server.UnprovenSlotCount ||
 		scheduler.hasShortContext(server) || scheduler.probeServers.Len() > 0 ||
 		scheduler.freeCount <= scheduler.starts.Len()+scheduler.continuations.Len() {

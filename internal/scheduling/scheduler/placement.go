@@ -25,6 +25,8 @@ type Placement struct {
 	Preference Preference
 	// TokenBudget is the size of the server's KV cache in tokens, or 0 if it is unknown.
 	TokenBudget int
+	// Zone is "" if it is unknown.
+	Zone string
 	// UnprovenSlotCount is the number of offered slots that a deposed leader's connections may still hold.
 	// An attempt in one may wait in the engine's queue, so a job with a deadline would rather preempt another.
 	UnprovenSlotCount int
@@ -118,10 +120,10 @@ func (server *serverRecord) canHoldBeside(minTier tier, total occupancy) bool {
 }
 
 // selectServer returns the first of these that is free for job: a server under probe, the server that holds the job's prefix,
-// one to which its source has an idle connection, and the least-loaded one. Otherwise it scans for the best fitness.
+// one that is near its source, and the least-loaded one. Otherwise it scans for the best fitness.
 func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness) {
 	candidates := [...]*serverRecord{
-		scheduler.probeServers.getFirst(), scheduler.findFreeHolder(job), scheduler.findConnectedServer(job.Source),
+		scheduler.probeServers.getFirst(), scheduler.findFreeHolder(job), scheduler.findNearServer(job.Source, job.Zone),
 		scheduler.availableServers.getFirst(),
 	}
 	for _, server := range candidates {

@@ -47,6 +47,7 @@ type Scheduler struct {
 	serverList []*serverRecord
 	// availableServers holds the servers with a free slot, lowest load first. probeServers holds those with PreferenceProbe.
 	availableServers, probeServers priorityQueue[serverRecord]
+	availableServersByZone         map[string]*priorityQueue[serverRecord]
 	// overcommittedServers holds the servers that need preemptions of their own jobs.
 	overcommittedServers priorityQueue[serverRecord]
 	releases             priorityQueue[slotRelease]
@@ -102,6 +103,8 @@ func New(options Options, now time.Time) *Scheduler {
 		jobs:       make(map[JobID]*jobRecord),
 		servers:    make(map[string]*serverRecord),
 		lifeTables: make(map[predictionClass]*lifeTable),
+
+		availableServersByZone: make(map[string]*priorityQueue[serverRecord]),
 	}
 }
 
