@@ -66,6 +66,7 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// MaxIdleCount bounds the idle connections to all servers. The default is 8,192.
 	MaxIdleCount int
+	Polling      httpstream.Polling
 	// FirstTokenTimeout and StallTimeout replace the adaptive limits on silence before and after the first token.
 	FirstTokenTimeout time.Duration
 	StallTimeout      time.Duration
@@ -137,6 +138,7 @@ func NewPool(options Options) *Pool {
 	pool := &Pool{options: options, startTime: time.Now(), ctx: ctx, stop: stop}
 	pool.client = httpstream.NewClient(httpstream.Options{
 		Dial: options.Dial, TLS: options.TLS, GetAPIKey: options.GetAPIKey, MaxIdleCount: options.MaxIdleCount,
+		Polling: options.Polling,
 	})
 	pool.checker = health.NewChecker(health.Options{
 		Dial: options.Dial, TLS: options.TLS, GetAPIKey: options.GetAPIKey, MaxIdleCount: options.MaxIdleCount,

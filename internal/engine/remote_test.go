@@ -24,7 +24,7 @@ func newTestRemotePool(t *testing.T, pool *Pool) *Pool {
 
 func TestEveryPoolOptionReachesASidecar(t *testing.T) {
 	localFields := []string{
-		"DefersProbe", "ShareServerProfile", "TLS", "Dial", "MaxIdleCount", "BuildTraceparent", "RunPollCycle", "Logger",
+		"DefersProbe", "ShareServerProfile", "TLS", "Dial", "MaxIdleCount", "BuildTraceparent", "Logger", "Polling",
 		"GetAPIKey", // It is in RemoteState.
 	}
 	options := Options{

@@ -97,7 +97,9 @@ func (attempt *attempt) Append(events request.Output, tokenCount int, pinned boo
 	if attempt.output.getSize() >= MaxRetainedBytes {
 		attempt.isRetentionFull.Store(true)
 	}
-	if attempt.runner.isDraining.Load() {
+	// A shard moves to relieve its replica, and the long replies are most of the load.
+	isRelayed := !attempt.runner.options.IsSidecar && attempt.follower != nil && attempt.follower.session != nil
+	if isRelayed || attempt.runner.isDraining.Load() {
 		attempt.drainLocked()
 	}
 	attempt.publishAndUnlock()

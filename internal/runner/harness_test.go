@@ -28,11 +28,12 @@ import (
 )
 
 const (
-	model         = "sim"
-	plainServer   = "http://engine:8000"
-	sidecarServer = "sidecar://sidecar:7100"
-	slotCount     = 4
-	tokenInterval = 20 * time.Millisecond
+	model             = "sim"
+	plainServer       = "http://engine:8000"
+	sidecarServer     = "sidecar://sidecar:7100"
+	quantumTokenCount = 200
+	slotCount         = 4
+	tokenInterval     = 20 * time.Millisecond
 	// schemaFields make a reply that is pinned from its first token.
 	schemaFields = `,"response_format":{"type":"json_object"}`
 )
@@ -198,7 +199,7 @@ func (w *world) newStart(server string, tokenCount int, fields string) *runner.S
 	id := request.NewID(0, time.Now())
 	return &runner.Start{
 		Target: &runner.Target{Id: id[:], AttemptNumber: 1, Term: 5, Model: model, Server: server},
-		Spec:   parsed.BuildSpec("caller"), MaxAttemptCount: 5, AlternativeCount: 1, QuantumTokenCount: 50,
+		Spec:   parsed.BuildSpec("caller"), MaxAttemptCount: 5, AlternativeCount: 1, QuantumTokenCount: quantumTokenCount,
 		RemainingWaitNanoseconds: int64(10 * time.Second),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lengthwise/internal/engine/health"
+	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
 	"lengthwise/internal/testing/testutil"
@@ -127,7 +128,7 @@ func TestLostPeerIsALeaderChange(t *testing.T) {
 	runInWorld(t, func(t *testing.T, w *world) {
 		first := w.start(w.startReplica("a"), w.newStart(plainServer, 5000, ""))
 		second := w.attach(w.startReplica("b"), "a", first.getCommitted())
-		time.Sleep(time.Second)
+		time.Sleep(100 * time.Millisecond)
 		w.network.Partition([]string{"a"}, []string{"b"})
 		testutil.ExpectEqual(
 			t,
@@ -171,7 +172,9 @@ func TestSidecarBatchesAllButTheFirstTokenAndTheEnd(t *testing.T) {
 		first.expectWholeReply(tokenCount)
 		const networkDelay = 10 * time.Millisecond
 		testutil.ExpectInRange(t, "first token", 0, tokenInterval+networkDelay, first.outputTimes[0].Sub(startTime))
-		testutil.ExpectInRange(t, "duration", 0, tokenCount*tokenInterval+networkDelay, time.Since(startTime))
+		// Only a Linux socket wakes its reader at the end of a polled stream.
+		endDelay := time.Since(startTime) - tokenCount*tokenInterval
+		testutil.ExpectInRange(t, "delay of the end", 0, httpstream.PollInterval+networkDelay, endDelay)
 		for index, outputTime := range first.outputTimes[1:] {
 			limit := runner.MaxBatchInterval
 			if outputTime.Sub(startTime) < 256*tokenInterval {

@@ -240,7 +240,7 @@ func TestDrainPreemptsOnlyContinuableRepliesPastTheirQuantum(t *testing.T) {
 	runOnBothRunners(t, func(t *testing.T, w *world, server string) {
 		a := w.startReplica("a")
 		short, long := w.start(a, w.newStart(server, 40, "")), w.start(a, w.newStart(server, 500, ""))
-		schema := w.start(a, w.newStart(server, 200, schemaFields))
+		schema := w.start(a, w.newStart(server, 300, schemaFields))
 		time.Sleep(100 * time.Millisecond)
 		refusal := request.StopReason_LEADER_CHANGED
 		if runner.IsSidecar(server) {
@@ -253,9 +253,9 @@ func TestDrainPreemptsOnlyContinuableRepliesPastTheirQuantum(t *testing.T) {
 		late := w.start(a, w.newStart(server, 5, ""))
 		testutil.ExpectEqual(t, "is unreached", true, late.waitForEnd(refusal, 10*time.Millisecond).IsUnreached)
 		short.expectWholeReply(40)
-		long.waitForEnd(request.StopReason_PREEMPTED, time.Second)
-		testutil.ExpectEqual(t, "tokens before the preemption", 50, long.tokenCount)
-		schema.expectWholeReply(200)
+		long.waitForEnd(request.StopReason_PREEMPTED, time.Minute)
+		testutil.ExpectEqual(t, "tokens before the preemption", quantumTokenCount, long.tokenCount)
+		schema.expectWholeReply(300)
 		for _, ended := range []*leader{short, long, schema, late} {
 			ended.Release()
 		}
@@ -267,10 +267,23 @@ func TestDrainPreemptsOnlyContinuableRepliesPastTheirQuantum(t *testing.T) {
 func TestIsolatedReplicaStopsTheAttemptsOfItsSuccessor(t *testing.T) {
 	runInWorld(t, func(t *testing.T, w *world) {
 		a := w.startReplica("a")
-		first := w.start(a, w.newStart(plainServer, 500, ""))
+		first := w.start(a, w.newStart(plainServer, 500, schemaFields))
 		second := w.attach(w.startReplica("b"), "a", first.getCommitted())
 		time.Sleep(time.Second)
 		a.isIsolated.Store(true)
 		second.waitForEnd(request.StopReason_LEADER_CHANGED, 200*time.Millisecond)
+	})
+}
+
+func TestOnlyAPreviousLeaderGivesUpALongReply(t *testing.T) {
+	runOnBothRunners(t, func(t *testing.T, w *world, server string) {
+		first := w.start(w.startReplica("a"), w.newStart(server, 500, ""))
+		second := w.attach(w.startReplica("b"), "a", first.getCommitted())
+		if runner.IsSidecar(server) {
+			second.expectWholeReply(500)
+			return
+		}
+		second.waitForEnd(request.StopReason_PREEMPTED, time.Minute)
+		testutil.ExpectEqual(t, "tokens before the preemption", quantumTokenCount, second.tokenCount)
 	})
 }

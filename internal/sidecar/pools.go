@@ -3,13 +3,20 @@ package sidecar
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/httpstream"
 )
 
 // maxPoolCount bounds the pools of one sidecar. It has several only if the replicas list it
 // under several names or models, or while they restart one by one with other options.
 const maxPoolCount = 8
+
+// polling starts earlier than in a replica, because a sidecar is otherwise idle, so that each token would wake the
+// process. From three streams on, one poll of all per 20 ms wakes it less often. With so few streams, it can watch
+// for the end of every reply. See journal/runner.md.
+var polling = httpstream.Polling{MinStreamCount: 3, EndWatchDuration: time.Hour}
 
 type pool struct {
 	*engine.Pool
@@ -47,7 +54,7 @@ func (sidecar *Sidecar) openPool(server string, settings *engine.RemoteSettings)
 	}
 	model := settings.Options.Model
 	opened := engine.NewRemotePool(server, settings, engine.Options{
-		Dial: sidecar.dialEngine, Logger: sidecar.options.Logger,
+		Dial: sidecar.dialEngine, Logger: sidecar.options.Logger, Polling: polling,
 		ShareServerProfile: func(server string, profile engine.Profile) {
 			sidecar.runner.ShareServerProfile(model, server, profile)
 		},

@@ -4,10 +4,12 @@
 package httpstream
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // maxWarmingCount bounds the concurrent dials of WarmConnection, which no descriptor budget covers.
@@ -26,9 +28,15 @@ type Options struct {
 	GetAPIKey func() string
 	// MaxIdleCount bounds the idle connections to all servers. The default is 8,192.
 	MaxIdleCount int
-	// RunPollCycle, if set, must call cycle, which feeds many consumers in a row.
-	// It lets their owner treat that output as one batch.
-	RunPollCycle func(cycle func())
+	Polling      Polling
+}
+
+// Polling tells when streams are polled. Zero values select the defaults, which suit thousands of streams.
+type Polling struct {
+	// MinStreamCount is the number of streams from which they are polled.
+	MinStreamCount int
+	// EndWatchDuration is the age up to which the end of a polled stream is read at once.
+	EndWatchDuration time.Duration
 }
 
 // Status is a snapshot of a Client's counters.
@@ -41,6 +49,7 @@ type Status struct {
 type Client struct {
 	connections *connectionPool
 	pollers     pollGroup
+	polling     Polling
 	// streamCount is the number of responses in Relay.
 	streamCount  atomic.Int64
 	warmingCount atomic.Int64
@@ -51,7 +60,11 @@ func NewClient(options Options) *Client {
 	if options.Dial == nil {
 		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The caller detects silent servers.
 	}
-	return &Client{connections: newConnectionPool(options)}
+	polling := Polling{
+		MinStreamCount:   cmp.Or(options.Polling.MinStreamCount, minPolledStreamCount),
+		EndWatchDuration: cmp.Or(options.Polling.EndWatchDuration, endWatchDuration),
+	}
+	return &Client{connections: newConnectionPool(options), polling: polling}
 }
 
 // Send returns once the response header has arrived from server, a base URL.

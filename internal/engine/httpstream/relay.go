@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// MinPolledStreamCount is the number of streams from which polling saves enough CPU to justify its delay.
-	MinPolledStreamCount = 16
+	// minPolledStreamCount is the number of streams from which polling saves enough CPU to justify its delay.
+	minPolledStreamCount = 16
 	// maxReadsPerPoll keeps one fast stream from delaying the others.
 	maxReadsPerPoll = 64
 	// maxEmptyPollCount is the number of consecutive empty reads that cost more than waking the stream's goroutine.
@@ -51,14 +51,15 @@ func (response *Response) Relay(ctx context.Context, consumer Consumer) (err err
 	client, socket := response.client, response.connection.socket
 	client.streamCount.Add(1)
 	defer client.streamCount.Add(-1)
-	watchDeadline := time.Now().Add(endWatchDuration)
+	polling := client.polling
+	watchDeadline := time.Now().Add(polling.EndWatchDuration)
 	for mayPoll := socket.nonblockingConn != nil; err == nil; {
 		switch pace := consumer.GetPace(); {
 		case pace.IsSuspended:
 			if !timing.Sleep(ctx, PollInterval) {
 				return context.Cause(ctx)
 			}
-		case mayPoll && !pace.IsUrgent && (pace.Interval > 0 || client.streamCount.Load() >= MinPolledStreamCount):
+		case mayPoll && !pace.IsUrgent && (pace.Interval > 0 || int(client.streamCount.Load()) >= polling.MinStreamCount):
 			if err = response.relayByPolling(ctx, consumer, watchDeadline); errors.Is(err, errStreamSparse) {
 				err = response.relayWhileSparse(consumer)
 			} else {
