@@ -112,7 +112,9 @@ func (proxy *Proxy) answerLocally(writer http.ResponseWriter, source *http.Reque
 		writeJSON(writer, http.StatusOK, []byte(`{"status":"ok"}`))
 	case strings.HasPrefix(urlPath, "/readyz") && !proxy.pool.hasReadyReplica():
 		writeError(writer, source, api.NewError(http.StatusServiceUnavailable, "not_ready", "No replica is ready."))
-	case urlPath == statusPath && isLocalProgram(source):
+	case urlPath == statusPath && !isLocalProgram(source):
+		writeError(writer, source, api.NewError(http.StatusNotFound, "unknown_url", "%s is served only on loopback.", urlPath))
+	case urlPath == statusPath:
 		body, _ := json.Marshal(proxy.GetStatus()) // Strings and integers always encode.
 		writeJSON(writer, http.StatusOK, body)
 	default:

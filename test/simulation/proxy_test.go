@@ -71,7 +71,7 @@ func TestProxyHidesTheLossOfReplicasInEveryAPI(t *testing.T) {
 		{"kill", func(r *replica) { r.killProcess(newRandom(1)) }, 700 * time.Millisecond},
 		{"silence", func(r *replica) { r.silenceHost(nil) }, 2 * time.Second},
 		{"pause", func(r *replica) { r.process.setPaused(true) }, 2 * time.Second},
-		{"cut off from the peers only", func(r *replica) { r.disconnectFromPeers(nil) }, 5 * time.Second},
+		{"cut off from the peers only", func(r *replica) { r.disconnectFromPeers(nil) }, 3 * time.Second},
 		{"shutdown", func(r *replica) { r.process.terminate() }, 700 * time.Millisecond},
 	}
 	for index, testCase := range testCases {
@@ -146,7 +146,7 @@ func TestProxyCancelsTheRequestOfAClientThatLeft(t *testing.T) {
 			}
 			time.Sleep(500 * time.Millisecond)
 			records := c.readAttempts()
-			testutil.ExpectEqual(c.t, "ended attempts", 8, len(records))
+			testutil.ExpectEqual(c.t, "start and end records", 2*8, len(records))
 			for _, record := range records {
 				c.expectState(record.RequestID, `["failed",1,"cancelled"]`)
 			}
@@ -202,7 +202,8 @@ func (c *cluster) measureProxyRouting(options *proxy.Options) {
 	time.Sleep(3 * time.Second)
 	countWrites := func() (counts []int) {
 		for _, r := range c.replicas {
-			counts = append(counts, c.network.CountWrites([]string{clientHost, r.Name}))
+			localCount := c.network.CountWrites([]string{clientHost}) + c.network.CountWrites([]string{r.Name})
+			counts = append(counts, c.network.CountWrites([]string{clientHost, r.Name})-localCount)
 		}
 		return counts
 	}
@@ -213,7 +214,9 @@ func (c *cluster) measureProxyRouting(options *proxy.Options) {
 		rate := (count - initialCounts[index]) / 2
 		totalRate, maxRate = totalRate+rate, max(maxRate, rate)
 	}
-	series := finish(false).Report.Series
-	c.t.Logf("summary: %d client writes per second, %d at the busiest replica, added wait %+v",
-		totalRate, maxRate, series[len(series)/2].ShortAddedWait)
+	c.t.Logf("summary: %d client writes per second, %d at the busiest replica", totalRate, maxRate)
+	for _, point := range finish(false).Report.Series[3:6] {
+		wait := point.ShortAddedWait
+		c.t.Logf("summary: from %v s, added wait p50 %.1f ms, p99 %.1f ms", point.OffsetSeconds, 1e3*wait.P50, 1e3*wait.P99)
+	}
 }

@@ -23,6 +23,8 @@ type steadyLoad struct {
 	duration                     time.Duration
 	minTokenCount, maxTokenCount int
 	kinds                        workload.KindShares
+	// proxyURL, if set, receives all calls, without keys.
+	proxyURL string
 }
 
 // resize replaces the replicas and the configuration of a cluster that has not started.
@@ -49,6 +51,9 @@ func (c *cluster) startSteadyLoad(load steadyLoad) (finish func(isFaulty bool) *
 	}
 	for _, r := range c.replicas {
 		options.URLs = append(options.URLs, "http://"+r.Listen)
+	}
+	if load.proxyURL != "" {
+		options.URLs, options.Plain = []string{load.proxyURL}, true
 	}
 	c.clients.Go(func() {
 		_, err := bench.Run(c.ctx, options)
