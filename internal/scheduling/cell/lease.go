@@ -42,6 +42,9 @@ func (cell *Cell) GetLeaseLimit() int {
 	return int(maxLeasedFraction * float64(cell.usableSlotCount+len(cell.leases)))
 }
 
+// AwaitsProbe reports whether a server needs a submitted job to return to service. The cell gives no lease meanwhile.
+func (cell *Cell) AwaitsProbe() bool { return cell.scheduler.AwaitsProbe() }
+
 func (input RequestLease) applyTo(cell *Cell) {
 	cell.leaseRequests = append(cell.leaseRequests, input)
 }

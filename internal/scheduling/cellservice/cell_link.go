@@ -29,10 +29,10 @@ type cellLink struct {
 	// lateTime is the last time at which the host owed an answer for too long.
 	lateTime time.Time
 
-	health        *HealthReport
-	load          cell.Load
-	hasSpareSlots bool
-	leases        []heldLease
+	health                     *HealthReport
+	load                       cell.Load
+	hasSpareSlots, awaitsProbe bool
+	leases                     []heldLease
 	// affinityGain is the last CellMessage.affinity_gain_nanoseconds.
 	affinityGain *int64
 	// cacheGain and cachedPrompts are kept for the next host of the cell.
@@ -144,7 +144,7 @@ func (link *cellLink) applyMessage(message *CellMessage) {
 		link.health = message.Health
 	}
 	link.hasSpareSlots, link.affinityGain = message.HasSpareSlots, message.AffinityGainNanoseconds
-	link.cacheGain = message.CacheGainNanoseconds
+	link.cacheGain, link.awaitsProbe = message.CacheGainNanoseconds, message.AwaitsProbe
 	link.setLoad(cell.Load{
 		JobsPerSlot: message.Load, SlotCount: int(message.UsableSlotCount), IsDegraded: message.Degraded,
 		Wait: time.Duration(message.WaitNanoseconds), MissCost: time.Duration(message.MissCostNanoseconds),

@@ -44,7 +44,7 @@ func (reservation *SlotReservation) isAffinityNegligible(link *cellLink) bool {
 func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
 	pool := reservation.pool
 	isSample := len(reservation.spec.PrefixHashes) > 0 && pool.session.random.IntN(placementSamplePeriod) == 0
-	if isSample || !reservation.prefersLease(link) {
+	if isSample || link.awaitsProbe || !reservation.prefersLease(link) {
 		return false
 	}
 	if reservation.takeLease(link) {

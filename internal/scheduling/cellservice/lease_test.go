@@ -227,3 +227,18 @@ func TestNewCellHostKnowsCachedPrefixes(t *testing.T) {
 		}))
 	})
 }
+
+// A cell that awaits a probe gives no lease, so its requests could all start on the leases of another cell.
+func TestEjectedServerReturnsWhileAnotherCellLeases(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 50, slotCount: 16, serversPerCell: 25}, func(t *testing.T, cluster *testCluster) {
+		cluster.setFault(1, faultRejecting)
+		for index := range 600 { // Pinned requests use no lease, so the suspect server gets a second one.
+			cluster.submitRequest(index, &testRequest{length: 40, isPinned: true})
+			time.Sleep(5 * time.Millisecond)
+		}
+		expectEqual(t, "healthy servers during the fault", 49, cluster.countServers(cell.ServerHealthy))
+		cluster.setFault(1, faultNone)
+		cluster.submitRequests(2400, 5*time.Millisecond, 40)
+		expectEqual(t, "healthy servers after it", 50, cluster.countServers(cell.ServerHealthy))
+	})
+}

@@ -932,8 +932,10 @@ type CellMessage struct {
 	WaitNanoseconds      int64 `protobuf:"varint,51,opt,name=wait_nanoseconds,json=waitNanoseconds,proto3" json:"wait_nanoseconds,omitempty"`
 	MissCostNanoseconds  int64 `protobuf:"varint,52,opt,name=miss_cost_nanoseconds,json=missCostNanoseconds,proto3" json:"miss_cost_nanoseconds,omitempty"`
 	CacheGainNanoseconds int64 `protobuf:"varint,53,opt,name=cache_gain_nanoseconds,json=cacheGainNanoseconds,proto3" json:"cache_gain_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// v3. A server returns to service only after a submitted request has tested it, so the session uses no lease.
+	AwaitsProbe   bool `protobuf:"varint,54,opt,name=awaits_probe,json=awaitsProbe,proto3" json:"awaits_probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellMessage) Reset() {
@@ -1097,6 +1099,13 @@ func (x *CellMessage) GetCacheGainNanoseconds() int64 {
 		return x.CacheGainNanoseconds
 	}
 	return 0
+}
+
+func (x *CellMessage) GetAwaitsProbe() bool {
+	if x != nil {
+		return x.AwaitsProbe
+	}
+	return false
 }
 
 // Lease is a slot, with its admission, for one future request.
@@ -1589,7 +1598,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\n" +
 	"\x06REPORT\x10\x03B\x12\n" +
 	"\x10_cached_fractionJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xf2\x06\n" +
+	"\"\x95\a\n" +
 	"\vCellMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x127\n" +
@@ -1613,7 +1622,8 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x11free_slot_serials\x18\x10 \x03(\x04R\x0ffreeSlotSerials\x12)\n" +
 	"\x10wait_nanoseconds\x183 \x01(\x03R\x0fwaitNanoseconds\x122\n" +
 	"\x15miss_cost_nanoseconds\x184 \x01(\x03R\x13missCostNanoseconds\x124\n" +
-	"\x16cache_gain_nanoseconds\x185 \x01(\x03R\x14cacheGainNanosecondsB\x1c\n" +
+	"\x16cache_gain_nanoseconds\x185 \x01(\x03R\x14cacheGainNanoseconds\x12!\n" +
+	"\fawaits_probe\x186 \x01(\bR\vawaitsProbeB\x1c\n" +
 	"\x1a_affinity_gain_nanoseconds\"d\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +

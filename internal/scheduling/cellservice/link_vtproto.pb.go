@@ -793,6 +793,18 @@ func (m *CellMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsProbe {
+		i--
+		if m.AwaitsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.CacheGainNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CacheGainNanoseconds))
 		i--
@@ -1730,6 +1742,9 @@ func (m *CellMessage) SizeVT() (n int) {
 	}
 	if m.CacheGainNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CacheGainNanoseconds))
+	}
+	if m.AwaitsProbe {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4605,6 +4620,26 @@ func (m *CellMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

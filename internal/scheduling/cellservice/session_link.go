@@ -200,7 +200,7 @@ func (host *host) sendMessage(link *sessionLink, message *CellMessage) {
 	// A deferred release is missed only if the free slots run out before it arrives.
 	message.HasSpareSlots = host.cell.CountFreeSlots() >= len(host.links)
 	message.WaitNanoseconds, message.MissCostNanoseconds = int64(load.Wait), int64(load.MissCost)
-	message.CacheGainNanoseconds = int64(host.cell.GetCacheGain())
+	message.CacheGainNanoseconds, message.AwaitsProbe = int64(host.cell.GetCacheGain()), host.cell.AwaitsProbe()
 	message.AffinityGainNanoseconds = new(int64(host.cell.GetAffinityGain()))
 	if !host.isRecovering() && link.health != host.health {
 		message.Health, link.health = host.health, host.health

@@ -8,7 +8,7 @@ import "time"
 func (scheduler *Scheduler) TakeSpareServer(source, zone string) (name string, maxTokenCount int) {
 	server := scheduler.findNearServer(source, zone)
 	if server == nil || server.freeCount <= server.UnprovenSlotCount ||
-		scheduler.hasShortContext(server) || scheduler.probeServers.Len() > 0 ||
+		scheduler.hasShortContext(server) || scheduler.AwaitsProbe() ||
 		scheduler.freeCount <= scheduler.starts.Len()+scheduler.continuations.Len() {
 		return "", 0
 	}
@@ -31,3 +31,6 @@ func (scheduler *Scheduler) AdmitOn(job Job, serverName string, now time.Time) b
 	scheduler.occupySlot(record, scheduler.ensureServer(serverName), stateRunning)
 	return isAdmissible
 }
+
+// AwaitsProbe reports whether a server with PreferenceProbe has a free slot.
+func (scheduler *Scheduler) AwaitsProbe() bool { return scheduler.probeServers.Len() > 0 }

@@ -113,3 +113,11 @@
     - file: internal/openai/request.go
       original: 'hashStrings(caller, parsed.cacheSalt)'
       replacement: 'hashStrings(parsed.cacheSalt)'
+- name: probe-gets-a-request
+  rule: The requests of a cell whose server awaits a probe do not start on the leases of another cell.
+  package: internal/scheduling/cellservice
+  test: TestEjectedServerReturnsWhileAnotherCellLeases
+  mutations:
+    - file: internal/scheduling/cellservice/lease.go
+      original: 'link.awaitsProbe || '
+      replacement: ''
