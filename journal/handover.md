@@ -1,5 +1,7 @@
 # Replies that outlive their leader's term
 
+The mechanism below was later replaced by attaching to the old leader's runner; see [runner.md](runner.md).
+
 ## Problem
 
 In the whole `burst` at scale 1, six shards moved away from slow machines. Each move closed the shard's attempts, which stopped 377 short
