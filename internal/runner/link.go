@@ -127,8 +127,10 @@ func (link *link) writeCalls(connection *linkConnection) {
 			return
 		}
 		packet := connection.packet
-		if interval := time.Duration(link.directory.batchInterval.Load()); needsHeartbeat || interval != connection.batchInterval {
-			packet, connection.batchInterval = appendMessage(packet, &Call{BatchIntervalNanoseconds: int64(interval)}), interval
+		interval := time.Duration(link.directory.batchInterval.Load())
+		if needsHeartbeat || interval != connection.batchInterval {
+			packet = appendMessage(packet, &Call{BatchIntervalNanoseconds: int64(interval)})
+			connection.batchInterval = interval
 		}
 		for _, call := range calls {
 			link.completeCall(connection, call)
