@@ -3,6 +3,7 @@
 package nonblocking
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -67,4 +68,17 @@ func (conn *tcpConn) TryWrite(data []byte) int {
 		return 0
 	}
 	return conn.byteCount
+}
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	return extractErrno(syscall.Read(int(descriptor), buffer))
+}
+
+func writeDescriptor(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	return extractErrno(syscall.Write(int(descriptor), buffer))
+}
+
+func extractErrno(byteCount int, err error) (int, syscall.Errno) {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return byteCount, errno
 }

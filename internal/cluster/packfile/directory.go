@@ -135,7 +135,7 @@ func (directory Directory) modifyFile(file uint32, modify func(vfs.File) error) 
 	if err != nil {
 		return err
 	}
-	return errors.Join(modify(handle), database.SyncData(handle), handle.Close())
+	return errors.Join(modify(handle), handle.SyncData(), handle.Close())
 }
 
 // Erase durably overwrites the records at locations with zeros. It sorts locations.

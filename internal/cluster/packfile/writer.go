@@ -93,7 +93,7 @@ func (writer *Writer) closeFile() {
 	}
 	writer.writeBuffer()
 	if writer.handle != nil {
-		writer.err = errors.Join(writer.err, database.SyncData(writer.handle), writer.handle.Close())
+		writer.err = errors.Join(writer.err, writer.handle.SyncData(), writer.handle.Close())
 	}
 	writeBuffers.Put(writer.buffer)
 	writer.handle, writer.buffer = nil, nil

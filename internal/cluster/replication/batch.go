@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"slices"
-
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "go.etcd.io/raft/v3/raftpb"
 
 // A batch is one transport message with the Raft messages of all shards for one peer.
 const maxBatchBytes = 1 << 20
@@ -19,9 +15,7 @@ func (n *Node) queueMessage(p *peer, item shardMessage) {
 	if len(p.batch) > 0 && p.batchBytes+size > maxBatchBytes {
 		n.sendBatch(p)
 	}
-	if !mergeMessage(p.batch, item) {
-		p.batch = append(p.batch, item)
-	}
+	p.batch = append(p.batch, item)
 	p.batchBytes += size
 	switch message := item.message; {
 	case len(message.Context) > 0 || message.GetReject():
@@ -32,30 +26,6 @@ func (n *Node) queueMessage(p *peer, item shardMessage) {
 	default:
 		n.scheduleBatch(p)
 	}
-}
-
-// mergeMessage extends the shard's last message in batch if item continues it. A follower outside
-// the fastest quorum thus handles one append for many rounds, and its leader one acknowledgement.
-func mergeMessage(batch []shardMessage, item shardMessage) bool {
-	index := len(batch) - 1
-	for index >= 0 && batch[index].shard != item.shard {
-		index--
-	}
-	if index < 0 {
-		return false
-	}
-	last, next := batch[index].message, item.message
-	switch {
-	case last.GetType() != next.GetType() || last.GetTerm() != next.GetTerm() || last.GetReject() || next.GetReject():
-		return false
-	case next.GetType() == raftpb.MsgApp && next.GetIndex() == last.GetIndex()+uint64(len(last.Entries)):
-		last.Entries, last.Commit = slices.Concat(last.Entries, next.Entries), next.Commit
-	case next.GetType() == raftpb.MsgAppResp && next.GetIndex() >= last.GetIndex():
-		batch[index] = item
-	default:
-		return false
-	}
-	return true
 }
 
 // scheduleUrgentBatch is scheduleBatch for a batch that p syncs and acknowledges at once.

@@ -25,7 +25,7 @@ import (
 
 // The load at scale 1: the reference peak of 833 requests and 337,000 tokens a second.
 const (
-	urgentEntriesPerSecond = 2500 // an acceptance, a first token and a result per request
+	urgentEntriesPerSecond = 1900 // acceptances, first tokens and the results of the shortest replies
 	urgentEntryBytes       = 300
 	deferredBytesPerSecond = 3_000_000
 	loadWarmUp             = 6 * time.Second // runtimetuning settles after 5 s
@@ -140,6 +140,8 @@ type loadStateMachine struct {
 }
 
 func (m *loadStateMachine) GetDurableIndex() uint64 { return m.appliedIndex.Load() }
+
+func (m *loadStateMachine) GetDurablePosition() (index, term uint64) { return m.GetDurableIndex(), 0 }
 
 func (m *loadStateMachine) Apply(index, _ uint64, data []byte) error {
 	m.appliedIndex.Store(index)

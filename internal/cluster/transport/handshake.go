@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/timing"
 )
 
@@ -141,7 +142,7 @@ func (t *Transport) runHandshake(ctx context.Context, rawSocket net.Conn,
 	if err := t.exchangePreambles(rawSocket, tlsConfig != nil); err != nil {
 		return nil, err
 	}
-	var socket net.Conn = newPeerSocket(rawSocket)
+	var socket net.Conn = nonblocking.NewDeferringConn(rawSocket)
 	if tlsConfig != nil {
 		socket = wrap(socket, tlsConfig)
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/wakeup"
 )
 
@@ -24,13 +25,14 @@ type output struct {
 	// mutex guards the following fields. Only the writer goroutine waits for it, or blocks while holding it.
 	mutex     sync.Mutex
 	buffer    *bufio.Writer
-	socket    *peerSocket
+	socket    *nonblocking.DeferringConn
 	writeTime time.Time
 }
 
 func (c *connection) initializeOutput() {
 	o := &c.output
-	o.queue, o.buffer, o.socket = newFrameQueue(), bufio.NewWriterSize(c, bufferSize), unwrapTLS(c.socket).(*peerSocket)
+	o.queue, o.buffer = newFrameQueue(), bufio.NewWriterSize(c, bufferSize)
+	o.socket = unwrapTLS(c.socket).(*nonblocking.DeferringConn)
 	o.deferralTimer = time.AfterFunc(time.Hour, o.flushQueue)
 	o.deferralTimer.Stop()
 }

@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/testing/memnet"
 )
 
@@ -228,7 +229,7 @@ func TestLocalPauseDoesNotSilencePeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPeer(&Transport{ctx: t.Context()}, "b")
 		socket, _ := net.Pipe()
-		c := newConnection(p, newPeerSocket(socket), true)
+		c := newConnection(p, nonblocking.NewDeferringConn(socket), true)
 		p.connection.Store(c)
 		p.state.Store(uint32(Connected))
 		p.checkLiveness()

@@ -171,7 +171,7 @@ func (l *Log) WriteRecords(records []Record) error {
 	if err := l.buffer.Flush(); err != nil {
 		return err
 	}
-	if err := database.SyncData(l.file); err != nil {
+	if err := l.file.SyncData(); err != nil {
 		return err
 	}
 	l.mutex.Lock()

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lengthwise/internal/base/timing"
-	"lengthwise/internal/cluster/database"
 )
 
 const (
@@ -82,7 +81,7 @@ func (p *prefiller) fillFile(size int64) (filledBytes int64) {
 		for offset := int64(0); offset < prefillBytes && err == nil; offset += prefillWriteBytes {
 			_, err = file.WriteAt(zeros, filledBytes+offset)
 		}
-		err = errors.Join(err, database.SyncData(file))
+		err = errors.Join(err, file.SyncData())
 	}
 	if errors.Join(err, writableFile{File: file}.closeIfOpen()) != nil {
 		timing.Sleep(p.ctx, MaxSegmentAge)

@@ -60,7 +60,7 @@
   test: TestWrittenRecordsSurviveAPowerLossUntilTheyAreDeleted
   mutations:
     - file: internal/cluster/wal/log.go
-      original: 'database.SyncData(l.file)'
+      original: 'l.file.SyncData()'
       replacement: 'error(nil)'
 - name: log-segment-is-synced-in-directory
   rule: A new log segment is synced in its directory before it holds a record.
@@ -76,7 +76,7 @@
   test: TestSyncedRecordsSurvivePowerLoss
   mutations:
     - file: internal/cluster/packfile/writer.go
-      original: 'database.SyncData(writer.handle), '
+      original: 'writer.handle.SyncData(), '
       replacement: ''
 - name: pack-file-is-synced-in-directory
   rule: A new pack file is synced in its directory.
