@@ -46,6 +46,7 @@ func (n *Node) sendScheduledBatches() {
 	for _, p := range n.pendingPeers {
 		n.addCommitNotices(p)
 		n.sendBatch(p)
+		p.batchTime = n.now
 		p.batchScheduled, p.isBatchUrgent, p.hasDeferredMessages = false, false, false
 	}
 	n.pendingPeers = n.pendingPeers[:0]

@@ -52,7 +52,7 @@ func TestUrgentEntryCommitsInOneRoundTripAndReachesItsReaderOneDelayLater(t *tes
 func TestDeferredEntryReachesEveryReplicaWithOneFlush(t *testing.T) {
 	runWithIdleCluster(t, 5, func(c *testCluster, leader *testReplica) {
 		for index := range 40 {
-			limit := flushInterval + 4*networkDelay + deferredApplyInterval
+			limit := flushInterval + 4*networkDelay + piggybackDelay + deferredApplyInterval
 			c.requireWithin("delivery", leader.measureDelivery(c.replicas[index%5], false), limit)
 			time.Sleep(time.Duration(index) * time.Millisecond)
 		}

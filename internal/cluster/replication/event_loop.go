@@ -123,7 +123,9 @@ func (n *Node) scheduleTimer() {
 	if n.round.isRequested {
 		deadline = min(deadline, n.round.nextTime)
 	}
-	if n.flush.isRequested || n.flush.isOpen {
+	if n.flush.isOpen {
+		deadline = min(deadline, n.flush.sendTime)
+	} else if n.flush.isRequested {
 		deadline = min(deadline, n.flush.dueTime)
 	}
 	if n.deferredAppliers.isRequested {

@@ -6,13 +6,16 @@ import (
 )
 
 // Whatever nobody waits for is deferred to a flush. It is a round with all proposals and all unsynced records. Once
-// that is committed and synced, each peer gets one packet with the entries, commit indexes, acknowledgements and
-// heartbeats that it lacks. An idle replica flushes at once.
+// that is committed and synced, each peer gets the entries, commit indexes, acknowledgements and heartbeats
+// that it lacks, in one packet. An idle replica flushes at once.
 const (
 	// flushInterval is the longest time that deferred work waits for the start of a flush.
 	flushInterval = 40 * time.Millisecond
 	// earlyFlushInterval is the time after a flush from which a round that starts anyway becomes the next one.
-	earlyFlushInterval = flushInterval * 3 / 4
+	earlyFlushInterval = flushInterval / 2
+	// piggybackDelay is the time for which the committed entries of a flush wait for a packet that leaves anyway.
+	// In a busy cluster nearly every peer gets one, with a round or an acknowledgement.
+	piggybackDelay = flushInterval / 4
 )
 
 type flushState struct {
@@ -21,6 +24,9 @@ type flushState struct {
 	dueTime time.Duration
 	// isOpen is true from the start of a flush until its packets are sent, and isSyncing until its sync has ended.
 	isOpen, isSyncing bool
+	hasEntries        bool
+	// commitTime is when the flush was committed and synced, or never. Its packets leave at sendTime.
+	commitTime, sendTime time.Duration
 }
 
 // requestFlush ensures a flush within flushInterval.
@@ -50,13 +56,17 @@ func (n *Node) replicateIfDue() {
 }
 
 func (n *Node) startFlush() {
-	n.flush = flushState{dueTime: n.now + flushInterval, isOpen: true, isSyncing: !n.pendingWrite.isEmpty()}
+	n.flush = flushState{
+		isOpen: true, isSyncing: !n.pendingWrite.isEmpty(),
+		dueTime: n.now + flushInterval, commitTime: never, sendTime: n.now + flushInterval,
+	}
 	if n.flush.isSyncing {
 		n.pendingWrite.isUrgent, n.pendingWrite.endsFlush = true, true
 	}
 	for _, s := range n.shards {
 		if l := s.leadership; l != nil {
 			l.flushIndex = l.watch.lastIndex
+			n.flush.hasEntries = n.flush.hasEntries || l.flushIndex > s.log.commit
 		}
 	}
 }
@@ -68,14 +78,27 @@ func (s *shard) hasOpenFlush() bool {
 // finishFlushIfDue waits at most flushInterval, so that a stalled disk or a lost quorum does not stop the heartbeats.
 func (n *Node) finishFlushIfDue() {
 	f := &n.flush
-	if !f.isOpen || n.now < f.dueTime && (f.isSyncing || slices.ContainsFunc(n.shards, (*shard).hasOpenFlush)) {
+	if !f.isOpen {
 		return
 	}
-	for _, p := range n.peers {
-		if p.hasDeferredMessages || n.isCommitNoticeDue(p) {
-			n.scheduleBatch(p)
+	if f.commitTime == never && !f.isSyncing && !slices.ContainsFunc(n.shards, (*shard).hasOpenFlush) {
+		f.commitTime, f.sendTime = n.now, n.now
+		if f.hasEntries {
+			f.sendTime = min(n.now+piggybackDelay, f.dueTime)
 		}
+	}
+	if n.now < f.sendTime {
+		return
 	}
 	f.isOpen = false
 	f.isRequested = !n.pendingWrite.isEmpty() || slices.ContainsFunc(n.shards, (*shard).hasWaitingProposals)
+	for _, p := range n.peers {
+		switch {
+		case !p.hasDeferredMessages && !n.isCommitNoticeDue(p):
+		case p.batchTime >= f.commitTime && f.commitTime < n.now: // The peer lacks only what followed this flush.
+			f.isRequested = true
+		default:
+			n.scheduleBatch(p)
+		}
+	}
 }

@@ -35,6 +35,8 @@ type peer struct {
 	batch                                              []shardMessage
 	batchBytes                                         int
 	batchScheduled, isBatchUrgent, hasDeferredMessages bool
+	// batchTime is when the latest batch was sent.
+	batchTime time.Duration
 	// acknowledgementLatency is the moving average of the time that the peer takes to acknowledge an urgent batch.
 	acknowledgementLatency time.Duration
 	// expectedLatency orders the peers for the latest round.

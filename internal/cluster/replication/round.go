@@ -7,7 +7,7 @@ import (
 )
 
 // A leader replicates in rounds. A round takes the waiting proposals of all its shards, syncs them once, and sends one
-// packet to each of the fastest followers that complete a quorum, and to a few spares. Those sync and acknowledge at
+// packet to each of the fastest followers that complete a quorum, and to one spare. Those sync and acknowledge at
 // once. The other followers get the entries after the commit: at once if they are readers, otherwise with a flush.
 //
 // An urgent proposal starts a round at once, but a replica sustains only one round per commit latency. So the cost of
@@ -15,8 +15,6 @@ import (
 const (
 	// maxRoundInterval bounds the wait for a round where commits are slow because of distance, not congestion.
 	maxRoundInterval = 10 * time.Millisecond
-	// quorumPerSpare adds a second spare for this many replicas in a quorum, and so on.
-	quorumPerSpare = 4
 	// minFallbackDelay is the least time after which the entries of an uncommitted round go to all followers.
 	minFallbackDelay = 3 * time.Millisecond
 	// latencyDecayDivisor lowers every latency estimate at each heartbeat, so that a slow peer is tried again.
@@ -96,7 +94,8 @@ func (s *shard) sendToFastestFollowers() (commitLatency time.Duration) {
 	n.pendingWrite.isUrgent = true
 	l.watch.lastIndex, l.watch.fallbackDelay = s.log.getLastIndex(), minFallbackDelay
 	quorum := computeQuorum(len(s.voters))
-	for rank, f := range l.voters[:min(quorum+quorum/quorumPerSpare, len(l.voters))] {
+	// The leader counts toward the quorum, so the last of these followers is the spare.
+	for rank, f := range l.voters[:min(quorum, len(l.voters))] {
 		s.requestAcknowledgement(f)
 		l.watch.fallbackDelay = max(l.watch.fallbackDelay, 2*f.peer.acknowledgementLatency)
 		if rank < quorum-1 {

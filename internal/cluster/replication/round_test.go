@@ -9,7 +9,7 @@ import (
 )
 
 // One replica leads five shards, and proposes 20 urgent entries per round trip.
-func TestBusyLeaderSendsOneRoundPerRoundTripToAQuorumAndItsSpares(t *testing.T) {
+func TestBusyLeaderSendsOneRoundPerRoundTripToAQuorumAndOneSpare(t *testing.T) {
 	const replicaCount, shardCount, proposalCount = 20, 5, 4000
 	runWithCluster(t, clusterOptions{replicaCount: replicaCount, shardCount: shardCount}, func(c *testCluster) {
 		c.network.SetLatency(networkDelay, 0)
@@ -27,7 +27,7 @@ func TestBusyLeaderSendsOneRoundPerRoundTripToAQuorumAndItsSpares(t *testing.T) 
 		roundCount, flushCount := uint64(time.Since(startTime)/(2*networkDelay)), uint64(time.Since(startTime)/earlyFlushInterval)
 		status := leader.node.GetStatus()
 		testutil.ExpectInRange(t, "syncs", roundCount*9/10, roundCount*6/5, status.SyncCount-initial.SyncCount)
-		const selectedCount = 13
+		const selectedCount = 11
 		maxBatchCount := (status.SyncCount-initial.SyncCount)*selectedCount + (flushCount+1)*(replicaCount-1)
 		testutil.ExpectInRange(t, "batches", 0, maxBatchCount, status.SentBatchCount-initial.SentBatchCount)
 		time.Sleep(4 * networkDelay) // The last proposal waits for one round, and commits with the next.
@@ -64,6 +64,25 @@ func TestFollowersOutsideTheFastestQuorumSyncOncePerFlush(t *testing.T) {
 		testutil.ExpectInRange(t, "syncs", 1, maxCount, slow.node.GetStatus().SyncCount-initialCount)
 		time.Sleep(2 * flushInterval)
 		testutil.ExpectEqual(t, "applied index", leader.getAppliedIndex(), slow.getAppliedIndex())
+	})
+}
+
+// Three replicas lead a shard each, and every follower takes part in every round.
+func TestFlushOfBusyLeadersNeedsNoPacketOfItsOwn(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 3}, func(c *testCluster) {
+		c.network.SetLatency(networkDelay, 0)
+		c.pauseClients()
+		const roundCount = 300
+		initialCount := c.countBatches()
+		for round := range roundCount {
+			leader := c.replicas[round%3]
+			leader.proposeIfLeader(round%3, Delivery{IsUrgent: true})
+			time.Sleep(networkDelay / 2)
+			leader.proposeIfLeader(round%3, Delivery{})
+			time.Sleep(5 * networkDelay / 2)
+		}
+		const expected = roundCount * 4 // Two appends and two acknowledgements.
+		testutil.ExpectInRange(t, "batches", expected, expected*102/100, c.countBatches()-initialCount)
 	})
 }
 
