@@ -15,8 +15,8 @@ type inlineState struct {
 	// writeQueued is the stream's entry in the server's writeQueue, and isQueued is set while that waits.
 	writeQueued func()
 	isQueued    atomic.Bool
-	// lastUpdateTime is guarded by stream.mutex.
-	lastUpdateTime time.Time
+	// lastWriteTime is guarded by stream.mutex.
+	lastWriteTime time.Time
 }
 
 // setInlineReader has each update written at once or through the server's writeQueue.
@@ -32,11 +32,7 @@ func (stream *stream) setInlineReader(subscription request.Subscription) {
 
 // admitOrEnqueue returns true if an update may be written now. Otherwise writeQueued writes it later.
 func (stream *stream) admitOrEnqueue() bool {
-	previousTime := stream.lastUpdateTime
-	if stream.lastUpdateTime = time.Now(); stream.lastUpdateTime.Sub(previousTime) >= maxWriteDelay {
-		return true
-	}
-	if stream.isQueued.Swap(true) || !stream.server.writeQueue.admitOrEnqueue(stream.writeQueued) {
+	if stream.isQueued.Swap(true) || !stream.server.writeQueue.admitOrEnqueue(stream.writeQueued, stream.lastWriteTime) {
 		return false
 	}
 	stream.isQueued.Store(false)

@@ -124,7 +124,9 @@ func (stream *stream) writeView(view request.View) error {
 
 // renderView writes the events that view adds, and calls flush after each batch.
 func (stream *stream) renderView(view request.View, flush func(hasMore bool) error) (err error) {
-	stream.renderedByteCount = len(view.Output)
+	if len(view.Output) > stream.renderedByteCount {
+		stream.renderedByteCount, stream.lastWriteTime = len(view.Output), time.Now()
+	}
 	stream.countReader(view)
 	batch := stream.server.batchBuffers.Get().(*[]byte)
 	for hasMore := true; hasMore && err == nil; {

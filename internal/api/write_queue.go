@@ -1,16 +1,20 @@
 package api
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
 	// writeQueueInterval is the time between two passes over a queue that is not empty.
 	writeQueueInterval = 10 * time.Millisecond
-	// maxWriteDelay bounds the wait in the queue, whatever the rate. A stream whose updates are further apart bypasses it.
-	maxWriteDelay = 120 * time.Millisecond
+	// maxWriteGap is the time since a stream's last write from which it no longer waits, whatever the rate. Counting
+	// from that write keeps the delays of earlier stages, such as a sidecar's batches, from adding to the gap.
+	maxWriteGap = 130 * time.Millisecond
 	// writeBurstDuration is the time for which an unused rate accumulates.
 	writeBurstDuration = 50 * time.Millisecond
 )
@@ -18,52 +22,42 @@ const (
 // writeQueue limits the rate of the writes in the middle of streams. Past the rate, streams wait in
 // turn, and each then sends all its new tokens in one packet. First tokens and endings never wait here.
 type writeQueue struct {
-	// rate is in writes per second. 0 is unlimited.
-	rate atomic.Int64
+	// limiter is nil if the rate is unlimited.
+	limiter atomic.Pointer[rate.Limiter]
 
-	mutex sync.Mutex
-	// paidUntil is the time at which the writes so far would have ended at the rate.
-	paidUntil time.Time
-	waiting   []queuedWrite
-	// isScheduled is set while a call of runPass is due or in progress.
+	mutex   sync.Mutex
+	waiting []queuedWrite
+	// isScheduled is set while a call of runPass is due or in progress. That call owns due.
 	isScheduled bool
+	due         []func()
 }
 
 type queuedWrite struct {
-	write       func()
-	enqueueTime time.Time
+	write    func()
+	deadline time.Time
 }
 
-// SetWriteRate limits the writes per second in the middle of HTTP/1 streams. 0 removes the limit.
-func (server *Server) SetWriteRate(rate int) { server.writeQueue.rate.Store(int64(rate)) }
+// SetWriteRate limits the writes per second in the middle of HTTP/1 streams. writeRate must be positive.
+func (server *Server) SetWriteRate(writeRate int) { server.writeQueue.setRate(writeRate) }
 
-// admitOrEnqueue returns true if the caller may write now. Otherwise write, which must not block, is called later.
-func (queue *writeQueue) admitOrEnqueue(write func()) bool {
-	if queue.rate.Load() == 0 {
+func (queue *writeQueue) setRate(writeRate int) {
+	queue.limiter.Store(rate.NewLimiter(rate.Limit(writeRate), 1+int(float64(writeRate)*writeBurstDuration.Seconds())))
+}
+
+// admitOrEnqueue returns true if a stream may write now. Otherwise write, which must not block, is called later.
+func (queue *writeQueue) admitOrEnqueue(write func(), lastWriteTime time.Time) bool {
+	limiter, now, deadline := queue.limiter.Load(), time.Now(), lastWriteTime.Add(maxWriteGap)
+	if limiter == nil || !now.Before(deadline) {
 		return true
 	}
-	now := time.Now()
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if len(queue.waiting) == 0 && queue.tryCharge(now) {
+	if len(queue.waiting) == 0 && limiter.AllowN(now, 1) {
 		return true
 	}
-	queue.waiting = append(queue.waiting, queuedWrite{write: write, enqueueTime: now})
+	queue.waiting = append(queue.waiting, queuedWrite{write: write, deadline: deadline})
 	queue.schedulePass()
 	return false
-}
-
-func (queue *writeQueue) tryCharge(now time.Time) bool {
-	if queue.paidUntil.After(now) {
-		return false
-	}
-	if earliest := now.Add(-writeBurstDuration); queue.paidUntil.Before(earliest) {
-		queue.paidUntil = earliest
-	}
-	if rate := queue.rate.Load(); rate > 0 {
-		queue.paidUntil = queue.paidUntil.Add(time.Second / time.Duration(rate))
-	}
-	return true
 }
 
 func (queue *writeQueue) schedulePass() {
@@ -73,23 +67,25 @@ func (queue *writeQueue) schedulePass() {
 	}
 }
 
-// runPass makes the writes that the rate allows, and those that have waited for maxWriteDelay.
+// runPass makes the writes that the rate allows, and those whose deadline has passed.
 func (queue *writeQueue) runPass() {
-	now := time.Now()
+	limiter, now, hasRate := queue.limiter.Load(), time.Now(), true
 	queue.mutex.Lock()
-	dueCount := 0
-	for dueCount < len(queue.waiting) && (queue.tryCharge(now) || now.Sub(queue.waiting[dueCount].enqueueTime) >= maxWriteDelay) {
-		dueCount++
-	}
-	due := queue.waiting[:dueCount:dueCount]
-	queue.waiting = queue.waiting[dueCount:]
+	queue.waiting = slices.DeleteFunc(queue.waiting, func(queued queuedWrite) bool {
+		hasRate = hasRate && limiter.AllowN(now, 1)
+		isDue := hasRate || !now.Before(queued.deadline)
+		if isDue {
+			queue.due = append(queue.due, queued.write)
+		}
+		return isDue
+	})
 	queue.mutex.Unlock()
-	for _, queued := range due {
-		queued.write()
+	for _, write := range queue.due {
+		write()
 	}
-	clear(due)
+	clear(queue.due)
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	queue.isScheduled = false
+	queue.due, queue.isScheduled = queue.due[:0], false
 	queue.schedulePass()
 }

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,49 +9,60 @@ import (
 	"lengthwise/internal/testing/testutil"
 )
 
-// offerUpdates updates each of streamCount streams every 30 ms for duration, and returns the
-// number of writes and the longest time from an update to its write.
-func offerUpdates(queue *writeQueue, streamCount int, duration time.Duration) (writeCount int, longestDelay time.Duration) {
-	const tokenInterval = 30 * time.Millisecond
-	delays := make(chan time.Duration, streamCount*int(duration/tokenInterval+1))
-	isQueued := make([]atomic.Bool, streamCount)
-	for index := range streamCount * int(duration/tokenInterval) {
-		updateTime, isQueued := time.Now(), &isQueued[index%streamCount]
+// offerUpdates updates each of streamCount streams once per interval for duration, and returns the
+// number of writes and the longest time between two writes of one stream.
+func offerUpdates(queue *writeQueue, streamCount int, interval, duration time.Duration) (int, time.Duration) {
+	var mutex sync.Mutex
+	var writeCount int
+	var longestGap time.Duration
+	isQueued, writeTimes := make([]bool, streamCount), make([]time.Time, streamCount)
+	for step := range streamCount * int(duration/interval) {
+		index := step % streamCount
 		write := func() {
-			isQueued.Store(false)
-			delays <- time.Since(updateTime)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if !writeTimes[index].IsZero() {
+				longestGap = max(longestGap, time.Since(writeTimes[index]))
+			}
+			isQueued[index], writeTimes[index], writeCount = false, time.Now(), writeCount+1
 		}
-		if !isQueued.Swap(true) && queue.admitOrEnqueue(write) {
+		mutex.Lock()
+		wasQueued, lastWriteTime := isQueued[index], writeTimes[index]
+		isQueued[index] = true
+		mutex.Unlock()
+		if !wasQueued && queue.admitOrEnqueue(write, lastWriteTime) {
 			write()
 		}
-		time.Sleep(tokenInterval / time.Duration(streamCount))
+		time.Sleep(interval / time.Duration(streamCount))
 	}
-	time.Sleep(2 * maxWriteDelay)
-	for ; len(delays) > 0; writeCount++ {
-		longestDelay = max(longestDelay, <-delays)
-	}
-	return writeCount, longestDelay
+	time.Sleep(2 * maxWriteGap)
+	mutex.Lock()
+	defer mutex.Unlock()
+	return writeCount, longestGap
 }
 
-func TestWriteQueueBoundsRateAndDelay(t *testing.T) {
-	const rate, duration = 1000, 3 * time.Second
+func TestWriteQueueBoundsRateAndGap(t *testing.T) {
+	const rate, duration, tokenInterval = 1000, 3 * time.Second, 30 * time.Millisecond
+	const maxGap = maxWriteGap + writeQueueInterval
 	testCases := []struct {
 		name                         string
 		streamCount                  int
+		interval                     time.Duration
 		minWriteCount, maxWriteCount int
-		maxDelay                     time.Duration
+		maxGap                       time.Duration
 	}{
-		{"below the rate nothing waits", 25, 2500, 2500, 0},
-		{"above the rate tokens are joined", 100, 3000, 3200, 100 * time.Millisecond},
-		{"the delay bound overrides the rate", 600, 11000, 15000, maxWriteDelay + writeQueueInterval},
+		{"below the rate nothing waits", 25, tokenInterval, 2500, 2500, tokenInterval},
+		{"above the rate tokens are joined", 100, tokenInterval, 3000, 3300, 130 * time.Millisecond},
+		{"the bound on the gap overrides the rate", 600, tokenInterval, 11000, 16000, maxGap},
+		{"a sidecar's batches do not add to the gap", 600, 80 * time.Millisecond, 11000, 16000, maxGap},
 	}
 	for _, testCase := range testCases {
 		synctest.Test(t, func(t *testing.T) {
 			var queue writeQueue
-			queue.rate.Store(rate)
-			writeCount, longestDelay := offerUpdates(&queue, testCase.streamCount, duration)
+			queue.setRate(rate)
+			writeCount, longestGap := offerUpdates(&queue, testCase.streamCount, testCase.interval, duration)
 			testutil.ExpectInRange(t, testCase.name+": write count", testCase.minWriteCount, testCase.maxWriteCount, writeCount)
-			testutil.ExpectInRange(t, testCase.name+": longest delay", 0, testCase.maxDelay, longestDelay)
+			testutil.ExpectInRange(t, testCase.name+": longest gap", 0, testCase.maxGap, longestGap)
 		})
 	}
 }
