@@ -119,7 +119,11 @@ func (pool *pool) logStateChangesLocked() {
 		if reason != nil {
 			attributes = append(attributes, "reason", reason)
 		}
-		pool.options.Logger.Info("replica changed state", attributes...)
+		if state == stateReady || reason == nil && state == stateExcluded {
+			pool.options.Logger.Info("replica changed state", attributes...)
+		} else {
+			pool.options.Logger.Warn("replica changed state", attributes...)
+		}
 	}
 }
 

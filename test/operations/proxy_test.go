@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
@@ -136,6 +137,51 @@ func TestProxyForwardsEachEventAndTheAbort(t *testing.T) {
 		if _, err := io.ReadAll(stream); err == nil {
 			t.Error("expected an aborted response, actual a complete one")
 		}
+	})
+}
+
+// The mock is silent after its first ping, for longer than the timeout of a stream, which the test shortens to 1 s.
+func TestProxyAbortsOnlyASilentStream(t *testing.T) {
+	testCases := []struct {
+		method, path, body, key string
+		isStream                bool
+	}{
+		{http.MethodPost, "/v1/messages", `{"messages":[{"content":"a \"}] \\"}],"n":1,` + "\n" + `"stream" : true}`, "", true},
+		{http.MethodPost, "/v1/completions", `{"stream":true}`, "order-1", true},
+		{http.MethodGet, "/v1/requests/req_1/stream", "", "", true},
+		{http.MethodGet, "/v1/responses/req_1?stream=true", "", "", true},
+		{http.MethodPost, "/v1/messages", `{"a":"\"stream\":true","b":[{"stream":true}],"stream":false}`, "", false},
+		{http.MethodPost, "/v1/completions", `{"prompt":"/stream?true "}`, "order-1", false},
+		{http.MethodDelete, "/v1/requests/req_1", "", "", false},
+	}
+	runWithEachProxy(t, func(t *testing.T, p proxy) {
+		p.replacements = append([]string{"server 10s", "server 1s", "read_timeout 10s", "read_timeout 1s"}, p.replacements...)
+		url := p.startWithMocks(t, func(writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)
+			fmt.Fprintf(writer, "%s %s %s", request.Method, request.URL.RequestURI(), body)
+			writer.(http.Flusher).Flush()
+			time.Sleep(4 * time.Second)
+		})
+		var calls sync.WaitGroup
+		for _, testCase := range testCases {
+			calls.Go(func() {
+				request, _ := http.NewRequest(testCase.method, url+testCase.path, strings.NewReader(testCase.body))
+				if testCase.key != "" {
+					request.Header.Set("Idempotency-Key", testCase.key)
+				}
+				response, err := (&http.Client{Timeout: testTimeout}).Do(request)
+				if err != nil {
+					t.Errorf("%+v: expected a response, actual %v", testCase, err)
+					return
+				}
+				defer response.Body.Close()
+				echo, err := io.ReadAll(response.Body)
+				expected := fmt.Sprintf("%s %s %s", testCase.method, testCase.path, testCase.body)
+				testutil.ExpectEqual(t, "forwarded call", expected, string(echo))
+				testutil.ExpectEqual(t, expected+" is aborted", testCase.isStream, err != nil)
+			})
+		}
+		calls.Wait()
 	})
 }
 

@@ -215,7 +215,7 @@ func (c *cluster) measureProxyRouting(options *proxy.Options) {
 		totalRate, maxRate = totalRate+rate, max(maxRate, rate)
 	}
 	c.t.Logf("summary: %d client writes per second, %d at the busiest replica", totalRate, maxRate)
-	for _, point := range finish(false).Report.Series[3:6] {
+	for _, point := range finish(false).Report.Series {
 		wait := point.ShortAddedWait
 		c.t.Logf("summary: from %v s, added wait p50 %.1f ms, p99 %.1f ms", point.OffsetSeconds, 1e3*wait.P50, 1e3*wait.P99)
 	}
