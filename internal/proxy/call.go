@@ -126,7 +126,8 @@ func (proxy *Proxy) answerLocally(writer http.ResponseWriter, source *http.Reque
 // assignKey leaves a client's own key alone. That client can return for its request, which therefore keeps running.
 func (call *call) assignKey(data []byte) {
 	header := call.source.Header
-	if len(header.Values(idempotencyKeyHeader)) > 0 {
+	if keys := header.Values(idempotencyKeyHeader); len(keys) > 0 {
+		call.preferredReplica = call.proxy.pool.routeKey(header, keys[0])
 		return
 	}
 	// A new key would splice a new generation onto the events that the client has. A replica refuses the call instead.

@@ -30,8 +30,9 @@ const (
 type mockReplica struct {
 	fixture *fixture
 	name    string
-	// memberID, isUnready and allowsAnonymous determine the answers to probes.
-	memberID                   string
+	// The other fields determine the answers to probes, which get memberIDs in turn.
+	memberIDs                  []string
+	probeCount                 atomic.Int64
 	isUnready, allowsAnonymous atomic.Bool
 }
 
@@ -74,7 +75,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 
 func (f *fixture) addReplica() *mockReplica {
 	name := fmt.Sprint("gw", len(f.replicas))
-	added := &mockReplica{fixture: f, name: name, memberID: "id-" + name}
+	added := &mockReplica{fixture: f, name: name, memberIDs: []string{"id-" + name}}
 	listener, err := f.network.Listen(added.getAddress())
 	testutil.RequireNoError(f.t, err)
 	server := &http.Server{Handler: added, Protocols: new(http.Protocols)}
@@ -91,7 +92,7 @@ func (replica *mockReplica) getAddress() string { return replica.name + ":8081" 
 func (replica *mockReplica) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	f := replica.fixture
 	if request.Header.Get("Authorization") == "" {
-		writer.Header().Set(directory.ReplicaHeader, replica.memberID)
+		writer.Header().Set(directory.ReplicaHeader, replica.memberIDs[int(replica.probeCount.Add(1))%len(replica.memberIDs)])
 		if request.URL.Path == "/v1/models" && !replica.allowsAnonymous.Load() {
 			writer.WriteHeader(http.StatusUnauthorized)
 		} else if replica.isUnready.Load() {

@@ -39,7 +39,11 @@ func (pool *pool) addMemberLocked(member directory.Member) {
 		return
 	}
 	baseURL, err := config.NormalizeServerURL(pool.replicas[0].url.Scheme + "://" + address)
-	if err != nil || slices.Contains(pool.options.URLs, baseURL) {
+	if err != nil {
+		return
+	}
+	if index := slices.Index(pool.options.URLs, baseURL); index >= 0 {
+		pool.replicas[index].isLoadBalancer = false // Its member was replaced.
 		return
 	}
 	for _, known := range pool.replicas {
@@ -52,7 +56,8 @@ func (pool *pool) addMemberLocked(member directory.Member) {
 }
 
 // updateMembersLocked drops the retired replicas whose calls have ended. It also keeps a replica that Options.URLs
-// names in another way from getting two shares of the calls.
+// names in another way from getting two shares of the calls, and bypasses a load balancer, behind which the silence
+// of one replica cannot be seen.
 func (pool *pool) updateMembersLocked() {
 	pool.replicas = slices.DeleteFunc(pool.replicas, func(known *replica) bool {
 		isUnused := known.isRetired && len(known.attempts) == 0 && !known.isProbing
@@ -61,10 +66,14 @@ func (pool *pool) updateMembersLocked() {
 		}
 		return isUnused
 	})
-	configured := pool.replicas[:len(pool.options.URLs)]
-	for _, announced := range pool.replicas[len(configured):] {
-		announced.isDuplicate = slices.ContainsFunc(configured, func(other *replica) bool {
-			return other.memberID == announced.announcedID && other.getState() == stateReady
+	configured, announced := pool.replicas[:len(pool.options.URLs)], pool.replicas[len(pool.options.URLs):]
+	for _, known := range announced {
+		known.isDuplicate = slices.ContainsFunc(configured, func(other *replica) bool {
+			return other.memberID == known.announcedID && !other.isLoadBalancer && other.getState() == stateReady
 		})
+	}
+	hasReadyMember := slices.ContainsFunc(announced, func(known *replica) bool { return known.getState() == stateReady })
+	for _, known := range configured {
+		known.isDuplicate = known.isLoadBalancer && hasReadyMember
 	}
 }

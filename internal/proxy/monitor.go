@@ -163,6 +163,9 @@ func (pool *pool) probeReplica(ctx context.Context, probed *replica) {
 		probed.revokeTrust(pool.options)
 		return
 	}
+	if probed.memberID != "" && memberID != "" && memberID != probed.memberID {
+		probed.isLoadBalancer = true
+	}
 	probed.memberID, probed.exclusionReason, probed.isSilent = memberID, exclusionReason, false
 	if status != http.StatusOK {
 		probed.failure = fmt.Errorf("readiness check got status %d", status)

@@ -66,7 +66,7 @@ func TestProxyFollowsMembership(t *testing.T) {
 
 func TestCredentialsStayAwayFromAnnouncedAddressOfAnotherProcess(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		f.options.URLs, f.replicas[1].memberID = f.options.URLs[:1], "other"
+		f.options.URLs, f.replicas[1].memberIDs = f.options.URLs[:1], []string{"other"}
 		f.startProxy()
 		f.announceMembers(f.replicas[0], f.replicas[1])
 		f.network.Crash("gw0")
@@ -77,10 +77,22 @@ func TestCredentialsStayAwayFromAnnouncedAddressOfAnotherProcess(t *testing.T) {
 
 func TestReplicaWithTwoAddressesGetsOneShare(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		f.options.URLs, f.replicas[0].memberID = f.options.URLs[:1], "id-gw1"
+		f.options.URLs, f.replicas[0].memberIDs = f.options.URLs[:1], []string{"id-gw1"}
 		f.startProxy()
 		f.announceMembers(f.replicas[1], f.replicas[2])
 		testutil.ExpectEqual(f.t, "calls", "map[gw0:15 gw2:15]", fmt.Sprint(f.countNewCalls(30)))
+	})
+}
+
+func TestLoadBalancerIsUsedOnlyWithoutAReadyMember(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.options.URLs, f.replicas[0].memberIDs = f.options.URLs[:1], []string{"id-gw1", "id-gw2"}
+		f.startProxy()
+		f.announceMembers(f.replicas[1], f.replicas[2])
+		testutil.ExpectEqual(f.t, "calls", "map[gw1:15 gw2:15]", fmt.Sprint(f.countNewCalls(30)))
+		f.network.Crash("gw1")
+		f.network.Crash("gw2")
+		testutil.ExpectEqual(f.t, "calls without members", "map[gw0:5]", fmt.Sprint(f.countNewCalls(5)))
 	})
 }
 
@@ -129,7 +141,7 @@ func TestKeyBelongsToAShardOfThePreferredReplica(t *testing.T) {
 			f.options.Routing = routing
 			view := &directory.Directory{Leaders: []int{0, 1, 2, 1, 0}}
 			for _, replica := range f.replicas {
-				view.Members = append(view.Members, directory.Member{ID: replica.memberID, Address: replica.getAddress()})
+				view.Members = append(view.Members, directory.Member{ID: replica.memberIDs[0], Address: replica.getAddress()})
 			}
 			f.directory.Store(view)
 			f.handle = func(_ *mockReplica, writer http.ResponseWriter, _ *http.Request) {
@@ -138,6 +150,9 @@ func TestKeyBelongsToAShardOfThePreferredReplica(t *testing.T) {
 			f.startProxy()
 			f.fetchChat()
 			f.countNewCalls(30)
+			for index := 0; index < 10 && routing == RoutingLeader; index++ {
+				f.fetchChat(idempotencyKeyHeader, fmt.Sprint("order-", index))
+			}
 			for _, received := range f.listCalls(chatPath)[1:] {
 				shard := request.DigestKey("team a", received.header.Get(idempotencyKeyHeader)).Shard(len(view.Leaders))
 				testutil.ExpectEqual(f.t, "replica", f.replicas[view.Leaders[shard]].name, received.replicaName)

@@ -55,7 +55,9 @@ type replica struct {
 	exclusionReason error
 	// failure is the last error of a call or a probe. A successful probe clears it.
 	failure error
-	// isRetired marks a replica that has left the directory, and isDuplicate one that Options.URLs also reaches.
+	// isLoadBalancer marks an address that has answered as different members.
+	isLoadBalancer bool
+	// isRetired marks a replica that has left the directory, and isDuplicate an address that adds no member.
 	isRetired, isDuplicate bool
 	isSlow, isSilent       bool
 	hasFailedProbe         bool

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"lengthwise/internal/api/directory"
 	"lengthwise/internal/request"
@@ -19,7 +20,7 @@ const (
 	RoutingBalanced Routing = "balanced"
 	// RoutingOwnShard selects a replica by load, and a key of a shard that this replica leads, if it leads any.
 	RoutingOwnShard Routing = "own-shard"
-	// RoutingLeader selects a random key, and the leader of its shard.
+	// RoutingLeader selects the leader of the key's shard, also for a client's own key.
 	RoutingLeader Routing = "leader"
 )
 
@@ -48,40 +49,50 @@ func (pool *pool) learnCaller(header http.Header, encodedCaller string) {
 // generateKey returns a new idempotency key, and the replica that should get the call, or nil for any.
 func (pool *pool) generateKey(header http.Header) (key string, preferred *replica) {
 	key = keyPrefix + rand.Text()
-	if pool.options.Routing == RoutingBalanced {
-		return key, nil
+	if pool.options.Routing != RoutingOwnShard {
+		return key, pool.routeKey(header, key)
 	}
 	digest := digestCredentials(header)
 	pool.mutex.Lock()
-	caller, view := pool.callers[digest], pool.directory
-	if caller == "" || len(view.Leaders) == 0 {
-		pool.mutex.Unlock()
-		return key, nil
-	}
-	findLeader := func(key string) int { return view.Leaders[request.DigestKey(caller, key).Shard(len(view.Leaders))] }
-	if pool.options.Routing == RoutingLeader {
-		defer pool.mutex.Unlock()
-		if index := findLeader(key); index >= 0 {
-			for _, known := range pool.replicas {
-				if known.memberID == view.Members[index].ID && known.getState() == stateReady {
-					return key, known
-				}
-			}
-		}
-		return key, nil
-	}
-	memberIndex := -1
+	caller, view, memberIndex := pool.callers[digest], pool.directory, -1
 	if preferred = pool.selectReplicaLocked(nil); preferred != nil {
 		isPreferred := func(member directory.Member) bool { return member.ID == preferred.memberID }
 		memberIndex = slices.IndexFunc(view.Members, isPreferred)
 	}
 	pool.mutex.Unlock()
-	if memberIndex < 0 || !slices.Contains(view.Leaders, memberIndex) {
+	if caller == "" || memberIndex < 0 || !slices.Contains(view.Leaders, memberIndex) {
 		return key, preferred
 	}
 	for suffix := 0; ; suffix++ { // On average this takes at most one digest per shard.
-		if candidate := key + "-" + strconv.Itoa(suffix); findLeader(candidate) == memberIndex {
+		if candidate := key + "-" + strconv.Itoa(suffix); findLeaderIndex(view, caller, candidate) == memberIndex {
 			return candidate, preferred
 		}
 	}
+}
+
+// routeKey returns the replica that should get a call with the given key, or nil for any.
+// A wrong result, as for a key with escapes, costs only a round trip.
+func (pool *pool) routeKey(header http.Header, key string) *replica {
+	if pool.options.Routing != RoutingLeader {
+		return nil
+	}
+	digest := digestCredentials(header)
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	caller, view := pool.callers[digest], pool.directory
+	if caller == "" || len(view.Leaders) == 0 {
+		return nil
+	}
+	if index := findLeaderIndex(view, caller, strings.Trim(key, `"`)); index >= 0 {
+		for _, known := range pool.replicas {
+			if known.memberID == view.Members[index].ID && known.getState() == stateReady {
+				return known
+			}
+		}
+	}
+	return nil
+}
+
+func findLeaderIndex(view *directory.Directory, caller, key string) int {
+	return view.Leaders[request.DigestKey(caller, key).Shard(len(view.Leaders))]
 }

@@ -1,0 +1,72 @@
+- name: no-key-for-a-keyless-resumption
+  rule: The proxy adds no key to a call that resumes after an event, which would splice two generations.
+  package: internal/proxy
+  test: TestKeyIsAddedOnlyWhereItIsSafe
+  mutations:
+    - file: internal/proxy/call.go
+      original: 'text != "" && text != "-1" &&'
+      replacement: 'false &&'
+- name: broken-stream-is-aborted
+  rule: A stream that the proxy cannot continue never ends cleanly.
+  package: internal/proxy
+  test: TestStreamThatCannotResumeIsAborted
+  mutations:
+    - file: internal/proxy/call.go
+      original: 'panic(http.ErrAbortHandler)'
+      replacement: 'return'
+- name: resumption-names-the-last-event
+  rule: A resumed stream continues after the last complete event.
+  package: internal/proxy
+  test: TestRepeatedIDAndPingsPassAndPartialEventDoesNot
+  mutations:
+    - file: examples/go/resuming/transport.go
+      original: 'if len(stream.lastEventID) > 0 {'
+      replacement: 'if false {'
+- name: only-a-retry-takes-a-held-key
+  rule: A first try never takes the key of another call with the same body.
+  package: internal/proxy
+  test: TestSDKRetryTakesOnlyTheKeyOfItsUnansweredCall
+  mutations:
+    - file: internal/proxy/call.go
+      original: 'if retryCount > 0 {'
+      replacement: 'if retryCount >= 0 {'
+- name: key-is-held-after-a-doubtful-refusal
+  rule: An SDK's retry after a 503 keeps the key under which the request may be stored.
+  package: internal/proxy
+  test: TestSDKRetryAfterAnOutageKeepsItsKey
+  mutations:
+    - file: internal/proxy/call.go
+      original: 'hasLeft || isRefused && call.isInDoubt.Load()'
+      replacement: 'hasLeft || isRefused && false'
+- name: call-outlives-its-client-until-acceptance
+  rule: A request whose client leaves before its ID is known is still cancelled.
+  package: internal/proxy
+  test: TestDisconnectCancelsOnlyRequestsThatNobodyCanClaim
+  mutations:
+    - file: internal/proxy/abandonment.go
+      original: 'if call.isCancellable {'
+      replacement: 'if false {'
+- name: announced-address-is-verified
+  rule: An announced address gets credentials only after it has answered as the announced member.
+  package: internal/proxy
+  test: TestCredentialsStayAwayFromAnnouncedAddressOfAnotherProcess
+  mutations:
+    - file: internal/proxy/monitor.go
+      original: 'probed.announcedID != "" && memberID != probed.announcedID'
+      replacement: 'false'
+- name: exposed-proxy-needs-api-keys
+  rule: A proxy off loopback uses no replica that accepts calls without an API key.
+  package: internal/proxy
+  test: TestExposedProxyUsesOnlyReplicasThatRequireKeys
+  mutations:
+    - file: internal/proxy/monitor.go
+      original: 'return errAnonymousCalls'
+      replacement: 'return nil'
+- name: directory-needs-authentication
+  rule: A replica lists the members only to an authenticated caller.
+  package: test/simulation
+  test: TestDirectoryNeedsAnAPIKey
+  mutations:
+    - file: internal/api/health.go
+      original: 'call.announceMemberID()'
+      replacement: 'call.announceMemberID(); call.announceDirectory()'
