@@ -37,6 +37,9 @@ saturation signal, because computation takes no virtual time. The overload test 
   the bound must hold.
 - A damaged result on the only survivor of a lost majority cannot be repaired. Reading every result first did not help,
   because the replica answered from memory. The two faults are no longer combined.
+- After the loss of a majority, an unread request that was still live ran its fourth attempt twice, in 16 of 16 runs of
+  one seed. The first of the two had started while the only survivor lagged, so its record was lost, as the manual says it
+  can be. Continuations from that period are now left out of the check.
 - A sidecar's SIGTERM ended a pinned reply of 6,733 tokens after the 25 s of its grace period. Only short replies must
   survive it.
 

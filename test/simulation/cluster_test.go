@@ -60,6 +60,8 @@ type cluster struct {
 	forcedMembers  []string
 	firstFaultTime atomic.Pointer[time.Time]
 	outages        []checker.Interval
+	// unreplicatedPeriod is the time before the loss of a majority, whose entries the survivors may lack.
+	unreplicatedPeriod checker.Interval
 	// lossPeriods holds the rounds in which a fault could end an attempt.
 	lossPeriods []checker.Interval
 	histories   []*history.History

@@ -10,6 +10,7 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/simserver"
 )
 
 // loseMajorityUnderLoad destroys a majority of the replicas while one survivor lags, and follows the manual's
@@ -25,6 +26,7 @@ func (c *cluster) loseMajorityUnderLoad() {
 	survivors, lost := replicas[:len(replicas)/2], replicas[len(replicas)/2:]
 	startTime := time.Now()
 	lossTime := startTime.Add(time.Second + drawDuration(random, 3*time.Second))
+	c.unreplicatedPeriod = checker.Interval{Start: startTime.Add(-time.Second), End: lossTime.Add(time.Second)}
 	listAcceptedIDs := c.startShortRequests(lossTime)
 
 	time.Sleep(drawDuration(random, time.Until(lossTime)))
@@ -64,6 +66,13 @@ func (c *cluster) loseMajorityUnderLoad() {
 	for _, requestID := range listAcceptedIDs() {
 		c.checkNoError(waitUntilSuccess(func() error { return c.checkSameAnswer(requestID) }))
 	}
+}
+
+// mayBeForgotten reports whether only the lost majority may have stored the start of a continuation. An earlier
+// request that nobody reads can still be live then, and its next leader uses the same attempt number again.
+func (c *cluster) mayBeForgotten(record simserver.AttemptRecord) bool {
+	arrivalTime, period := time.Unix(0, record.ArrivalTime), c.unreplicatedPeriod
+	return record.AttemptNumber > 1 && arrivalTime.After(period.Start) && arrivalTime.Before(period.End)
 }
 
 // forceMembers starts the stopped survivors with --force-members, and restarts them without it.

@@ -188,7 +188,7 @@ func (c *cluster) fetchCommonResult(requestID string) (expected []byte, err erro
 }
 
 func (c *cluster) checkPromises() {
-	records := c.readAttempts()
+	records := slices.DeleteFunc(c.readAttempts(), c.mayBeForgotten)
 	var total checker.Result
 	for _, recorded := range c.histories {
 		result := checker.Check(recorded, records, checker.Options{FaultsInjected: true, Outages: c.outages, SlotCount: c.SlotCount})
@@ -206,11 +206,11 @@ func (c *cluster) checkPromises() {
 		c.operations.countOperations(), formatTime(time.Now()))
 }
 
-// logAttempts logs the server records of every request whose ID occurs in report.
+// logAttempts logs the server records of every request whose nonce occurs in report.
 func (c *cluster) logAttempts(records []simserver.AttemptRecord, report string) {
 	for _, record := range records {
-		if record.RequestID != "" && strings.Contains(report, record.RequestID) {
-			c.t.Logf("%+v", record)
+		if strings.Contains(report, fmt.Sprintf("nonce=%d)", record.Nonce)) {
+			c.t.Logf("arrived at %s: %+v", formatTime(time.Unix(0, record.ArrivalTime)), record)
 		}
 	}
 }
