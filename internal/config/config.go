@@ -24,7 +24,9 @@ type Config struct {
 	Pools    []Pool    `yaml:"pools"`
 	// ShardCount is the number of Raft groups. It is fixed when the cluster is founded.
 	ShardCount int `yaml:"shards,omitempty"`
-	// Leaders is LeadersAuto, LeadersAll or the number of replicas that lead shards.
+	// Leaders is "all" or the number of replicas that lead shards. With sidecars, 4 leaders of 20 save a quarter of the
+	// cluster's CPU, but nearly double the wait, so the default is all. Set a number where CPU costs more than latency.
+	// See journal/leader-count.md.
 	Leaders   string    `yaml:"leaders,omitempty"`
 	Scheduler Scheduler `yaml:"scheduler,omitempty"`
 	// TLS applies to the client and admin listeners.

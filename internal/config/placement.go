@@ -9,18 +9,20 @@ import (
 	"strings"
 )
 
-// Keywords of the key leaders.
-const (
-	LeadersAuto = "auto"
-	LeadersAll  = "all"
-)
+const allLeaders = "all"
+
+// GetLeaderCount returns the number of replicas that lead shards, or 0 for all.
+func (c *Config) GetLeaderCount() int {
+	count, _ := strconv.Atoi(c.Leaders) // It is 0 for allLeaders.
+	return count
+}
 
 // validatePlacement checks the key leaders and the replicas' zones.
 func (d *document) validatePlacement(config *Config) {
-	config.Leaders = strings.ToLower(cmp.Or(config.Leaders, LeadersAuto))
+	config.Leaders = strings.ToLower(cmp.Or(config.Leaders, allLeaders))
 	count, err := strconv.Atoi(config.Leaders)
-	if (err != nil || count < 1) && config.Leaders != LeadersAuto && config.Leaders != LeadersAll {
-		d.reportError("leaders", "expected auto, all or a positive integer, found %.60q", config.Leaders)
+	if (err != nil || count < 1) && config.Leaders != allLeaders {
+		d.reportError("leaders", "expected all or a positive integer, found %.60q", config.Leaders)
 	}
 	hasZones := slices.ContainsFunc(config.Replicas, func(replica Replica) bool { return replica.Zone != "" })
 	for index := range config.Replicas {

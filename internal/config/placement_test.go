@@ -35,8 +35,8 @@ func TestInvalidPlacementIsRefused(t *testing.T) {
 	for text, expected := range map[string]string{
 		buildZonedFile("a", ""):              "replicas[1].zone: a zone is required",
 		buildZonedFile("us east"):            "replicas[0].zone: expected a name",
-		buildZonedFile("a") + "leaders: 0":   "leaders: expected auto, all or a positive integer",
-		buildZonedFile("a") + "leaders: few": "leaders: expected auto, all or a positive integer",
+		buildZonedFile("a") + "leaders: 0":   "leaders: expected all or a positive integer",
+		buildZonedFile("a") + "leaders: few": "leaders: expected all or a positive integer",
 	} {
 		if _, err := Parse("test.yaml", []byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, err)
@@ -45,7 +45,7 @@ func TestInvalidPlacementIsRefused(t *testing.T) {
 }
 
 func TestReloadAppliesPlacement(t *testing.T) {
-	next := parseValidText(t, buildZonedFile("a", "b")+"leaders: ALL")
-	merged, restartKeys := parseValidText(t, buildZonedFile("", "")).MergeReload(next)
-	checkEqual(t, "result", "all map[gw0:a gw1:b] []", fmt.Sprint(merged.Leaders, " ", merged.MapZones(), restartKeys))
+	next := parseValidText(t, buildZonedFile("a", "b")+"leaders: 2")
+	merged, restartKeys := parseValidText(t, buildZonedFile("", "")+"leaders: ALL").MergeReload(next)
+	checkEqual(t, "result", "2 map[gw0:a gw1:b] []", fmt.Sprint(merged.GetLeaderCount(), " ", merged.MapZones(), restartKeys))
 }

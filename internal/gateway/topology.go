@@ -41,6 +41,7 @@ type topologyState struct {
 // configureTopology makes configs the pools of the topology. Its first call precedes this replica's leadership of any shard.
 // Only the goroutine of runReplica may call it.
 func (replica *replica) configureTopology(ctx context.Context, configs []config.Pool) {
+	replica.configurePlacement()
 	sources, isDiscovered := make([]settings.Pool, len(configs)), make([]bool, len(configs))
 	for index, poolConfig := range configs {
 		sources[index] = settings.Pool{Model: poolConfig.Model, Slots: poolConfig.Slots, Scheduler: poolConfig.Scheduler}
@@ -77,7 +78,6 @@ func (replica *replica) startTopologyMonitors() {
 	replica.startWorker(func(ctx context.Context) {
 		timing.RunNowAndPeriodically(ctx, settingsInterval, func() { replica.updateTopology(replica.loadSettings) })
 	})
-	replica.startWorker(replica.reportUtilization)
 	replica.startDiscovery()
 }
 
@@ -156,7 +156,6 @@ func (replica *replica) updateTopology(update func(*topologyState) bool) {
 		state.applied.Pools = append(state.applied.Pools, replica.configurePool(state, source))
 	}
 	replica.cells.Configure(state.applied)
-	replica.configurePlacement(state.applied)
 	for _, pool := range replica.pools.listPools() {
 		pool.isServing.Store(state.findSource(pool.model) != nil)
 	}

@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,13 +26,6 @@ const (
 	maxUtilization = 0.6
 )
 
-// utilization holds the bits of a float64.
-var utilization atomic.Uint64
-
-// GetUtilization returns the fraction of the available processors that the process has recently used.
-// It is 0 unless Run is running.
-func GetUtilization() float64 { return math.Float64frombits(utilization.Load()) }
-
 // Run adjusts the processor count and the collector until ctx ends. It leaves alone what GOMAXPROCS or GOGC sets.
 func Run(ctx context.Context) {
 	tunesProcessors, tunesCollector := os.Getenv("GOMAXPROCS") == "", os.Getenv("GOGC") == ""
@@ -46,7 +38,6 @@ func Run(ctx context.Context) {
 	timing.RunPeriodically(ctx, sampleInterval, func() {
 		cpuTime, now := readCPUTime(), time.Now()
 		usage := float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime))
-		utilization.Store(math.Float64bits((3*GetUtilization() + usage/float64(limit)) / 4))
 		if tunesProcessors && processors.addSample(usage) {
 			count := processors.count
 			if processors.isHolding {

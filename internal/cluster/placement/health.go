@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -8,7 +9,7 @@ import (
 const (
 	// SampleInterval is the period at which the caller records samples.
 	SampleInterval = 100 * time.Millisecond
-	// EvidenceDuration is how long a disk, a network or a processor must be slow before leadership moves.
+	// EvidenceDuration is how long a disk or the commits must be slow before leadership moves.
 	EvidenceDuration = 2 * time.Second
 	// ImpairmentPenalty keeps leadership away from a replica after its disk was slow or its process paused.
 	ImpairmentPenalty = 30 * time.Second
@@ -24,9 +25,9 @@ const (
 	// pausingDuration is how long peers are told of a pause.
 	pausingDuration = time.Second
 
-	// A round trip is slow above both minSlowLatency and slowLatencyRatio times the cluster's median.
-	minSlowLatency   = 15 * time.Millisecond
-	slowLatencyRatio = 2.5
+	// Commits are slow above both slowLatencyRatio times the leaders' median and minLatencyExcess more than it.
+	slowLatencyRatio = 1.5
+	minLatencyExcess = 3 * time.Millisecond
 )
 
 // Sample describes a replica since its previous sample.
@@ -35,30 +36,28 @@ type Sample struct {
 	Lateness time.Duration
 	// SyncDuration is the duration of the longest log sync, including an unfinished one, or 0 if there was none.
 	SyncDuration time.Duration
-	// RoundTrips holds the mean round trip to each peer that answered. RecordSample reorders it.
-	RoundTrips []time.Duration
-	// CPUUtilization is the fraction of the available CPU time that the process uses, or 0 if that is unknown.
-	CPUUtilization float64
+	// CommitLatency is the mean time that this replica's shards took to commit an entry. If they committed none,
+	// it is an estimate, or 0.
+	CommitLatency time.Duration
 	// IsSaturated reports that new requests wait for CPU time.
 	IsSaturated bool
 }
 
 // health detects a replica that delays its shards but answers within every timeout.
 type health struct {
-	slowDisk, pauses, slowNetwork, busyProcessor hysteresis
+	slowDisk, pauses, slowCommits hysteresis
 
 	pausingUntil time.Duration
-	latency      time.Duration
+	latency time.Duration
 	// eligibleTime is when the replica was last eligible.
 	eligibleTime time.Duration
 }
 
 func newHealth() health {
 	return health{
-		slowDisk:      hysteresis{threshold: EvidenceDuration, hold: ImpairmentPenalty},
-		pauses:        hysteresis{threshold: pauseThreshold, hold: ImpairmentPenalty},
-		slowNetwork:   hysteresis{threshold: EvidenceDuration, hold: EvidenceDuration / 2},
-		busyProcessor: hysteresis{threshold: EvidenceDuration, hold: EvidenceDuration / 2},
+		slowDisk:    hysteresis{threshold: EvidenceDuration, hold: ImpairmentPenalty},
+		pauses:      hysteresis{threshold: pauseThreshold, hold: ImpairmentPenalty},
+		slowCommits: hysteresis{threshold: EvidenceDuration, hold: EvidenceDuration / 2},
 	}
 }
 
@@ -78,9 +77,7 @@ func (p *Planner) RecordSample(view *View, sample Sample) {
 	pausingCount := 1 + view.countPeers(func(r Report) bool { return r.IsPausing })
 	lacksCPU := view.Now < h.pausingUntil && 2*pausingCount > len(p.layout.Voters)
 	h.recordLateness(view, sample.Lateness, lacksCPU)
-	h.recordRoundTrips(view, sample.RoundTrips, lacksCPU)
-	h.busyProcessor.recordInterval(view.Now, SampleInterval, sample.CPUUtilization >= busyUtilization)
-	p.updateDemand(view, sample.CPUUtilization)
+	h.recordCommitLatency(view, sample.CommitLatency, lacksCPU)
 }
 
 // IsDiskSlow reports whether slow syncs keep leadership off the replica.
@@ -93,24 +90,31 @@ func (h *health) recordLateness(view *View, lateness time.Duration, lacksCPU boo
 	}
 }
 
-func (h *health) recordRoundTrips(view *View, roundTrips []time.Duration, lacksCPU bool) {
-	if len(roundTrips) == 0 {
+// recordCommitLatency counts the samples that are slow against those that are not, so outliers decide nothing.
+func (h *health) recordCommitLatency(view *View, sample time.Duration, lacksCPU bool) {
+	if sample == 0 {
 		return
 	}
-	sample := computeLowerMedian(roundTrips)
-	h.latency = max(h.latency+(sample-h.latency)/4, 1)
-	latencies := append(make([]time.Duration, 0, 32), h.latency)
-	for _, report := range view.Peers {
-		if report.Latency > 0 {
-			latencies = append(latencies, report.Latency)
-		}
-	}
-	isSlow := sample > minSlowLatency && float64(sample) > slowLatencyRatio*float64(computeLowerMedian(latencies))
-	h.slowNetwork.recordInterval(view.Now, SampleInterval, isSlow && !lacksCPU)
+	h.latency = (3*cmp.Or(h.latency, sample) + sample) / 4
+	median := h.computeMedianLatency(view)
+	isSlow := sample > median+minLatencyExcess && float64(sample) > slowLatencyRatio*float64(median)
+	h.slowCommits.recordInterval(view.Now, SampleInterval, isSlow && !lacksCPU)
 }
 
-// computeLowerMedian reorders values, which must not be empty.
-func computeLowerMedian(values []time.Duration) time.Duration {
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
+// computeMedianLatency returns the lower median of this replica and the other leaders. An idle replica's estimate
+// omits the effects of load, so it counts only if there is no other leader.
+func (h *health) computeMedianLatency(view *View) time.Duration {
+	latencies := append(make([]time.Duration, 0, 32), h.latency)
+	for _, includesIdle := range []bool{false, true} {
+		for id, report := range view.Peers {
+			if report.Latency > 0 && (includesIdle || slices.Contains(view.LeaderIDs, id)) {
+				latencies = append(latencies, report.Latency)
+			}
+		}
+		if len(latencies) > 1 {
+			break
+		}
+	}
+	slices.Sort(latencies)
+	return latencies[(len(latencies)-1)/2]
 }

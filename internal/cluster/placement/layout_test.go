@@ -67,9 +67,8 @@ func TestShardsOfOneLeaderHaveDistinctSecondAndThirdChoices(t *testing.T) {
 func TestLostReplicaOrZoneRaisesNoLoadAboveThatOfALeader(t *testing.T) {
 	for voterCount := 4; voterCount <= 30; voterCount++ {
 		for _, zoneCount := range []int{0, 2, 3, 4} {
-			for doublingCount := range 3 {
-				layout := newLayout(voterCount, zoneCount, AllLeaders, 20)
-				layout.LeaderCount = layout.computeAdaptiveCount(doublingCount)
+			for leaderCount := AllLeaders; 2*leaderCount <= voterCount; leaderCount += max(zoneCount, 1) {
+				layout := newLayout(voterCount, zoneCount, leaderCount, 20)
 				limit := layout.computeShardsPerLeader()
 				for _, lost := range layout.Voters {
 					replicaCount := computeMaxShardCount(layout, func(voter Voter) bool { return voter == lost })

@@ -14,11 +14,11 @@ type Report struct {
 	IsEligible bool
 	// IsPausing means that its process has just paused, or lacks CPU time.
 	IsPausing bool
-	// IsSlow means that its round trips are far longer than the others'.
+	// IsSlow means that its commits take clearly longer than the other leaders'.
 	IsSlow bool
 	// IsHolding means that it has shed a shard because it was slow, and takes none for balance.
 	IsHolding bool
-	// Latency is the moving average of its median round trip, and 0 until that has been measured.
+	// Latency is the moving average of its commit latency, or 0 if that is unknown.
 	Latency time.Duration
 	// LeaderCount is the number of leaders that it requests, or AllLeaders. The greatest request applies.
 	LeaderCount int
@@ -80,13 +80,12 @@ func (v *View) countShards(leaderID uint64) (count int) {
 type Planner struct {
 	id     uint64
 	layout Layout
-	// leaderPolicy is the configured leader count, AllLeaders or AdaptiveLeaders.
-	leaderPolicy int
-	layoutDigest uint16
-	availability Availability
-	health       health
-	demand       leaderDemand
-	transfers    transferState
+	// requestedLeaderCount is the configured count, or AllLeaders.
+	requestedLeaderCount int
+	layoutDigest         uint16
+	availability         Availability
+	health               health
+	transfers            transferState
 }
 
 // NewPlanner returns the planner of the replica with the given ID, which is Unavailable.
@@ -121,10 +120,10 @@ func (p *Planner) GetReport(now time.Duration) Report {
 	return Report{
 		IsEligible:   p.availability == Available && !h.slowDisk.isActive(now) && !h.pauses.isActive(now),
 		IsPausing:    now < h.pausingUntil,
-		IsSlow:       h.slowNetwork.isActive(now),
+		IsSlow:       h.slowCommits.isActive(now),
 		IsHolding:    now < p.transfers.holdUntil,
 		Latency:      h.latency,
-		LeaderCount:  p.requestLeaderCount(),
+		LeaderCount:  p.requestedLeaderCount,
 		LayoutDigest: p.layoutDigest,
 	}
 }

@@ -18,7 +18,7 @@ func newTestPlanner() *testPlanner {
 	const shardCount = 20
 	p := &testPlanner{
 		Planner: NewPlanner(1, shardCount), voters: newLayout(20, 0, 0, shardCount).Voters,
-		view: View{LeaderIDs: make([]uint64, shardCount)},
+		view: View{LeaderIDs: make([]uint64, shardCount), Orders: make([][]uint64, shardCount)},
 	}
 	p.SetAvailability(Available)
 	return p
@@ -27,33 +27,57 @@ func newTestPlanner() *testPlanner {
 func (p *testPlanner) recordSamples(duration time.Duration, sample Sample) Report {
 	for range duration / SampleInterval {
 		p.view.Now += SampleInterval + sample.Lateness
-		layout, hasChanged := p.UpdateLayout(p.voters, AdaptiveLeaders, nil)
+		layout, hasChanged := p.UpdateLayout(p.voters, AllLeaders, nil)
 		for shard := 0; hasChanged && shard < layout.ShardCount; shard++ {
-			p.view.LeaderIDs[shard] = layout.OrderVoters(shard)[0]
+			p.view.Orders[shard] = layout.OrderVoters(shard)
+			p.view.LeaderIDs[shard] = p.view.Orders[shard][0]
 		}
 		p.RecordSample(&p.view, sample)
 	}
 	return p.GetReport(p.view.Now)
 }
 
-func TestLeaderCountFollowsUtilization(t *testing.T) {
-	p := newTestPlanner()
-	for _, step := range []struct {
-		name          string
-		duration      time.Duration
-		utilization   float64
-		expectedCount int
+// addPeers gives replica 20 the lowest latency, and the others the median.
+func (p *testPlanner) addPeers(median time.Duration) {
+	p.view.Peers = map[uint64]Report{}
+	for _, voter := range p.voters[1:] {
+		p.view.Peers[voter.ID] = Report{IsEligible: true, Latency: median}
+	}
+	p.view.Peers[20] = Report{IsEligible: true, Latency: median - 1}
+}
+
+func TestOnlyLastingExcessOfCommitLatencyIsSlow(t *testing.T) {
+	for _, testCase := range []struct {
+		name           string
+		median         time.Duration
+		samples        []time.Duration
+		expectedIsSlow bool
 	}{
-		{"moderate load", time.Minute, 0.5, 4},
-		{"brief peak", EvidenceDuration / 2, 0.9, 4},
-		{"lasting peak", EvidenceDuration, 0.9, 8},
-		{"load that half the leaders could not carry", 3 * demandLifetime, 0.4, 8},
-		{"second peak", 2 * EvidenceDuration, 0.9, AllLeaders},
-		{"idle for one lifetime", demandLifetime + time.Second, 0.1, 8},
-		{"idle for two lifetimes", demandLifetime, 0.1, 4},
+		{"twice the median, with fast samples between", 24, []time.Duration{46, 50, 30, 44}, true},
+		{"a third above the median", 24, []time.Duration{32}, false},
+		{"three times a small median", 1, []time.Duration{3}, false},
+		{"outliers", 24, []time.Duration{24, 400, 24}, false},
 	} {
-		report := p.recordSamples(step.duration, Sample{CPUUtilization: step.utilization})
-		testutil.ExpectEqual(t, "leader count after "+step.name, step.expectedCount, report.LeaderCount)
+		p, isSlow := newTestPlanner(), false
+		p.addPeers(testCase.median * time.Millisecond)
+		for index := range 100 {
+			latency := testCase.samples[index%len(testCase.samples)] * time.Millisecond
+			isSlow = p.recordSamples(SampleInterval, Sample{CommitLatency: latency}).IsSlow || isSlow
+		}
+		testutil.ExpectEqual(t, testCase.name, testCase.expectedIsSlow, isSlow)
+	}
+}
+
+func TestHoldAfterSheddingBacksOffExponentially(t *testing.T) {
+	p := newTestPlanner()
+	p.addPeers(24 * time.Millisecond)
+	for _, expectedHold := range []time.Duration{MinShedHold, 2 * MinShedHold, 4 * MinShedHold} {
+		p.recordSamples(2*EvidenceDuration, Sample{CommitLatency: 50 * time.Millisecond})
+		transfer, _ := p.PlanTransfer(&p.view, 0, func(uint64) bool { return true })
+		testutil.ExpectEqual(t, "transfer", Transfer{SuccessorID: 20, Reason: Latency}, transfer)
+		p.RecordTransfer(p.view.Now, transfer)
+		testutil.ExpectEqual(t, "holding", true, p.recordSamples(expectedHold-time.Second, Sample{}).IsHolding)
+		testutil.ExpectEqual(t, "holding afterwards", false, p.recordSamples(time.Second, Sample{}).IsHolding)
 	}
 }
 
@@ -87,7 +111,7 @@ func TestSaturatedClusterKeepsItsLeaders(t *testing.T) {
 		for _, voter := range p.voters[1:] {
 			p.view.Peers[voter.ID] = Report{IsEligible: true, IsPausing: arePeersSaturated, Latency: time.Millisecond}
 		}
-		sample := Sample{IsSaturated: true, RoundTrips: []time.Duration{80 * time.Millisecond}}
+		sample := Sample{IsSaturated: true, CommitLatency: 80 * time.Millisecond}
 		report := p.recordSamples(2*EvidenceDuration, sample)
 		testutil.ExpectEqual(t, "announced lack of CPU", true, report.IsPausing)
 		testutil.ExpectEqual(t, "slow", !arePeersSaturated, report.IsSlow)

@@ -16,7 +16,7 @@ const (
 	RebalanceInterval = 2 * time.Second
 
 	// ShedInterval is the least time between any leader change and a transfer for latency.
-	ShedInterval = 3 * time.Second
+	ShedInterval = time.Second
 	// shedStagger is the further delay for each replica that is slower.
 	shedStagger = 5 * SampleInterval
 	// MinShedHold is the first step of an exponential backoff during which a replica that has shed a shard
@@ -24,7 +24,7 @@ const (
 	MinShedHold = 5 * time.Minute
 	maxShedHold = 80 * time.Minute
 	// replicasPerShedder bounds the replicas on hold, to two at least: a shard may slow down any replica that gets it.
-	replicasPerShedder = 5
+	replicasPerShedder = 3
 )
 
 // Reason says why a shard should move.
@@ -107,7 +107,7 @@ func (p *Planner) RecordTransfer(now time.Duration, transfer Transfer) {
 			t.hold = min(2*t.hold, maxShedHold)
 		}
 		t.holdUntil, t.leaderChangeTime = now+t.hold, now
-		p.health.slowNetwork.reset()
+		p.health.slowCommits.reset()
 	case Evacuation, Departure:
 	}
 }
@@ -155,20 +155,21 @@ func (p *Planner) isShedDue(view *View, shard int) bool {
 		}
 	}
 	holdingCount := view.countPeers(func(r Report) bool { return r.IsHolding })
-	startTime := max(p.transfers.leaderChangeTime+ShedInterval, p.health.slowNetwork.startTime+shedStagger/2)
+	startTime := max(p.transfers.leaderChangeTime+ShedInterval, p.health.slowCommits.startTime+shedStagger/2)
 	return view.Now >= startTime+time.Duration(slowerCount)*shedStagger &&
 		holdingCount < max(len(view.Orders[shard])/replicasPerShedder, 2)
 }
 
-// listFasterVoters returns those with at most half this replica's latency, by number of shards and then by latency.
+// listFasterVoters returns the peers with at most the median latency, by number of shards and then by latency.
 func (p *Planner) listFasterVoters(view *View, shard int) []uint64 {
+	median := p.health.computeMedianLatency(view)
+	getLatency := func(id uint64) time.Duration { return view.Peers[id].Latency }
 	ids := slices.DeleteFunc(slices.Clone(view.Orders[shard]), func(id uint64) bool {
-		latency := view.Peers[id].Latency
-		return latency == 0 || 2*latency > p.health.latency
+		return getLatency(id) == 0 || getLatency(id) > median
 	})
 	slices.SortStableFunc(ids, func(left, right uint64) int {
 		return cmp.Or(cmp.Compare(view.countShards(left), view.countShards(right)),
-			cmp.Compare(view.Peers[left].Latency, view.Peers[right].Latency))
+			cmp.Compare(getLatency(left), getLatency(right)))
 	})
 	return ids
 }

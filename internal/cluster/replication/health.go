@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -9,22 +10,46 @@ import (
 
 // This file collects the replica's health sample and exchanges placement reports in envelopes.
 
-// roundTrips sums the samples of one peer since the last heartbeat.
-type roundTrips struct {
+// durationMean averages the samples of one heartbeat interval.
+type durationMean struct {
 	total, count time.Duration
+}
+
+func (m *durationMean) addSample(sample time.Duration) {
+	m.total, m.count = m.total+max(sample, 1), m.count+1
+}
+
+// takeMean starts the next interval. It returns 0 if there was no sample.
+func (m *durationMean) takeMean() time.Duration {
+	mean := m.total / max(m.count, 1)
+	*m = durationMean{}
+	return mean
+}
+
+// timedRound is the round whose commit a leader is timing, unless index is 0.
+type timedRound struct {
+	index     uint64
+	startTime time.Duration
+}
+
+func (s *shard) startTimingRound() {
+	if round := &s.leadership.timedRound; round.index == 0 {
+		*round = timedRound{s.log.getLastIndex(), s.node.now}
+	}
+}
+
+func (s *shard) finishTimingRound(commit uint64) {
+	if round := &s.leadership.timedRound; round.index != 0 && round.index <= commit {
+		s.node.placement.commitLatencies.addSample(s.node.now - round.startTime)
+		round.index = 0
+	}
 }
 
 // recordRoundTrip needs no packet of its own, because every envelope states how long it has held its echo.
 func (p *peer) recordRoundTrip(header envelope, now time.Duration) {
 	if echoDelay := header.getDuration(echoDelayShift); echoDelay > 0 && echoDelay < maxEnvelopeDuration {
-		p.roundTrips.total += max(now-time.Duration(header.echoTime)-echoDelay, 0)
-		p.roundTrips.count++
+		p.roundTrips.addSample(now - time.Duration(header.echoTime) - echoDelay)
 	}
-}
-
-// SetCPUUtilization states the fraction of its CPU time that the process uses. Busy leaders request more leaders.
-func (n *Node) SetCPUUtilization(fraction float64) {
-	n.placement.cpuUtilization.Store(math.Float64bits(fraction))
 }
 
 // SetSaturated states whether new requests wait for CPU time. While most replicas' do, delays move no leadership.
@@ -32,17 +57,16 @@ func (n *Node) SetSaturated(isSaturated bool) { n.placement.isSaturated.Store(is
 
 // recordHealthSample runs at each heartbeat, which is overdue by lateness.
 func (n *Node) recordHealthSample(lateness time.Duration) {
+	for _, p := range n.peers {
+		p.roundTrip = cmp.Or(p.roundTrips.takeMean(), p.roundTrip)
+	}
+	latency := n.placement.commitLatencies.takeMean()
+	if roundTrip := n.shards[0].computeQuorumRoundTrip(); latency == 0 && roundTrip > 0 {
+		latency = roundTrip + 2*n.diskMonitor.getLastDuration() // A sync often waits for the previous one.
+	}
 	sample := placement.Sample{
 		Lateness: lateness, SyncDuration: n.diskMonitor.takeLongestDuration(n.now),
-		RoundTrips:     make([]time.Duration, 0, len(n.peers)),
-		CPUUtilization: math.Float64frombits(n.placement.cpuUtilization.Load()),
-		IsSaturated:    n.placement.isSaturated.Load(),
-	}
-	for _, p := range n.peers {
-		if p.roundTrips.count > 0 {
-			p.roundTrip, p.roundTrips = p.roundTrips.total/p.roundTrips.count, roundTrips{}
-			sample.RoundTrips = append(sample.RoundTrips, min(p.roundTrip, maxEnvelopeDuration))
-		}
+		CommitLatency: min(latency, maxEnvelopeDuration), IsSaturated: n.placement.isSaturated.Load(),
 	}
 	n.placement.planner.RecordSample(&n.placement.view, sample)
 	n.placement.isDiskSlow.Store(n.placement.planner.IsDiskSlow(n.now))
@@ -67,9 +91,13 @@ func encodeReport(report placement.Report) uint64 {
 }
 
 func (e envelope) getReport() placement.Report {
+	var latency time.Duration
+	if e.getSupportedVersion() >= ClusterVersion3 { // Earlier builds announce their round trip in this field.
+		latency = e.getDuration(latencyShift)
+	}
 	return placement.Report{
 		IsEligible: e.flags&flagEligible != 0, IsPausing: e.flags&flagPausing != 0,
-		IsSlow: e.flags&flagSlow != 0, IsHolding: e.flags&flagHolding != 0, Latency: e.getDuration(latencyShift),
+		IsSlow: e.flags&flagSlow != 0, IsHolding: e.flags&flagHolding != 0, Latency: latency,
 		LeaderCount: int(uint8(e.flags >> leaderCountShift)), LayoutDigest: uint16(e.flags >> layoutDigestShift),
 	}
 }

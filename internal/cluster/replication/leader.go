@@ -26,6 +26,7 @@ type leadership struct {
 	voters []*follower
 	// heartbeatCommit is the commit index at the previous heartbeat.
 	heartbeatCommit  uint64
+	timedRound       timedRound
 	nextTransferTime time.Duration
 }
 

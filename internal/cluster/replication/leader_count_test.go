@@ -29,9 +29,9 @@ func (c *testCluster) waitUntilLedShardCounts(replicas []*testReplica, expectedC
 	})
 }
 
-func TestFewLeadersFailOverToIdleReplicasAndGrowWithLoad(t *testing.T) {
+func TestFewLeadersFailOverToIdleReplicas(t *testing.T) {
 	runWithStoppedCluster(t, clusterOptions{replicaCount: 8, shardCount: 8}, func(c *testCluster) {
-		policy := PlacementPolicy{LeaderCount: placement.AdaptiveLeaders}
+		policy := PlacementPolicy{LeaderCount: 2}
 		c.idle.Store(true)
 		startReplicas(c.replicas...)
 		c.setPlacementPolicy(policy, c.replicas...)
@@ -44,11 +44,6 @@ func TestFewLeadersFailOverToIdleReplicasAndGrowWithLoad(t *testing.T) {
 		startReplicas(c.replicas[0])
 		c.setPlacementPolicy(policy, c.replicas[0])
 		c.waitUntilLedShardCounts(c.replicas, 4, 4)
-
-		c.replicas[1].node.SetCPUUtilization(0.9)
-		time.Sleep(2 * placement.EvidenceDuration)
-		c.replicas[1].node.SetCPUUtilization(0.45)
-		c.waitUntilLedShardCounts(c.replicas, 2, 2, 2, 2)
 	})
 }
 

@@ -18,7 +18,7 @@ type peer struct {
 	// received is the peer's latest envelope, which arrived at receiveTime.
 	received    envelope
 	receiveTime time.Duration
-	roundTrips  roundTrips
+	roundTrips  durationMean
 	// roundTrip is the mean of the latest heartbeat interval that had samples.
 	roundTrip time.Duration
 	// restartTime is when the peer's incarnation was first seen.

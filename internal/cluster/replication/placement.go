@@ -15,7 +15,7 @@ import (
 
 // PlacementPolicy says which replicas should lead. Replicas whose policies differ only balance less.
 type PlacementPolicy struct {
-	// LeaderCount is positive, placement.AllLeaders or placement.AdaptiveLeaders.
+	// LeaderCount is positive or placement.AllLeaders.
 	LeaderCount int
 	// Zones maps the names of replicas to their zones.
 	Zones map[string]string
@@ -31,11 +31,11 @@ type placementState struct {
 	view   placement.View
 	report placement.Report
 	// memberTime is when the replica was last a member whose removal had not been requested.
-	memberTime time.Duration
+	memberTime      time.Duration
+	commitLatencies durationMean
 
-	cpuUtilization atomic.Uint64
-	isSaturated    atomic.Bool
-	isDiskSlow     atomic.Bool
+	isSaturated atomic.Bool
+	isDiskSlow  atomic.Bool
 }
 
 func (n *Node) initializePlacement() {

@@ -92,6 +92,7 @@ func (s *shard) sendToFastestFollowers() (commitLatency time.Duration) {
 			cmp.Compare(left.peer.id, right.peer.id))
 	})
 	n.pendingWrite.isUrgent = true
+	s.startTimingRound()
 	l.watch.lastIndex, l.watch.fallbackDelay = s.log.getLastIndex(), minFallbackDelay
 	quorum := computeQuorum(len(s.voters))
 	// The leader counts toward the quorum, so the last of these followers is the spare.

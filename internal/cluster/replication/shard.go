@@ -221,6 +221,7 @@ func (s *shard) persistReady(ready *raft.Ready) {
 		voteChanged = state.GetTerm() != s.log.term || state.GetVote() != s.log.vote
 		if s.leadership != nil {
 			s.node.requestFlush() // for the commit notices
+			s.finishTimingRound(state.GetCommit())
 		}
 		s.log.term, s.log.vote, s.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 		s.published.commitIndex.Store(s.log.commit)

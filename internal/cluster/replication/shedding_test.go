@@ -46,20 +46,33 @@ func TestSlowLeaderUnderLoadShedsItsShardToTheFastestReplica(t *testing.T) {
 	})
 }
 
-func TestHoldAfterSheddingBacksOffExponentially(t *testing.T) {
+func TestShardStaysAwayFromReplicaThatIsSlowOnlyAsLeader(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 3}, func(c *testCluster) {
-		c.pauseClients()
 		isSlow := func(r *testReplica) bool { return r == c.replicas[0] && r.countLedShards() > 0 }
-		c.requireLeaderChanges("first hold", 1, c.runWithSlowHosts(placement.MinShedHold, isSlow))
-		c.requireLeaderChanges("return and second hold", 2, c.runWithSlowHosts(2*placement.MinShedHold, isSlow))
+		c.requireLeaderChanges("hold", 1, c.runWithSlowHosts(4*placement.RebalanceDelay, isSlow))
+	})
+}
+
+// The leaders' commits take 24 ms, and 44 ms on three of them.
+func TestModeratelySlowLeadersShedToDifferentReplicasAndStayIdle(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 10, shardCount: 10}, func(c *testCluster) {
+		c.network.SetLatency(9*time.Millisecond, 6*time.Millisecond)
+		for _, r := range c.replicas[:3] {
+			c.network.SetHostDelay(r.name, 10*time.Millisecond)
+		}
+		c.requireWithin("shedding", c.waitUntil("the slow replicas lead nothing", func() bool {
+			return !slices.ContainsFunc(c.replicas[:3], func(r *testReplica) bool { return r.countLedShards() > 0 })
+		}), 8*time.Second)
+		time.Sleep(2 * placement.RebalanceDelay)
+		c.waitUntilLedShardCounts(c.replicas, 1, 1, 1, 1, 2, 2, 2)
+		c.requireLeaderChanges("founding and shedding", 13, int(c.getLeaderChangeCount()))
 	})
 }
 
 func TestShardThatSlowsEveryReceiverStopsMoving(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 7, shardCount: 7}, func(c *testCluster) {
-		c.pauseClients()
 		leadsFirstShard := func(r *testReplica) bool { return r.node.GetStatus().Shards[0].Leader == r.name }
-		c.requireLeaderChanges("moves of the first shard", 2, c.runWithSlowHosts(time.Minute, leadsFirstShard))
+		c.requireLeaderChanges("moves of the first shard", 2, c.runWithSlowHosts(20*time.Second, leadsFirstShard))
 		for shard, r := range c.replicas[1:] {
 			if leader, _ := r.node.GetLeader(shard + 1); leader != r.name {
 				c.t.Errorf("shard=%d: expected leader %s, actual %s", shard+1, r.name, leader)
