@@ -39,7 +39,7 @@ func newProxyCommand() *cobra.Command {
 		Long: "Serve the client API beside an application, from the given replicas and those that they announce.\n" +
 			"The proxy gives each call an idempotency key, and continues a broken call or stream on another replica.\n" +
 			"It stores nothing and has no secret: clients send their own API keys.",
-		Example: "  lengthwise proxy --listen 127.0.0.1:8080 --url http://gw1:8081,http://gw2:8081,http://gw3:8081",
+		Example: "  lengthwise proxy --listen 127.0.0.1:8080 --url http://gw1:8081,http://gw2:8081",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runProxy(command, values) },
 	}
@@ -66,9 +66,11 @@ func newProxyCommand() *cobra.Command {
 		"PEM `file` of the authorities that sign the replicas' certificates (default: the system's)")
 	flags.StringVar(&values.replicaTLS.ServerName, "server-name", "",
 		"`name` to expect in the replicas' certificates (default: each one's host)")
-	flags.StringVar(&values.listenerTLS.CertFile, "tls-cert-file", "", "serve HTTPS with the certificate in this PEM `file`")
+	flags.StringVar(&values.listenerTLS.CertFile, "tls-cert-file", "",
+		"serve HTTPS with the certificate in this PEM `file`")
 	flags.StringVar(&values.listenerTLS.KeyFile, "tls-key-file", "", "PEM `file` of that certificate's key")
-	flags.TextVar(&values.logLevel, "log-level", slog.LevelInfo, "least severe `level` to log: debug, info, warn or error")
+	flags.TextVar(&values.logLevel, "log-level", slog.LevelInfo,
+		"least severe `level` to log: debug, info, warn or error")
 	command.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 	cobra.CheckErr(command.MarkFlagRequired("listen"))
 	cobra.CheckErr(command.MarkFlagRequired("url"))
@@ -102,7 +104,8 @@ func (values *proxyFlags) buildOptions() (options proxy.Options, err error) {
 	options = values.options
 	switch {
 	case options.FailureTimeout < proxy.MinFailureTimeout:
-		return options, fmt.Errorf("--failure-timeout=%s, expected at least %s", options.FailureTimeout, proxy.MinFailureTimeout)
+		return options, fmt.Errorf("--failure-timeout=%s, expected at least %s",
+			options.FailureTimeout, proxy.MinFailureTimeout)
 	case options.RetryTimeout <= 0:
 		return options, fmt.Errorf("--retry-timeout=%s, expected a positive duration", options.RetryTimeout)
 	case options.MaxConnections < 1:

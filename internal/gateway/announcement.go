@@ -25,7 +25,8 @@ func (announcer *announcer) getAnnouncement() directory.Announcement {
 	announcer.mutex.Lock()
 	defer announcer.mutex.Unlock()
 	if now := time.Now(); now.After(announcer.expiryTime) || announcer.announcement.MemberID == "" {
-		announcer.announcement, announcer.expiryTime = announcer.replica.buildAnnouncement(), now.Add(announcementLifetime)
+		announcer.announcement = announcer.replica.buildAnnouncement()
+		announcer.expiryTime = now.Add(announcementLifetime)
 	}
 	return announcer.announcement
 }

@@ -166,7 +166,8 @@ func (call *call) cancelRequest(requestID string) {
 		}
 	}
 	if err != nil {
-		proxy.options.Logger.Warn("cannot cancel the request of a client that left", "request_id", requestID, "error", err)
+		proxy.options.Logger.Warn("cannot cancel the request of a client that left",
+			"request_id", requestID, "error", err)
 		return
 	}
 	proxy.counters.cancellations.Add(1)

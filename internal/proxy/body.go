@@ -25,7 +25,9 @@ type requestBody struct {
 }
 
 // read reserves memory as data arrives, so a declared length alone holds little. The caller must call release.
-func (body *requestBody) read(writer http.ResponseWriter, source *http.Request, maxBytes int64) ([]byte, *openai.Error) {
+func (body *requestBody) read(
+	writer http.ResponseWriter, source *http.Request, maxBytes int64,
+) ([]byte, *openai.Error) {
 	if source.ContentLength == 0 {
 		return nil, nil
 	}

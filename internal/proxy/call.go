@@ -113,7 +113,8 @@ func (proxy *Proxy) answerLocally(writer http.ResponseWriter, source *http.Reque
 	case strings.HasPrefix(urlPath, "/readyz") && !proxy.pool.hasReadyReplica():
 		writeError(writer, source, api.NewError(http.StatusServiceUnavailable, "not_ready", "No replica is ready."))
 	case urlPath == statusPath && !isLocalProgram(source):
-		writeError(writer, source, api.NewError(http.StatusNotFound, "unknown_url", "%s is served only on loopback.", urlPath))
+		writeError(writer, source, api.NewError(http.StatusNotFound, "unknown_url",
+			"%s is served only on loopback.", urlPath))
 	case urlPath == statusPath:
 		body, _ := json.Marshal(proxy.GetStatus()) // Strings and integers always encode.
 		writeJSON(writer, http.StatusOK, body)
@@ -207,14 +208,18 @@ func (call *call) copyResponse(response *http.Response) bool {
 	call.writer.WriteHeader(response.StatusCode)
 	controller, buffer := http.NewResponseController(call.writer), copyBuffers.Get().(*[copyBufferBytes]byte)
 	defer copyBuffers.Put(buffer)
+	if response.ContentLength < 0 && controller.Flush() != nil { // A queued stream has an ID before it has an event.
+		return false
+	}
 	var deadlineTime time.Time
 	for {
 		byteCount, err := response.Body.Read(buffer[:])
+		// The end of the body is a write too. A new deadline for each token would be costly.
+		if now := time.Now(); now.Sub(deadlineTime) > time.Second {
+			deadlineTime = now
+			_ = controller.SetWriteDeadline(now.Add(writeTimeout))
+		}
 		if byteCount > 0 {
-			if now := time.Now(); now.Sub(deadlineTime) > time.Second { // A call for each token would be costly.
-				deadlineTime = now
-				_ = controller.SetWriteDeadline(now.Add(writeTimeout))
-			}
 			if _, err := call.writer.Write(buffer[:byteCount]); err != nil || controller.Flush() != nil {
 				return false
 			}

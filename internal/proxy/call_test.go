@@ -37,6 +37,15 @@ func TestKeyIsAddedOnlyWhereItIsSafe(t *testing.T) {
 }
 
 func TestDisconnectCancelsOnlyRequestsThatNobodyCanClaim(t *testing.T) {
+	acceptLate := func(mock *mockReplica, writer http.ResponseWriter, call *http.Request) {
+		time.Sleep(1500 * time.Millisecond)
+		serveStream(mock, writer, call)
+	}
+	endLate := func(_ *mockReplica, writer http.ResponseWriter, _ *http.Request) {
+		beginStream(writer)
+		writeText(writer, formatEvents(1, 1))
+		time.Sleep(time.Second + 10*time.Millisecond)
+	}
 	testCases := []struct {
 		name, path, body string
 		headers          []string
@@ -46,15 +55,8 @@ func TestDisconnectCancelsOnlyRequestsThatNobodyCanClaim(t *testing.T) {
 		{"stream", chatPath, streamBody, nil, serveStream, 1},
 		{"SDK's stream", chatPath, streamBody, []string{retryCountHeader, "0"}, serveStream, 1},
 		{"non-streaming", chatPath, "{}", nil, newResultHandler(time.Hour), 1},
-		{"before acceptance", chatPath, streamBody, nil, func(mock *mockReplica, writer http.ResponseWriter, call *http.Request) {
-			time.Sleep(1500 * time.Millisecond)
-			serveStream(mock, writer, call)
-		}, 1},
-		{"at the last event", chatPath, streamBody, nil, func(_ *mockReplica, writer http.ResponseWriter, _ *http.Request) {
-			beginStream(writer)
-			writeText(writer, formatEvents(1, 1))
-			time.Sleep(time.Second + 10*time.Millisecond)
-		}, 0},
+		{"before acceptance", chatPath, streamBody, nil, acceptLate, 1},
+		{"at the last event", chatPath, streamBody, nil, endLate, 0},
 		{"client's key", chatPath, streamBody, []string{idempotencyKeyHeader, "a"}, serveStream, 0},
 		{"background", "/v1/responses", `{"stream":true,"background":true}`, nil, serveStream, 0},
 	}
@@ -65,7 +67,8 @@ func TestDisconnectCancelsOnlyRequestsThatNobodyCanClaim(t *testing.T) {
 				f.startProxy()
 				f.fetchResult(time.Second, testCase.path, testCase.body, testCase.headers...)
 				time.Sleep(time.Second)
-				testutil.ExpectEqual(f.t, "cancellations", testCase.expectedCount, len(f.listCalls("/v1/requests/req_1/cancel")))
+				testutil.ExpectEqual(f.t, "cancellations", testCase.expectedCount,
+					len(f.listCalls("/v1/requests/req_1/cancel")))
 				for _, replica := range f.proxy.GetStatus().Replicas {
 					testutil.ExpectEqual(f.t, "open calls", 0, replica.OpenCallCount)
 				}
@@ -102,7 +105,8 @@ func TestSDKRetryTakesOnlyTheKeyOfItsUnansweredCall(t *testing.T) {
 				f.startProxy()
 				f.fetchResult(time.Second, chatPath, "{}", retryCountHeader, "0")
 				time.Sleep(testCase.delay)
-				testutil.ExpectEqual(f.t, "result", "result", f.fetchResult(time.Hour, chatPath, testCase.body, testCase.headers...).text)
+				testutil.ExpectEqual(f.t, "result", "result",
+					f.fetchResult(time.Hour, chatPath, testCase.body, testCase.headers...).text)
 				time.Sleep(2 * keyHoldTimeout)
 				testutil.ExpectEqual(f.t, "key count", testCase.expectedKeyCount, f.countKeys())
 				testutil.ExpectEqual(f.t, "cancellations", testCase.expectedCancellations, len(f.listCalls("/cancel")))
@@ -120,7 +124,8 @@ func TestSDKRetryAfterAnOutageKeepsItsKey(t *testing.T) {
 		f.options.RetryTimeout = time.Second
 		f.startProxy()
 		for _, retryCount := range []string{"0", "1", "2"} {
-			testutil.ExpectEqual(f.t, "status", http.StatusServiceUnavailable, f.fetchChat(retryCountHeader, retryCount).status)
+			testutil.ExpectEqual(f.t, "status", http.StatusServiceUnavailable,
+				f.fetchChat(retryCountHeader, retryCount).status)
 		}
 		testutil.ExpectEqual(f.t, "key count", 1, f.countKeys())
 	})
@@ -129,7 +134,8 @@ func TestSDKRetryAfterAnOutageKeepsItsKey(t *testing.T) {
 func TestBodiesAreBounded(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const maxBytes = 1 << 20
-		f.options.MaxBodyBytes, f.options.MaxBufferedBytes, f.handle = maxBytes, 2*maxBytes, newResultHandler(time.Minute)
+		f.options.MaxBodyBytes, f.options.MaxBufferedBytes = maxBytes, 2*maxBytes
+		f.handle = newResultHandler(time.Minute)
 		f.startProxy()
 		fetchStatus := func(byteCount int, headers ...string) int {
 			return f.fetchResult(time.Hour, chatPath, strings.Repeat(" ", byteCount), headers...).status
@@ -139,7 +145,8 @@ func TestBodiesAreBounded(t *testing.T) {
 		go func() { statuses <- fetchStatus(maxBytes) }()
 		time.Sleep(time.Second)
 		testutil.ExpectEqual(f.t, "second large body", http.StatusTooManyRequests, fetchStatus(maxBytes))
-		testutil.ExpectEqual(f.t, "with a key", http.StatusServiceUnavailable, fetchStatus(maxBytes, idempotencyKeyHeader, "a"))
+		testutil.ExpectEqual(f.t, "with a key", http.StatusServiceUnavailable,
+			fetchStatus(maxBytes, idempotencyKeyHeader, "a"))
 		testutil.ExpectEqual(f.t, "small body", http.StatusOK, fetchStatus(100))
 		testutil.ExpectEqual(f.t, "at the limit", http.StatusOK, <-statuses)
 	})

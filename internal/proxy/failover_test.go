@@ -76,6 +76,24 @@ func TestStreamThatCannotResumeIsAborted(t *testing.T) {
 	})
 }
 
+func TestStreamEndsCleanlyAfterALongOutageAtItsLastEvent(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		recoveryTime := time.Now().Add(writeTimeout + 10*time.Second)
+		f.handle = func(_ *mockReplica, writer http.ResponseWriter, request *http.Request) {
+			if beginStream(writer); request.Method == http.MethodPost {
+				writeText(writer, formatEvents(1, 1))
+			}
+			if time.Now().Before(recoveryTime) {
+				panic(http.ErrAbortHandler)
+			}
+		}
+		f.startProxy()
+		fetched := f.fetchChat()
+		testutil.RequireNoError(f.t, fetched.err)
+		testutil.ExpectEqual(f.t, "stream", formatEvents(1, 1), fetched.text)
+	})
+}
+
 func TestLostConnectionOfLiveReplicaIsFoundByMissedPings(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.handle = func(replica *mockReplica, writer http.ResponseWriter, request *http.Request) {

@@ -92,7 +92,8 @@ func (replica *mockReplica) getAddress() string { return replica.name + ":8081" 
 func (replica *mockReplica) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	f := replica.fixture
 	if request.Header.Get("Authorization") == "" {
-		writer.Header().Set(directory.ReplicaHeader, replica.memberIDs[int(replica.probeCount.Add(1))%len(replica.memberIDs)])
+		index := int(replica.probeCount.Add(1)) % len(replica.memberIDs)
+		writer.Header().Set(directory.ReplicaHeader, replica.memberIDs[index])
 		if request.URL.Path == "/v1/models" && !replica.allowsAnonymous.Load() {
 			writer.WriteHeader(http.StatusUnauthorized)
 		} else if replica.isUnready.Load() {

@@ -72,7 +72,8 @@ func (pool *pool) updateMembersLocked() {
 			return other.memberID == known.announcedID && !other.isLoadBalancer && other.getState() == stateReady
 		})
 	}
-	hasReadyMember := slices.ContainsFunc(announced, func(known *replica) bool { return known.getState() == stateReady })
+	isReady := func(known *replica) bool { return known.getState() == stateReady }
+	hasReadyMember := slices.ContainsFunc(announced, isReady)
 	for _, known := range configured {
 		known.isDuplicate = known.isLoadBalancer && hasReadyMember
 	}

@@ -36,7 +36,7 @@ const (
 
 var (
 	errNotProbed      = errors.New("no readiness check has succeeded yet")
-	errAnonymousCalls = errors.New("replica accepts calls without an API key, but the proxy does not listen on loopback")
+	errAnonymousCalls = errors.New("replica accepts calls without an API key, but the proxy is not on loopback")
 	errOtherMember    = errors.New("address does not answer as the replica that the cluster announced")
 )
 

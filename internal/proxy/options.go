@@ -89,7 +89,8 @@ func normalizeURLs(texts []string) (urls []string, err error) {
 			continue
 		}
 		if strings.Contains(text, "@") {
-			return nil, fmt.Errorf("replica URL %d contains credentials, expected none: clients send their own", len(urls)+1)
+			return nil, fmt.Errorf("replica URL %d contains credentials, expected none: clients send their own",
+				len(urls)+1)
 		}
 		normalized, err := config.NormalizeServerURL(text)
 		if err != nil || !strings.HasPrefix(normalized, "http") {

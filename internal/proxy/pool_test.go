@@ -99,7 +99,9 @@ func TestLoadBalancerIsUsedOnlyWithoutAReadyMember(t *testing.T) {
 func TestDirectoryCannotTurnTLSOff(t *testing.T) {
 	created, err := New(Options{URLs: []string{"https://gw0:8081"}})
 	testutil.RequireNoError(t, err)
-	view := directory.Directory{Members: []directory.Member{{ID: "a", Address: "http://gw1:1"}, {ID: "b", Address: "gw2:2"}}}
+	view := directory.Directory{Members: []directory.Member{
+		{ID: "a", Address: "http://gw1:1"}, {ID: "b", Address: "gw2:2"},
+	}}
 	created.pool.learnDirectory(view.BuildAnnouncement("").Encoded)
 	expected := "[{https://gw0:8081 unready 0} {https://gw2:2 excluded 0}]"
 	testutil.ExpectEqual(t, "replicas", expected, fmt.Sprint(created.GetStatus().Replicas))
@@ -141,7 +143,8 @@ func TestKeyBelongsToAShardOfThePreferredReplica(t *testing.T) {
 			f.options.Routing = routing
 			view := &directory.Directory{Leaders: []int{0, 1, 2, 1, 0}}
 			for _, replica := range f.replicas {
-				view.Members = append(view.Members, directory.Member{ID: replica.memberIDs[0], Address: replica.getAddress()})
+				view.Members = append(view.Members,
+					directory.Member{ID: replica.memberIDs[0], Address: replica.getAddress()})
 			}
 			f.directory.Store(view)
 			f.handle = func(_ *mockReplica, writer http.ResponseWriter, _ *http.Request) {

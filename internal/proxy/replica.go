@@ -138,5 +138,7 @@ func (replica *replica) recordData() {
 }
 
 func (replica *replica) buildURL(path, rawQuery string) *url.URL {
-	return &url.URL{Scheme: replica.url.Scheme, Host: replica.url.Host, Path: replica.url.Path + path, RawQuery: rawQuery}
+	return &url.URL{
+		Scheme: replica.url.Scheme, Host: replica.url.Host, Path: replica.url.Path + path, RawQuery: rawQuery,
+	}
 }

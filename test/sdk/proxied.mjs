@@ -13,7 +13,8 @@ const messages = [{ role: "user", content: "Hi" }];
 const REPLY = { model: "sim", sim_reply: { nonce: "3", tokens: 1500 } };
 
 // Vercel's providers have no option for extra fields, so the simulated reply is added to the body here.
-const addReply = (input, init) => fetch(input, { ...init, body: JSON.stringify({ ...JSON.parse(init.body), ...REPLY }) });
+const addReply = (input, init) =>
+  fetch(input, { ...init, body: JSON.stringify({ ...JSON.parse(init.body), ...REPLY }) });
 const provider = { baseURL: `${url}/v1`, apiKey, fetch: addReply };
 const models = [createOpenAI(provider)("sim"), createOpenAI(provider).chat("sim"), createAnthropic(provider)("sim")];
 

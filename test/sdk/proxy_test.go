@@ -38,7 +38,7 @@ type gatedWriter struct {
 
 func (writer gatedWriter) Write(data []byte) (int, error) {
 	writer.gate.RLock()
-	writer.gate.RUnlock() //nolint:staticcheck,gocritic // It only waits until the link is restored.
+	writer.gate.RUnlock() //nolint:staticcheck // It only waits until the link is restored.
 	return writer.Writer.Write(data)
 }
 
@@ -190,7 +190,8 @@ func (cluster *proxiedCluster) countGeneratedRequests() int {
 func TestGoSDKThroughProxy(t *testing.T) {
 	const callCount = 4
 	verifyClientsThroughProxy(t, callCount, func(cluster *proxiedCluster) func() []string {
-		client := openai.NewClient(option.WithBaseURL(cluster.url+"/v1"), option.WithAPIKey(apiKey), option.WithMaxRetries(0),
+		client := openai.NewClient(option.WithBaseURL(cluster.url+"/v1"), option.WithAPIKey(apiKey),
+			option.WithMaxRetries(0),
 			option.WithJSONSet(simtext.FieldName, map[string]any{"nonce": "3", "tokens": proxiedReply.TokenCount}))
 		parameters := openai.ChatCompletionNewParams{
 			Model: "sim", Messages: []openai.ChatCompletionMessageParamUnion{openai.UserMessage("Hi")},

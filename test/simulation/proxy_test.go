@@ -137,7 +137,8 @@ func TestProxyCancelsTheRequestOfAClientThatLeft(t *testing.T) {
 			c.startProxy(proxy.Options{UsesHTTP2: usesHTTP2})
 			for index := range 8 {
 				ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-				call := buildProxiedCall(clientAPIs[index/2], "a", simtext.Reply{Nonce: 1, TokenCount: 400}, index%2 == 0)
+				reply := simtext.Reply{Nonce: 1, TokenCount: 400}
+				call := buildProxiedCall(clientAPIs[index/2], "a", reply, index%2 == 0)
 				if response, err := c.openCall(ctx, call); err == nil {
 					_, _ = io.Copy(io.Discard, response.Body)
 					_ = response.Body.Close()
@@ -178,7 +179,8 @@ func TestMeasureProxyRouting(t *testing.T) {
 		t.Skip("requires -measure-proxy")
 	}
 	for name, options := range map[string]*proxy.Options{
-		"direct": nil, "balanced": {}, "own-shard": {Routing: proxy.RoutingOwnShard}, "leader": {Routing: proxy.RoutingLeader},
+		"direct": nil, "balanced": {}, "own-shard": {Routing: proxy.RoutingOwnShard},
+		"leader":         {Routing: proxy.RoutingLeader},
 		"balanced-http2": {UsesHTTP2: true}, "leader-http2": {Routing: proxy.RoutingLeader, UsesHTTP2: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -217,6 +219,7 @@ func (c *cluster) measureProxyRouting(options *proxy.Options) {
 	c.t.Logf("summary: %d client writes per second, %d at the busiest replica", totalRate, maxRate)
 	for _, point := range finish(false).Report.Series {
 		wait := point.ShortAddedWait
-		c.t.Logf("summary: from %v s, added wait p50 %.1f ms, p99 %.1f ms", point.OffsetSeconds, 1e3*wait.P50, 1e3*wait.P99)
+		c.t.Logf("summary: from %v s, added wait p50 %.1f ms, p99 %.1f ms",
+			point.OffsetSeconds, 1e3*wait.P50, 1e3*wait.P99)
 	}
 }

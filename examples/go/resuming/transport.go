@@ -157,12 +157,13 @@ func (stream *stream) hasBufferedEvent() bool {
 // readEvent reads a complete event, or a comment line between events, such as a keep-alive.
 func (stream *stream) readEvent() error {
 	event := stream.storage[:0]
-	for !bytes.HasSuffix(event, []byte("\n\n")) && !(bytes.HasSuffix(event, []byte("\n")) && event[0] == ':') {
+	for isComplete := false; !isComplete; {
 		fragment, err := stream.reader.ReadSlice('\n')
 		if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
 			return err
 		}
 		event = append(event, fragment...)
+		isComplete = bytes.HasSuffix(event, []byte("\n\n")) || err == nil && event[0] == ':'
 	}
 	for line := range bytes.Lines(event) {
 		if value, isID := bytes.CutPrefix(line, []byte("id: ")); isID {
