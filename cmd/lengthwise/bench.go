@@ -65,6 +65,7 @@ func newBenchCommand() *cobra.Command {
 func (values *benchFlags) addTargetFlags(command *cobra.Command) {
 	flags, options := command.Flags(), &values.options
 	flags.StringSliceVar(&options.URLs, "url", nil, "base URL of each replica, repeated or comma-separated (required)")
+	flags.BoolVar(&options.SpreadsEvenly, "even-urls", false, "use the URLs in turn, instead of a Zipf distribution")
 	flags.StringVar(&options.Model, "model", simserver.DefaultModel, "model name")
 	flags.StringVar(&values.caPath, "ca-file", "", "PEM file that replaces the system's certificate authorities")
 	flags.BoolVar(&options.HTTP2, "http2", false, "multiplex the requests over HTTP/2; for http URLs, by prior knowledge (h2c)")

@@ -30,6 +30,8 @@ type Options struct {
 	Workload workload.Options
 	// URLs are the base URLs of the replicas, with or without /v1.
 	URLs []string
+	// SpreadsEvenly sends the requests to the URLs in turn, instead of with a Zipf distribution.
+	SpreadsEvenly bool
 	// Model is the requested model. The default is "sim".
 	Model  string
 	APIKey string

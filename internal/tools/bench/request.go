@@ -68,6 +68,9 @@ func (runner *runner) planRequest(arrival workload.Arrival, earlier conversation
 
 func (request *plannedRequest) planClients(arrival workload.Arrival, random *rand.Rand) {
 	options, idleCompletion := &request.runner.options, time.Duration(request.record.IdleCompletionDuration)
+	if options.SpreadsEvenly {
+		arrival.ReplicaIndex = arrival.Index % len(options.URLs)
+	}
 	first := request.addClient(arrival.Offset, arrival.ReplicaIndex, random)
 	if random.Float64() < options.DisconnectShare {
 		first.stream.disconnectTokenCount = 1 + random.Int32N(request.record.OutputTokenCount)

@@ -202,3 +202,34 @@ func TestServerLatenessIsReadFromStatus(t *testing.T) {
 		t.Errorf("expected %d first tokens, actual %v with error %v", len(rows), values, errors.Join(runErr, readErr))
 	}
 }
+
+func TestGapGuardsMeasureChunksAndNotTokens(t *testing.T) {
+	for tokensPerChunk, expectedGap := range map[int]float64{1: 0.03, 6: 0.18} {
+		synctest.Test(t, func(t *testing.T) {
+			var log bytes.Buffer
+			quirks := simserver.Quirks{TokensPerChunk: tokensPerChunk}
+			server := newServer(t, simserver.Options{Quirks: quirks, Log: simserver.NewAttemptLog(&log)})
+			rows := []workload.TraceRow{{OutputTokenCount: 100}, {Offset: time.Second, OutputTokenCount: 600}}
+			options := Options{Plain: true, SpreadsEvenly: true}
+			options.Workload = workload.Options{Name: workload.Replay, Trace: rows}
+			recorded, runErr := Run(t.Context(), serveReplicas(t, options, server))
+			synctest.Wait()
+			var records []simserver.AttemptRecord
+			readErr := simserver.ReadAttemptLog(&log, func(r simserver.AttemptRecord) { records = append(records, r) })
+			if err := errors.Join(runErr, readErr); err != nil {
+				t.Fatal(err)
+			}
+			for _, request := range recorded.Requests {
+				if urlIndex := request.Clients[0].Exchanges[0].UrlIndex; int64(urlIndex) != request.Index {
+					t.Errorf("expected request %d on the URL of that index, actual %d", request.Index, urlIndex)
+				}
+			}
+			figures := checker.Check(recorded, records, checker.Options{}).Report
+			if float64(figures.HeadGaps.P99) != expectedGap || float64(figures.LaterGaps.P50) != expectedGap ||
+				figures.MeetsGuards() != (expectedGap <= 0.15) {
+				t.Errorf("tokensPerChunk=%d: expected gaps of %g s, actual %s and %s with guards %+v",
+					tokensPerChunk, expectedGap, figures.HeadGaps, figures.LaterGaps, figures.Guards)
+			}
+		})
+	}
+}

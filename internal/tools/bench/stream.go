@@ -37,6 +37,8 @@ type streamVerifier struct {
 	reportedTokenCount            int32
 	lastTokenTime                 int64
 	hasText, hasCall, hasFinished bool
+	// isReadExact is false while the body is polled. wasReadExact is its value at lastTokenTime.
+	isReadExact, wasReadExact bool
 	// content is filled only if keepsContent is set.
 	content      []byte
 	keepsContent bool
@@ -58,7 +60,9 @@ func (stream *streamVerifier) readEvents(body responseBody) error {
 	var decoder sse.Decoder
 	buffer := make([]byte, readBufferSize)
 	for {
-		body.setPollInterval(stream.selectPollInterval())
+		pollInterval := stream.selectPollInterval()
+		stream.isReadExact = pollInterval == 0
+		body.setPollInterval(pollInterval)
 		byteCount, readErr := body.Read(buffer)
 		now := int64(body.getLastReadTime().Sub(stream.request.runner.startTime))
 		for decoder.Feed(buffer[:byteCount]); decoder.Next(); {
@@ -76,7 +80,7 @@ func (stream *streamVerifier) readEvents(body responseBody) error {
 
 // selectPollInterval polls the middle of a long reply. Its first and last tokens, and all of a short reply, are timed exactly.
 func (stream *streamVerifier) selectPollInterval() time.Duration {
-	const exactHeadTokenCount, exactTailTokenCount, tokensPerPoll = 256, 32, 4
+	const exactHeadTokenCount, exactTailTokenCount, tokensPerPoll = report.HeadTokenCount, 32, 4
 	runner, request, tokenCount := stream.request.runner, stream.request.record, stream.record.TokenCount
 	tailIndex := request.OutputTokenCount - request.CallTokenCount - exactTailTokenCount
 	if runner.options.ExactGaps || tokenCount < exactHeadTokenCount || tokenCount >= tailIndex {
@@ -186,10 +190,10 @@ func (stream *streamVerifier) appendText(channel simtext.Channel, text []byte, n
 	record := stream.record
 	if !stream.hasText {
 		stream.recordFirstToken(now)
-	} else if gap := now - stream.lastTokenTime; gap > record.LongestGapDuration && !stream.isCallDue() {
-		record.LongestGapDuration, record.LongestGapEndTime, record.LongestGapTokenCount = gap, now, record.TokenCount
+	} else if now > stream.lastTokenTime && !stream.isCallDue() {
+		stream.recordGap(now)
 	}
-	stream.lastTokenTime = now
+	stream.lastTokenTime, stream.wasReadExact = now, stream.isReadExact
 	digest := &stream.otherDigest
 	if channel == simtext.ChannelContent {
 		digest = &stream.contentDigest
@@ -207,6 +211,23 @@ func (stream *streamVerifier) appendText(channel simtext.Channel, text []byte, n
 	if record.TokenCount-stream.reportedTokenCount >= progressBatchSize {
 		stream.reportTokens()
 	}
+}
+
+// recordGap counts the time since the previous read that had text. The events of one read are one chunk.
+func (stream *streamVerifier) recordGap(now int64) {
+	record, gap := stream.record, now-stream.lastTokenTime
+	if gap > record.LongestGapDuration {
+		record.LongestGapDuration, record.LongestGapEndTime, record.LongestGapTokenCount = gap, now, record.TokenCount
+	}
+	// A polled read shows the generator's own interval, and not the target's.
+	if !stream.isReadExact || !stream.wasReadExact {
+		return
+	}
+	counts := &record.LaterGapCounts
+	if record.TokenCount < report.HeadTokenCount {
+		counts = &record.HeadGapCounts
+	}
+	*counts = report.GapHistogram(*counts).AddGap(time.Duration(gap))
 }
 
 // isCallDue reports whether only a tool call remains. A gateway may withhold it until it is complete, so its gaps are not timed.

@@ -44,6 +44,9 @@ func (request *observedRequest) iterateStartedAttempts(yield func(previous, curr
 // addServerEvidence completes a client's sample with what only the servers' logs show.
 func (request *observedRequest) addServerEvidence(sample *report.Sample) {
 	sample.InputTokenCount, sample.CachedTokenCount = 0, 0
+	if len(request.attempts) > 1 {
+		sample.HeadGaps, sample.LaterGaps = nil, nil
+	}
 	for previous, current := range request.iterateStartedAttempts {
 		sample.InputTokenCount += int(current.inputTokenCount)
 		sample.CachedTokenCount += int(current.cachedTokenCount)

@@ -148,6 +148,9 @@ func (request *Request) BuildSample() (report.Sample, bool) {
 	if report.ClassifyLength(sample.OutputTokenCount) == report.ClassShort && !client.StoppedReading {
 		sample.Stall, sample.StallEndOffset = time.Duration(client.LongestGapDuration), time.Duration(client.LongestGapEndTime)
 	}
+	if len(client.Exchanges) == 1 {
+		sample.HeadGaps, sample.LaterGaps = client.HeadGapCounts, client.LaterGapCounts
+	}
 	if len(client.Exchanges) > 0 {
 		sample.SendLag = time.Duration(client.Exchanges[0].SendTime - request.ScheduledTime)
 	}

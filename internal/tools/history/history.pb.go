@@ -470,8 +470,11 @@ type Client struct {
 	// The counts of the usage chunk, which the clients of a closed-loop workload request.
 	InputTokenCount  int32 `protobuf:"varint,16,opt,name=input_token_count,json=inputTokenCount,proto3" json:"input_token_count,omitempty"`
 	CachedTokenCount int32 `protobuf:"varint,17,opt,name=cached_token_count,json=cachedTokenCount,proto3" json:"cached_token_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Each is a report.GapHistogram of the exactly timed gaps between two chunks: within the first 256 tokens, and later.
+	HeadGapCounts  []uint32 `protobuf:"varint,18,rep,packed,name=head_gap_counts,json=headGapCounts,proto3" json:"head_gap_counts,omitempty"`
+	LaterGapCounts []uint32 `protobuf:"varint,19,rep,packed,name=later_gap_counts,json=laterGapCounts,proto3" json:"later_gap_counts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Client) Reset() {
@@ -614,6 +617,20 @@ func (x *Client) GetCachedTokenCount() int32 {
 		return x.CachedTokenCount
 	}
 	return 0
+}
+
+func (x *Client) GetHeadGapCounts() []uint32 {
+	if x != nil {
+		return x.HeadGapCounts
+	}
+	return nil
+}
+
+func (x *Client) GetLaterGapCounts() []uint32 {
+	if x != nil {
+		return x.LaterGapCounts
+	}
+	return nil
 }
 
 // Exchange is one HTTP request and its response.
@@ -851,7 +868,7 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	"statusRead\x12\x12\n" +
 	"\x04kind\x18\f \x01(\x05R\x04kind\x12(\n" +
 	"\x10call_token_count\x18\r \x01(\x05R\x0ecallTokenCount\x120\n" +
-	"\x14reusable_token_count\x18\x0e \x01(\x05R\x12reusableTokenCount\"\xb1\x05\n" +
+	"\x14reusable_token_count\x18\x0e \x01(\x05R\x12reusableTokenCount\"\x83\x06\n" +
 	"\x06Client\x12:\n" +
 	"\texchanges\x18\x01 \x03(\v2\x1c.lengthwise.history.ExchangeR\texchanges\x122\n" +
 	"\x06ending\x18\x02 \x01(\x0e2\x1a.lengthwise.history.EndingR\x06ending\x12\x1d\n" +
@@ -872,7 +889,9 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	"\x17longest_gap_token_count\x18\r \x01(\x05R\x14longestGapTokenCount\x12!\n" +
 	"\fother_digest\x18\x0e \x01(\x06R\votherDigest\x12*\n" +
 	"\x11input_token_count\x18\x10 \x01(\x05R\x0finputTokenCount\x12,\n" +
-	"\x12cached_token_count\x18\x11 \x01(\x05R\x10cachedTokenCountJ\x04\b\x0f\x10\x10\"\xa3\x02\n" +
+	"\x12cached_token_count\x18\x11 \x01(\x05R\x10cachedTokenCount\x12&\n" +
+	"\x0fhead_gap_counts\x18\x12 \x03(\rR\rheadGapCounts\x12(\n" +
+	"\x10later_gap_counts\x18\x13 \x03(\rR\x0elaterGapCountsJ\x04\b\x0f\x10\x10\"\xa3\x02\n" +
 	"\bExchange\x12\x1b\n" +
 	"\turl_index\x18\x01 \x01(\x05R\burlIndex\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12#\n" +

@@ -48,6 +48,7 @@ type Collector struct {
 	sendLags, serverLatenesses []float32
 	tokenCount                 int
 	throughput                 throughputMeter
+	headGaps, laterGaps        gapTotals
 }
 
 type classValues struct {
@@ -122,6 +123,8 @@ func (collector *Collector) Add(sample Sample) {
 	if sample.SendLag > 0 {
 		collector.sendLags = append(collector.sendLags, float32(sample.SendLag.Seconds()))
 	}
+	collector.headGaps.addHistogram(sample.HeadGaps)
+	collector.laterGaps.addHistogram(sample.LaterGaps)
 	if sample.ServerLateness > 0 {
 		collector.serverLatenesses = append(collector.serverLatenesses, float32(sample.ServerLateness.Seconds()))
 	}
@@ -177,7 +180,8 @@ func (collector *Collector) BuildReport(evidence Evidence) *Report {
 	report := &Report{
 		Workload: options.Workload, Label: options.Label, TimeScale: options.TimeScale,
 		WarmUpSeconds: options.WarmUp.Seconds(), Pool: evidence.Pool,
-		Throughput:     collector.throughput.buildThroughput(evidence.Pool),
+		Throughput: collector.throughput.buildThroughput(evidence.Pool),
+		HeadGaps:   collector.headGaps.buildFigures(), LaterGaps: collector.laterGaps.buildFigures(),
 		ServerLateness: SummarizeValues(collector.serverLatenesses),
 		TokenCount:     collector.tokenCount, SendLag: SummarizeValues(collector.sendLags), Minutes: collector.buildMinutes(),
 	}

@@ -89,6 +89,7 @@ func evaluateGuards(report *Report, options *Options, evidence Evidence) []Guard
 		guards.add("replies overtaken in their first quantum", Figure(*evidence.OvertakenCount), AtMost, 0, UnitCount)
 	}
 	if report.Pool != nil {
+		guards.addGapGuards(report, options)
 		guards.addPoolGuards(report)
 	}
 	return guards
@@ -119,6 +120,20 @@ func (guards *guardList) addSlowdownGuards(report *Report, options *Options) {
 		limit = 2.1
 	}
 	addGuard("report p99 slowdown", reports, reports.Slowdown.P99, limit)
+}
+
+// addGapGuards needs the servers' logs, which tell the replies that were paused. A fault delays
+// chunks too, and so does a prefill on a caching server.
+func (guards *guardList) addGapGuards(report *Report, options *Options) {
+	if options.FaultsInjected || workload.IsClosedLoop(options.Workload) {
+		return
+	}
+	if report.HeadGaps.Count > 0 {
+		guards.add("p99 time between chunks, first 256 tokens", report.HeadGaps.P99, AtMost, 0.15, UnitSeconds)
+	}
+	if report.LaterGaps.Count > 0 {
+		guards.add("p99 time between chunks, later", report.LaterGaps.P99, AtMost, 0.25, UnitSeconds)
+	}
 }
 
 func (guards *guardList) addPoolGuards(report *Report) {

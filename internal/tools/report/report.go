@@ -21,6 +21,9 @@ type Report struct {
 	// TokenCount counts the tokens of completed requests, warm-up included.
 	TokenCount int        `json:"token_count"`
 	Throughput Throughput `json:"throughput"`
+	// HeadGaps is the time between two chunks within the first HeadTokenCount tokens, and LaterGaps after them.
+	HeadGaps  GapFigures `json:"head_gap_seconds,omitzero"`
+	LaterGaps GapFigures `json:"later_gap_seconds,omitzero"`
 	// SendLag is the load generator's own delay in seconds. A simulation has none.
 	SendLag Distribution `json:"send_lag_seconds,omitzero"`
 	// ServerLateness is the simulated servers' own delay of first tokens in seconds, if it is known.

@@ -75,6 +75,8 @@ type Sample struct {
 	SendLag time.Duration
 	// ServerLateness is the simulated server's own delay of the first token, or 0 if it is unknown.
 	ServerLateness time.Duration
+	// HeadGaps and LaterGaps are empty for a request that is known to have had several attempts or connections.
+	HeadGaps, LaterGaps GapHistogram
 	// InputTokenCount and CachedTokenCount are sums over the request's attempts, or 0 if they are unknown.
 	InputTokenCount, CachedTokenCount int
 	// RepeatedPrefill is the servers' time for the input tokens that an earlier request or attempt had contained.

@@ -106,6 +106,10 @@ func (report *Report) WriteTable(writer io.Writer) error {
 		}
 		fmt.Fprintln(table)
 	}
+	if report.HeadGaps.Count > 0 {
+		fmt.Fprintf(table, "time between two chunks: %s in the first %d tokens; %s later\n",
+			report.HeadGaps, HeadTokenCount, report.LaterGaps)
+	}
 	if lag := report.SendLag; lag.Max > 0 {
 		fmt.Fprintf(table, "load generator lag, included in the waits: p50 %s, p99 %s, max %s\n",
 			UnitSeconds.Format(lag.P50), UnitSeconds.Format(lag.P99), UnitSeconds.Format(lag.Max))
