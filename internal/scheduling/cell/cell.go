@@ -39,6 +39,7 @@ type Cell struct {
 	// servers and serversByURL hold the same servers. The slice fixes the order of iteration.
 	servers      []*server
 	serversByURL map[string]*server
+	sources      []Source
 	holds        []*hold
 	leases       []*lease
 	// leaseRequests holds those of the current step.

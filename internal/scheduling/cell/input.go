@@ -5,7 +5,7 @@ import (
 	"lengthwise/internal/scheduling/scheduler"
 )
 
-// Input is an event for Step: a type of this file, of lease.go or of prefix_cache.go.
+// Input is an event for Step: a type of this file, of lease.go, of home.go or of prefix_cache.go.
 type Input interface{ applyTo(cell *Cell) }
 
 // Configure replaces the cell's servers and the scheduler's options.

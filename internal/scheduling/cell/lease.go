@@ -20,8 +20,8 @@ type lease struct {
 // RequestLease asks for a lease, under an ID that no job has. ActionLease or ActionRefuse follows.
 type RequestLease struct {
 	Lease scheduler.JobID
-	// Source and Zone are those of the scheduler.Job that will use it.
-	Source, Zone string
+	// Source is the scheduler.Job.Source of the job that will use it.
+	Source string
 }
 
 // ReturnLease ends an unused lease.
@@ -53,7 +53,7 @@ func (input RequestLease) applyTo(cell *Cell) {
 func (cell *Cell) decideLeases() {
 	for _, request := range cell.leaseRequests {
 		id := request.Lease
-		url, maxTokenCount := cell.scheduler.TakeSpareServer(request.Source, request.Zone)
+		url, maxTokenCount := cell.scheduler.TakeSpareServer(request.Source)
 		server := cell.serversByURL[url]
 		if server == nil || !server.canLease() || len(cell.leases) >= cell.GetLeaseLimit() {
 			cell.addDecision(Decision{Job: id, Action: ActionRefuse, Refusal: &scheduler.Refusal{}})

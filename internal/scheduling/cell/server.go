@@ -12,7 +12,7 @@ import (
 // server is a cell's record of a server that it owns, or on which a job or a deposed leader holds a slot.
 type server struct {
 	url                 string
-	zone                string
+	zone, home          string
 	isOwned, isDraining bool
 	capacity            capacity.Server
 	jobs                []*job
@@ -75,6 +75,7 @@ func (input Configure) applyTo(cell *Cell) {
 		server.isOwned = isOwned[server.url]
 		cell.publishServer(server)
 	}
+	cell.assignHomes()
 }
 
 func (cell *Cell) removeUnusedServers() {
@@ -137,7 +138,7 @@ func (cell *Cell) computePlacement(server *server) scheduler.Placement {
 	// If no server continues replies, the executor ends them when they get a slot.
 	placement := scheduler.Placement{
 		TokenBudget: server.tokenBudget, ContextLength: server.contextLength,
-		UnprovenSlotCount: server.capacity.CountUnprovenSlots(), Zone: server.zone,
+		UnprovenSlotCount: server.capacity.CountUnprovenSlots(), Home: server.home,
 		CannotContinue: cell.hasContinuingServer && cell.now.Before(server.continuationTime),
 	}
 	switch {

@@ -277,7 +277,7 @@ func (leader *testLeader) runAttempt(live *testRequest, reservation *SlotReserva
 	cluster.takeConnectionLocked(engine, leader.replicaIndex)
 	stepTokenCount := cmp.Or(cluster.chunkTokenCount, 4)
 	if cluster.prefillTime > 0 && !engine.cachedKeys[live.affinityKey] {
-		engine.cachedKeys[live.affinityKey] = cluster.hasPrefixCache
+		engine.cachedKeys[live.affinityKey] = cluster.hasPrefixCache && live.affinityKey != 0
 		leader.sleepUnlocked(engine.died, cluster.prefillTime)
 	}
 	prefixTokenCount := live.GetTokenCount()

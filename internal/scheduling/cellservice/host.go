@@ -41,10 +41,10 @@ type host struct {
 	// health is immutable, and replaced when it changes.
 	health *HealthReport
 
-	// zones is the last result of Options.MapZones.
-	zones  map[string]string
-	layout *poolLayout
-	seed   uint64
+	// sources is the last cell.SetSources.
+	sources cell.SetSources
+	layout  *poolLayout
+	seed    uint64
 	// The cell owns the servers that all cellCounts assign to it. From moveDeadline on they equal liveCellCounts.
 	cellCounts, liveCellCounts []int
 	moveDeadline               time.Time
@@ -156,9 +156,7 @@ func (host *host) runStep(now time.Time) time.Time {
 func (host *host) addInput(input cell.Input) { host.inputs = append(host.inputs, input) }
 
 func (host *host) runTick() {
-	if mapZones := host.service.options.MapZones; mapZones != nil {
-		host.zones = mapZones()
-	}
+	host.refreshSources()
 	host.closeCrashedSessions()
 	for _, link := range host.links {
 		host.checkSilence(link)

@@ -62,7 +62,7 @@ func (host *host) applyReservationState(link *sessionLink, state *ReservationSta
 	job := scheduler.Job{
 		ID: added.id, Source: link.replica, PromptTokenCount: int(state.PromptTokenCount), MaxTokenCount: int(state.MaxTokenCount),
 		AffinityKey: state.AffinityKey, Continuable: state.Continuable, MayPin: state.OffersTools, LowPriority: state.LowPriority,
-		ChoiceCount: added.slotCount, PrefixHashes: state.PrefixHashes, Zone: host.zones[link.replica],
+		ChoiceCount: added.slotCount, PrefixHashes: state.PrefixHashes,
 	}
 	copy(job.Distribution[:], state.Survival)
 	if state.NeedsAdmission {

@@ -11,9 +11,9 @@ import (
 // Each request that prefers a lease asks its cell for one: to replace the one that it uses, or to have one more next
 // time. A lease that stays unused for failoverTimeout is returned. A link thus holds as many as its arrivals need.
 
-// placementSamplePeriod is the number of requests that could use a lease for each one that the cell places all
-// the same, so that it notices engines that begin to cache. So few stay out of the 99th percentile of the wait.
-const placementSamplePeriod = 128
+// minAffinityGain is the expected gain below which a request uses a lease however short the measured round trip is.
+// A request that returns to a cell after a timeout matches its own prompt, so the gain is seldom exactly 0.
+const minAffinityGain = time.Millisecond
 
 // heldLease is the session's record of a lease. It is void from the link's next snapshot on.
 type heldLease struct {
@@ -36,15 +36,15 @@ func (reservation *SlotReservation) prefersLease(link *cellLink) bool {
 func (reservation *SlotReservation) isAffinityNegligible(link *cellLink) bool {
 	gain := link.affinityGain
 	return len(reservation.spec.PrefixHashes) == 0 ||
-		gain != nil && time.Duration(*gain)*time.Duration(reservation.spec.PromptTokenCount) <= reservation.pool.roundTrip
+		gain != nil && time.Duration(*gain)*time.Duration(reservation.spec.PromptTokenCount) <=
+			max(minAffinityGain, reservation.pool.roundTrip)
 }
 
 // startOnLease admits a new reservation and grants it a slot that is leased
 // from the cell of link, or else from any other. It returns false if no lease applies.
 func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
 	pool := reservation.pool
-	isSample := len(reservation.spec.PrefixHashes) > 0 && pool.session.random.IntN(placementSamplePeriod) == 0
-	if isSample || link.awaitsProbe || !reservation.prefersLease(link) {
+	if link.awaitsProbe || !reservation.prefersLease(link) {
 		return false
 	}
 	if reservation.takeLease(link) {
@@ -133,7 +133,7 @@ func (host *host) applyLeaseChanges(link *sessionLink, message *SessionMessage) 
 		host.lastJobID++
 		link.leaseCount++
 		host.leases[host.lastJobID] = &hostedLease{link: link, urgency: urgency(message.HasNoLease)}
-		host.addInput(cell.RequestLease{Lease: host.lastJobID, Source: link.replica, Zone: host.zones[link.replica]})
+		host.addInput(cell.RequestLease{Lease: host.lastJobID, Source: link.replica})
 	}
 }
 

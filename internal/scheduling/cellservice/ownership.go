@@ -20,6 +20,22 @@ func (host *host) refreshLayout() {
 	}
 }
 
+// refreshSources tells the cell which replica leads each shard.
+func (host *host) refreshSources() {
+	var zones map[string]string
+	if mapZones := host.service.options.MapZones; mapZones != nil {
+		zones = mapZones()
+	}
+	sources := make(cell.SetSources, len(host.links))
+	for shard, link := range host.links {
+		sources[shard] = cell.Source{Name: link.replica, Zone: zones[link.replica]}
+	}
+	if !slices.Equal(sources, host.sources) {
+		host.sources = sources
+		host.addInput(sources)
+	}
+}
+
 // refreshOwnership limits the cell to the servers that every live session assigns to it.
 // While sessions use different cell counts, a moving server has no owner instead of two.
 // A shard without a current report delays the gain of servers by silenceTimeout, as it delays a new cell.

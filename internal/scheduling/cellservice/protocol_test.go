@@ -178,10 +178,13 @@ func TestServersMoveBetweenCellsUnderLoad(t *testing.T) {
 
 func TestConversationReturnsToItsServer(t *testing.T) {
 	// Up to four live requests may share the conversation's cell. They must stay below the load margin, a tenth of its slots.
-	runCluster(t, clusterOptions{serverCount: 40, slotCount: 6, serversPerCell: 10}, func(t *testing.T, cluster *testCluster) {
+	options := clusterOptions{serverCount: 40, slotCount: 6, serversPerCell: 10}
+	options.prefillTime, options.hasPrefixCache = 100*time.Millisecond, true
+	runCluster(t, options, func(t *testing.T, cluster *testCluster) {
 		for shard := range 12 {
 			cluster.submitRequest(shard, &testRequest{length: 4, affinityKey: 7})
-			cluster.submitRequests(1, 300*time.Millisecond, 20)
+			time.Sleep(150 * time.Millisecond) // Another prefill on its server would cost a turn as much as a miss.
+			cluster.submitRequests(1, 400*time.Millisecond, 20)
 		}
 		expectEqual(t, "turns on the first turn's server", 12, cluster.countRequests(func(live *testRequest) bool {
 			return live.affinityKey == 7 && live.lastServer == cluster.requests[0].lastServer

@@ -18,16 +18,19 @@ var (
 // trafficSample describes the short requests of an interval. The rates are per request.
 type trafficSample struct {
 	leasedRate, dialRate, urgentRate, deferredRate float64
-	refusalCount                                   int
+	// leadersPerServer is the mean number of leaders with an attempt on a server at the end.
+	leadersPerServer float64
+	refusalCount     int
 	// maxActiveCount and minActiveCount are the numbers of attempts on the busiest and the least busy server at the end.
 	maxActiveCount, minActiveCount int
 	p99Delay, maxDelay             time.Duration
 }
 
 func (sample trafficSample) String() string {
-	return fmt.Sprintf("leased %.3f, dials %.3f, urgent %.2f, deferred %.2f, refused %d, attempts per server %d to %d, wait p99 %s, max %s",
+	return fmt.Sprintf("leased %.3f, dials %.3f, urgent %.2f, deferred %.2f, refused %d, attempts per server %d to %d, "+
+		"leaders per server %.1f, wait p99 %s, max %s",
 		sample.leasedRate, sample.dialRate, sample.urgentRate, sample.deferredRate, sample.refusalCount,
-		sample.minActiveCount, sample.maxActiveCount, sample.p99Delay, sample.maxDelay)
+		sample.minActiveCount, sample.maxActiveCount, sample.leadersPerServer, sample.p99Delay, sample.maxDelay)
 }
 
 // measureTraffic submits later turns of 20 to 200 tokens at the reference rate per slot, and waits for their starts.
@@ -61,6 +64,17 @@ func (cluster *testCluster) measureTraffic(duration time.Duration, random *rand.
 				delays = append(delays, time.Since(live.submitTime))
 			}
 		}
+		type pair struct {
+			replicaIndex int
+			server       string
+		}
+		pairs := map[pair]bool{}
+		for _, live := range cluster.requests {
+			if live.openServer != "" && !live.isFinished {
+				pairs[pair{live.leader.replicaIndex, live.openServer}] = true
+			}
+		}
+		sample.leadersPerServer = float64(len(pairs)) / float64(cluster.serverCount)
 		slices.Sort(delays)
 		sample.p99Delay, sample.maxDelay, sample.minActiveCount = delays[len(delays)*99/100], slices.Max(delays), cluster.slotCount
 		for index := range cluster.serverCount {
@@ -102,7 +116,7 @@ func TestMeasureScale(t *testing.T) {
 	})
 }
 
-// scaleOptions is one cell of the reference pool. Each of its 20 leaders has idle connections to a sixth of the servers.
+// scaleOptions is one cell of the reference pool. Each of its 20 leaders has ten home servers.
 var scaleOptions = clusterOptions{serverCount: 200, slotCount: 16, replicaCount: 20, shardCount: 20, chunkTokenCount: 32}
 
 func TestStartsReuseConnectionsAndKeepServersBalanced(t *testing.T) {
@@ -112,7 +126,8 @@ func TestStartsReuseConnectionsAndKeepServersBalanced(t *testing.T) {
 		cluster.measureTraffic(10*time.Second, random)
 		sample := cluster.measureTraffic(5*time.Second, random)
 		expectRange(t, "dials per 100 requests", 0, 25, int(100*sample.dialRate))
-		expectRange(t, "attempts on the busiest server, at a mean of 12.8", 13, 14, sample.maxActiveCount)
+		expectRange(t, "attempts on the busiest server, at a mean of 12.8", 13, 15, sample.maxActiveCount)
+		expectRange(t, "leaders per 10 servers", 10, 15, int(10*sample.leadersPerServer))
 	})
 }
 

@@ -72,5 +72,5 @@ func (scheduler *Scheduler) computeRank(job *jobRecord) float64 {
 // A job normally resumes on its server, so with a prefix cache its size does not matter.
 func (scheduler *Scheduler) computePreemptionCost(job *jobRecord) float64 {
 	prefill := scheduler.latency.EstimatePrefill(scheduler.countPrefillTokens(job, job.getInputTokenCount()))
-	return math.Log(float64(prefill.Mean)) - scheduler.computeRank(job)
+	return math.Log(float64(prefill.Mean)) - scheduler.computeRank(job) - scheduler.computeHomeCredit(job)
 }

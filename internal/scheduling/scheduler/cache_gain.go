@@ -9,7 +9,7 @@ import (
 
 const (
 	// gainSampleWindow is the approximate number of recent hits that cacheGain covers.
-	// It assumes a cache until it has minGainSampleCount, because in a full pool only waiting for a server yields hits.
+	// It assumes a cache until at least minGainSampleCount decide, because in a full pool only waiting for a server yields hits.
 	gainSampleWindow, minGainSampleCount = 256, 4
 	// minGainFraction is the smallest saving, relative to a miss, that is taken for a cache and not for a bias.
 	minGainFraction = 0.1
@@ -57,16 +57,19 @@ func (gain *cacheGain) addSample(inputTokenCount, cachedTokenCount int, elapsed 
 		return
 	}
 	standardError := math.Sqrt(max(0, gain.savingSquared-gain.saving*gain.saving) / float64(max(1, gain.hitCount)))
-	switch gain.isAssumed = gain.hitCount < minGainSampleCount; {
-	case gain.isAssumed && gain.isRestored:
-		gain.isAssumed = false
-	case gain.isAssumed:
-		gain.perToken = gain.miss.EstimateTypicalPrefill().Mean / time.Duration(gain.miss.GetTypicalPromptSize())
-	case gain.saving < max(deviationCount*standardError, minGainFraction*gain.missTime):
-		gain.perToken = 0
-	default:
+	uncertainty, hasSamples := deviationCount*standardError, gain.hitCount >= minGainSampleCount
+	gain.isAssumed = false
+	switch {
+	case hasSamples && gain.saving > max(uncertainty, minGainFraction*gain.missTime):
 		gain.perToken = time.Duration(gain.saving / gain.cachedTokenCount)
+	case hasSamples && gain.saving+uncertainty < gain.missTime/2:
+		// Hits then come only by chance, so a few slow ones must not be enough for this.
+		gain.perToken = 0
+	case !gain.isRestored:
+		gain.perToken = gain.miss.EstimateTypicalPrefill().Mean / time.Duration(gain.miss.GetTypicalPromptSize())
+		gain.isAssumed = true
 	}
+	gain.isRestored = gain.isRestored && gain.perToken > 0
 }
 
 // isRefuted reports whether hits have been seen to save no time.

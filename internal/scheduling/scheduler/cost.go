@@ -56,10 +56,10 @@ type serverChoice struct {
 	cachedTokenCount int
 }
 
-// isBetterThan breaks a tie of the costs in favor of zone.
-func (choice serverChoice) isBetterThan(other serverChoice, zone string) bool {
+// isBetterThan breaks a tie of the costs in favor of a home server of source.
+func (choice serverChoice) isBetterThan(other serverChoice, source string) bool {
 	return choice.cost < other.cost ||
-		choice.cost == other.cost && other.server != nil && choice.server.Zone == zone && other.server.Zone != zone
+		choice.cost == other.cost && other.server != nil && choice.server.Home == source && other.server.Home != source
 }
 
 // costModel holds the values that all servers' costs for one job have in common. Times are in seconds.
@@ -153,10 +153,10 @@ func (scheduler *Scheduler) selectByCost(job *jobRecord) (best, bestFree serverC
 			return
 		}
 		choice := model.computeChoice(server, cachedTokenCount)
-		if choice.isBetterThan(bestFree, job.Zone) && server.freeCount > 0 && scheduler.computeFitness(job, server) == fitnessFree {
+		if choice.isBetterThan(bestFree, job.Source) && server.freeCount > 0 && scheduler.computeFitness(job, server) == fitnessFree {
 			bestFree = choice
 		}
-		if choice.isBetterThan(best, job.Zone) && choice.wait <= maxWait {
+		if choice.isBetterThan(best, job.Source) && choice.wait <= maxWait {
 			best = choice
 		}
 	}
@@ -176,8 +176,10 @@ func (scheduler *Scheduler) selectByCost(job *jobRecord) (best, bestFree serverC
 	return best, bestFree
 }
 
-// isPlacedByCost reports whether a cached prefix can matter to job. After a failure, avoiding the next one matters more.
+// isPlacedByCost reports whether job has a cached prefix, or a prefill that is long enough to matter
+// more than its home servers do. After a failure, avoiding the next one matters most.
 func (scheduler *Scheduler) isPlacedByCost(job *jobRecord) bool {
-	return scheduler.getCacheGain() > 0 && (len(job.PrefixHashes) > 0 || job.contextServer != nil) &&
+	hasLongPrefill := time.Duration(job.getInputTokenCount())*scheduler.GetMeasuredCacheGain() > reportLatency
+	return scheduler.getCacheGain() > 0 && (job.cachedTokenCount > 0 || hasLongPrefill) &&
 		job.failedServer == "" && job.ChoiceCount == 1
 }

@@ -26,8 +26,6 @@ type Job struct {
 	AffinityKey uint64
 	// Source names the replica that connects to the job's servers, or is "".
 	Source string
-	// Zone is that replica's zone, or "".
-	Zone string
 	// Continuable is false for a job that must never be preempted.
 	Continuable bool
 	// MayPin announces that the job may become non-continuable while it runs.
@@ -266,7 +264,7 @@ func (scheduler *Scheduler) dequeueJob(job *jobRecord) {
 func (scheduler *Scheduler) setState(job *jobRecord, state jobState) {
 	scheduler.dequeueJob(job)
 	job.state = state
-	if state < stateReserved && scheduler.isPlacedByCost(job) {
+	if state < stateReserved && scheduler.getCacheGain() > 0 {
 		job.cachedTokenCount = scheduler.findLongestMatch(job)
 		scheduler.choiceTimers.setKey(&job.choiceNode, float64(scheduler.now))
 	}

@@ -1,18 +1,20 @@
 package scheduler
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// TakeSpareServer returns a server for a job of source in zone, with a slot that no queued job needs, or "". maxTokenCount is the longest
+// TakeSpareServer returns a server for a job of source, with a slot that no queued job needs, or "". maxTokenCount is the longest
 // prompt that fits its share of the KV cache, or 0 for any. The caller withholds the slot with SetServer.
 // No slot is spare while a server awaits a probe, which only a submitted job can run.
-func (scheduler *Scheduler) TakeSpareServer(source, zone string) (name string, maxTokenCount int) {
-	server := scheduler.findNearServer(source, zone)
+func (scheduler *Scheduler) TakeSpareServer(source string) (name string, maxTokenCount int) {
+	server := cmp.Or(scheduler.findHomeServer(source), scheduler.availableServers.getFirst())
 	if server == nil || server.freeCount <= server.UnprovenSlotCount ||
 		scheduler.hasShortContext(server) || scheduler.AwaitsProbe() ||
 		scheduler.freeCount <= scheduler.starts.Len()+scheduler.continuations.Len() {
 		return "", 0
 	}
-	scheduler.takeIdleConnection(source, server)
 	if server.TokenBudget > 0 {
 		maxTokenCount = max(1, (server.TokenBudget-server.tokenCount)/server.freeCount-scheduler.options.QuantumTokenCount)
 	}

@@ -25,8 +25,8 @@ type Placement struct {
 	Preference Preference
 	// TokenBudget is the size of the server's KV cache in tokens, or 0 if it is unknown.
 	TokenBudget int
-	// Zone is "" if it is unknown.
-	Zone string
+	// Home is the Job.Source whose jobs prefer the server, or "".
+	Home string
 	// UnprovenSlotCount is the number of offered slots that a deposed leader's connections may still hold.
 	// An attempt in one may wait in the engine's queue, so a job with a deadline would rather preempt another.
 	UnprovenSlotCount int
@@ -120,10 +120,10 @@ func (server *serverRecord) canHoldBeside(minTier tier, total occupancy) bool {
 }
 
 // selectServer returns the first of these that is free for job: a server under probe, the server that holds the job's prefix,
-// one that is near its source, and the least-loaded one. Otherwise it scans for the best fitness.
+// a home server of its source, and the least-loaded one. Otherwise it scans for the best fitness.
 func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness) {
 	candidates := [...]*serverRecord{
-		scheduler.probeServers.getFirst(), scheduler.findFreeHolder(job), scheduler.findNearServer(job.Source, job.Zone),
+		scheduler.probeServers.getFirst(), scheduler.findFreeHolder(job), scheduler.findHomeServer(job.Source),
 		scheduler.availableServers.getFirst(),
 	}
 	for _, server := range candidates {
@@ -144,6 +144,9 @@ func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness
 
 // findFreeHolder returns the server with the longest prefix of job among those that are free for it, or nil.
 func (scheduler *Scheduler) findFreeHolder(job *jobRecord) (best *serverRecord) {
+	if scheduler.gain.isRefuted() {
+		return nil
+	}
 	bestCount := 0
 	for server := range scheduler.iterateHolders(job) {
 		if server.freeCount == 0 {
@@ -184,7 +187,6 @@ func (scheduler *Scheduler) placeJob(job *jobRecord, isCritical bool) bool {
 	switch {
 	case fitness <= fitnessRisky, fitness == fitnessUnproven,
 		fitness == fitnessDistrusted && job.backoffEndTime <= scheduler.now:
-		scheduler.takeIdleConnection(job.Source, server)
 		scheduler.occupySlot(job, server, stateRunning)
 		scheduler.decisions.Grants = append(scheduler.decisions.Grants, Grant{Job: job.ID, Server: server.name})
 	case job.deadlineQueue == nil:

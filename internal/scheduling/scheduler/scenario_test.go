@@ -105,7 +105,7 @@ func (arguments arguments) takeJob() testJob {
 		PromptTokenCount: arguments.takeInteger("prompt", 100), MaxTokenCount: arguments.takeInteger("limit", 0),
 		AffinityKey: uint64(arguments.takeInteger("key", 0)), Continuable: !arguments.takeFlag("pinned"),
 		MayPin: arguments.takeFlag("may-pin"), LowPriority: arguments.takeFlag("low"),
-		ChoiceCount: arguments.takeInteger("choices", 0), Zone: arguments.takeText("zone"),
+		ChoiceCount: arguments.takeInteger("choices", 0), Source: arguments.takeText("source"),
 	}
 	job.PrefixHashes = hashPrompt(job.AffinityKey, job.PromptTokenCount)
 	job.Distribution = buildDistribution(arguments.takeInteger("predict", job.length), arguments.takeFloat("long", 0))
@@ -145,7 +145,7 @@ func (pool *testPool) applyCommand(command string, arguments arguments) {
 		pool.scheduler.SetServer(arguments.first, arguments.takeInteger("slots", 1))
 		pool.scheduler.SetPlacement(arguments.first, Placement{
 			Preference: preferences[arguments.takeText("preference")], TokenBudget: arguments.takeInteger("budget", 0),
-			Zone: arguments.takeText("zone"), UnprovenSlotCount: arguments.takeInteger("unproven", 0),
+			Home: arguments.takeText("home"), UnprovenSlotCount: arguments.takeInteger("unproven", 0),
 			CannotContinue: arguments.takeFlag("cannot-continue"), ContextLength: arguments.takeInteger("context", 0),
 		})
 	case "preempt-on": // preempt-on SERVER

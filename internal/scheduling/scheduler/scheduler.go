@@ -47,7 +47,7 @@ type Scheduler struct {
 	serverList []*serverRecord
 	// availableServers holds the servers with a free slot, lowest load first. probeServers holds those with PreferenceProbe.
 	availableServers, probeServers priorityQueue[serverRecord]
-	availableServersByZone         map[string]*priorityQueue[serverRecord]
+	availableServersByHome         map[string]*priorityQueue[serverRecord]
 	// overcommittedServers holds the servers that need preemptions of their own jobs.
 	overcommittedServers priorityQueue[serverRecord]
 	releases             priorityQueue[slotRelease]
@@ -59,10 +59,9 @@ type Scheduler struct {
 	// selectionCount counts the calls of selectByCost.
 	selectionCount uint64
 	// prefixHolders maps the hash of a first block to the servers that have received it.
-	prefixHolders   recentTable[[]*serverRecord]
-	evictions       evictionModel
-	gain            cacheGain
-	idleConnections idleConnections
+	prefixHolders recentTable[[]*serverRecord]
+	evictions     evictionModel
+	gain          cacheGain
 	// capacity counts the usable slots, freeCount the grantable ones, and occupiedCount those that jobs hold.
 	capacity, freeCount, occupiedCount int
 	// runningCount counts the jobs that hold slots.
@@ -104,7 +103,7 @@ func New(options Options, now time.Time) *Scheduler {
 		servers:    make(map[string]*serverRecord),
 		lifeTables: make(map[predictionClass]*lifeTable),
 
-		availableServersByZone: make(map[string]*priorityQueue[serverRecord]),
+		availableServersByHome: make(map[string]*priorityQueue[serverRecord]),
 	}
 }
 
@@ -291,7 +290,6 @@ func (scheduler *Scheduler) Finish(id JobID, reason request.StopReason, now time
 		if reason == request.StopReason_FINISHED && job.tokenCount > 0 {
 			job.lifeTable.recordEnd(job.tokenCount)
 			scheduler.cellLifeTable.recordEnd(job.tokenCount)
-			scheduler.addIdleConnection(job.Source, job.attempt.server)
 			if job.isProtected() {
 				scheduler.recordTurnEnd(job)
 			}

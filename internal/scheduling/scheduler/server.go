@@ -32,7 +32,7 @@ type serverRecord struct {
 	latency                  latency.Server
 	// lastRelease is the most recent completed release after a disconnect, until a refusal is attributed to it.
 	lastRelease                                                *slotRelease
-	loadNode, probeNode, overcommitNode, awaitedNode, zoneNode queueNode[serverRecord]
+	loadNode, probeNode, overcommitNode, awaitedNode, homeNode queueNode[serverRecord]
 	cache                                                      prefixCache
 	// waitingJobs holds the jobs that wait for this server alone.
 	waitingJobs []*jobRecord
@@ -73,7 +73,7 @@ func (scheduler *Scheduler) ensureServer(name string) *serverRecord {
 	if server == nil {
 		server = &serverRecord{name: name}
 		server.loadNode.item, server.probeNode.item, server.overcommitNode.item = server, server, server
-		server.awaitedNode.item, server.zoneNode.item = server, server
+		server.awaitedNode.item, server.homeNode.item = server, server
 		scheduler.servers[name] = server
 		scheduler.serverList = append(scheduler.serverList, server)
 	}
@@ -109,7 +109,7 @@ func (scheduler *Scheduler) indexServer(server *serverRecord) {
 	}
 	server.usableCount, server.freeCount = usableCount, freeCount
 	scheduler.availableServers.setMembership(&server.loadNode, freeCount > 0, server.computeLoad())
-	scheduler.indexZone(server)
+	scheduler.indexHome(server)
 	scheduler.probeServers.setMembership(&server.probeNode, freeCount > 0 && server.Preference == PreferenceProbe, 0)
 	isOvercommitted := server.reservedCount+server.requestedPreemptionCount > 0 || !server.canHoldTokens(server.tokenCount)
 	scheduler.overcommittedServers.setMembership(&server.overcommitNode, isOvercommitted, 0)

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"strconv"
 	"time"
 
 	"lengthwise/internal/scheduling/cell"
@@ -32,6 +33,16 @@ func newCellHost(simulation *simulation, index int) *cellHost {
 	}
 	host.timer = wakeTimer{clock: &simulation.clock, callback: func() { host.runStep() }}
 	return host
+}
+
+func formatSource(leaderIndex int) string { return "replica" + strconv.Itoa(leaderIndex) }
+
+// listSources makes each replica the leader of one shard.
+func listSources() (sources cell.SetSources) {
+	for index := range replicaCount {
+		sources = append(sources, cell.Source{Name: formatSource(index)})
+	}
+	return sources
 }
 
 // addServer takes effect with the next step that has host.configuration among its inputs.

@@ -83,6 +83,7 @@ func (simulation *simulation) submitJob(job *job) {
 	}
 	job.description, job.triedCells = simulation.describeJob(job), nil
 	job.leaderIndex = int(uint64(job.id) * 0x9e3779b97f4a7c15 >> 32 % replicaCount) // A hash selects the shard.
+	job.description.Source = formatSource(job.leaderIndex)
 	job.affinityKeys = cell.AffinityKeys{job.selectPrefixKey(), job.description.AffinityKey}
 	simulation.keyCounters[job.leaderIndex].Add(job.affinityKeys)
 	simulation.submitToCell(job, max(0, simulation.selectCell(job)))

@@ -140,7 +140,7 @@ func (simulation *simulation) startPool() {
 	}
 	simulation.cellLoadView = make([]cell.Load, len(simulation.hosts))
 	for _, host := range simulation.hosts {
-		host.runStep(host.configuration, cell.Start{})
+		host.runStep(host.configuration, listSources(), cell.Start{})
 		clock.callPeriodically(cell.TickInterval, host.reportProgress)
 	}
 	if simulation.generator.GetOptions().Name == workload.Herd {
