@@ -23,6 +23,8 @@ func (cell *Cell) initializeHealth(server *server, isHealthy bool) {
 	status := capacity.CheckFailed
 	if isHealthy {
 		status, server.checkTime = capacity.CheckPassed, cell.now.Add(cell.drawJitteredDelay(TickInterval))
+	} else {
+		server.cause = causeUnchecked
 	}
 	server.capacity.RecordCheck(status, cell.now)
 	server.state = server.capacity.GetState()

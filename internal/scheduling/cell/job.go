@@ -14,6 +14,8 @@ type job struct {
 	acceptTime                     time.Time
 	tokenCount, withheldTokenCount int
 	isDeferralAnnounced            bool
+	// awaitedCheckCount is the number of unchecked servers when the undecided job last failed the admission test.
+	awaitedCheckCount int
 	// isEvicted is set once the cell has moved the job off a server. isEvictionPending is set until that attempt ends.
 	isEvicted, isEvictionPending bool
 	// failures lists the failed attempts since the job's last token.
@@ -106,6 +108,7 @@ func (input SetLowPriority) applyTo(cell *Cell) {
 // A continuable job does not wait for one that is not, which may be deferred although slots are free.
 func (cell *Cell) decideAdmissions() {
 	var blocker *job
+	uncheckedCount := cell.countUncheckedServers()
 	cell.undecidedJobs = slices.DeleteFunc(cell.undecidedJobs, func(job *job) bool {
 		switch {
 		case blocker != nil && (blocker.Continuable || !job.Continuable):
@@ -114,6 +117,8 @@ func (cell *Cell) decideAdmissions() {
 			return true
 		case cell.scheduler.ShouldDefer(job.Job, job.acceptTime, cell.now):
 			blocker = job
+			return false
+		case cell.shouldAwaitChecks(job, uncheckedCount): // It does not delay the jobs that can be admitted.
 			return false
 		default:
 			cell.admitJob(job)

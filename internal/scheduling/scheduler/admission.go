@@ -79,7 +79,7 @@ func (scheduler *Scheduler) ShouldDefer(job Job, arrivalTime, now time.Time) boo
 	if scheduler.starts.Len() > 0 || scheduler.evidence.isArrivalDeferred {
 		startTime = min(startTime, scheduler.evidence.startTime)
 	}
-	endTime := startTime + min(maxDeferral, scaleDuration(scheduler.options.MaxWait, maxDeferralFraction))
+	endTime := startTime + scheduler.computeMaxDeferral()
 	switch {
 	case scheduler.capacity == 0, job.LowPriority, scheduler.now >= endTime:
 		return false

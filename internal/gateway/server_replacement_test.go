@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/simtext"
+)
+
+func TestReplacingAllServersRefusesNothing(t *testing.T) {
+	const formatPool = `pools: [{model: sim, slots: 16, continuation: %s, servers: ["http://%s:8000", "http://%s:8000"]}]`
+	for _, testCase := range []struct {
+		name, continuation string
+		// firstDelay applies to the health check of the first new server, and secondDelay to that of the other.
+		firstDelay, secondDelay time.Duration
+	}{
+		{"immediate checks", "prefill", 0, 0},
+		{"probed servers", "auto", 0, 0},
+		{"slow checks", "auto", 1500 * time.Millisecond, 1500 * time.Millisecond},
+		{"one slow check", "prefill", 0, 1500 * time.Millisecond},
+		{"replies that cannot be paused", "none", 100 * time.Millisecond, 900 * time.Millisecond},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newReplicaFixture(t)
+				for host, delay := range map[string]time.Duration{
+					"old1": 0, "old2": 0, "new1": testCase.firstDelay, "new2": testCase.secondDelay,
+				} {
+					f.startServer(host, simserver.Options{SlotCount: 16}, func(call *http.Request) {
+						if strings.HasPrefix(call.URL.Path, "/health") {
+							time.Sleep(delay)
+						}
+					})
+				}
+				f.startReplica(fmt.Sprintf(formatPool, testCase.continuation, "old1", "old2"))
+				var calls sync.WaitGroup
+				for index := range 200 {
+					if time.Sleep(47 * time.Millisecond); index == 100 {
+						f.reloadConfig(fmt.Sprintf(formatPool, testCase.continuation, "new1", "new2"))
+					}
+					calls.Go(func() {
+						body := fmt.Sprintf(`{"model":"sim","messages":[{"role":"user","content":"a"}],%s}`,
+							simtext.Reply{Nonce: uint64(index + 1), TokenCount: 20}.AppendField(nil))
+						if status, text := f.sendCall("http://localhost:1/v1/chat/completions", body, ""); status != http.StatusOK {
+							t.Errorf("request %d: expected status 200, actual %d: %s", index, status, text)
+						}
+					})
+				}
+				calls.Wait()
+			})
+		})
+	}
+}
+
+func TestReplacementByAbsentServersStillRefuses(t *testing.T) {
+	const formatPool = `pools: [{model: sim, slots: 16, continuation: prefill, servers: ["http://%s:8000"]}]`
+	synctest.Test(t, func(t *testing.T) {
+		f := newReplicaFixture(t)
+		f.startServer("old", simserver.Options{SlotCount: 16}, nil)
+		f.startServer("hung", simserver.Options{SlotCount: 16}, func(call *http.Request) { <-call.Context().Done() })
+		f.startReplica(fmt.Sprintf(formatPool, "old"))
+		for host, maxDelay := range map[string]time.Duration{"absent": time.Second / 2, "hung": 5 * time.Second / 2} {
+			f.reloadConfig(fmt.Sprintf(formatPool, host))
+			time.Sleep(10 * time.Millisecond)
+			startTime := time.Now()
+			const body = `{"model":"sim","messages":[{"role":"user","content":"a"}]}`
+			status, text := f.sendCall("http://localhost:1/v1/chat/completions", body, "")
+			if delay := time.Since(startTime); status != http.StatusTooManyRequests || delay > maxDelay {
+				t.Errorf("server %s: expected status 429 within %s, actual %d after %s: %s", host, maxDelay, status, delay, text)
+			}
+		}
+	})
+}
