@@ -75,6 +75,7 @@ func (p *Pool) resolveServers(ctx context.Context, lookupHost LookupHost) ([]Ser
 	if err != nil {
 		return nil, err
 	}
+	addresses = selectAddressFamily(addresses)
 	port := cmp.Or(template.Port(), defaultPortByScheme[template.Scheme])
 	servers := make([]Server, len(addresses))
 	for index, address := range addresses {
@@ -85,4 +86,16 @@ func (p *Pool) resolveServers(ctx context.Context, lookupHost LookupHost) ([]Ser
 		}
 	}
 	return servers, nil
+}
+
+// selectAddressFamily returns the IPv4 addresses if there are any, and otherwise all. A dual-stack name lists each
+// server in both families. The resolver's order is no guide, because it can differ between replicas.
+func selectAddressFamily(addresses []string) []string {
+	ipv4Addresses := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return net.ParseIP(address).To4() == nil
+	})
+	if len(ipv4Addresses) == 0 {
+		return addresses
+	}
+	return ipv4Addresses
 }

@@ -36,11 +36,11 @@ func TestDiscoverServersMergesSources(t *testing.T) {
 	}
 	actual, err := pool.DiscoverServers(t.Context(), func(_ context.Context, host string) ([]string, error) {
 		checkEqual(t, "resolved host", "engines", host)
-		return []string{"::1", "127.0.0.2"}, nil
+		return []string{"::1", "127.0.0.2", "::2", "127.0.0.3"}, nil
 	})
 	checkEqual(t, "error", nil, err)
 	expected := []Server{
-		{URL: "http://127.0.0.2:8000", Slots: 2}, {URL: "http://[::1]:8000", Slots: 8},
+		{URL: "http://127.0.0.2:8000", Slots: 2}, {URL: "http://127.0.0.3:8000", Slots: 8},
 		{URL: "http://a:1", Slots: 8}, {URL: "http://b:1", Slots: 3},
 	}
 	checkEqual(t, "servers", expected, actual)

@@ -85,7 +85,11 @@ func TestServersFollowDNS(t *testing.T) {
 		answer.Store(new("error"))
 		expectServers(t, client, first, second)
 		answer.Store(new("2001:db8::1 192.0.2.2"))
-		expectServers(t, client, second, third)
+		expectServers(t, client, second) // A dual-stack name lists each server twice.
+		answer.Store(new("2001:db8::1"))
+		expectServers(t, client, third)
+		answer.Store(new("192.0.2.2 192.0.2.1"))
+		expectServers(t, client, first, second)
 
 		// A live change does not wait for a resolver that hangs.
 		answer.Store(new("timeout"))
@@ -95,6 +99,6 @@ func TestServersFollowDNS(t *testing.T) {
 			t.Fatal(err)
 		}
 		response.Body.Close()
-		expectServers(t, client, third)
+		expectServers(t, client, first)
 	})
 }
