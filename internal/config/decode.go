@@ -24,6 +24,10 @@ const (
 
 var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): (.*)`)
 
+// zeroFractionPattern matches the end of an integer that a program wrote as a floating-point number.
+// Three zeros are excluded, because 8.000 is 8,000 in many countries.
+var zeroFractionPattern = regexp.MustCompile(`\.(0{1,2}|0{4,})$`)
+
 // decoder copies YAML nodes into structs. Unlike the YAML library's decoder, it tracks each key's
 // path and line. Numbers must be positive, because zero selects a default in the consuming
 // packages; a field that accepts zero has the tag `minimum:"0"`.
@@ -165,7 +169,7 @@ func decodeScalar(node *yaml.Node, target reflect.Value, allowZero bool) bool {
 	case *string:
 		*pointer = text
 	case *int:
-		*pointer, err = strconv.Atoi(strings.ReplaceAll(text, "_", ""))
+		*pointer, err = strconv.Atoi(strings.ReplaceAll(zeroFractionPattern.ReplaceAllString(text, ""), "_", ""))
 	case *float64:
 		*pointer, err = strconv.ParseFloat(text, 64)
 	case *time.Duration:

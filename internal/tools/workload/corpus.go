@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 )
@@ -38,8 +39,9 @@ func LoadCorpus(path string) (*Corpus, error) {
 
 func (corpus *Corpus) addRow(line []byte) error {
 	var row struct {
-		Prompt           string `json:"prompt"`
-		OutputTokenCount *int   `json:"output_tokens"`
+		Prompt string `json:"prompt"`
+		// Data frame libraries write a column of integers as 40.0 once one value is missing.
+		OutputTokenCount *float64 `json:"output_tokens"`
 	}
 	if err := json.Unmarshal(line, &row); err != nil {
 		return err
@@ -47,6 +49,8 @@ func (corpus *Corpus) addRow(line []byte) error {
 	switch {
 	case row.Prompt == "" || row.OutputTokenCount == nil:
 		return fmt.Errorf("expected the fields %q and %q", "prompt", "output_tokens")
+	case *row.OutputTokenCount != math.Trunc(*row.OutputTokenCount):
+		return fmt.Errorf("output_tokens=%g, expected an integer", *row.OutputTokenCount)
 	case *row.OutputTokenCount <= maxShortTokenCount:
 		corpus.short = append(corpus.short, row.Prompt)
 	case *row.OutputTokenCount <= maxMediumTokenCount:
