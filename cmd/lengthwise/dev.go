@@ -16,6 +16,9 @@ import (
 	"lengthwise/internal/tools/simserver"
 )
 
+// These bounds keep the peers' ports unprivileged, and leave room for the sidecars' ports.
+const minBasePort, maxBasePort = 2024, 60000
+
 func init() { rootCommand.AddCommand(newDevCommand()) }
 
 func newDevCommand() *cobra.Command {
@@ -27,13 +30,16 @@ func newDevCommand() *cobra.Command {
 		Short: "Run a local cluster with simulated servers",
 		Long: "Run gateway replicas, simulated servers and their sidecars as separate processes on loopback,\n" +
 			"until Ctrl-C or SIGTERM. Ports start at 8081 (clients), 7081 (peers), 9081 (admin), 10001 (servers)\n" +
-			"and 11001 (sidecars). A busy port is replaced by a free one.",
+			"and 11001 (sidecars). A busy port is replaced by a free one. --base-port moves all of them.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.PreferDefaultPorts = !useRandomPorts
 			if min(options.GatewayCount, options.ServerCount, options.SlotCount) < 1 {
 				return fmt.Errorf("--gateways=%d, --servers=%d and --slots=%d, expected at least 1 each",
 					options.GatewayCount, options.ServerCount, options.SlotCount)
+			}
+			if port := options.BasePort; command.Flags().Changed("base-port") && (port < minBasePort || port > maxBasePort) {
+				return fmt.Errorf("--base-port=%d, expected %d to %d", port, minBasePort, maxBasePort)
 			}
 			if options.Binary, err = os.Executable(); err != nil {
 				return err
@@ -55,10 +61,13 @@ func newDevCommand() *cobra.Command {
 	flags.Float64Var(&options.TimeScale, "time-scale", 1, "speed up the simulated servers by this factor")
 	flags.StringVar(&policy, "policy", "", "scheduling policy, as scheduler.policy in the configuration")
 	flags.BoolVar(&useRandomPorts, "random-ports", false, "use random free ports even if the default ports are free")
+	flags.IntVar(&options.BasePort, "base-port", 0,
+		"first client port, in place of 8081; all other ports move by as much, and a busy one is an error")
 	flags.StringVar(&options.Directory, "dir", "", "keep the configuration, data and logs in this directory (default: temporary)")
 	flags.BoolVar(&playDemo, "demo", false, fmt.Sprintf("compare FCFS with the default policy through a report burst and a replica crash "+
 		"(changes the defaults to --servers %d --time-scale %g)", demo.DefaultServerCount, demo.DefaultTimeScale))
 	command.MarkFlagsMutuallyExclusive("demo", "policy")
+	command.MarkFlagsMutuallyExclusive("base-port", "random-ports")
 	return command
 }
 

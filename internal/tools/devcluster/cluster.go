@@ -64,6 +64,9 @@ type Options struct {
 	ServerArguments []string
 	// PreferDefaultPorts uses the documented ports (8081, 7081, 9081, 10001, 11001 and up) where they are free.
 	PreferDefaultPorts bool
+	// BasePort, if set, is the first gateway's client port. The other documented ports keep their distance from it,
+	// and a busy one is an error.
+	BasePort int
 	// ClusterSecret, SidecarSecret and APIKeys replace the inherited environment variables, even when empty.
 	ClusterSecret, SidecarSecret, APIKeys string
 	// Environment holds additional NAME=value pairs for every process.
@@ -210,6 +213,13 @@ func (c *Cluster) appendReplica() error {
 }
 
 func (c *Cluster) reservePort(defaultPort int) (int, error) {
+	if c.options.BasePort != 0 && defaultPort != 0 {
+		port := defaultPort - defaultListenPort + c.options.BasePort
+		if err := c.ports.tryPort(port); err != nil {
+			return 0, fmt.Errorf("reserve port %d for base port %d: %w", port, c.options.BasePort, err)
+		}
+		return port, nil
+	}
 	if !c.options.PreferDefaultPorts {
 		defaultPort = 0
 	}
