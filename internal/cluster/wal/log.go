@@ -3,7 +3,6 @@
 package wal
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -27,7 +26,7 @@ const (
 	maxSegmentBytes = 32 << 20
 	// MaxSegmentAge bounds how long a deleted record stays in a file with retained ones.
 	MaxSegmentAge    = 30 * time.Second
-	writeBufferBytes = 256 << 10
+	writeBufferBytes = 1 << 20
 )
 
 // ErrDeleted means that a record has been deleted or never existed.
@@ -52,12 +51,11 @@ type Log struct {
 	segments []*segment
 
 	// The writer appends to active, which it has created, so no batch ever follows a torn one.
-	active     *segment
-	file       writableFile
-	offset     int64
-	createTime time.Time
-	buffer     *bufio.Writer
-	prefiller  *prefiller
+	active         *segment
+	writer         blockWriter
+	prefilledBytes int64
+	createTime     time.Time
+	prefiller      *prefiller
 }
 
 // Open locks directory, which it creates if necessary, and passes every record to visit. All those records are
@@ -70,7 +68,7 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger, visit Visitor) (*Log
 	if err != nil {
 		return nil, fmt.Errorf("lock directory %q, which another process may be using: %w", directory, err)
 	}
-	l := &Log{fs: fs, directory: directory, lock: lock, buffer: bufio.NewWriterSize(nil, writeBufferBytes)}
+	l := &Log{fs: fs, directory: directory, lock: lock, writer: blockWriter{buffer: allocateBlocks(writeBufferBytes)[:0]}}
 	l.prefiller = newPrefiller(fs, l.getPath(spareFileName))
 	err = l.importFormat1(logger)
 	if err == nil {
@@ -160,39 +158,39 @@ func (l *Log) rewriteBatch(batch batchCopy) error {
 
 // WriteRecords stores records atomically with one sync. After an error the log can only be closed.
 func (l *Log) WriteRecords(records []Record) error {
-	isSpareDue := l.offset >= l.file.prefilledBytes && l.prefiller.isReady()
-	if l.active == nil || isSpareDue || l.offset >= maxSegmentBytes || time.Since(l.createTime) > MaxSegmentAge {
+	size := l.writer.getSize()
+	isSpareDue := size >= l.prefilledBytes && l.prefiller.isReady()
+	if l.active == nil || isSpareDue || size >= maxSegmentBytes || time.Since(l.createTime) > MaxSegmentAge {
 		if err := l.startSegment(records[0].Sequence); err != nil {
 			return err
 		}
 	}
-	l.buffer.Reset(io.NewOffsetWriter(l.file, l.offset))
-	offsets, endOffset := l.active.encodeBatch(l.buffer, l.offset, records)
-	if err := l.buffer.Flush(); err != nil {
+	offsets := l.active.encodeBatch(&l.writer, records)
+	if err := l.writer.flush(); err != nil {
 		return err
 	}
-	if err := l.file.SyncData(); err != nil {
+	if err := l.writer.file.SyncData(); err != nil {
 		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.active.offsets, l.offset = append(l.active.offsets, offsets...), endOffset
+	l.active.offsets = append(l.active.offsets, offsets...)
 	return nil
 }
 
 func (l *Log) startSegment(firstSequence uint64) error {
 	s := &segment{firstSequence: firstSequence, marker: rand.Uint64() | 1}
-	file, err := l.prefiller.createFile(l.getPath(s.getName()))
+	file, prefilledBytes, err := l.prefiller.createFile(l.getPath(s.getName()))
 	if err != nil {
 		return err
 	}
-	previous := l.file
-	l.file = file
+	previous, previousSize := l.writer.file, l.writer.getSize()
+	l.writer.reset(newDirectFile(file))
 	if err := errors.Join(previous.closeIfOpen(), database.SyncDirectory(l.fs, l.directory)); err != nil {
 		return err
 	}
-	l.prefiller.prepareFile(min(max(2*l.offset, minSegmentBytes), maxSegmentBytes))
-	l.active, l.offset, l.createTime = s, 0, time.Now()
+	l.prefiller.prepareFile(min(max(2*previousSize, minSegmentBytes), maxSegmentBytes))
+	l.active, l.prefilledBytes, l.createTime = s, prefilledBytes, time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments = append(l.segments, s)
@@ -238,5 +236,5 @@ func (l *Log) removeSegments(isObsolete func(*segment) bool) error {
 // Close closes the files and unlocks the directory.
 func (l *Log) Close() error {
 	l.prefiller.stop()
-	return errors.Join(l.file.closeIfOpen(), l.lock.Close())
+	return errors.Join(l.writer.file.closeIfOpen(), l.lock.Close())
 }

@@ -172,8 +172,9 @@ func TestFormat1LogIsImportedDespiteAPowerLossAtAnySync(t *testing.T) {
 		}
 		return nil
 	})), 11, 311)
+	crashCount := len(crashes)
 	testutil.RequireNoError(t, errors.Join(writeRecord(l, 312), l.Close()))
-	for len(crashes) > 0 {
+	for range crashCount {
 		testutil.RequireNoError(t, requireLog(t, <-crashes, 11, 311).Close())
 	}
 	testutil.RequireNoError(t, requireLog(t, disk, 11, 312).Close())

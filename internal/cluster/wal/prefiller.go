@@ -15,21 +15,7 @@ const (
 	// The prefiller writes 8 MiB/s at most. A faster log extends its files, but then has large batches anyway.
 	prefillBytes    = 256 << 10
 	prefillInterval = time.Second / 32
-	// Larger writes make Linux use large page cache folios, in which small writes cost more.
-	prefillWriteBytes = 64 << 10
 )
-
-type writableFile struct {
-	vfs.File
-	prefilledBytes int64
-}
-
-func (file writableFile) closeIfOpen() error {
-	if file.File == nil {
-		return nil
-	}
-	return file.Close()
-}
 
 // prefiller fills the next segment file with zeros in the background, because a sync that overwrites allocated
 // blocks takes a third of the time of one that extends the file. Its methods belong to the log's writer.
@@ -53,41 +39,46 @@ func (p *prefiller) prepareFile(size int64) {
 	if p.result == nil {
 		result := make(chan int64, 1)
 		p.result = result
-		go func() { result <- p.fillFile(size) }()
+		go func() {
+			filledBytes, err := p.fillFile(size)
+			if err != nil { // If the error persists, the log's own writes report it.
+				timing.Sleep(p.ctx, MaxSegmentAge)
+				filledBytes = 0
+			}
+			result <- filledBytes
+		}()
 	}
 }
 
 func (p *prefiller) isReady() bool { return len(p.result) > 0 }
 
 // createFile moves the spare file to path if it is ready, and otherwise creates an empty file.
-func (p *prefiller) createFile(path string) (writableFile, error) {
+func (p *prefiller) createFile(path string) (file vfs.File, size int64, err error) {
 	if p.isReady() {
-		size := <-p.result
-		p.result = nil
+		size, p.result = <-p.result, nil
 		if size > 0 && p.fs.Rename(p.path, path) == nil {
-			file, err := p.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-			return writableFile{file, size}, err
+			file, err = p.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			return file, size, err
 		}
 	}
-	file, err := p.fs.Create(path, vfs.WriteCategoryUnspecified)
-	return writableFile{File: file}, err
+	file, err = p.fs.Create(path, vfs.WriteCategoryUnspecified)
+	return file, 0, err
 }
 
-// fillFile returns the file's size, or 0 after an error. If the error persists, the log's own writes report it.
-func (p *prefiller) fillFile(size int64) (filledBytes int64) {
-	file, err := p.fs.Create(p.path, vfs.WriteCategoryUnspecified)
-	zeros := make([]byte, prefillWriteBytes)
+// fillFile returns the file's size.
+func (p *prefiller) fillFile(size int64) (filledBytes int64, err error) {
+	created, err := p.fs.Create(p.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	file, zeros := newDirectFile(created), allocateBlocks(prefillBytes)
 	for ; err == nil && filledBytes < size && timing.Sleep(p.ctx, prefillInterval); filledBytes += prefillBytes {
-		for offset := int64(0); offset < prefillBytes && err == nil; offset += prefillWriteBytes {
-			_, err = file.WriteAt(zeros, filledBytes+offset)
+		err = file.writeBlocks(zeros, filledBytes)
+		if err == nil && !file.isDirect { // Otherwise one large writeback would delay the log's syncs.
+			err = file.SyncData()
 		}
-		err = errors.Join(err, file.SyncData())
 	}
-	if errors.Join(err, writableFile{File: file}.closeIfOpen()) != nil {
-		timing.Sleep(p.ctx, MaxSegmentAge)
-		return 0
-	}
-	return filledBytes
+	return filledBytes, errors.Join(err, file.SyncData(), file.Close())
 }
 
 func (p *prefiller) stop() {

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"fmt"
@@ -47,25 +46,23 @@ func computeChecksum(parts ...[]byte) (checksum uint32) {
 	return checksum
 }
 
-// encodeBatch buffers a batch that starts at offset, and returns the offsets of its records and of its end.
-func (s *segment) encodeBatch(writer *bufio.Writer, offset int64, records []Record) ([]int64, int64) {
-	offsets := make([]int64, 0, len(records))
-	_, _ = writer.Write(binary.BigEndian.AppendUint64(writer.AvailableBuffer(), s.marker)) // Flush reports an error.
-	offset += markerSize
-	header := make([]byte, recordHeaderSize)
+// encodeBatch appends a batch, and returns the offsets of its records.
+func (s *segment) encodeBatch(writer *blockWriter, records []Record) []int64 {
+	offsets, header := make([]int64, 0, len(records)), make([]byte, recordHeaderSize)
+	writer.appendBytes(binary.BigEndian.AppendUint64(nil, s.marker))
 	for index, record := range records {
 		size := uint32(len(record.Header) + len(record.Body))
-		offsets, offset = append(offsets, offset), offset+recordHeaderSize+int64(size)
+		offsets = append(offsets, writer.getSize())
 		if index == len(records)-1 {
 			size |= lastRecordBit
 		}
 		binary.BigEndian.PutUint32(header[4:], size)
 		binary.BigEndian.PutUint32(header, computeChecksum(header[4:], record.Header, record.Body))
 		for _, part := range [][]byte{header, record.Header, record.Body} {
-			_, _ = writer.Write(part)
+			writer.appendBytes(part)
 		}
 	}
-	return offsets, offset
+	return offsets
 }
 
 // decodeRecord returns the value of the record at the start of content.

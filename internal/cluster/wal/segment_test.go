@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"slices"
@@ -14,24 +13,22 @@ import (
 
 func TestDamagedSegmentIsCorruptUnlessOnlyItsLastBatchIsLost(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var content bytes.Buffer
 		var values [][]byte
-		written, writer := &segment{marker: 0x1122334455667788}, bufio.NewWriter(&content)
+		written, writer := &segment{marker: 0x1122334455667788}, &blockWriter{buffer: allocateBlocks(blockSize)[:0]}
 		var lastBatchOffset, earlierRecordCount int
 		batches := rapid.SliceOfN(rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 1, 40), 1, 3), 1, 4).Draw(t, "batches")
 		for _, batch := range batches {
-			lastBatchOffset, earlierRecordCount, values = content.Len(), len(values), append(values, batch...)
+			lastBatchOffset, earlierRecordCount, values = len(writer.buffer), len(values), append(values, batch...)
 			var records []Record
 			for _, value := range batch {
 				records = append(records, Record{Header: value[:1], Body: value[1:]})
 			}
-			written.encodeBatch(writer, int64(content.Len()), records)
-			_ = writer.Flush()
+			written.encodeBatch(writer, records)
 		}
-		offset := rapid.IntRange(0, content.Len()-1).Draw(t, "offset")
-		content.Bytes()[offset] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+		offset := rapid.IntRange(0, len(writer.buffer)-1).Draw(t, "offset")
+		writer.buffer[offset] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
 		var actual [][]byte
-		_, _, err := written.scanRecords(append(content.Bytes(), make([]byte, 100)...), func(_ uint64, value []byte) error {
+		_, _, err := written.scanRecords(append(writer.buffer, make([]byte, 100)...), func(_ uint64, value []byte) error {
 			actual = append(actual, value)
 			return nil
 		})

@@ -60,7 +60,7 @@
   test: TestWrittenRecordsSurviveAPowerLossUntilTheyAreDeleted
   mutations:
     - file: internal/cluster/wal/log.go
-      original: 'l.file.SyncData()'
+      original: 'l.writer.file.SyncData()'
       replacement: 'error(nil)'
 - name: log-segment-is-synced-in-directory
   rule: A new log segment is synced in its directory before it holds a record.
