@@ -50,11 +50,16 @@ func (s *shard) attachAge(message *raftpb.Message) {
 	}
 }
 
-// adoptAge makes the entries of an append expire when they do on its sender.
+// adoptAge follows an append, and makes its entries expire when they do on its sender, unless the log had them.
 func (s *shard) adoptAge(message *raftpb.Message) {
-	if age := time.Duration(message.GetRejectHint()) * time.Second; age > 0 {
-		s.drainReady()
-		s.node.retention.limitLifetime(s.node.retention.maxAge-age, s.node.now)
+	n, age := s.node, time.Duration(message.GetRejectHint())*time.Second
+	if age == 0 {
+		return
+	}
+	previousSequence := n.lastSequence
+	s.drainReady()
+	if n.lastSequence != previousSequence {
+		n.retention.limitLifetime(n.retention.maxAge-age, n.now)
 	}
 }
 
