@@ -19,7 +19,8 @@ type memberReply[Value any] struct {
 // callMembers calls all members concurrently, and returns their replies in the order of the membership.
 // This replica answers through callLocal, and a peer with the JSON of its handler for kind.
 func callMembers[Value any](
-	ctx context.Context, server *Server, kind transport.Kind, callLocal func(context.Context) (Value, error),
+	ctx context.Context, server *Server, kind transport.Kind, argument []byte,
+	callLocal func(context.Context) (Value, error),
 ) []memberReply[Value] {
 	members := server.options.Node.GetMembers()
 	replies := make([]memberReply[Value], len(members))
@@ -32,7 +33,7 @@ func callMembers[Value any](
 				return
 			}
 			var payload []byte
-			if payload, reply.err = server.options.Transport.Call(ctx, member.Name, kind, nil); reply.err != nil {
+			if payload, reply.err = server.options.Transport.Call(ctx, member.Name, kind, argument); reply.err != nil {
 				return
 			}
 			if err := json.Unmarshal(payload, &reply.value); err != nil {

@@ -33,6 +33,21 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 		poolWriter.writePool(pool)
 		poolWriter.writeCells(pool.Model, status.Cells)
 	}
+	if cluster, err := server.scrapeCache.getStatus(server.gatherClusterStatus); err == nil {
+		writer.writeDemand(cluster.value)
+	}
+}
+
+// writeDemand writes the only figures that describe the whole cluster. It writes nothing from a partial view, which
+// would make an autoscaler shrink the pool during a failover.
+func (writer metricWriter) writeDemand(status *ClusterStatus) {
+	for _, pool := range status.Pools {
+		if 2*status.countAnswers() > len(status.Replicas) && !pool.IsIncomplete && pool.Demand.SlotsPerServer > 0 {
+			writer.withLabel("model", pool.Model).writeGauge("servers_needed",
+				"Servers that the whole pool needs. Every replica reports it, so take the maximum, not the sum.",
+				float64(pool.Demand.NeededServerCount))
+		}
+	}
 }
 
 // metricWriter sends samples with the prefix lengthwise_.
@@ -121,8 +136,9 @@ func (writer metricWriter) writePool(pool Pool) {
 	writer.writeGauge("max_wait_seconds", "The pool's max_wait.", pool.Scheduler.MaxWait.Seconds())
 	writer.writeGauge("discovery_failing", "1 if servers_file or servers_dns cannot be read.", convertToNumber(pool.IsDiscoveryFailing))
 	writer.writeGauge("continuation_enabled", "0 if the pool can neither preempt nor continue a reply.", convertToNumber(pool.EngineStatus.Continuation != engine.ContinuationNone))
-	writer.writeGauge("upstream_streams", "Attempts that this replica runs.", float64(pool.EngineStatus.StreamCount))
-	writer.writeGauge("upstream_token_interval_seconds", "Observed mean time per token.", pool.EngineStatus.TokenInterval.Seconds())
+	writer.writeGauge("upstream_streams", "Attempts that this replica runs on servers without a sidecar.",
+		float64(pool.EngineStatus.StreamCount))
+	writer.writeGauge("upstream_token_interval_seconds", "Mean time per token of those attempts.", pool.EngineStatus.TokenInterval.Seconds())
 	writer.writeCounter("upstream_dials_total", "Connections opened to servers.", float64(pool.EngineStatus.DialCount))
 	writer.writeCounter("upstream_stalls_total", "Attempts ended because the server fell silent.", float64(pool.EngineStatus.StallCount))
 }
@@ -130,6 +146,7 @@ func (writer metricWriter) writePool(pool Pool) {
 // writeCells sums the model's cells on this replica, and writes zeros if there are none.
 func (writer metricWriter) writeCells(model string, cells []cell.CellStatus) {
 	var slots cell.SlotCounts
+	var pinnedCount, kvLimitedCount int
 	requestCounts := map[string]int{"running": 0, "queued": 0, "paused": 0}
 	serverCounts := map[cell.ServerState]int{
 		cell.ServerHealthy: 0, cell.ServerDown: 0, cell.ServerEjected: 0, cell.ServerHalfOpen: 0, cell.ServerDraining: 0,
@@ -139,6 +156,7 @@ func (writer metricWriter) writeCells(model string, cells []cell.CellStatus) {
 			continue
 		}
 		slots.AddCounts(hosted.Slots)
+		pinnedCount, kvLimitedCount = pinnedCount+hosted.PinnedSlotCount, kvLimitedCount+hosted.KVLimitedSlotCount
 		requestCounts["running"] += hosted.RunningCount
 		requestCounts["queued"] += hosted.QueuedCount
 		requestCounts["paused"] += hosted.PausedCount
@@ -149,6 +167,8 @@ func (writer metricWriter) writeCells(model string, cells []cell.CellStatus) {
 	for state, count := range map[string]int{"short": slots.Short, "long": slots.Long, "free": slots.Free, "blocked": slots.Blocked, "down": slots.Down} {
 		writer.withLabel("state", state).writeGauge("slots", "Slots of the cells on this replica.", float64(count))
 	}
+	writer.writeGauge("pinned_slots", "Slots that live requests need and cannot give up.", float64(pinnedCount))
+	writer.writeGauge("kv_limited_slots", "Blocked slots that lack KV cache.", float64(kvLimitedCount))
 	for state, count := range requestCounts {
 		writer.withLabel("state", state).writeGauge("live_requests", "Unfinished requests of the cells on this replica.", float64(count))
 	}

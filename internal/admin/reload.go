@@ -41,7 +41,7 @@ func (server *Server) reloadCluster(call *http.Request) (*ClusterReload, error) 
 	defer cancel()
 	defer server.statusCache.discardStatus()
 	var results []ReplicaReload
-	for _, reply := range callMembers(ctx, server, kindReload, server.options.Replica.Reload) {
+	for _, reply := range callMembers(ctx, server, kindReload, nil, server.options.Replica.Reload) {
 		if reply.err != nil {
 			reply.value.Error = "no result: " + reply.err.Error()
 		}

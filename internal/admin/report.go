@@ -42,6 +42,7 @@ func (server *Server) getReplicaStatus() ReplicaStatus {
 		DataBytes:     uint64(node.LogBytes) + options.Store.GetDiskBytes() + options.Bodies.GetDiskBytes(),
 		DiskFreeBytes: disk.FreeBytes, DiskTotalBytes: disk.TotalBytes, IsDiskFull: disk.IsFull, IsDiskSlow: node.DiskSlow,
 	}}
+	status.IsDataDamaged = disk.IsDamaged || options.Store.GetDamageStatus().PendingCount > 0
 	status.LastReload = options.Replica.GetReloadResult()
 	if err := options.Replica.CheckReady(); err != nil {
 		status.NotReadyReason = err.Error()
@@ -65,7 +66,8 @@ func (server *Server) gatherReports() []memberReport {
 	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
 	defer cancel()
 	var reports []memberReport
-	for _, reply := range callMembers(ctx, server, kindReport, func(context.Context) (report, error) { return server.buildReport(), nil }) {
+	callLocal := func(context.Context) (report, error) { return server.buildReport(), nil }
+	for _, reply := range callMembers(ctx, server, kindReport, nil, callLocal) {
 		gathered := memberReport{member: reply.member, err: reply.err}
 		switch {
 		case reply.err != nil:

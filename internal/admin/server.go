@@ -25,6 +25,7 @@ import (
 	"lengthwise/internal/config/settings"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/executor"
+	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/cellservice"
 	"lengthwise/internal/telemetry"
@@ -65,6 +66,8 @@ type Replica interface {
 	GetDiskStatus() DiskStatus
 	// ListPools returns the pools as they are in effect. The caller must not modify them.
 	ListPools() []Pool
+	// FindPinCause returns a request.PinCause value, or "" if the request's parameters allow a preemption.
+	FindPinCause(spec *request.Spec) string
 	GetSecrets() config.Secrets
 	// MapZones maps the names of the replicas to their configured zones.
 	MapZones() map[string]string
@@ -78,6 +81,8 @@ type Replica interface {
 type DiskStatus struct {
 	FreeBytes, TotalBytes uint64
 	IsFull                bool
+	// IsDamaged reports a damaged log or index that the replica cannot discard.
+	IsDamaged bool
 }
 
 // Pool is one model's effective topology and the state of its engine pool.
@@ -95,6 +100,8 @@ type Server struct {
 	name        string
 	startTime   time.Time
 	statusCache statusCache
+	// scrapeCache is separate, so that a scrape does not make an operator's next status older.
+	scrapeCache statusCache
 	http        *http.Server
 }
 
@@ -102,9 +109,10 @@ type Server struct {
 func NewServer(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	server := &Server{options: options, name: options.Transport.GetName(), startTime: time.Now()}
-	server.statusCache.permit = make(chan struct{}, 1)
+	server.statusCache.permit, server.scrapeCache.permit = make(chan struct{}, 1), make(chan struct{}, 1)
 	options.Transport.HandleCall(kindReport, server.handleReportCall)
 	options.Transport.HandleCall(kindReload, server.handleReloadCall)
+	options.Transport.HandleCall(kindDelivery, server.handleDeliveryCall)
 	server.registerCollectors()
 	server.http = &http.Server{
 		Handler: server.buildHandler(), MaxHeaderBytes: maxHeaderBytes,
@@ -119,6 +127,7 @@ func (server *Server) buildHandler() http.Handler {
 	protected.HandleFunc("GET /admin/v1/status", server.serveClusterStatus)
 	protected.Handle("GET /admin/v1/replica", serveJSON(func(*http.Request) (ReplicaStatus, error) { return server.getReplicaStatus(), nil }))
 	protected.Handle("GET /admin/v1/requests/{id}", serveJSON(server.getTimeline))
+	protected.Handle("GET /admin/v1/paused", serveJSON(server.listPaused))
 	protected.Handle("GET /admin/v1/settings", serveJSON(func(*http.Request) (*Settings, error) { return server.getSettings() }))
 	protected.Handle("POST /admin/v1/settings", serveJSON(server.changeSettings))
 	protected.Handle("POST /admin/v1/reload", serveJSON(server.reloadCluster))

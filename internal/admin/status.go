@@ -18,6 +18,9 @@ func (server *Server) gatherClusterStatus() *ClusterStatus {
 	status.Versions = server.getVersions()
 	addZones(status, server.options.Replica.MapZones(), pools)
 	status.Replica, status.Time, status.ClusterID = server.name, time.Now().UnixMilli(), node.ClusterID
+	for index := range status.Pools {
+		status.Pools[index].Diagnosis = diagnosePool(status, &status.Pools[index])
+	}
 	return status
 }
 
@@ -29,6 +32,9 @@ func mergeReports(reports []memberReport, pools []Pool, shardCount int) *Cluster
 		health.LedShardCount = ledShardCounts[health.Name]
 		status.LeaderlessShardCount -= health.LedShardCount
 		status.Replicas = append(status.Replicas, health)
+		if activity := reported.Activity[telemetry.NoModel]; activity != nil {
+			status.UnparsedRefusalCount += activity.LastMinute.RefusedCount
+		}
 	}
 	// Sorting by length first puts gw2 before gw10.
 	slices.SortFunc(status.Replicas, func(left, right ReplicaHealth) int {
@@ -67,6 +73,14 @@ func describeReplica(reported memberReport) ReplicaHealth {
 	case reported.Status.NotReadyReason != "":
 		health.State, health.Reason = ReplicaNotReady, reported.Status.NotReadyReason
 	}
+	var activity telemetry.Activity
+	for _, other := range reported.Activity {
+		activity.MergeActivity(other)
+	}
+	recent := &activity.Last10Seconds
+	health.FirstToken, health.Overhead = recent.FirstToken[0].ComputeQuantiles(), recent.Overhead.ComputeQuantiles()
+	health.SuspendedShare = min(1, recent.SuspendedTime.Seconds()/telemetry.ShortWindowSeconds)
+	health.Refusals, health.recentRefusals = activity.LastMinute.Refusals, recent.Refusals
 	return health
 }
 
@@ -84,16 +98,28 @@ func mergePool(pool Pool, reports []memberReport) PoolStatus {
 		MaxWait: telemetry.ConvertToMilliseconds(pool.Scheduler.MaxWait), MaxPause: telemetry.ConvertToMilliseconds(pool.Scheduler.MaxPause),
 		MaxSlowdown: pool.Scheduler.MaxSlowdown, CellCount: len(cells),
 		Last10Seconds: summarizeWindow(&activity.Last10Seconds), LastMinute: summarizeWindow(&activity.LastMinute),
+		LastHour: summarizeTrend(&activity.LastHour), Diagnosis: Diagnosis{Findings: []Finding{}},
 	}
+	intervalWeight := 0.0
 	for _, current := range cells {
 		status.IsIncomplete = status.IsIncomplete || current.IsRecovering
 		status.RunningCount += current.RunningCount
 		status.QueuedCount += current.QueuedCount
 		status.PausedCount += current.PausedCount
 		status.PreemptionCount += current.PreemptionCount
+		status.PinnedSlotCount += current.PinnedSlotCount
+		status.KVLimitedSlotCount += current.KVLimitedSlotCount
+		if status.ClaimedSlotCount += current.ClaimedSlotCount; current.Latencies == nil { // Cluster version 2.
+			status.ClaimedSlotCount += current.RunningCount + current.QueuedCount + current.PausedCount
+		}
+		weight := float64(1 + current.RunningCount)
+		intervalWeight += weight
+		status.TokenInterval += (telemetry.ConvertToMilliseconds(current.TokenInterval) - status.TokenInterval) *
+			weight / intervalWeight
 	}
 	status.Servers, status.Slots = buildServerTable(mergeServers(pool.Servers, cells))
 	status.IsIncomplete = status.IsIncomplete || slices.Contains(status.Servers.States, ServerUnknown)
+	status.Demand = computeDemand(&status)
 	return status
 }
 
@@ -110,36 +136,53 @@ func selectCurrentCells(model string, reports []memberReport) map[int]cell.CellS
 	return cells
 }
 
+// serverReport is what a cell reports of one server.
+type serverReport struct {
+	cell.ServerStatus
+	cell.ServerLatency
+}
+
 // mergeServers returns each server's status by URL. A server that moves between cells
 // is reported by both: as draining by the old one, and in full by the new one.
-func mergeServers(configured []cell.Server, cells map[int]cell.CellStatus) map[string]cell.ServerStatus {
-	servers := make(map[string]cell.ServerStatus, len(configured))
+func mergeServers(configured []cell.Server, cells map[int]cell.CellStatus) map[string]serverReport {
+	servers := make(map[string]serverReport, len(configured))
 	for _, current := range cells {
-		for _, server := range current.Servers {
+		for index, server := range current.Servers {
 			if _, isDuplicate := servers[server.URL]; !isDuplicate || server.State != cell.ServerDraining {
-				servers[server.URL] = server
+				reported := serverReport{ServerStatus: server}
+				if index < len(current.Latencies) {
+					reported.ServerLatency = current.Latencies[index]
+				}
+				servers[server.URL] = reported
 			}
 		}
 	}
 	for _, server := range configured {
 		if _, isReported := servers[server.URL]; !isReported {
-			servers[server.URL] = cell.ServerStatus{URL: server.URL, State: ServerUnknown, SlotCounts: cell.SlotCounts{Down: server.Slots}}
+			servers[server.URL] = serverReport{ServerStatus: cell.ServerStatus{
+				URL: server.URL, State: ServerUnknown, SlotCounts: cell.SlotCounts{Down: server.Slots},
+			}}
 		}
 	}
 	return servers
 }
 
-func buildServerTable(servers map[string]cell.ServerStatus) (table ServerTable, total cell.SlotCounts) {
+func buildServerTable(servers map[string]serverReport) (table ServerTable, total cell.SlotCounts) {
 	count := len(servers)
 	table = ServerTable{
 		URLs: slices.AppendSeq(make([]string, 0, count), maps.Keys(servers)), States: make([]cell.ServerState, count),
 		Short: make([]int, count), Long: make([]int, count), Free: make([]int, count), Blocked: make([]int, count), Down: make([]int, count),
+		TokenInterval: make([]float64, count), Prefill: make([]float64, count), prefillExcess: make([]float64, count),
 	}
 	slices.Sort(table.URLs)
 	for index, url := range table.URLs {
 		server := servers[url]
 		table.States[index], table.Short[index], table.Long[index] = server.State, server.Short, server.Long
 		table.Free[index], table.Blocked[index], table.Down[index] = server.Free, server.Blocked, server.Down
+		// A tenth of a millisecond is precise enough, and keeps the status of a large pool small.
+		table.TokenInterval[index] = telemetry.ConvertToMilliseconds(server.TokenInterval.Round(time.Millisecond / 10))
+		table.Prefill[index] = telemetry.ConvertToMilliseconds(server.Prefill.Round(time.Millisecond))
+		table.prefillExcess[index] = telemetry.ConvertToMilliseconds(server.PrefillExcess)
 		total.AddCounts(server.SlotCounts)
 	}
 	return table, total
@@ -148,12 +191,22 @@ func buildServerTable(servers map[string]cell.ServerStatus) (table ServerTable, 
 func summarizeWindow(window *telemetry.Window) Statistics {
 	statistics := Statistics{
 		Counts: window.Counts, PredictionBounds: telemetry.PredictionBounds[:], Predictions: window.Predictions,
-		Slowest: append([]telemetry.SlowRequest{}, window.Slowest...),
+		Slowest: append([]telemetry.SlowRequest{}, window.Slowest...), Trend: summarizeTrend(&window.Trend),
+		Refusals: window.Refusals, RefusedWork: window.RefusedWork, Pins: window.Pins,
 	}
 	for class, name := range telemetry.LengthClasses {
 		statistics.Classes = append(statistics.Classes, ClassStatistics{
 			Name: name, FirstToken: window.FirstToken[class].ComputeQuantiles(), SlotWait: window.SlotWait[class].ComputeQuantiles(),
+			TokenTime: window.TokenTime[class].ComputeQuantiles(),
 		})
 	}
 	return statistics
+}
+
+func summarizeTrend(trend *telemetry.Trend) Trend {
+	return Trend{
+		TokenInterval: trend.TokenInterval.ComputeQuantiles(), Prefill: trend.Prefill.ComputeQuantiles(),
+		ArrivalCount: trend.ArrivalCount, CachedShare: computeShare(trend.CachedTokenCount, trend.PromptTokenCount),
+		TokensPerRequest: computeShare(trend.ArrivalTokenCount, float64(trend.ArrivalCount)),
+	}
 }

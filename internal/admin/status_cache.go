@@ -17,6 +17,7 @@ const statusLifetime = 900 * time.Millisecond
 
 // encodedStatus is an immutable ClusterStatus in both content encodings.
 type encodedStatus struct {
+	value             *ClusterStatus
 	plain, compressed []byte
 	expiryTime        time.Time
 }
@@ -36,7 +37,8 @@ func (cache *statusCache) getStatus(gather func() *ClusterStatus) (encodedStatus
 	if now.Before(cache.latest.expiryTime) {
 		return cache.latest, nil
 	}
-	plain, err := json.Marshal(gather())
+	value := gather()
+	plain, err := json.Marshal(value)
 	if err != nil {
 		return encodedStatus{}, err
 	}
@@ -49,7 +51,7 @@ func (cache *statusCache) getStatus(gather func() *ClusterStatus) (encodedStatus
 	if err = errors.Join(err, cache.compressor.Close()); err != nil {
 		return encodedStatus{}, err
 	}
-	cache.latest = encodedStatus{plain: plain, compressed: compressed.Bytes(), expiryTime: now.Add(statusLifetime)}
+	cache.latest = encodedStatus{value, plain, compressed.Bytes(), now.Add(statusLifetime)}
 	return cache.latest, nil
 }
 

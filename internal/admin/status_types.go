@@ -17,7 +17,9 @@ type ClusterStatus struct {
 	// ZoneLoss counts the ready replicas. It is absent if none has a zone.
 	ZoneLoss *config.ZoneLoss `json:"zone_loss,omitempty"`
 	// LeaderlessShardCount counts the shards that no reachable replica leads.
-	LeaderlessShardCount int             `json:"leaderless_shard_count"`
+	LeaderlessShardCount int `json:"leaderless_shard_count"`
+	// UnparsedRefusalCount counts the calls of the last minute that were refused before their model was known.
+	UnparsedRefusalCount uint64          `json:"unparsed_refusal_count"`
 	Replicas             []ReplicaHealth `json:"replicas"`
 	Pools                []PoolStatus    `json:"pools"`
 }
@@ -52,6 +54,15 @@ type ReplicaHealth struct {
 	Reason        string `json:"reason,omitempty"`
 	LedShardCount int    `json:"led_shard_count"`
 	CellCount     int    `json:"cell_count"`
+	// FirstToken describes the short replies of the last 10 s that the replica served, in all pools.
+	// Overhead is the part of any first token's time that passed before acceptance or after generation.
+	FirstToken telemetry.Quantiles `json:"first_token"`
+	Overhead   telemetry.Quantiles `json:"overhead"`
+	// SuspendedShare is the part of the last 10 s in which the process could not run.
+	SuspendedShare float64 `json:"suspended_share"`
+	// Refusals counts the calls that it refused in the last minute, and recentRefusals in the last 10 s.
+	Refusals       telemetry.CauseCounts `json:"refusals,omitempty"`
+	recentRefusals telemetry.CauseCounts
 	ProcessStatus
 }
 
@@ -62,12 +73,14 @@ type ProcessStatus struct {
 	ConnectionCount int64  `json:"connection_count"`
 	StreamCount     int64  `json:"stream_count"`
 	// DataBytes is the size of the log, the stored bodies and the results. DiskTotalBytes is 0 if the file system does not report it.
-	DataBytes      uint64       `json:"data_bytes"`
-	DiskFreeBytes  uint64       `json:"disk_free_bytes"`
-	DiskTotalBytes uint64       `json:"disk_total_bytes"`
-	IsDiskFull     bool         `json:"is_disk_full"`
-	IsDiskSlow     bool         `json:"is_disk_slow"`
-	LastReload     ReloadResult `json:"last_reload"`
+	DataBytes      uint64 `json:"data_bytes"`
+	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	IsDiskFull     bool   `json:"is_disk_full"`
+	IsDiskSlow     bool   `json:"is_disk_slow"`
+	// IsDataDamaged reports damage that no peer's copy has repaired yet.
+	IsDataDamaged bool         `json:"is_data_damaged"`
+	LastReload    ReloadResult `json:"last_reload"`
 }
 
 // PoolStatus is one model's state, summed over its cells and all replicas.
@@ -91,11 +104,20 @@ type PoolStatus struct {
 	// QueuedCount counts requests that wait for their first start, and PausedCount all other waiting requests.
 	QueuedCount int `json:"queued_count"`
 	PausedCount int `json:"paused_count"`
+	// These are described by scheduler.Status.
+	ClaimedSlotCount   int `json:"claimed_slot_count"`
+	PinnedSlotCount    int `json:"pinned_slot_count"`
+	KVLimitedSlotCount int `json:"kv_limited_slot_count"`
+	// TokenInterval is the servers' current mean time per token, which is a prior until they have generated.
+	TokenInterval float64 `json:"token_interval_ms"`
 	// PreemptionCount is cumulative, but falls when a cell moves to another replica.
 	PreemptionCount uint64      `json:"preemption_count"`
 	Last10Seconds   Statistics  `json:"last_10s"`
 	LastMinute      Statistics  `json:"last_minute"`
+	LastHour        Trend       `json:"last_hour"`
 	Servers         ServerTable `json:"servers"`
+	Demand          Demand      `json:"demand"`
+	Diagnosis       Diagnosis   `json:"diagnosis"`
 	// ZoneLoss counts the slots that are not down. It is absent if no server has a zone.
 	ZoneLoss *config.ZoneLoss `json:"zone_loss,omitempty"`
 }
@@ -103,6 +125,11 @@ type PoolStatus struct {
 // Statistics describes the requests that ended in a period. A request's true length is known only then.
 type Statistics struct {
 	telemetry.Counts
+	Trend
+	// These are described by telemetry.Window.
+	Refusals    telemetry.CauseCounts `json:"refusals,omitempty"`
+	RefusedWork telemetry.RefusedWork `json:"refused_work"`
+	Pins        telemetry.CauseCounts `json:"pins,omitempty"`
 	// Classes lists short (at most 200 tokens), medium (at most 1,000) and long.
 	Classes []ClassStatistics `json:"classes"`
 	// PredictionBounds holds the greatest token count of each row and column of Predictions but the last.
@@ -112,6 +139,16 @@ type Statistics struct {
 	Slowest     []telemetry.SlowRequest    `json:"slowest"`
 }
 
+// Trend summarizes a telemetry.Trend.
+type Trend struct {
+	TokenInterval    telemetry.Quantiles `json:"token_interval"`
+	Prefill          telemetry.Quantiles `json:"prefill"`
+	ArrivalCount     uint64              `json:"arrival_count"`
+	TokensPerRequest float64             `json:"tokens_per_request"`
+	// CachedShare is the part of the prompt tokens that the servers reported as cached.
+	CachedShare float64 `json:"cached_share"`
+}
+
 // ClassStatistics holds the latencies of one class of true reply length.
 type ClassStatistics struct {
 	Name string `json:"name"`
@@ -119,6 +156,8 @@ type ClassStatistics struct {
 	FirstToken telemetry.Quantiles `json:"first_token"`
 	// SlotWait runs from acceptance to the first slot.
 	SlotWait telemetry.Quantiles `json:"slot_wait"`
+	// TokenTime is each reply's mean time per token, pauses included.
+	TokenTime telemetry.Quantiles `json:"token_time"`
 }
 
 // ServerUnknown is the state of a server whose cell did not answer. Its slots count as down.
@@ -134,6 +173,10 @@ type ServerTable struct {
 	Free    []int              `json:"free"`
 	Blocked []int              `json:"blocked"`
 	Down    []int              `json:"down"`
+	// These are described by cell.ServerLatency, and are in milliseconds.
+	TokenInterval []float64 `json:"token_interval_ms"`
+	Prefill       []float64 `json:"prefill_ms"`
+	prefillExcess []float64
 }
 
 // ReplicaStatus is the body of GET /admin/v1/replica: the answering replica's own state.

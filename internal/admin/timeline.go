@@ -40,7 +40,17 @@ type Timeline struct {
 	PreemptionCount  uint32          `json:"preemption_count"`
 	FailureCount     uint32          `json:"failure_count"`
 	// Phases covers the time from 0 to Duration without gaps.
-	Phases []TimelinePhase `json:"phases"`
+	Phases    []TimelinePhase `json:"phases"`
+	Breakdown Breakdown       `json:"breakdown"`
+	// Silences holds the parts of attempts in which a streaming client got no output.
+	Silences []TimelineInterval `json:"silences"`
+	// DeliveryDelay is the time from FirstToken until DeliveryReplica had that token for the client. Like Silences,
+	// it is known only after the call has ended, and only while that replica remembers it. See telemetry.Delivery.
+	DeliveryDelay   float64 `json:"delivery_delay_ms,omitempty"`
+	DeliveryReplica string  `json:"delivery_replica,omitempty"`
+	// PinCause is a request.PinCause value if the reply cannot be preempted.
+	PinCause    string `json:"pin_cause,omitempty"`
+	Explanation string `json:"explanation"`
 }
 
 // PredictedLength holds quantiles of the reply length that was predicted at acceptance.
@@ -53,8 +63,7 @@ type PredictedLength struct {
 // TimelinePhase is a phase with its offsets.
 type TimelinePhase struct {
 	telemetry.Phase
-	StartOffset float64 `json:"start_ms"`
-	EndOffset   float64 `json:"end_ms"`
+	TimelineInterval
 }
 
 func (server *Server) getTimeline(call *http.Request) (*Timeline, error) {
@@ -66,7 +75,8 @@ func (server *Server) getTimeline(call *http.Request) (*Timeline, error) {
 	if err != nil {
 		return nil, err
 	}
-	return buildTimeline(id, view, time.Now()), nil
+	now, pinCause := time.Now(), server.options.Replica.FindPinCause(view.Spec)
+	return buildTimeline(view, pinCause, server.gatherDeliveries(call.Context(), id), now), nil
 }
 
 // readRequest answers from the local copy when no majority is reachable, except that absence then proves nothing.
@@ -98,8 +108,10 @@ func (server *Server) waitForMajority(ctx context.Context, shard int, timeout ti
 	return server.options.Node.ReadBarrier(ctx, shard)
 }
 
-func buildTimeline(id request.ID, view request.View, now time.Time) *Timeline {
-	spec, receiveTime := view.Spec, telemetry.GetReceiveTime(view.Summary)
+func buildTimeline(
+	view request.View, pinCause string, deliveries []memberReply[telemetry.Delivery], now time.Time,
+) *Timeline {
+	id, spec, receiveTime := request.ID(view.Id), view.Spec, telemetry.GetReceiveTime(view.Summary)
 	computeOffset := func(instant time.Time) float64 {
 		return telemetry.ConvertToMilliseconds(max(0, instant.Sub(receiveTime)))
 	}
@@ -115,14 +127,30 @@ func buildTimeline(id request.ID, view request.View, now time.Time) *Timeline {
 		},
 		IsContinuable: spec.Continuable && !view.Pinned,
 		AttemptCount:  view.AttemptCount, PreemptionCount: view.PreemptionCount, FailureCount: view.FailureCount,
-		Phases: []TimelinePhase{},
+		Phases: []TimelinePhase{}, Silences: []TimelineInterval{}, PinCause: pinCause,
+	}
+	if view.Pinned && pinCause == "" {
+		timeline.PinCause = request.PinCauseOutput
 	}
 	if view.FirstTokenTime != 0 {
 		timeline.FirstToken = new(computeOffset(time.UnixMicro(view.FirstTokenTime)))
 	}
 	for _, phase := range telemetry.ListPhases(view.Summary, now) {
 		timeline.Duration = computeOffset(phase.End)
-		timeline.Phases = append(timeline.Phases, TimelinePhase{Phase: phase, StartOffset: computeOffset(phase.Start), EndOffset: timeline.Duration})
+		timeline.Phases = append(timeline.Phases,
+			TimelinePhase{phase, TimelineInterval{computeOffset(phase.Start), timeline.Duration}})
 	}
+	var gaps []TimelineInterval
+	for _, reply := range deliveries {
+		if delay := telemetry.ConvertToMilliseconds(reply.value.Delay); delay > timeline.DeliveryDelay {
+			timeline.DeliveryDelay, timeline.DeliveryReplica = delay, reply.member.Name
+		}
+		for _, silence := range reply.value.Silences {
+			gaps = append(gaps,
+				TimelineInterval{computeOffset(time.UnixMicro(silence.Start)), computeOffset(time.UnixMicro(silence.End))})
+		}
+	}
+	timeline.computeBreakdown(gaps, float64(view.OmittedPauseDuration)/1000)
+	timeline.Explanation = explainTimeline(timeline)
 	return timeline
 }

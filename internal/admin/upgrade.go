@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"lengthwise/internal/cluster/replication"
@@ -15,6 +16,16 @@ type Versions struct {
 	ClusterVersion int `json:"cluster_version"`
 	// LatestClusterVersion is the highest version that the answering replica supports.
 	LatestClusterVersion int `json:"latest_cluster_version"`
+}
+
+// DescribePendingUpgrade returns "" unless an upgrade waits to be finalized.
+func (versions Versions) DescribePendingUpgrade() string {
+	if versions.ClusterVersion >= versions.LatestClusterVersion {
+		return ""
+	}
+	return fmt.Sprintf("The cluster version is %d of %d, so a rollback is possible and newer formats are off. "+
+		"Once every replica is upgraded, run `lengthwise upgrade finalize`.",
+		versions.ClusterVersion, versions.LatestClusterVersion)
 }
 
 func (server *Server) getVersions() Versions {

@@ -141,10 +141,7 @@ func (call *call) recordView(view request.View) {
 	if observation.Summary != view.Summary {
 		observation.Summary, observation.Model = view.Summary, view.GetSpec().GetModel()
 	}
-	observation.TokenCount = view.TokenCount
-	if observation.TimeToFirstToken == 0 && len(view.Output) > 0 {
-		observation.TimeToFirstToken = max(time.Since(observation.StartTime), time.Nanosecond)
-	}
+	observation.RecordOutput(view)
 }
 
 func (call *call) writeValue(value any) error { return call.writeResult(jsonwrite.Encode(value)) }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -148,10 +149,14 @@ func TestObserverReceivesCallMetrics(t *testing.T) {
 		}
 		stored.setSuccess()
 		synctest.Wait()
-		testutil.ExpectEqual(f, "observation", telemetry.Observation{
+		expected := telemetry.Observation{
 			Route: "POST " + chatPath, Status: 200, Stream: true, Caller: AnonymousCaller, Model: "sim", ID: stored.id, Traceparent: traceparent,
 			StartTime: startTime, TimeToFirstToken: 100 * time.Millisecond, Duration: 200 * time.Millisecond, TokenCount: 2, Summary: stored.committed.Summary,
-		}, actual)
+		}
+		expected.RecordOutput(stored.committed) // This sets only the unexported fields.
+		if !reflect.DeepEqual(expected, actual) {
+			t.Errorf("expected the observation %+v, actual %+v", expected, actual)
+		}
 		testutil.ExpectEqual(f, "Spec.Traceparent", traceparent, stored.spec.Traceparent)
 		testutil.ExpectEqual(f, "Spec.Survival[0]", 0.5, stored.spec.Survival[0])
 	})

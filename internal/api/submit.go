@@ -70,6 +70,9 @@ func (call *call) submitRequest(key string) (*request.Spec, error) {
 	}
 	if !isAttached {
 		if id, err = call.backend.Submit(call.request.Context(), spec, key); err != nil {
+			if retryCount == 0 { // A retry repeats demand that the first refusal has counted.
+				call.observation.UnservedSpec = spec.WithBody(nil)
+			}
 			return nil, err
 		}
 	}

@@ -22,15 +22,37 @@ func (replica *replica) startTelemetry() error {
 		ReplicaName: replica.addresses.Name, Registerer: replica.registry, SpanExporter: exporter, Logger: replica.options.Logger,
 	})
 	replica.addCloser("telemetry", replica.recorder.Close)
+	if replica.options.Gate != nil { // Without a gate the replica has no process of its own, as in a simulation.
+		replica.startWorker(replica.recorder.MonitorSuspensions)
+	}
 	return nil
 }
 
-// recordProgress is the store's Options.OnProgress. Every replica applies every result, so only the shard's leader records it.
+// recordProgress is the store's Options.OnProgress. Every replica applies every record, so only the shard's leader
+// passes it to the recorder.
 func (replica *replica) recordProgress(progress store.Progress) {
 	replica.pools.recordProgress(progress)
-	if summary := progress.Summary; summary.IsFinished() && replica.isLeader(request.ID(summary.Id).Shard()) {
+	summary, spec := progress.Summary, progress.Summary.Spec
+	switch {
+	case !replica.isLeader(request.ID(summary.Id).Shard()):
+	case summary.IsFinished():
 		replica.recorder.RecordResult(summary, progress.TokenCount)
+		if summary.Pinned && replica.FindPinCause(spec) == "" {
+			replica.recorder.RecordPin(spec.Model, request.PinCauseOutput)
+		}
+	case progress.IsAcceptance():
+		replica.recorder.RecordAcceptance(spec, replica.FindPinCause(spec))
+	default:
+		replica.recorder.RecordGrowth(spec, progress.FromTokenCount, progress.TokenCount)
 	}
+}
+
+// FindPinCause implements admin.Replica.
+func (replica *replica) FindPinCause(spec *request.Spec) string {
+	if found := replica.pools.findPool(spec.Model); found != nil {
+		return found.enginePool.FindPinCause(spec)
+	}
+	return ""
 }
 
 func (replica *replica) isLeader(shard int) bool {

@@ -91,10 +91,14 @@ func (replica *replica) logReadinessChanges(ctx context.Context) {
 
 // GetDiskStatus implements admin.Replica.
 func (replica *replica) GetDiskStatus() admin.DiskStatus {
+	isDamaged := replica.directory.isDamaged.Load()
 	usage, err := replica.directory.fs.GetDiskUsage(replica.directory.path)
 	if err != nil {
-		return admin.DiskStatus{} // The file system does not report its usage.
+		return admin.DiskStatus{IsDamaged: isDamaged} // The file system does not report its usage.
 	}
 	minFreeBytes := cmp.Or(uint64(replica.getConfig().Limits.MinFreeDisk), min(defaultMinFreeDisk, usage.TotalBytes/4))
-	return admin.DiskStatus{FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, IsFull: usage.AvailBytes < minFreeBytes}
+	return admin.DiskStatus{
+		FreeBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, IsFull: usage.AvailBytes < minFreeBytes,
+		IsDamaged: isDamaged,
+	}
 }

@@ -222,6 +222,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.AcceptClock = m.AcceptClock
 	r.WaitClock = m.WaitClock
 	r.ExcusedFailureCount = m.ExcusedFailureCount
+	r.OmittedPauseDuration = m.OmittedPauseDuration
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -845,6 +846,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmittedPauseDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedPauseDuration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.ExcusedFailureCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcusedFailureCount))
 		i--
@@ -1261,6 +1269,9 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.ExcusedFailureCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcusedFailureCount))
+	}
+	if m.OmittedPauseDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedPauseDuration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3287,6 +3298,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExcusedFailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedPauseDuration", wireType)
+			}
+			m.OmittedPauseDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedPauseDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5351,6 +5381,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExcusedFailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedPauseDuration", wireType)
+			}
+			m.OmittedPauseDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedPauseDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -37,6 +37,9 @@ func (view *View) ApplyStart(entry *Entry, record *Start) bool {
 	attempt := &Attempt{
 		Server: record.Server, StartTime: entry.WallTime, PrefixTokenCount: uint32(view.TokenCount), Runner: record.Runner,
 	}
+	if len(view.Attempts) == attemptHistoryLimit { // A wait before StartTime is not a pause.
+		view.OmittedPauseDuration += max(0, view.Attempts[1].StartTime-max(view.Attempts[0].StopTime, view.StartTime))
+	}
 	view.Attempts = slices.Concat(view.Attempts[max(0, len(view.Attempts)+1-attemptHistoryLimit):], []*Attempt{attempt})
 	return true
 }

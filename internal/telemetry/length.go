@@ -43,3 +43,19 @@ func ComputePredictedLength(spec *request.Spec, probability float64) int {
 func measureInterval(start, end int64) time.Duration {
 	return time.Duration(max(0, end-start)) * time.Microsecond
 }
+
+// limitLength applies the request's own output limit to a predicted length.
+func limitLength[Number int | float64](spec *request.Spec, tokenCount Number) Number {
+	if spec.MaxTokenCount > 0 {
+		return min(tokenCount, Number(spec.MaxTokenCount))
+	}
+	return tokenCount
+}
+
+// computeMeanLength returns the predicted mean number of output tokens of all choices, or 0 without a prediction.
+func computeMeanLength(spec *request.Spec) float64 {
+	if len(spec.Survival) != predictor.ThresholdCount {
+		return 0
+	}
+	return limitLength(spec, predictor.Distribution(spec.Survival).ComputeMean()) * float64(max(1, spec.ChoiceCount))
+}

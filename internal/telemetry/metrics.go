@@ -1,6 +1,8 @@
 package telemetry
 
 import (
+	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,6 +16,9 @@ import (
 type requestMetrics struct {
 	firstToken, duration, tokenTime, slotWait                          *prometheus.HistogramVec
 	calls, abortedCalls, refusals, results, tokens, stops, predictions *prometheus.CounterVec
+	prefill, tokenInterval                                             *prometheus.HistogramVec
+	pins, cachedTokens                                                 *prometheus.CounterVec
+	suspension                                                         prometheus.Counter
 }
 
 func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
@@ -45,15 +50,34 @@ func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
 		tokens:       newCounter("lengthwise_tokens_total", "Tokens of the requests that ended.", "model", "type"),
 		stops:        newCounter("lengthwise_interrupted_attempts_total", "Interrupted attempts of the requests that ended.", "model", "reason"),
 		predictions:  newCounter("lengthwise_predictions_total", "Completed requests by predicted median and actual length class.", "model", "predicted", "actual"),
+		prefill: newHistogram("lengthwise_prefill_seconds",
+			"A server's time to the first token of an uninterrupted reply.", latencyBuckets, "model"),
+		tokenInterval: newHistogram("lengthwise_token_interval_seconds",
+			"A server's mean time per token of an uninterrupted reply.",
+			prometheus.ExponentialBuckets(0.002, math.Sqrt2, 20), "model"),
+		pins: newCounter("lengthwise_pinned_requests_total", "Requests that could not be preempted.", "model", "cause"),
+		cachedTokens: newCounter("lengthwise_cached_tokens_total",
+			"Input tokens of completed requests that a server reported as cached.", "model"),
+		suspension: factory.NewCounter(prometheus.CounterOpts{
+			Name: "lengthwise_suspended_seconds_total", Help: "Time for which the process could not run.",
+		}),
 	}
+	metrics.addRefusalCauses(NoModel, ReplicaCauses)
 	return metrics
 }
 
 // addModel creates the series of model: one that first appears with a positive value is invisible to rate and increase.
 func (metrics *requestMetrics) addModel(model string) {
-	metrics.refusals.WithLabelValues(model, request.CausePool)
+	metrics.addRefusalCauses(model, slices.Concat(CapacityCauses, ReplicaCauses))
+	metrics.cachedTokens.WithLabelValues(model)
 	for _, outcome := range []string{outcomeCompleted, outcomeClientError, outcomeFailed} {
 		metrics.results.WithLabelValues(model, outcome)
+	}
+}
+
+func (metrics *requestMetrics) addRefusalCauses(model string, causes []string) {
+	for _, cause := range causes {
+		metrics.refusals.WithLabelValues(model, cause)
 	}
 }
 
@@ -86,8 +110,8 @@ func (metrics *requestMetrics) recordResult(summary *request.Summary, outcome st
 	metrics.slotWait.WithLabelValues(model, lengthClass).Observe(measureInterval(summary.AcceptTime, summary.StartTime).Seconds())
 	metrics.predictions.WithLabelValues(model, LengthClasses[findLengthClass(ComputePredictedLength(summary.Spec, 0.5))], lengthClass).Inc()
 	if tokenCount > 1 {
-		generationTime := measureInterval(summary.FirstTokenTime, summary.FinishTime)
-		metrics.tokenTime.WithLabelValues(operation, model, lengthClass).Observe(generationTime.Seconds() / float64(tokenCount-1))
+		tokenTime := measureTokenTime(summary, tokenCount)
+		metrics.tokenTime.WithLabelValues(operation, model, lengthClass).Observe(tokenTime.Seconds())
 	}
 }
 

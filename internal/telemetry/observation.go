@@ -34,4 +34,40 @@ type Observation struct {
 	TokenCount int
 	// Summary is the last state of the request that the call read, or nil.
 	Summary *request.Summary
+	// UnservedSpec describes a submission that was parsed but not accepted, unless the call is an SDK's retry.
+	UnservedSpec *request.Spec
+	// Silences holds the latest intervals of at least minSilence between two outputs of a stream, oldest first.
+	Silences []Interval
+	// outputOffset is the time from StartTime at which the call last saw the output grow, to outputSize.
+	outputOffset time.Duration
+	outputSize   int
+}
+
+const (
+	// minSilence is far above any token interval and the longest delay of write coalescing.
+	minSilence      = time.Second
+	maxSilenceCount = 32
+)
+
+// Interval is a period in Unix microseconds.
+type Interval struct {
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+}
+
+// RecordOutput notes the output that the call has read. It runs for every update, and reads the clock once.
+func (call *Observation) RecordOutput(view request.View) {
+	call.TokenCount = view.TokenCount
+	if len(view.Output) == call.outputSize {
+		return
+	}
+	offset := max(time.Since(call.StartTime), time.Nanosecond)
+	if call.TimeToFirstToken == 0 {
+		call.TimeToFirstToken = offset
+	} else if call.Stream && offset-call.outputOffset >= minSilence {
+		start := call.StartTime.UnixMicro()
+		call.Silences = append(call.Silences[max(0, len(call.Silences)+1-maxSilenceCount):],
+			Interval{start + call.outputOffset.Microseconds(), start + offset.Microseconds()})
+	}
+	call.outputOffset, call.outputSize = offset, len(view.Output)
 }

@@ -68,14 +68,15 @@ func ListPhases(summary *request.Summary, now time.Time) []Phase {
 		appendWait(attempt.StartTime)
 		appendPhase(Phase{
 			Kind: PhaseAttempt, AttemptNumber: omittedCount + index + 1, Server: attempt.Server,
-			StopReason: formatStopReason(attempt.StopReason), PrefixTokenCount: int(attempt.PrefixTokenCount),
+			StopReason: FormatStopReason(attempt.StopReason), PrefixTokenCount: int(attempt.PrefixTokenCount),
 		}, cmp.Or(attempt.StopTime, endTime))
 	}
 	appendWait(endTime)
 	return phases
 }
 
-func formatStopReason(reason request.StopReason) string {
+// FormatStopReason returns the value of Phase.StopReason.
+func FormatStopReason(reason request.StopReason) string {
 	if reason == request.StopReason_NOT_STOPPED {
 		return ""
 	}

@@ -32,6 +32,9 @@ const (
 // providerName is the value of OpenTelemetry's gen_ai.provider.name: the service that the client called.
 const providerName = "lengthwise"
 
+// NoModel is the model of a call that was refused before its body was parsed, and of the replica's own figures.
+const NoModel = ""
+
 // Options configures a Recorder. Registerer is required.
 type Options struct {
 	ReplicaName string
@@ -48,6 +51,7 @@ type Recorder struct {
 	ringByModel atomic.Pointer[map[string]*windowRing]
 	metrics     *requestMetrics
 	log         *eventLog
+	deliveries  deliveryLog
 	// tracer is nil if tracing is off.
 	tracer *tracer
 }
@@ -62,8 +66,13 @@ func NewRecorder(options Options) *Recorder {
 	if options.SpanExporter != nil {
 		recorder.tracer = startTracer(options)
 	}
-	recorder.ringByModel.Store(&map[string]*windowRing{})
+	recorder.ringByModel.Store(&map[string]*windowRing{NoModel: {origin: time.Now()}})
 	return recorder
+}
+
+// findRing returns nil for an unknown model.
+func (recorder *Recorder) findRing(model string) *windowRing {
+	return (*recorder.ringByModel.Load())[model]
 }
 
 // AddModel starts the statistics of a new model. Its calls must not overlap.
@@ -103,15 +112,18 @@ func (recorder *Recorder) GetActivity() map[string]*Activity {
 func (recorder *Recorder) RecordCall(call Observation) {
 	recorder.metrics.recordCall(&call)
 	recorder.log.recordCall(&call)
-	ring := (*recorder.ringByModel.Load())[call.Model]
+	ring := recorder.findRing(call.Model)
 	switch {
 	case ring == nil:
 	case call.Status == http.StatusTooManyRequests || call.RefusalCause != "":
-		ring.updateWindow(func(window *Window) { window.RefusedCount++ })
+		ring.recordRefusal(&call)
 	case call.Status == http.StatusServiceUnavailable:
 		ring.updateWindow(func(window *Window) { window.UnavailableCount++ })
-	case call.TimeToFirstToken > 0 && isFirstSubmission(&call):
-		recorder.recordFirstToken(ring, &call)
+	case call.TimeToFirstToken > 0:
+		recorder.deliveries.recordCall(&call)
+		if isFirstSubmission(&call) {
+			recorder.recordFirstToken(ring, &call)
+		}
 	}
 }
 
@@ -131,6 +143,8 @@ func (recorder *Recorder) recordFirstToken(ring *windowRing, call *Observation) 
 	ring.updateWindow(func(window *Window) {
 		window.FirstToken[class].recordDuration(call.TimeToFirstToken)
 		window.SlotWait[class].recordDuration(slotWait)
+		window.Overhead.recordDuration(
+			call.TimeToFirstToken - measureInterval(call.Summary.AcceptTime, call.Summary.FirstTokenTime))
 		if firstToken := ConvertToMilliseconds(call.TimeToFirstToken); window.isAmongSlowest(firstToken) {
 			window.insertSlowRequest(SlowRequest{
 				ID: call.ID.String(), LengthClass: LengthClasses[class], FirstToken: firstToken,
@@ -138,6 +152,30 @@ func (recorder *Recorder) recordFirstToken(ring *windowRing, call *Observation) 
 			})
 		}
 	})
+}
+
+// RecordAcceptance records a new request. pinCause is empty if it can be preempted.
+func (recorder *Recorder) RecordAcceptance(spec *request.Spec, pinCause string) {
+	if ring := recorder.findRing(spec.Model); ring != nil {
+		ring.recordArrivals(1, computeMeanLength(spec))
+		recorder.RecordPin(spec.Model, pinCause)
+	}
+}
+
+// RecordPin counts a request that cannot be preempted, unless cause is empty.
+func (recorder *Recorder) RecordPin(model, cause string) {
+	if ring := recorder.findRing(model); ring != nil && cause != "" {
+		recorder.metrics.pins.WithLabelValues(model, cause).Inc()
+		ring.updateWindow(func(window *Window) { window.Pins.addCount(cause, 1) })
+	}
+}
+
+// RecordGrowth records that a running reply has grown from fromTokenCount to tokenCount tokens.
+func (recorder *Recorder) RecordGrowth(spec *request.Spec, fromTokenCount, tokenCount int) {
+	excessCount := float64(tokenCount) - max(computeMeanLength(spec), float64(fromTokenCount))
+	if ring := recorder.findRing(spec.Model); ring != nil && excessCount > 0 {
+		ring.recordArrivals(0, excessCount)
+	}
 }
 
 // RecordResult records a request that has just ended with tokenCount output tokens.
@@ -149,7 +187,7 @@ func (recorder *Recorder) RecordResult(summary *request.Summary, tokenCount int)
 	if recorder.tracer != nil {
 		recorder.tracer.recordSpans(summary, tokenCount)
 	}
-	ring := (*recorder.ringByModel.Load())[summary.Spec.Model]
+	ring := recorder.findRing(summary.Spec.Model)
 	if ring == nil {
 		return
 	}
@@ -159,10 +197,35 @@ func (recorder *Recorder) RecordResult(summary *request.Summary, tokenCount int)
 		switch outcome {
 		case outcomeCompleted:
 			window.CompletedCount++
+			if tokenCount > 1 {
+				window.TokenTime[findLengthClass(tokenCount)].recordDuration(measureTokenTime(summary, tokenCount))
+			}
 			row := findBucket(PredictionBounds[:], ComputePredictedLength(summary.Spec, 0.5))
 			window.Predictions[row][findBucket(PredictionBounds[:], tokenCount)]++
 		case outcomeFailed:
 			window.FailedCount++
+		}
+	})
+	if outcome == outcomeCompleted {
+		recorder.recordGeneration(ring, summary, tokenCount)
+	}
+}
+
+func (recorder *Recorder) recordGeneration(ring *windowRing, summary *request.Summary, tokenCount int) {
+	model, usage := summary.Spec.Model, summary.Result.GetUsage()
+	cachedCount := countCachedTokens(usage)
+	recorder.metrics.cachedTokens.WithLabelValues(model).Add(float64(cachedCount))
+	prefill, tokenInterval, isKnown := measureGeneration(summary, tokenCount)
+	if isKnown {
+		recorder.metrics.prefill.WithLabelValues(model).Observe(prefill.Seconds())
+		recorder.metrics.tokenInterval.WithLabelValues(model).Observe(tokenInterval.Seconds())
+	}
+	ring.updateTrend(func(trend *Trend) {
+		trend.PromptTokenCount += uint64(usage.GetPromptTokenCount())
+		trend.CachedTokenCount += cachedCount
+		if isKnown {
+			trend.Prefill.recordDuration(prefill)
+			trend.TokenInterval.recordDuration(tokenInterval)
 		}
 	})
 }

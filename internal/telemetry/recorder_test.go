@@ -61,7 +61,7 @@ func TestWindowsOfReplicasMergeAndExpire(t *testing.T) {
 		for index := 1; index <= 1000; index++ {
 			map[bool]*Recorder{true: fast, false: slow}[index <= 995].RecordCall(newCall(time.Duration(index)*time.Millisecond, 200))
 		}
-		time.Sleep(shortWindowSeconds * time.Second)
+		time.Sleep(ShortWindowSeconds * time.Second)
 		merged := fast.GetActivity()["sim"]
 		merged.MergeActivity(slow.GetActivity()["sim"])
 		quantiles, slowest := merged.Last10Seconds.FirstToken[0].ComputeQuantiles(), merged.Last10Seconds.Slowest
@@ -74,9 +74,9 @@ func TestWindowsOfReplicasMergeAndExpire(t *testing.T) {
 			t.Errorf("expected the requests of 1000 to 993 ms, actual %+v", slowest)
 		}
 
-		time.Sleep((longWindowSeconds + 1 - shortWindowSeconds) * time.Second)
+		time.Sleep((longWindowSeconds + 1 - ShortWindowSeconds) * time.Second)
 		fast.RecordCall(newCall(time.Second, 201)) // This reuses the first slot of the ring.
-		time.Sleep((shortWindowSeconds + 1) * time.Second)
+		time.Sleep((ShortWindowSeconds + 1) * time.Second)
 		if activity := fast.GetActivity()["sim"]; len(activity.Last10Seconds.Slowest) > 0 || len(activity.LastMinute.Slowest) != 1 || len(activity.LastMinute.FirstToken[1]) != 1 {
 			t.Errorf("expected one medium reply, only in the last minute, actual %+v", activity)
 		}

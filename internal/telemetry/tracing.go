@@ -123,7 +123,7 @@ func (tracer *tracer) recordAttempt(parent context.Context, id request.ID, phase
 		attribute.String("lengthwise.attempt.stop_reason", phase.StopReason),
 		attribute.Int("lengthwise.attempt.prefix_tokens", phase.PrefixTokenCount),
 	)
-	if phase.StopReason == formatStopReason(request.StopReason_SERVER_FAILED) {
+	if phase.StopReason == FormatStopReason(request.StopReason_SERVER_FAILED) {
 		span.SetStatus(codes.Error, phase.StopReason)
 	}
 	span.End(trace.WithTimestamp(phase.End))

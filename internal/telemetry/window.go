@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	shortWindowSeconds = 10
+	// ShortWindowSeconds is the length of Activity.Last10Seconds.
+	ShortWindowSeconds = 10
 	longWindowSeconds  = 60
+	trendMinutes       = 60
 	slowestCount       = 8
 )
 
@@ -17,22 +19,54 @@ const (
 type Activity struct {
 	Last10Seconds Window `json:"last_10s"`
 	LastMinute    Window `json:"last_minute"`
+	// LastHour includes the current minute.
+	LastHour Trend `json:"last_hour"`
 }
 
 // MergeActivity adds another replica's statistics.
 func (activity *Activity) MergeActivity(other *Activity) {
 	activity.Last10Seconds.mergeWindow(&other.Last10Seconds)
 	activity.LastMinute.mergeWindow(&other.LastMinute)
+	activity.LastHour.mergeTrend(&other.LastHour)
 }
 
 // Window holds the statistics of the requests that ended in a period. Arrays are indexed like LengthClasses.
 type Window struct {
 	Counts
-	FirstToken  [lengthClassCount]Histogram `json:"first_token"`
-	SlotWait    [lengthClassCount]Histogram `json:"slot_wait"`
-	Predictions PredictionMatrix            `json:"predictions"`
+	FirstToken [lengthClassCount]Histogram `json:"first_token"`
+	SlotWait   [lengthClassCount]Histogram `json:"slot_wait"`
+	// TokenTime is the mean time per token of each completed request, pauses included.
+	TokenTime [lengthClassCount]Histogram `json:"token_time"`
+	// Overhead is the part of a call's time to the first token that passed before acceptance or after generation.
+	Overhead Histogram `json:"overhead"`
+	Trend    Trend     `json:"trend"`
+	// Refusals divides RefusedCount by cause.
+	Refusals    CauseCounts `json:"refusals"`
+	RefusedWork RefusedWork `json:"refused_work"`
+	// Pins counts the accepted requests that cannot be preempted, by request.PinCause value.
+	Pins CauseCounts `json:"pins"`
+	// SuspendedTime is set for NoModel only. See MonitorSuspensions.
+	SuspendedTime time.Duration    `json:"suspended_ns"`
+	Predictions   PredictionMatrix `json:"predictions"`
 	// Slowest is sorted by decreasing time to the first token.
 	Slowest []SlowRequest `json:"slowest"`
+}
+
+// CauseCounts counts events by their cause.
+type CauseCounts map[string]uint64
+
+func (counts *CauseCounts) addCount(cause string, count uint64) {
+	if *counts == nil {
+		*counts = CauseCounts{}
+	}
+	(*counts)[cause] += count
+}
+
+// MergeCounts adds other to counts.
+func (counts *CauseCounts) MergeCounts(other CauseCounts) {
+	for cause, count := range other {
+		counts.addCount(cause, count)
+	}
 }
 
 // Counts divides requests by outcome. FailedCount excludes cancelled requests and a server's own 4xx responses.
@@ -64,7 +98,15 @@ func (window *Window) mergeWindow(other *Window) {
 	for class := range lengthClassCount {
 		window.FirstToken[class].mergeCounts(other.FirstToken[class])
 		window.SlotWait[class].mergeCounts(other.SlotWait[class])
+		window.TokenTime[class].mergeCounts(other.TokenTime[class])
+		window.RefusedWork.Counts[class] += other.RefusedWork.Counts[class]
 	}
+	window.RefusedWork.TokenCount += other.RefusedWork.TokenCount
+	window.SuspendedTime += other.SuspendedTime
+	window.Overhead.mergeCounts(other.Overhead)
+	window.Trend.mergeTrend(&other.Trend)
+	window.Refusals.MergeCounts(other.Refusals)
+	window.Pins.MergeCounts(other.Pins)
 	for row := range other.Predictions {
 		for column, count := range other.Predictions[row] {
 			window.Predictions[row][column] += count
@@ -89,13 +131,17 @@ func (window *Window) insertSlowRequest(slowRequest SlowRequest) {
 	window.Slowest = window.Slowest[:min(len(window.Slowest), slowestCount)]
 }
 
-// windowRing holds one Window for each recent second of the monotonic clock.
+// windowRing holds one Window for each recent second of the monotonic clock, and one Trend for each minute.
 type windowRing struct {
 	origin time.Time
 	mutex  sync.Mutex
 	slots  [longWindowSeconds + 1]struct {
 		second int
 		window Window
+	}
+	trends [trendMinutes]struct {
+		minute int
+		trend  Trend
 	}
 }
 
@@ -113,6 +159,26 @@ func (ring *windowRing) updateWindow(update func(*Window)) {
 	update(&slot.window)
 }
 
+// updateTrend calls update on the trends of the current second and of the current minute.
+func (ring *windowRing) updateTrend(update func(*Trend)) {
+	ring.updateWindow(func(window *Window) {
+		update(&window.Trend)
+		minute := ring.readSecond() / 60
+		slot := &ring.trends[minute%trendMinutes]
+		if slot.minute != minute {
+			slot.minute, slot.trend = minute, Trend{}
+		}
+		update(&slot.trend)
+	})
+}
+
+func (ring *windowRing) recordArrivals(count uint64, tokenCount float64) {
+	ring.updateTrend(func(trend *Trend) {
+		trend.ArrivalCount += count
+		trend.ArrivalTokenCount += tokenCount
+	})
+}
+
 // getActivity omits the current second, so that each window has a constant length.
 func (ring *windowRing) getActivity() *Activity {
 	ring.mutex.Lock()
@@ -121,11 +187,16 @@ func (ring *windowRing) getActivity() *Activity {
 	for index := range ring.slots {
 		slot := &ring.slots[index]
 		age := second - slot.second
-		if age >= 1 && age <= shortWindowSeconds {
+		if age >= 1 && age <= ShortWindowSeconds {
 			activity.Last10Seconds.mergeWindow(&slot.window)
 		}
 		if age >= 1 && age <= longWindowSeconds {
 			activity.LastMinute.mergeWindow(&slot.window)
+		}
+	}
+	for index := range ring.trends {
+		if slot := &ring.trends[index]; second/60-slot.minute < trendMinutes {
+			activity.LastHour.mergeTrend(&slot.trend)
 		}
 	}
 	return activity

@@ -30,6 +30,7 @@ test("shows the load of the whole cluster", async () => {
   await waitForText("#pool-description", "8 servers · 128 slots");
   await waitForText("#predictions", "within one bucket");
   await waitForText("#timeline", "It completed after");
+  await waitForText("#timeline .breakdown", /Prefill.*Generating/);
   await waitForText("#slot-legend", /Short[1-9]/);
   assert.ok(await measureSlotShare(page, "free") < 1);
 });

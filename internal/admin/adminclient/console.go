@@ -50,3 +50,11 @@ func formatBytes(byteCount uint64) string {
 	}
 	return fmt.Sprintf("%.1fGiB", float64(byteCount)/(1<<30))
 }
+
+// formatSample formats a measured time, which is 0 without a sample.
+func formatSample(milliseconds float64) string {
+	if milliseconds == 0 {
+		return "-"
+	}
+	return formatMilliseconds(milliseconds)
+}

@@ -21,14 +21,15 @@ func (console Console) ListReplicas(ctx context.Context) error {
 }
 
 func writeReplicas(output io.Writer, replicas []admin.ReplicaHealth) {
-	fmt.Fprintln(output, "REPLICA\tPEER ADDRESS\tVERSION\tSHARDS\tSTREAMS\tDATA\tDISK FREE\tSTATE")
+	fmt.Fprintln(output, "REPLICA\tPEER ADDRESS\tVERSION\tSHARDS\tSTREAMS\tDATA\tDISK FREE\tFIRST TOKEN P99\tSTATE")
 	for _, replica := range replicas {
 		writeText(output, "%s\t%s\t", replica.Name, replica.PeerAddress)
 		if replica.Version == "" {
-			fmt.Fprint(output, "-\t-\t-\t-\t-\t")
+			fmt.Fprint(output, "-\t-\t-\t-\t-\t-\t")
 		} else {
-			writeText(output, "%s\t%d\t%d\t%s\t%s\t",
-				replica.Version, replica.LedShardCount, replica.StreamCount, formatBytes(replica.DataBytes), formatBytes(replica.DiskFreeBytes))
+			writeText(output, "%s\t%d\t%d\t%s\t%s\t%s\t",
+				replica.Version, replica.LedShardCount, replica.StreamCount, formatBytes(replica.DataBytes), formatBytes(replica.DiskFreeBytes),
+				formatSample(replica.FirstToken.P99))
 		}
 		details := slices.DeleteFunc([]string{string(replica.State), replica.Reason, describeReloadProblem(replica.LastReload)},
 			func(detail string) bool { return detail == "" })

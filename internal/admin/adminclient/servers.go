@@ -15,6 +15,9 @@ import (
 type ServerRow struct {
 	Model string `json:"model"`
 	cell.ServerStatus
+	// Prefill and TokenInterval are the server's recent means in milliseconds, or 0 without samples.
+	Prefill       float64 `json:"prefill_ms,omitempty"`
+	TokenInterval float64 `json:"token_interval_ms,omitempty"`
 }
 
 // listServerRows returns the servers of model, or of every pool if model is empty.
@@ -24,7 +27,12 @@ func listServerRows(status *admin.ClusterStatus, model string) []ServerRow {
 		if table := pool.Servers; model == "" || model == pool.Model {
 			for index, url := range table.URLs {
 				slots := cell.SlotCounts{Short: table.Short[index], Long: table.Long[index], Free: table.Free[index], Blocked: table.Blocked[index], Down: table.Down[index]}
-				rows = append(rows, ServerRow{pool.Model, cell.ServerStatus{URL: url, State: table.States[index], SlotCounts: slots}})
+				row := ServerRow{Model: pool.Model}
+				row.ServerStatus = cell.ServerStatus{URL: url, State: table.States[index], SlotCounts: slots}
+				if len(table.Prefill) > 0 { // A replica of cluster version 2 has no such columns.
+					row.Prefill, row.TokenInterval = table.Prefill[index], table.TokenInterval[index]
+				}
+				rows = append(rows, row)
 			}
 		}
 	}
@@ -32,9 +40,10 @@ func listServerRows(status *admin.ClusterStatus, model string) []ServerRow {
 }
 
 func writeServers(output io.Writer, rows []ServerRow) {
-	fmt.Fprintln(output, "MODEL\tSERVER\tSTATE\tSHORT\tLONG\tFREE\tBLOCKED\tDOWN")
+	fmt.Fprintln(output, "MODEL\tSERVER\tSTATE\tSHORT\tLONG\tFREE\tBLOCKED\tDOWN\tPREFILL\tPER TOKEN")
 	for _, row := range rows {
-		writeText(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\n", row.Model, row.URL, row.State, row.Short, row.Long, row.Free, row.Blocked, row.Down)
+		writeText(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t%s\t%s\n", row.Model, row.URL, row.State,
+			row.Short, row.Long, row.Free, row.Blocked, row.Down, formatSample(row.Prefill), formatSample(row.TokenInterval))
 	}
 }
 

@@ -60,14 +60,11 @@ func writeStatus(output io.Writer, status *admin.ClusterStatus) {
 	}
 	writeText(output, "Cluster %s, seen from %s, is %s.\n",
 		cmp.Or(status.ClusterID, "(not founded)"), status.Replica, verdict)
-	if status.ClusterID != "" {
-		writePendingUpgrade(output, status.Versions)
-	}
-	if status.ZoneLoss != nil {
-		writeText(output, "%s\n", status.ZoneLoss.DescribeReplicas())
-	}
 	fmt.Fprintln(output)
 	writeReplicas(output, status.Replicas)
+	if status.UnparsedRefusalCount > 0 {
+		writeText(output, "Calls refused in the last minute before their model was known: %d\n", status.UnparsedRefusalCount)
+	}
 	for _, pool := range status.Pools {
 		writePool(output, pool)
 	}
@@ -77,25 +74,53 @@ func writePool(output io.Writer, pool admin.PoolStatus) {
 	slots, recent := pool.Slots, pool.LastMinute
 	writeText(output, "\nModel %s: %d servers, policy %s, max_wait %s, continuation %s, reasoning continuation %s, engine %s\n",
 		pool.Model, len(pool.Servers.URLs), pool.Policy, formatMilliseconds(pool.MaxWait), pool.Continuation, pool.ReasoningContinuation, pool.Engine)
-	if pool.ZoneLoss != nil {
-		writeText(output, "%s\n", pool.ZoneLoss.DescribeSlots(pool.Model))
-	}
+	writeDiagnosis(output, pool.Diagnosis)
 	for _, state := range []cell.ServerState{cell.ServerDown, cell.ServerEjected, cell.ServerHalfOpen, admin.ServerUnknown, cell.ServerDraining} {
 		writeServersInState(output, pool.Servers, state)
 	}
 	writeText(output, "Slots:\t%d short, %d long, %d free, %d blocked, %d down\n", slots.Short, slots.Long, slots.Free, slots.Blocked, slots.Down)
+	writeText(output, "Servers:\t%d needed, %d healthy\n", pool.Demand.NeededServerCount, pool.Demand.HealthyServerCount)
 	writeText(output, "Requests:\t%d running, %d queued, %d paused\n", pool.RunningCount, pool.QueuedCount, pool.PausedCount)
 	writeText(output, "Last minute:\t%d completed, %d failed, %d refused, %d unavailable\n\n",
 		recent.CompletedCount, recent.FailedCount, recent.RefusedCount, recent.UnavailableCount)
-	fmt.Fprintln(output, "LENGTH\tCOUNT\tFIRST TOKEN P50\tP99\tSLOT WAIT P99")
+	fmt.Fprintln(output, "LENGTH\tCOUNT\tFIRST TOKEN P50\tP99\tSLOT WAIT P99\tPER TOKEN P50\tP99")
 	for _, class := range recent.Classes {
 		if class.FirstToken.Count == 0 {
-			writeText(output, "%s\t0\t-\t-\t-\n", class.Name)
+			writeText(output, "%s\t0\t-\t-\t-\t-\t-\n", class.Name)
 			continue
 		}
-		writeText(output, "%s\t%d\t%s\t%s\t%s\n", class.Name, class.FirstToken.Count,
-			formatMilliseconds(class.FirstToken.P50), formatMilliseconds(class.FirstToken.P99), formatMilliseconds(class.SlotWait.P99))
+		writeText(output, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", class.Name, class.FirstToken.Count,
+			formatMilliseconds(class.FirstToken.P50), formatMilliseconds(class.FirstToken.P99), formatMilliseconds(class.SlotWait.P99),
+			formatMilliseconds(class.TokenTime.P50), formatMilliseconds(class.TokenTime.P99))
 	}
+}
+
+// writeDiagnosis writes nothing for a replica of cluster version 2, which has no diagnosis.
+func writeDiagnosis(output io.Writer, diagnosis admin.Diagnosis) {
+	if diagnosis.Headline == "" {
+		return
+	}
+	writeText(output, "\n[%s] %s. %s\n", diagnosis.Severity, diagnosis.Headline, diagnosis.Evidence)
+	for _, finding := range diagnosis.Findings {
+		writeText(output, "  [%s] %s\n", finding.Severity, finding.Text)
+	}
+	fmt.Fprintln(output)
+}
+
+// PrintPaused prints the paused requests of all pools, the longest pause first.
+func (console Console) PrintPaused(ctx context.Context) error {
+	paused, err := console.Client.ListPaused(ctx, "")
+	if err != nil {
+		return err
+	}
+	return printResult(console, paused, func(output io.Writer, paused *admin.PausedRequests) {
+		fmt.Fprintln(output, "REQUEST\tMODEL\tCALLER\tPAUSED FOR\tAGE\tTOKENS\tSTOP REASON")
+		for _, row := range paused.Requests {
+			writeText(output, "%s\t%s\t%s\t%s\t%s\t%d\t%s\n", row.ID, row.Model, row.Caller,
+				formatMilliseconds(row.Pause), formatMilliseconds(row.Age), row.TokenCount, row.StopReason)
+		}
+		writeText(output, "Listed %d of %d paused requests.\n", len(paused.Requests), paused.Count)
+	})
 }
 
 func writeServersInState(output io.Writer, servers admin.ServerTable, state cell.ServerState) {
@@ -131,6 +156,13 @@ func writeTimeline(output io.Writer, timeline *admin.Timeline) {
 		writeText(output, "First token:\t%s after receipt\n", formatMilliseconds(*timeline.FirstToken))
 	}
 	writeText(output, "Attempts:\t%d (%d preempted, %d failed)\n", timeline.AttemptCount, timeline.PreemptionCount, timeline.FailureCount)
+	if parts := timeline.Breakdown; timeline.Explanation != "" {
+		writeText(output, "Duration:\t%s = %s accepting + %s queued + %s prefill + %s generating + %s silent + %s paused\n",
+			formatMilliseconds(timeline.Duration), formatMilliseconds(parts.Accepting), formatMilliseconds(parts.Queued),
+			formatMilliseconds(parts.Prefill), formatMilliseconds(parts.Generating), formatMilliseconds(parts.Silent),
+			formatMilliseconds(parts.Paused))
+		writeText(output, "\n%s\n", timeline.Explanation)
+	}
 	fmt.Fprintln(output, "\nSTART\tDURATION\tPHASE\tSERVER\tSTOP REASON")
 	for _, phase := range timeline.Phases {
 		writeText(output, "%s\t%s\t%s\t%s\t%s\n", formatMilliseconds(phase.StartOffset), formatMilliseconds(phase.EndOffset-phase.StartOffset),

@@ -18,11 +18,3 @@ func (console Console) FinalizeUpgrade(ctx context.Context) error {
 			versions.ClusterVersion)
 	})
 }
-
-func writePendingUpgrade(output io.Writer, versions admin.Versions) {
-	if versions.ClusterVersion < versions.LatestClusterVersion {
-		writeText(output, "The cluster version is %d of %d, so a rollback is possible and newer formats are off. "+
-			"Once every replica is upgraded, run `lengthwise upgrade finalize`.\n",
-			versions.ClusterVersion, versions.LatestClusterVersion)
-	}
-}

@@ -17,6 +17,8 @@ type ServerStatus struct {
 	FreeCount             int
 	// BlockedCount counts usable slots that are being released, or that the token budget leaves empty.
 	BlockedCount int
+	// TokenInterval, Prefill and PrefillExcess are the server's recent means, or 0. See latency.Server.GetPrefill.
+	TokenInterval, Prefill, PrefillExcess time.Duration
 }
 
 // Status is a snapshot of a Scheduler.
@@ -27,6 +29,11 @@ type Status struct {
 	// QueuedCount counts jobs that wait for their first start, and PausedCount all other waiting jobs.
 	QueuedCount, PausedCount                      int
 	AdmissionCount, RefusalCount, PreemptionCount uint64
+	// ClaimedSlotCount counts a slot for each choice of each job that does not have low priority.
+	// PinnedSlotCount is the part of that for jobs that cannot be preempted.
+	ClaimedSlotCount, PinnedSlotCount int
+	// KVLimitedSlotCount counts the slots that the servers' token budgets leave empty.
+	KVLimitedSlotCount int
 	// HeadroomCount, TokenInterval and ReleaseDelay are the current learned values.
 	HeadroomCount               int
 	TokenInterval, ReleaseDelay time.Duration
@@ -46,6 +53,9 @@ func (scheduler *Scheduler) GetStatus() Status {
 		HeadroomCount:   headroom,
 		TokenInterval:   scheduler.computeDecodingTime(1),
 		ReleaseDelay:    scheduler.computePoolReleaseDelay(),
+
+		ClaimedSlotCount: scheduler.demand.slotCount - scheduler.demand.yieldingCount,
+		PinnedSlotCount:  scheduler.demand.pinnedCount,
 	}
 	for _, server := range scheduler.serverList {
 		if !server.isListed && server.getUsedCount() == 0 {
@@ -58,7 +68,10 @@ func (scheduler *Scheduler) GetStatus() Status {
 			}
 		}
 		status.SlotCount += server.slotCount
+		status.KVLimitedSlotCount += server.slotCount - server.usableCount
+		prefill, prefillExcess := server.latency.GetPrefill()
 		status.Servers = append(status.Servers, ServerStatus{
+			TokenInterval: scheduler.GetServerTokenInterval(server.name), Prefill: prefill, PrefillExcess: prefillExcess,
 			Name: server.name, SlotCount: server.slotCount, FreeCount: server.freeCount,
 			ShortCount: server.occupiedCount - longCount, LongCount: longCount,
 			BlockedCount: max(0, server.slotCount-server.occupiedCount-server.freeCount),

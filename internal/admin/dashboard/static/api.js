@@ -24,3 +24,4 @@ async function fetchJSON(path) {
 
 export const fetchStatus = () => fetchJSON("status");
 export const fetchTimeline = (id) => fetchJSON(`requests/${encodeURIComponent(id)}`);
+export const fetchPaused = (model) => fetchJSON(`paused?model=${encodeURIComponent(model)}`);

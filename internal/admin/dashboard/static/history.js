@@ -2,7 +2,7 @@
 import { countSlots } from "./pool.js";
 
 const RETENTION_MILLISECONDS = 15 * 60_000;
-const STORAGE_KEY = "lengthwise.history.v1";
+const STORAGE_KEY = "lengthwise.history.v2";
 
 let { clusterID, samples } = JSON.parse(sessionStorage.getItem(STORAGE_KEY)) ?? { samples: [] };
 

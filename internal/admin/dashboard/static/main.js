@@ -9,6 +9,7 @@ import { renderRequests } from "./requests.js";
 import { readRoute } from "./route.js";
 import { promptForSecret } from "./secret_prompt.js";
 import { renderSlotMap } from "./slot_map.js";
+import { renderSlowServers } from "./slow_servers.js";
 import { renderSummary } from "./summary.js";
 import { initializeTheme } from "./theme.js";
 import { renderTooltip } from "./tooltip.js";
@@ -28,7 +29,8 @@ function renderPage() {
   renderCharts(listSamples(pool.model));
   renderSlotMap(pool);
   renderPredictions(pool.last_minute);
-  renderRequests(pool.last_minute);
+  renderRequests(pool);
+  renderSlowServers(pool.servers);
   renderReplicas(status.replicas);
   renderTooltip();
   performance.clearMeasures("render");

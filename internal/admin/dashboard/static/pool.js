@@ -3,7 +3,7 @@
 export const SLOT_KINDS = ["long", "short", "blocked", "free", "down"];
 
 /** A reply overruns if it was predicted at most maxPredicted tokens and exceeded minActual. */
-export const OVERRUN = { maxPredicted: 256, minActual: 1024 };
+const OVERRUN = { maxPredicted: 256, minActual: 1024 };
 
 export const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 
@@ -26,4 +26,14 @@ export function summarizePredictions(statistics) {
     adjacentCount: countMatches((row, column) => Math.abs(row - column) <= 1),
     overrunCount: countMatches((row, column) => isOverrun(statistics, row, column)),
   };
+}
+
+/** Returns [statistics, description] of the last 10 s if isSufficient accepts them, and else of the last minute. */
+export const selectPeriod = (pool, isSufficient) =>
+  (isSufficient(pool.last_10s) ? [pool.last_10s, "last 10 s"] : [pool.last_minute, "last minute"]);
+
+/** Also considers the findings, because short replies can be fast in a degraded cluster. */
+export function findWorstSeverity(diagnosis) {
+  const severities = [diagnosis, ...diagnosis.findings].map(({ severity }) => severity);
+  return ["critical", "warning"].find((severity) => severities.includes(severity)) ?? diagnosis.severity;
 }

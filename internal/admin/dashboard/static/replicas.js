@@ -1,10 +1,13 @@
 // The table of replicas.
 import { createBadge, createNote, createTable } from "./components.js";
-import { hasAnswered } from "./diagnosis.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatIdentifier } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatIdentifier, formatPercent } from "./format.js";
+import { sumValues } from "./pool.js";
 
 const SEVERITY_BY_STATE = { ready: "good", not_ready: "warning" };
+
+const hasAnswered = (replica) => replica.state === "ready" || replica.state === "not_ready";
+const formatQuantile = (quantiles, name) => (quantiles.count > 0 ? formatDuration(quantiles[name]) : "–");
 
 /** A replica that did not answer has no figures. */
 const defineFigure = (title, renderValue) => ({ title, isRightAligned: true, renderCell: (replica) => (hasAnswered(replica) ? renderValue(replica) : "–") });
@@ -15,6 +18,10 @@ const COLUMNS = [
   defineFigure("Shards led", (replica) => replica.led_shard_count),
   defineFigure("Cells", (replica) => replica.cell_count),
   defineFigure("Streams", (replica) => formatCount(replica.stream_count)),
+  defineFigure("Short first token, p99", (replica) => formatQuantile(replica.first_token, "p99_ms")),
+  defineFigure("Overhead, p90", (replica) => formatQuantile(replica.overhead, "p90_ms")),
+  defineFigure("Suspended", (replica) => formatPercent(Math.round(100 * replica.suspended_share) / 100)),
+  defineFigure("Refused", (replica) => formatCount(sumValues(Object.values(replica.refusals ?? {})))),
   defineFigure("Data", (replica) => formatBytes(replica.data_bytes)),
   defineFigure("Disk free", describeDisk),
   defineFigure("Uptime", (replica) => formatDuration(replica.uptime_seconds * 1000)),

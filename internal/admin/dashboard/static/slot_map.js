@@ -5,6 +5,7 @@ import { formatCount, formatNames, formatQuantity, formatServerURL } from "./for
 import { countSlots, SLOT_KINDS, sumValues } from "./pool.js";
 import { drawServers } from "./slot_canvas.js";
 import { computeLayout, findServerIndex } from "./slot_layout.js";
+import { formatSample } from "./slow_servers.js";
 import { attachTooltip } from "./tooltip.js";
 
 const SEVERITY_BY_STATE = { down: "critical", ejected: "critical", unknown: "warning", trial: "warning" };
@@ -15,7 +16,9 @@ let servers = [], layout;
 
 attachTooltip(canvas, (x, y) => {
   const server = layout && servers[findServerIndex(layout, x, y)];
-  return server && [createElement("b", {}, server.url), createNote(` ${server.state}`), createLegendItems(server.counts)];
+  return server && [createElement("b", {}, server.url), createNote(` ${server.state}`), createLegendItems(server.counts),
+    createLegendItem(false, "Prefill", formatSample(server.prefill)),
+    createLegendItem(false, "Time per token", formatSample(server.interval))];
 });
 
 export function renderSlotMap(pool) {
@@ -40,7 +43,8 @@ export function renderSlotMap(pool) {
 function listServers(table) {
   return table.url.map((url, index) => {
     const counts = SLOT_KINDS.map((kind) => table[kind][index]);
-    return { url, state: table.state[index], counts, slotCount: sumValues(counts) };
+    const prefill = table.prefill_ms[index], interval = table.token_interval_ms[index];
+    return { url, state: table.state[index], counts, slotCount: sumValues(counts), prefill, interval };
   });
 }
 

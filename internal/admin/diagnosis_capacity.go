@@ -1,0 +1,200 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/scheduler"
+	"lengthwise/internal/telemetry"
+)
+
+const (
+	// maxQueuedPerSlot allows the queue that is normal while preempted attempts release their slots.
+	maxQueuedPerSlot = 0.02
+	// maxLivePerSlot allows the pauses with which a pool absorbs the random variation of its arrivals.
+	maxLivePerSlot = 1.2
+	// burstFactor is the ratio to the last hour's tokens per request from which long replies explain a lack of slots.
+	burstFactor = 1.5
+	// A reply overruns if it was predicted at most maxOverrunPrediction tokens and exceeded minOverrunLength.
+	maxOverrunPrediction, minOverrunLength = 256, 1024
+	maxOverrunShare, minOverrunCount       = 0.03, 5
+)
+
+// pinDescriptions completes "because of" for each request.PinCause value.
+var pinDescriptions = map[string]string{
+	request.PinCauseContinuation: "servers that cannot continue a reply (continuation is none)",
+	request.PinCauseSampling:     "a penalty or another sampling parameter that depends on the output so far",
+	request.PinCauseModelDefault: "a penalty among the model's default sampling parameters",
+	request.PinCauseGrammar:      "a response_format or a forced tool call",
+	request.PinCauseParameters:   "a parameter that rules out a continuation, such as n above 1",
+	request.PinCauseOutput:       "output that cannot be continued, such as reasoning or a streamed tool call",
+}
+
+// lacksSlots reports whether requests are refused for capacity, or wait more than is usual.
+func (pool *PoolStatus) lacksSlots() bool {
+	slotCount := float64(pool.countBusySlots() + pool.Slots.Free)
+	return float64(pool.QueuedCount) > max(1, maxQueuedPerSlot*slotCount) ||
+		float64(pool.ClaimedSlotCount) > maxLivePerSlot*slotCount ||
+		slices.ContainsFunc(telemetry.CapacityCauses, func(cause string) bool {
+			return pool.Last10Seconds.Refusals[cause] > 0
+		})
+}
+
+// sortCauses returns the causes by decreasing count.
+func sortCauses(counts telemetry.CauseCounts) []string {
+	return slices.SortedFunc(maps.Keys(counts), func(left, right string) int {
+		return cmp.Or(cmp.Compare(counts[right], counts[left]), cmp.Compare(left, right))
+	})
+}
+
+// inspectPreemption also speaks while slots are free, so that the next burst is no surprise.
+func (inspection *inspection) inspectPreemption() {
+	pool, severity := inspection.pool, SeverityNeutral
+	if pool.lacksSlots() {
+		severity = SeverityWarning
+	}
+	if pool.Policy == string(scheduler.PolicyFCFS) {
+		if severity == SeverityWarning {
+			inspection.addFinding(severity, "no_preemption",
+				"Long replies hold %s of the slots, and policy %s never preempts them.",
+				formatPercent(computeShare(pool.Slots.Long, pool.countUsableSlots())), pool.Policy)
+		}
+		return
+	}
+	// A reply that is about to end counts as pinned too, so a single one proves nothing.
+	if pool.Last10Seconds.Refusals["pinned_slots"] == 0 && 2*pool.PinnedSlotCount <= max(2, pool.ClaimedSlotCount) {
+		return
+	}
+	reason := ""
+	if causes := sortCauses(pool.LastMinute.Pins); len(causes) > 0 {
+		reason = ", mostly because of " + cmp.Or(pinDescriptions[causes[0]], causes[0])
+	} else if severity == SeverityNeutral {
+		return
+	}
+	inspection.addFinding(severity, "pinned_replies", "%s of the %s live replies are pinned (they cannot be paused)%s. "+
+		"A short request cannot take their slots, so a burst is refused sooner.",
+		formatCount(pool.PinnedSlotCount), formatCount(pool.ClaimedSlotCount), reason)
+	if severity == SeverityWarning {
+		inspection.proposeCause("pinned replies hold the slots")
+	}
+}
+
+func (inspection *inspection) inspectCapacity() {
+	pool, demand := inspection.pool, inspection.pool.Demand
+	severity, missingCount := SeverityNeutral, demand.CountMissingServers()
+	if pool.lacksSlots() {
+		severity = SeverityWarning
+		inspection.explainLackOfSlots()
+		if missingCount > 0 && !pool.IsIncomplete {
+			inspection.proposeCause("the pool needs " + formatQuantity(missingCount, "more server"))
+		} else {
+			inspection.proposeCause("slots were scarce in the last 10 s")
+		}
+	}
+	if missingCount > 0 && !pool.IsIncomplete {
+		inspection.addFinding(severity, "capacity", "Add %s: the load needs %s, and %s healthy. Live requests need %s "+
+			"slots, refused ones would use %s more, and a server offers %.3g.", formatQuantity(missingCount, "server"),
+			formatCount(demand.NeededServerCount), formatCount(demand.HealthyServerCount)+selectVerb(demand.HealthyServerCount),
+			formatCount(demand.LiveSlotCount), formatCount(demand.RefusedSlotCount), demand.SlotsPerServer)
+	}
+	if pool.QueuedCount+pool.PausedCount > 0 {
+		inspection.addFinding(SeverityNeutral, "waiting", "%s queued, and %s paused to continue from the last token "+
+			"(max_pause %s). Long replies hold %s of the slots.", formatQuantity(pool.QueuedCount, "request"),
+			formatCount(pool.PausedCount), FormatDuration(pool.MaxPause),
+			formatPercent(computeShare(pool.Slots.Long, pool.countUsableSlots())))
+	}
+}
+
+func selectVerb(count int) string {
+	if count == 1 {
+		return " is"
+	}
+	return " are"
+}
+
+func (inspection *inspection) explainLackOfSlots() {
+	pool := inspection.pool
+	// A quarter is more than the slots that are being released at any time.
+	switch usableCount := pool.countUsableSlots(); {
+	case 4*pool.KVLimitedSlotCount > usableCount, pool.Last10Seconds.Refusals["kv_cache"] > 0:
+		inspection.addFinding(SeverityWarning, "kv_cache", "The servers' KV caches are full, which leaves %s of %s "+
+			"empty. Raising the number of slots would not help.",
+			formatCount(pool.KVLimitedSlotCount), formatQuantity(usableCount, "slot"))
+		inspection.proposeCause("the KV caches are full")
+	case 2*pool.Slots.Blocked > usableCount:
+		inspection.addFinding(SeverityWarning, "blocked_slots",
+			"Most slots are being released, or are held by another client of the servers.")
+		inspection.proposeCause("most slots are blocked")
+	}
+	// A burst holds its slots for long after it has arrived.
+	usual := pool.LastHour.TokensPerRequest
+	for _, recent := range []*Trend{&pool.Last10Seconds.Trend, &pool.LastMinute.Trend} {
+		if recent.ArrivalCount >= minSampleCount && recent.TokensPerRequest > burstFactor*usual {
+			inspection.addFinding(SeverityWarning, "long_burst", "Recent requests bring %s output tokens each, against "+
+				"%s in the last hour. If such a burst is brief, pauses and refusals absorb it without more servers.",
+				formatCount(recent.TokensPerRequest), formatCount(usual))
+			inspection.proposeCause("a burst of long replies fills the pool")
+			return
+		}
+	}
+}
+
+func (inspection *inspection) inspectOutcomes() {
+	minute := &inspection.pool.LastMinute
+	if minute.FailedCount > 0 {
+		inspection.addFinding(SeverityCritical, "failures", "%s failed after acceptance in the last minute.",
+			formatQuantity(minute.FailedCount, "request"))
+	}
+	if minute.UnavailableCount > 0 {
+		inspection.addFinding(SeverityWarning, "unavailable", "%s answered with 503 in the last minute.",
+			formatQuantity(minute.UnavailableCount, "request"))
+	}
+	inspection.inspectRefusals()
+	var overrunCount uint64
+	for row, counts := range minute.Predictions[:len(minute.PredictionBounds)] {
+		for column, bound := range minute.PredictionBounds {
+			if minute.PredictionBounds[row] <= maxOverrunPrediction && bound >= minOverrunLength {
+				overrunCount += counts[column+1]
+			}
+		}
+	}
+	if share := computeShare(overrunCount, minute.CompletedCount); overrunCount >= minOverrunCount && share > maxOverrunShare {
+		inspection.addFinding(SeverityNeutral, "overruns", "%s of replies were predicted short but exceeded %s tokens.",
+			formatPercent(share), formatCount(minOverrunLength))
+	}
+}
+
+// inspectRefusals leaves the replicas' own causes to inspectReplicaLimits.
+func (inspection *inspection) inspectRefusals() {
+	minute := &inspection.pool.LastMinute
+	var causes, classes []string
+	count := minute.RefusedCount // A replica of cluster version 2 reports no causes.
+	for _, cause := range sortCauses(minute.Refusals) {
+		if slices.Contains(telemetry.ReplicaCauses, cause) {
+			count -= minute.Refusals[cause]
+		} else {
+			causes = append(causes, formatCount(minute.Refusals[cause])+" for "+cause)
+		}
+	}
+	if count == 0 {
+		return
+	}
+	text := formatQuantity(count, "request") + " refused with 429 in the last minute"
+	if len(causes) > 0 {
+		text += ": " + strings.Join(causes, ", ")
+	}
+	for class, classCount := range minute.RefusedWork.Counts {
+		if classCount > 0 {
+			share := computeShare(classCount, minute.RefusedWork.SumCounts())
+			classes = append(classes, fmt.Sprint(formatPercent(share), " ", telemetry.LengthClasses[class]))
+		}
+	}
+	if len(classes) > 0 {
+		text += ". Their predicted lengths are " + strings.Join(classes, ", ")
+	}
+	inspection.addFinding(SeverityWarning, "refusals", "%s.", text)
+}

@@ -1,0 +1,141 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"lengthwise/internal/scheduling/cell"
+)
+
+const (
+	// maxFailedServerShare is also the threshold of the alert ServersUnavailable. A large pool always has a few.
+	maxFailedServerShare = 0.1
+	// slowFactor is the ratio to the other servers, or to the last hour, from which a time counts as slow.
+	// A full batch alone makes a GPU server less than this much slower than a half-full one.
+	slowFactor = 2
+	// minPrefillExcess, in milliseconds, ignores differences that a user does not notice.
+	minPrefillExcess = 250
+	// minSampleCount is the number of requests below which a quantile or a mean is not judged.
+	minSampleCount = 10
+	// minCacheShareDrop ignores the variation that a few new conversations cause.
+	minCacheShareDrop = 0.2
+)
+
+func (inspection *inspection) inspectServerStates() {
+	pool := inspection.pool
+	serverCount := len(pool.Servers.URLs)
+	total := formatQuantity(serverCount, "server")
+	if names := pool.listServers(failedServerStates...); len(names) > 0 {
+		inspection.addFinding(SeverityWarning, "servers_failed", "%s of %s down or ejected: %s.",
+			formatCount(len(names)), total, formatNames(names))
+		if computeShare(len(names), serverCount) > maxFailedServerShare {
+			inspection.proposeCause(describeSubject("server", names) + " down or ejected")
+		}
+	}
+	if names := pool.listServers(cell.ServerDraining); len(names) > 0 {
+		inspection.addFinding(SeverityNeutral, "servers_draining", "%s of %s draining: %s.",
+			formatCount(len(names)), total, formatNames(names))
+		if 2*len(names) > serverCount {
+			inspection.proposeCause("most servers are draining")
+		}
+	}
+	if pool.IsIncomplete {
+		inspection.addFinding(SeverityWarning, "incomplete",
+			"A cell did not answer or is recovering, so the counts may be too low.")
+	}
+}
+
+// computeMedian returns the lower median of the values of the servers that have a sample, or 0.
+func computeMedian(values, samples []float64) float64 {
+	var sorted []float64
+	for index, value := range values {
+		if samples[index] > 0 {
+			sorted = append(sorted, value)
+		}
+	}
+	if len(sorted) == 0 {
+		return 0
+	}
+	slices.Sort(sorted)
+	return sorted[(len(sorted)-1)/2]
+}
+
+// inspectServerSpeed compares each server with the median one. An idle pool's figures are old.
+func (inspection *inspection) inspectServerSpeed() {
+	pool, table := inspection.pool, &inspection.pool.Servers
+	if pool.RunningCount == 0 && pool.LastMinute.CompletedCount == 0 {
+		return
+	}
+	interval, prefill := computeMedian(table.TokenInterval, table.TokenInterval), computeMedian(table.Prefill, table.Prefill)
+	// The excess allows for the sizes of each server's prompts.
+	maxExcess := computeMedian(table.prefillExcess, table.Prefill) + max(minPrefillExcess, (slowFactor-1)*prefill)
+	var names, details []string
+	for index, url := range table.URLs {
+		var detail string
+		switch {
+		case table.States[index] == cell.ServerDown, table.States[index] == cell.ServerDraining:
+			continue
+		case table.TokenInterval[index] > slowFactor*interval:
+			detail = FormatDuration(table.TokenInterval[index]) + " per token"
+		case table.Prefill[index] > 0 && table.prefillExcess[index] > maxExcess:
+			detail = FormatDuration(table.Prefill[index]) + " to the first token"
+		default:
+			continue
+		}
+		names, details = append(names, formatServerURL(url)), append(details, formatServerURL(url)+" takes "+detail)
+	}
+	if len(names) == 0 {
+		return
+	}
+	inspection.addFinding(SeverityWarning, "slow_server", "Server %s. The median server takes %s to the first token "+
+		"and %s per token. Take a slow server out with `lengthwise server drain`.",
+		formatNames(details), FormatDuration(prefill), FormatDuration(interval))
+	// The p99 shows a slow server only if it has about 1% of the requests.
+	if computeShare(len(names), len(table.URLs)) >= 0.01 {
+		inspection.proposeCause(describeSubject("server", names) + " slow")
+	}
+}
+
+// selectRecentTrend returns the trend of the shortest period with enough completed requests.
+func (pool *PoolStatus) selectRecentTrend() *Trend {
+	if pool.Last10Seconds.CompletedCount >= minSampleCount {
+		return &pool.Last10Seconds.Trend
+	}
+	return &pool.LastMinute.Trend
+}
+
+func (inspection *inspection) inspectCache() {
+	pool := inspection.pool
+	recent, usual := pool.selectRecentTrend(), &pool.LastHour
+	if pool.LastMinute.CompletedCount < minSampleCount || usual.CachedShare-recent.CachedShare < minCacheShareDrop ||
+		1-recent.CachedShare < slowFactor*(1-usual.CachedShare) {
+		return
+	}
+	inspection.addFinding(SeverityWarning, "cache_misses", "The servers find %s of the prompt tokens in their prefix "+
+		"caches, against %s in the last hour, and the median prefill takes %s. Look for servers that restarted, "+
+		"clients that changed the start of their prompts, or more conversations than the caches hold.",
+		formatPercent(recent.CachedShare), formatPercent(usual.CachedShare), FormatDuration(recent.Prefill.P50))
+	inspection.proposeCause("prompts miss the prefix caches")
+}
+
+// inspectPoolSpeed compares medians, which one slow server does not move.
+func (inspection *inspection) inspectPoolSpeed() {
+	recent, usual := inspection.pool.selectRecentTrend(), &inspection.pool.LastHour
+	if recent.TokenInterval.Count < minSampleCount {
+		return
+	}
+	report := func(code, subject string, actual, expected float64, remedy string) {
+		inspection.addFinding(SeverityWarning, code, "%s takes %s, against a median of %s in the last hour. %s",
+			subject, FormatDuration(actual), FormatDuration(expected), remedy)
+		inspection.proposeCause(fmt.Sprintf("the servers are %.1f times slower than usual", actual/expected))
+	}
+	if actual, expected := recent.TokenInterval.P50, usual.TokenInterval.P50; expected > 0 && actual > slowFactor*expected {
+		report("slow_tokens", "A token", actual, expected,
+			"This affects most servers: look for a changed model or engine setting, longer contexts or other clients.")
+	}
+	if actual, expected := recent.Prefill.P50, usual.Prefill.P50; expected > 0 && actual > slowFactor*expected &&
+		actual > expected+minPrefillExcess && !inspection.hasFinding("cache_misses") {
+		report("slow_prefill", "A prefill", actual, expected,
+			"This affects most servers: look for longer prompts, or for a queue inside the engines.")
+	}
+}

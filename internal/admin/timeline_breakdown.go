@@ -1,0 +1,168 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/request"
+	"lengthwise/internal/telemetry"
+)
+
+const (
+	kindDelivery transport.Kind = 98
+	// minOverheadMilliseconds is the shortest time before acceptance that an explanation mentions.
+	minOverheadMilliseconds = 20
+)
+
+// Breakdown divides a Timeline's Duration, in milliseconds. Its fields sum to it.
+type Breakdown struct {
+	Accepting float64 `json:"accepting_ms"`
+	Queued    float64 `json:"queued_ms"`
+	// Prefill is the time in attempts before the first token.
+	Prefill    float64 `json:"prefill_ms"`
+	Generating float64 `json:"generating_ms"`
+	// Silent is the time in attempts that the Timeline's Silences cover.
+	Silent float64 `json:"silent_ms"`
+	Paused float64 `json:"paused_ms"`
+}
+
+// TimelineInterval is a period in milliseconds since a Timeline's ReceiveTime.
+type TimelineInterval struct {
+	StartOffset float64 `json:"start_ms"`
+	EndOffset   float64 `json:"end_ms"`
+}
+
+func (interval TimelineInterval) getDuration() float64 {
+	return max(0, interval.EndOffset-interval.StartOffset)
+}
+
+func (interval TimelineInterval) intersect(other TimelineInterval) TimelineInterval {
+	return TimelineInterval{max(interval.StartOffset, other.StartOffset), min(interval.EndOffset, other.EndOffset)}
+}
+
+func (server *Server) handleDeliveryCall(_ context.Context, _ string, payload []byte) ([]byte, error) {
+	if len(payload) != len(request.ID{}) {
+		return nil, fmt.Errorf("request ID has %d bytes, expected %d", len(payload), len(request.ID{}))
+	}
+	return json.Marshal(server.options.Recorder.FindDelivery(request.ID(payload)))
+}
+
+// gatherDeliveries asks all members, because a request does not record which of them served its client.
+func (server *Server) gatherDeliveries(ctx context.Context, id request.ID) []memberReply[telemetry.Delivery] {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	return callMembers(ctx, server, kindDelivery, id[:], func(context.Context) (telemetry.Delivery, error) {
+		return server.options.Recorder.FindDelivery(id), nil
+	})
+}
+
+// computeBreakdown sets Breakdown and Silences. gaps holds the periods in which a client got no output, and
+// omittedPause the pauses within a telemetry.PhaseOmitted.
+func (timeline *Timeline) computeBreakdown(gaps []TimelineInterval, omittedPause float64) {
+	breakdown, beforeFirstToken := &timeline.Breakdown, TimelineInterval{EndOffset: timeline.Duration}
+	if timeline.FirstToken != nil {
+		beforeFirstToken.EndOffset = *timeline.FirstToken
+	}
+	// Several readers report the same silence, so each gap counts only from the end of those before it.
+	slices.SortFunc(gaps, func(left, right TimelineInterval) int { return int(left.StartOffset - right.StartOffset) })
+	for _, phase := range timeline.Phases {
+		duration := phase.getDuration()
+		switch phase.Kind {
+		case telemetry.PhaseAccepting:
+			breakdown.Accepting += duration
+			continue
+		case telemetry.PhaseQueued:
+			breakdown.Queued += duration
+			continue
+		case telemetry.PhasePaused:
+			breakdown.Paused += duration
+			continue
+		case telemetry.PhaseOmitted:
+			breakdown.Paused += min(duration, omittedPause)
+			duration -= min(duration, omittedPause)
+		default:
+			remainder := phase.intersect(TimelineInterval{beforeFirstToken.EndOffset, timeline.Duration})
+			for _, gap := range gaps {
+				if silence := remainder.intersect(gap); silence.getDuration() > 0 {
+					timeline.Silences, remainder.StartOffset = append(timeline.Silences, silence), silence.EndOffset
+					breakdown.Silent += silence.getDuration()
+					duration -= silence.getDuration()
+				}
+			}
+		}
+		prefill := min(duration, phase.intersect(beforeFirstToken).getDuration())
+		breakdown.Prefill += prefill
+		breakdown.Generating += duration - prefill
+	}
+}
+
+// explainTimeline says in words where the time went.
+func explainTimeline(timeline *Timeline) string {
+	var sentences []string
+	addSentence := func(format string, arguments ...any) {
+		sentences = append(sentences, fmt.Sprintf(format, arguments...))
+	}
+	breakdown := &timeline.Breakdown
+	if breakdown.Accepting >= minOverheadMilliseconds {
+		addSentence("The upload, the search for a leader and admission took %s.", FormatDuration(breakdown.Accepting))
+	}
+	start := "It got a slot at once"
+	if breakdown.Queued >= 1 {
+		start = "It waited " + FormatDuration(breakdown.Queued) + " for a slot"
+	}
+	switch {
+	case timeline.AttemptCount == 0:
+		addSentence("It got no slot in %s.", FormatDuration(breakdown.Queued))
+	case timeline.FirstToken == nil:
+		addSentence("%s and has produced no token.", start)
+	default:
+		addSentence("%s, and the server took %s to the first token.", start, FormatDuration(breakdown.Prefill))
+	}
+	if timeline.DeliveryDelay > 0 {
+		addSentence("Replication and delivery through %s added %s.",
+			timeline.DeliveryReplica, FormatDuration(timeline.DeliveryDelay))
+	}
+	if pauseCount, causes := countPauses(timeline); pauseCount > 0 {
+		addSentence("It was paused %s, for %s, by %s.",
+			formatQuantity(pauseCount, "time"), FormatDuration(breakdown.Paused), strings.Join(causes, " and "))
+	}
+	if breakdown.Silent >= minOverheadMilliseconds {
+		addSentence("For %s it held a slot while its client got no output.", FormatDuration(breakdown.Silent))
+	}
+	outcome := map[string]string{"completed": "It completed", "failed": "It failed (" + timeline.ErrorCode + ")"}[timeline.Status]
+	if outcome == "" {
+		outcome = "It is " + timeline.Status
+	}
+	addSentence("%s after %s, with %s.", outcome, FormatDuration(timeline.Duration), formatQuantity(timeline.TokenCount, "token"))
+	if description := pinDescriptions[timeline.PinCause]; description != "" {
+		addSentence("It is pinned because of %s.", description)
+	}
+	return strings.Join(sentences, " ")
+}
+
+// countPauses uses the totals, because Phases holds only the latest attempts. Every attempt but the last was interrupted.
+func countPauses(timeline *Timeline) (pauseCount int, causes []string) {
+	listedCounts := map[string]int{}
+	for _, phase := range timeline.Phases {
+		if phase.Kind == telemetry.PhaseAttempt {
+			listedCounts[phase.StopReason]++
+		}
+	}
+	pauseCount = int(timeline.AttemptCount) - listedCounts[""] - listedCounts["finished"]
+	otherCount := pauseCount
+	addCause := func(count int, noun string) {
+		if count > 0 {
+			causes, otherCount = append(causes, formatQuantity(count, noun)), otherCount-count
+		}
+	}
+	addCause(int(timeline.PreemptionCount), "preemption")
+	addCause(int(timeline.FailureCount), "server failure")
+	addCause(listedCounts["server_busy"], "busy server")
+	addCause(listedCounts["leader_changed"], "leader change")
+	addCause(otherCount, "other interruption")
+	return pauseCount, causes
+}

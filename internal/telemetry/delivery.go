@@ -1,0 +1,59 @@
+package telemetry
+
+import (
+	"sync"
+	"time"
+
+	"lengthwise/internal/request"
+)
+
+const (
+	// minDeliveryDelay keeps the usual requests, which lose a few milliseconds, from evicting the notable ones.
+	minDeliveryDelay = 50 * time.Millisecond
+	maxDeliveryCount = 1 << 14
+)
+
+// Delivery is the part of a request's timeline that only the replica which served its client has seen.
+type Delivery struct {
+	// Delay is the time from the leader's receipt of the first token until the call had it.
+	Delay    time.Duration `json:"delay_ns"`
+	Silences []Interval    `json:"silences"`
+}
+
+// deliveryLog holds the latest maxDeliveryCount deliveries that had a delay or a silence.
+type deliveryLog struct {
+	mutex      sync.Mutex
+	deliveries map[request.ID]Delivery
+	// ids is a ring whose oldest element is at nextIndex.
+	ids       []request.ID
+	nextIndex int
+}
+
+func (log *deliveryLog) recordCall(call *Observation) {
+	delivery := Delivery{Silences: call.Silences}
+	if isFirstSubmission(call) {
+		receiveTime := GetReceiveTime(call.Summary).UnixMicro()
+		delivery.Delay = max(0, call.TimeToFirstToken-measureInterval(receiveTime, call.Summary.FirstTokenTime))
+	}
+	if delivery.Delay < minDeliveryDelay && len(delivery.Silences) == 0 {
+		return
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if _, isKnown := log.deliveries[call.ID]; isKnown {
+		return // Another reader of the same request.
+	}
+	if log.deliveries == nil {
+		log.deliveries, log.ids = map[request.ID]Delivery{}, make([]request.ID, maxDeliveryCount)
+	}
+	delete(log.deliveries, log.ids[log.nextIndex])
+	log.deliveries[call.ID], log.ids[log.nextIndex] = delivery, call.ID
+	log.nextIndex = (log.nextIndex + 1) % maxDeliveryCount
+}
+
+// FindDelivery returns what this replica saw of a request, which is zero if that was nothing notable.
+func (recorder *Recorder) FindDelivery(id request.ID) Delivery {
+	recorder.deliveries.mutex.Lock()
+	defer recorder.deliveries.mutex.Unlock()
+	return recorder.deliveries.deliveries[id]
+}

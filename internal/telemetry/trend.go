@@ -1,0 +1,54 @@
+package telemetry
+
+import (
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/request"
+)
+
+// Trend holds the figures that have no universal limit, so that a diagnosis compares them with the last hour's.
+type Trend struct {
+	// TokenInterval and Prefill are the servers' own times. See measureGeneration.
+	TokenInterval Histogram `json:"token_interval"`
+	Prefill       Histogram `json:"prefill"`
+	// ArrivalCount counts the accepted requests and those refused for capacity. ArrivalTokenCount sums their
+	// predicted mean lengths, and what replies have generated beyond them, so it also shows unpredicted work.
+	ArrivalCount      uint64  `json:"arrival_count"`
+	ArrivalTokenCount float64 `json:"arrival_token_count"`
+	// PromptTokenCount and CachedTokenCount sum what the servers reported for completed requests.
+	PromptTokenCount uint64 `json:"prompt_token_count"`
+	CachedTokenCount uint64 `json:"cached_token_count"`
+}
+
+func (trend *Trend) mergeTrend(other *Trend) {
+	trend.TokenInterval.mergeCounts(other.TokenInterval)
+	trend.Prefill.mergeCounts(other.Prefill)
+	trend.ArrivalCount += other.ArrivalCount
+	trend.ArrivalTokenCount += other.ArrivalTokenCount
+	trend.PromptTokenCount += other.PromptTokenCount
+	trend.CachedTokenCount += other.CachedTokenCount
+}
+
+// measureGeneration returns the server's time to the first token and per later token. Only a completed request with
+// one attempt shows them. A tool call does not, because it is withheld until it is complete.
+func measureGeneration(summary *request.Summary, tokenCount int) (prefill, tokenInterval time.Duration, isKnown bool) {
+	choiceCount := max(1, int(summary.Spec.ChoiceCount))
+	if summary.AttemptCount != 1 || tokenCount <= choiceCount || summary.FirstTokenTime == summary.FinishTime ||
+		summary.Result.GetFinishReason() == "tool_calls" {
+		return 0, 0, false
+	}
+	return measureInterval(summary.StartTime, summary.FirstTokenTime), measureTokenTime(summary, tokenCount), true
+}
+
+// measureTokenTime returns the mean time per token of one choice after its first, pauses included.
+func measureTokenTime(summary *request.Summary, tokenCount int) time.Duration {
+	intervalCount := max(1, tokenCount/max(1, int(summary.Spec.ChoiceCount))-1)
+	return measureInterval(summary.FirstTokenTime, summary.FinishTime) / time.Duration(intervalCount)
+}
+
+func countCachedTokens(usage *request.Usage) uint64 {
+	count := gjson.GetBytes(usage.GetDetails(), "prompt_tokens_details.cached_tokens").Int()
+	return uint64(min(max(0, count), int64(usage.GetPromptTokenCount())))
+}
