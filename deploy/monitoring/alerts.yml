@@ -34,6 +34,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: More than 1% of the submissions are refused with 429.
+      # A replica can refuse a call before it knows the model, so this alert does not group by model.
+      - alert: LengthwiseReplicaRefusing
+        expr: |
+          sum by (job, instance, cause) (rate(lengthwise_refusals_total{cause=~"cpu|.+_full|.+_backlog|too_many_connections|open_files"}[5m]))
+            > on (job, instance) group_left 0.01 * sum by (job, instance) (rate(lengthwise_http_requests_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 1% of the replica's calls are refused because of a limit of the gateway.
+      - alert: LengthwiseReplicaSuspended
+        expr: rate(lengthwise_suspended_seconds_total[5m]) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The replica's process cannot run for more than a quarter of the time.
       - alert: LengthwiseServersUnavailable
         expr: |
           sum by (job, model) (lengthwise_servers{state=~"down|ejected|trial"})

@@ -49,6 +49,30 @@ tests:
         exp_alerts:
           - exp_labels: {job: lengthwise, model: sim, severity: warning}
             exp_annotations: {summary: "More than 1% of the submissions are refused with 429."}
+  - name: ReplicaRefusing without a model
+    interval: 1m
+    input_series:
+      - series: 'lengthwise_refusals_total{job="lengthwise",instance="gw1",model="",cause="too_many_connections"}'
+        values: 0+5x10 150+100x60
+      - {series: 'lengthwise_http_requests_total{job="lengthwise",instance="gw1",status="200"}', values: 0+1000x70}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseReplicaRefusing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, instance: gw1, cause: too_many_connections, severity: warning}
+            exp_annotations: {summary: "More than 1% of the replica's calls are refused because of a limit of the gateway."}
+  - name: ReplicaSuspended
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_suspended_seconds_total{job="lengthwise",instance="gw1"}', values: 0+3x10 81+51x60}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwiseReplicaSuspended
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, instance: gw1, severity: warning}
+            exp_annotations: {summary: "The replica's process cannot run for more than a quarter of the time."}
   - name: ServersUnavailable
     interval: 1m
     input_series:

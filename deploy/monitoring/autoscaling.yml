@@ -2,13 +2,10 @@
 groups:
   - name: lengthwise-autoscaling
     rules:
-      # Unlike GPU or slot utilization, this goes on rising once every slot is busy.
+      # Unfinished requests, including those that wait. The rule below does not depend on it.
       - record: lengthwise:slot_demand
         expr: sum by (job, model) (lengthwise_live_requests)
-      # 0.8 is the target utilization. The minute's mean hides the gap of a cell's failover.
+      # Every replica reports the figure of the whole pool, which the dashboard also shows. A replica that lacks
+      # a cell's state reports none, so the minute's mean bridges a failover.
       - record: lengthwise:servers_desired
-        expr: |
-          ceil(
-            avg_over_time(lengthwise:slot_demand[1m]) / 0.8
-              * sum by (job, model) (lengthwise_servers) / (sum by (job, model) (lengthwise_slots) > 0)
-          )
+        expr: ceil(max by (job, model) (avg_over_time(lengthwise_servers_needed[1m])))

@@ -7,7 +7,7 @@ metadata:
 spec:
   scaleTargetRef:
     name: my-model-servers
-  # A pool without servers refuses every request, so it shows no demand.
+  # A pool without servers has no figure, because the size of a server is unknown.
   minReplicaCount: 2
   maxReplicaCount: 100
   advanced:

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"math"
-	"time"
 
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/telemetry"
@@ -17,7 +16,7 @@ type Demand struct {
 	LiveSlotCount int `json:"live_slot_count"`
 	// RefusedSlotCount is the mean number of slots that the recently refused requests would keep busy.
 	RefusedSlotCount float64 `json:"refused_slot_count"`
-	// OfferedSlotCount adds the busy slots to that.
+	// OfferedSlotCount is the mean number that all arrivals, accepted or not, would keep busy.
 	OfferedSlotCount float64 `json:"offered_slot_count"`
 	// SlotsPerServer counts only the slots that a request can get. It is 0 for a pool without servers.
 	SlotsPerServer     float64 `json:"slots_per_server"`
@@ -30,17 +29,31 @@ func (demand Demand) CountMissingServers() int {
 	return max(0, demand.NeededServerCount-demand.HealthyServerCount)
 }
 
-// computeDemand takes the larger of two needs: slots for the backlog, and slots for the offered load at
-// targetUtilization. Their sum would count an overload twice, because the backlog is what the refusals keep bounded.
+// estimateSlots applies Little's law: the mean number of busy slots is the rate of arrivals times the duration of each.
+// The predicted lengths are scaled by how the predictions of the last minute's requests turned out.
+func (pool *PoolStatus) estimateSlots(requestCount uint64, predictedTokenCount, periodSeconds float64) float64 {
+	minute, correction := &pool.LastMinute, 1.0
+	if minute.CompletedCount >= minSampleCount && minute.PredictedTokenCount > 0 {
+		correction = float64(minute.TokenCount) / minute.PredictedTokenCount
+	}
+	milliseconds := float64(requestCount)*minute.Prefill.P50 + correction*predictedTokenCount*pool.TokenInterval
+	return milliseconds / 1000 / periodSeconds
+}
+
+// computeDemand sizes the pool for the offered load at targetUtilization. The backlog is no measure of that load,
+// because pauses let it grow to max_slowdown times the slots in any overload. See journal/diagnosis.md.
 // Requests of low priority use only spare slots, and so need none.
 func computeDemand(pool *PoolStatus) Demand {
-	demand, recent := Demand{LiveSlotCount: pool.ClaimedSlotCount}, &pool.Last10Seconds
-	// By Little's law, the mean number of slots is the rate of arrivals times the duration of each.
-	refusedMilliseconds := float64(recent.RefusedWork.SumCounts())*pool.LastMinute.Prefill.P50 +
-		recent.RefusedWork.TokenCount*pool.TokenInterval
-	demand.RefusedSlotCount = refusedMilliseconds /
-		telemetry.ConvertToMilliseconds(telemetry.ShortWindowSeconds*time.Second)
-	demand.OfferedSlotCount = demand.RefusedSlotCount + float64(min(pool.countBusySlots(), demand.LiveSlotCount))
+	refused, minute := &pool.Last10Seconds.RefusedWork, &pool.LastMinute
+	demand := Demand{
+		LiveSlotCount:    pool.ClaimedSlotCount,
+		RefusedSlotCount: pool.estimateSlots(refused.SumCounts(), refused.TokenCount, telemetry.ShortWindowSeconds),
+	}
+	// The accepted load lies between the busy slots and the live requests. Without a backlog those are equal, and
+	// no estimate is involved.
+	arrivalSlotCount := pool.estimateSlots(minute.ArrivalCount, minute.ArrivalTokenCount, telemetry.LongWindowSeconds)
+	acceptedSlotCount := max(float64(pool.countBusySlots()), arrivalSlotCount-demand.RefusedSlotCount)
+	demand.OfferedSlotCount = min(acceptedSlotCount, float64(demand.LiveSlotCount)) + demand.RefusedSlotCount
 
 	usableCount, table := 0, &pool.Servers
 	for index, state := range table.States {
@@ -58,8 +71,7 @@ func computeDemand(pool *PoolStatus) Demand {
 	default:
 		return demand
 	}
-	slotCount := max(float64(demand.LiveSlotCount), demand.OfferedSlotCount/targetUtilization)
-	demand.NeededServerCount = int(math.Ceil(slotCount / demand.SlotsPerServer))
+	demand.NeededServerCount = int(math.Ceil(demand.OfferedSlotCount / targetUtilization / demand.SlotsPerServer))
 	return demand
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -96,10 +97,11 @@ func (inspection *inspection) inspectCapacity() {
 		}
 	}
 	if missingCount > 0 && !pool.IsIncomplete {
-		inspection.addFinding(severity, "capacity", "Add %s: the load needs %s, and %s healthy. Live requests need %s "+
-			"slots, refused ones would use %s more, and a server offers %.3g.", formatQuantity(missingCount, "server"),
-			formatCount(demand.NeededServerCount), formatCount(demand.HealthyServerCount)+selectVerb(demand.HealthyServerCount),
-			formatCount(demand.LiveSlotCount), formatCount(demand.RefusedSlotCount), demand.SlotsPerServer)
+		inspection.addFinding(severity, "capacity", "Add %s: the load needs %s, and the pool has %s healthy. "+
+			"The offered load is %s slots, of which %s are refused. A server offers %g, and should be %s busy.",
+			formatQuantity(missingCount, "server"), formatCount(demand.NeededServerCount),
+			formatCount(demand.HealthyServerCount), formatCount(demand.OfferedSlotCount),
+			formatCount(demand.RefusedSlotCount), math.Round(10*demand.SlotsPerServer)/10, formatPercent(targetUtilization))
 	}
 	if pool.QueuedCount+pool.PausedCount > 0 {
 		inspection.addFinding(SeverityNeutral, "waiting", "%s queued, and %s paused to continue from the last token "+
@@ -107,13 +109,6 @@ func (inspection *inspection) inspectCapacity() {
 			formatCount(pool.PausedCount), FormatDuration(pool.MaxPause),
 			formatPercent(computeShare(pool.Slots.Long, pool.countUsableSlots())))
 	}
-}
-
-func selectVerb(count int) string {
-	if count == 1 {
-		return " is"
-	}
-	return " are"
 }
 
 func (inspection *inspection) explainLackOfSlots() {

@@ -79,9 +79,9 @@ func TestDiagnosis(t *testing.T) {
 			`20 for max_slowdown\. Their predicted lengths are 100% long\.$`: func(_ *ClusterStatus, pool *PoolStatus) {
 			overloadPool(pool)
 		},
-		`^warning: .*, but the pool needs 4 more servers.*need 186 slots`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^warning: .*, but the pool needs 7 more servers.*load is 186 slots`: func(_ *ClusterStatus, pool *PoolStatus) {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
-			pool.ClaimedSlotCount = 186
+			pool.ClaimedSlotCount, pool.Last10Seconds.ArrivalTokenCount = 186, 1e6
 		},
 		`^good: Short replies are fast\. Add 2 servers`: func(_ *ClusterStatus, pool *PoolStatus) {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
@@ -200,13 +200,21 @@ func TestDemand(t *testing.T) {
 	}{
 		{"half-busy pool shrinks to the target utilization", func(*PoolStatus) {}, 5},
 		{"refused work counts", overloadPool, 15},
-		{"backlog and refusals are one overload", func(pool *PoolStatus) { overloadPool(pool); pool.ClaimedSlotCount = 256 }, 16},
+		{"standing backlog adds nothing", func(pool *PoolStatus) { overloadPool(pool); pool.ClaimedSlotCount = 400 }, 15},
+		{"arrivals that a backlog absorbs count", func(pool *PoolStatus) {
+			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
+			pool.ClaimedSlotCount, pool.LastMinute.ArrivalTokenCount = 400, 400_000
+		}, 16},
+		{"predictions are corrected", func(pool *PoolStatus) {
+			overloadPool(pool)
+			pool.LastMinute.TokenCount, pool.LastMinute.PredictedTokenCount = 3000, 1000
+		}, 25},
 		{"low priority needs no slots", func(pool *PoolStatus) { pool.ClaimedSlotCount = 12 }, 1},
-		// Dividing by all 16 slots would give 5.
+		// Dividing by all 16 slots would give 5, and so shrink the pool.
 		{"pool that its KV cache limits grows", func(pool *PoolStatus) {
 			setServers(pool, cell.SlotCounts{Long: 3, Blocked: 13}, repeatState(8, cell.ServerHealthy)...)
-			pool.ClaimedSlotCount = 52
-		}, 18},
+			pool.ClaimedSlotCount, pool.LastMinute.ArrivalTokenCount = 52, 400_000
+		}, 22},
 		{"failed servers do not dilute the slots of a server", func(pool *PoolStatus) {
 			setServers(pool, allBusy, repeatState(4, cell.ServerHealthy, repeatState(4, cell.ServerDown)...)...)
 		}, 5},

@@ -207,6 +207,7 @@ func summarizeTrend(trend *telemetry.Trend) Trend {
 	return Trend{
 		TokenInterval: trend.TokenInterval.ComputeQuantiles(), Prefill: trend.Prefill.ComputeQuantiles(),
 		ArrivalCount: trend.ArrivalCount, CachedShare: computeShare(trend.CachedTokenCount, trend.PromptTokenCount),
-		TokensPerRequest: computeShare(trend.ArrivalTokenCount, float64(trend.ArrivalCount)),
+		TokensPerRequest:  computeShare(trend.ArrivalTokenCount+trend.ExcessTokenCount, float64(trend.ArrivalCount)),
+		ArrivalTokenCount: trend.ArrivalTokenCount,
 	}
 }

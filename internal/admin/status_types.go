@@ -141,10 +141,12 @@ type Statistics struct {
 
 // Trend summarizes a telemetry.Trend.
 type Trend struct {
-	TokenInterval    telemetry.Quantiles `json:"token_interval"`
-	Prefill          telemetry.Quantiles `json:"prefill"`
-	ArrivalCount     uint64              `json:"arrival_count"`
-	TokensPerRequest float64             `json:"tokens_per_request"`
+	TokenInterval     telemetry.Quantiles `json:"token_interval"`
+	Prefill           telemetry.Quantiles `json:"prefill"`
+	ArrivalCount      uint64              `json:"arrival_count"`
+	ArrivalTokenCount float64             `json:"arrival_token_count"`
+	// TokensPerRequest adds the unpredicted output to ArrivalTokenCount, and divides by ArrivalCount.
+	TokensPerRequest float64 `json:"tokens_per_request"`
 	// CachedShare is the part of the prompt tokens that the servers reported as cached.
 	CachedShare float64 `json:"cached_share"`
 }

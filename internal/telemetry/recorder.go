@@ -157,7 +157,7 @@ func (recorder *Recorder) recordFirstToken(ring *windowRing, call *Observation) 
 // RecordAcceptance records a new request. pinCause is empty if it can be preempted.
 func (recorder *Recorder) RecordAcceptance(spec *request.Spec, pinCause string) {
 	if ring := recorder.findRing(spec.Model); ring != nil {
-		ring.recordArrivals(1, computeMeanLength(spec))
+		ring.recordArrival(computeMeanLength(spec))
 		recorder.RecordPin(spec.Model, pinCause)
 	}
 }
@@ -174,7 +174,7 @@ func (recorder *Recorder) RecordPin(model, cause string) {
 func (recorder *Recorder) RecordGrowth(spec *request.Spec, fromTokenCount, tokenCount int) {
 	excessCount := float64(tokenCount) - max(computeMeanLength(spec), float64(fromTokenCount))
 	if ring := recorder.findRing(spec.Model); ring != nil && excessCount > 0 {
-		ring.recordArrivals(0, excessCount)
+		ring.updateTrend(func(trend *Trend) { trend.ExcessTokenCount += excessCount })
 	}
 }
 
@@ -192,8 +192,10 @@ func (recorder *Recorder) RecordResult(summary *request.Summary, tokenCount int)
 		return
 	}
 	recorder.metrics.recordResult(summary, outcome, tokenCount)
+	predictedCount := computeMeanLength(summary.Spec)
 	ring.updateWindow(func(window *Window) {
 		window.TokenCount += uint64(tokenCount)
+		window.PredictedTokenCount += predictedCount
 		switch outcome {
 		case outcomeCompleted:
 			window.CompletedCount++

@@ -74,7 +74,7 @@ func TestWindowsOfReplicasMergeAndExpire(t *testing.T) {
 			t.Errorf("expected the requests of 1000 to 993 ms, actual %+v", slowest)
 		}
 
-		time.Sleep((longWindowSeconds + 1 - ShortWindowSeconds) * time.Second)
+		time.Sleep((LongWindowSeconds + 1 - ShortWindowSeconds) * time.Second)
 		fast.RecordCall(newCall(time.Second, 201)) // This reuses the first slot of the ring.
 		time.Sleep((ShortWindowSeconds + 1) * time.Second)
 		if activity := fast.GetActivity()["sim"]; len(activity.Last10Seconds.Slowest) > 0 || len(activity.LastMinute.Slowest) != 1 || len(activity.LastMinute.FirstToken[1]) != 1 {

@@ -49,5 +49,5 @@ func (ring *windowRing) recordRefusal(call *Observation) {
 		window.RefusedWork.Counts[class]++
 		window.RefusedWork.TokenCount += tokenCount
 	})
-	ring.recordArrivals(1, tokenCount)
+	ring.recordArrival(tokenCount)
 }

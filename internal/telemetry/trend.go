@@ -14,9 +14,10 @@ type Trend struct {
 	TokenInterval Histogram `json:"token_interval"`
 	Prefill       Histogram `json:"prefill"`
 	// ArrivalCount counts the accepted requests and those refused for capacity. ArrivalTokenCount sums their
-	// predicted mean lengths, and what replies have generated beyond them, so it also shows unpredicted work.
+	// predicted mean lengths, and ExcessTokenCount what running replies have generated beyond those.
 	ArrivalCount      uint64  `json:"arrival_count"`
 	ArrivalTokenCount float64 `json:"arrival_token_count"`
+	ExcessTokenCount  float64 `json:"excess_token_count"`
 	// PromptTokenCount and CachedTokenCount sum what the servers reported for completed requests.
 	PromptTokenCount uint64 `json:"prompt_token_count"`
 	CachedTokenCount uint64 `json:"cached_token_count"`
@@ -27,6 +28,7 @@ func (trend *Trend) mergeTrend(other *Trend) {
 	trend.Prefill.mergeCounts(other.Prefill)
 	trend.ArrivalCount += other.ArrivalCount
 	trend.ArrivalTokenCount += other.ArrivalTokenCount
+	trend.ExcessTokenCount += other.ExcessTokenCount
 	trend.PromptTokenCount += other.PromptTokenCount
 	trend.CachedTokenCount += other.CachedTokenCount
 }

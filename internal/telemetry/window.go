@@ -10,9 +10,10 @@ import (
 const (
 	// ShortWindowSeconds is the length of Activity.Last10Seconds.
 	ShortWindowSeconds = 10
-	longWindowSeconds  = 60
-	trendMinutes       = 60
-	slowestCount       = 8
+	// LongWindowSeconds is the length of Activity.LastMinute.
+	LongWindowSeconds = 60
+	trendMinutes      = 60
+	slowestCount      = 8
 )
 
 // Activity holds one pool's statistics over two sliding windows of whole seconds.
@@ -78,6 +79,8 @@ type Counts struct {
 	UnavailableCount uint64 `json:"unavailable_count"`
 	// TokenCount is the output of the requests that ended.
 	TokenCount uint64 `json:"token_count"`
+	// PredictedTokenCount sums the mean lengths that were predicted for the same requests.
+	PredictedTokenCount float64 `json:"predicted_token_count"`
 }
 
 // SlowRequest identifies a request whose timeline is worth inspecting.
@@ -95,6 +98,7 @@ func (window *Window) mergeWindow(other *Window) {
 	window.RefusedCount += other.RefusedCount
 	window.UnavailableCount += other.UnavailableCount
 	window.TokenCount += other.TokenCount
+	window.PredictedTokenCount += other.PredictedTokenCount
 	for class := range lengthClassCount {
 		window.FirstToken[class].mergeCounts(other.FirstToken[class])
 		window.SlotWait[class].mergeCounts(other.SlotWait[class])
@@ -135,7 +139,7 @@ func (window *Window) insertSlowRequest(slowRequest SlowRequest) {
 type windowRing struct {
 	origin time.Time
 	mutex  sync.Mutex
-	slots  [longWindowSeconds + 1]struct {
+	slots  [LongWindowSeconds + 1]struct {
 		second int
 		window Window
 	}
@@ -172,9 +176,9 @@ func (ring *windowRing) updateTrend(update func(*Trend)) {
 	})
 }
 
-func (ring *windowRing) recordArrivals(count uint64, tokenCount float64) {
+func (ring *windowRing) recordArrival(tokenCount float64) {
 	ring.updateTrend(func(trend *Trend) {
-		trend.ArrivalCount += count
+		trend.ArrivalCount++
 		trend.ArrivalTokenCount += tokenCount
 	})
 }
@@ -190,7 +194,7 @@ func (ring *windowRing) getActivity() *Activity {
 		if age >= 1 && age <= ShortWindowSeconds {
 			activity.Last10Seconds.mergeWindow(&slot.window)
 		}
-		if age >= 1 && age <= longWindowSeconds {
+		if age >= 1 && age <= LongWindowSeconds {
 			activity.LastMinute.mergeWindow(&slot.window)
 		}
 	}

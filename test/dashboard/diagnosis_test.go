@@ -22,12 +22,12 @@ func (s *scenario) setFaults(server *scenarioServer, faults simserver.Faults) {
 	testutil.RequireNoError(s, server.SetFaults(faults))
 }
 
-// The load needs 10 × 9.1 s = 91 slots, which at 80% is 7.1 servers. A backlog can raise the figure.
+// The load needs 10 × 9.1 s = 91 slots, which at 80% is 7.1 servers. The refusals vary from second to second.
 func TestDiagnosisOfCapacity(t *testing.T) {
 	s := startScenario(t, simserver.Options{}, devcluster.Options{})
 	s.startLoad(load{ratePerSecond: 10, tokenCount: 300})
 	time.Sleep(usualDuration)
-	s.expectDiagnosis(`the pool needs [3-6] more servers`, `Add [3-6] servers: the load needs \d+, and 4 are healthy`,
+	s.expectDiagnosis(`the pool needs [3-6] more servers`, `Add [3-6] servers: the load needs \d+, and the pool has 4 healthy`,
 		map[string][]string{
 			"#figures": {`Servers needed([7-9]|10)and 4 healthy`},
 			"#verdict": {`refused with 429 in the last minute: \d+ for max_.*predicted lengths are \d+% `},
