@@ -104,10 +104,9 @@ func (inspection *inspection) inspectCapacity() {
 			formatCount(demand.RefusedSlotCount), math.Round(10*demand.SlotsPerServer)/10, formatPercent(targetUtilization))
 	}
 	if pool.QueuedCount+pool.PausedCount > 0 {
-		inspection.addFinding(SeverityNeutral, "waiting", "%s queued, and %s paused to continue from the last token "+
-			"(max_pause %s). Long replies hold %s of the slots.", formatQuantity(pool.QueuedCount, "request"),
-			formatCount(pool.PausedCount), FormatDuration(pool.MaxPause),
-			formatPercent(computeShare(pool.Slots.Long, pool.countUsableSlots())))
+		inspection.addFinding(SeverityNeutral, "waiting",
+			"%s queued, and %s paused to continue from the last token (max_pause %s).",
+			formatQuantity(pool.QueuedCount, "request"), formatCount(pool.PausedCount), FormatDuration(pool.MaxPause))
 	}
 }
 

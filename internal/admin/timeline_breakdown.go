@@ -14,7 +14,7 @@ import (
 
 const (
 	kindDelivery transport.Kind = 98
-	// minOverheadMilliseconds is the shortest time before acceptance that an explanation mentions.
+	// minOverheadMilliseconds is the shortest delay that an explanation mentions.
 	minOverheadMilliseconds = 20
 )
 
@@ -122,7 +122,7 @@ func explainTimeline(timeline *Timeline) string {
 	default:
 		addSentence("%s, and the server took %s to the first token.", start, FormatDuration(breakdown.Prefill))
 	}
-	if timeline.DeliveryDelay > 0 {
+	if timeline.DeliveryDelay >= minOverheadMilliseconds {
 		addSentence("Replication and delivery through %s added %s.",
 			timeline.DeliveryReplica, FormatDuration(timeline.DeliveryDelay))
 	}
