@@ -42,6 +42,9 @@ var discardLogger = slog.New(slog.DiscardHandler)
 
 // world holds one engine, its sidecar and some replicas' directories on a network in virtual time.
 type world struct {
+	// losesHandshakes makes a dial to a server hang, also after it is cleared, like a lost SYN.
+	losesHandshakes atomic.Bool
+
 	t       *testing.T
 	network *memnet.Network
 	// requestCount counts the generations that the engine has received, and runningCount those that have not ended.
@@ -161,7 +164,13 @@ func (w *world) startReplica(name string) *replica { return w.startReplicaWithSe
 
 func (w *world) startReplicaWithSecret(name, secret string) *replica {
 	credentials, dial := w.deriveCredentials(secret), w.network.NewDialer(name)
-	dialer := sidecar.Dialer{Dial: dial, GetCredentials: func() sidecar.Credentials { return credentials }}
+	dialServer := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if w.losesHandshakes.Load() {
+			<-ctx.Done()
+		}
+		return dial(ctx, network, address)
+	}
+	dialer := sidecar.Dialer{Dial: dialServer, GetCredentials: func() sidecar.Credentials { return credentials }}
 	started := &replica{clusterID: "first", pool: engine.NewPool(engine.Options{
 		Model: model, Continuation: engine.ContinuationPrefill, Adapter: adapter.Generic, Dial: dialer.DialServer,
 		GetAPIKey: func() string { return "engine-key" }, Logger: discardLogger,

@@ -212,7 +212,7 @@ func (link *link) maintainConnection() {
 func (link *link) runConnection() (wasConnected bool, err error) {
 	dialContext, cancel := context.WithTimeout(link.ctx, connectTimeout)
 	defer cancel()
-	socket, err := link.directory.dialRunner(dialContext, link)
+	socket, err := link.dialRunner(dialContext)
 	if err != nil {
 		return false, err
 	}

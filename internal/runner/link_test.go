@@ -253,3 +253,15 @@ func TestFullLeaderSuspendsItsAttempts(t *testing.T) {
 		reply.expectWholeReply(500)
 	})
 }
+
+func TestStartDoesNotWaitForDialThatBeganDuringPartition(t *testing.T) {
+	for _, partitionDuration := range []time.Duration{0, time.Second} {
+		runInWorld(t, func(t *testing.T, w *world) {
+			w.losesHandshakes.Store(true)
+			a := w.startReplica("a")
+			time.Sleep(partitionDuration)
+			w.losesHandshakes.Store(false)
+			w.start(a, w.newStart(sidecarServer, 20, "")).expectWholeReply(20)
+		})
+	}
+}
