@@ -40,8 +40,20 @@ fails no request.
 A leader waited 800 ms for each new attempt on a silent sidecar, even after the cell's verdict. It now gives up once the cell suspects the server and the link has missed a heartbeat. Counting that
 silence for the link instead of for each attempt lowered the p99 from 1.15, 1.03, 0.97 and 1.17 s to 0.88, 1.07, 0.85 and 1.04 s (9 replicas, 24 servers of 16 slots, four seeds).
 
+## On separate machines
+
+On 80 VMs at scale 1, with sidecars and proxies, a zone that was cut off for 16 s gave a p99 wait of 0.89 s and a short stall of 1.73 s. A killed zone gave a p99 of 0.65 and 0.51 s in the next two
+windows of 2 s, and a stall of 0.85 s. Two faults showed, and neither fix has run on separate machines yet.
+
+- **The return disturbed**, with a p99 above 0.9 s for 4 s. The cells' health checks passed at once on new connections, but the leaders' links to those sidecars were still in dials that had begun during
+  the cut and waited to retransmit. The first attempts timed out after 0.8 s, and over a hundred healthy servers were ejected. A new attempt now adds a dial. The simulated network hid this, because it completes
+  a pending dial when a partition ends.
+- **A new cell queued all interrupted replies on one server.** A failed reply avoids servers without recent tokens, and a new cell has had no report from any. The first server to report thus looked like the only
+  good one, and its queue advanced by one preemption per prefill. We first took the ten jobs on its four slots for double grants; they were reservations. An adopted reply now counts as a report for 400 ms.
+  `TestZoneLoss/killed/sidecars` exceeded 0.7 s in 8 of 80 runs before and in none of 80 after. With 24 servers of 16 slots, the longest stall of three seeds fell from 0.63, 0.38 and 0.85 s to 0.54, 0.29 and 0.43 s.
+
 ## What remains
 
 - 0.7 to 0.8 s pass before a replica counts as silent, and a cell that moves needs 0.3 s more for its pings. A shorter timeout would replace leaders whose machine only pauses.
-- A silent leader's connections keep their slots on plain servers. The cell later tests those slots with whichever request is next, and in one run 6 of 842 short replies waited over 2.5 s in an
-  engine's queue. Sidecars know their free slots, so they have no such case.
+- A silent leader's connections keep their slots on plain servers, which the cell must test later. At first it did so with whichever request was next, and 6 of 842 short replies waited over 2.5 s in an
+  engine's queue; that is the 5.2 s above. Paused long replies now test them.

@@ -52,7 +52,11 @@ func (input Adopt) applyTo(cell *Cell) {
 	cell.jobs[added.ID] = added
 	cell.scheduler.Adopt(input.Job, input.History, cell.now)
 	if url := input.History.RunningOn; url != "" {
-		cell.occupySlot(added, cell.ensureServer(url))
+		server := cell.ensureServer(url)
+		if added.tokenCount > 0 {
+			server.adoptionTime = cell.now
+		}
+		cell.occupySlot(added, server)
 	}
 }
 

@@ -25,6 +25,9 @@ type server struct {
 	isCheckRunning, isVerified bool
 	// cause explains the latest evidence against the server.
 	cause string
+	// adoptionTime is when the cell last adopted a running reply here. That stands in for a progress report until one
+	// is due. Otherwise a new cell would queue all interrupted jobs on the first server that reports.
+	adoptionTime time.Time
 	// failureTime is the time of the last failed attempt, even if the breaker ignored it.
 	failureTime time.Time
 	// fastReportTime is the time of the last progress report at normal speed.
@@ -146,7 +149,7 @@ func (cell *Cell) computePlacement(server *server) scheduler.Placement {
 		placement.Preference = scheduler.PreferenceProbe
 	case server.capacity.IsSuspect() || cell.now.Sub(server.failureTime) < capacity.ProbeInterval:
 		placement.Preference = scheduler.PreferenceFailing
-	case !server.capacity.IsGenerating(cell.now):
+	case !server.capacity.IsGenerating(cell.now) && cell.now.Sub(server.adoptionTime) >= pingDelay:
 		// A failed server looks idle, so the least-loaded ones could use up all attempts of one request.
 		placement.Preference = scheduler.PreferenceSuspect
 	}
