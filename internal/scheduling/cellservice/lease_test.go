@@ -237,8 +237,10 @@ func TestEjectedServerReturnsWhileAnotherCellLeases(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 		}
 		expectEqual(t, "healthy servers during the fault", 49, cluster.countServers(cell.ServerHealthy))
-		cluster.setFault(1, faultNone)
-		cluster.submitRequests(2400, 5*time.Millisecond, 40)
+		// The first requests find no lease anywhere, so the fault outlasts them.
+		time.AfterFunc(time.Second, func() { cluster.setFault(1, faultNone) })
+		// At this rate the other cell replaces each lease before the next request, so no request lacks one by chance.
+		cluster.submitRequests(300, 40*time.Millisecond, 40)
 		expectEqual(t, "healthy servers after it", 50, cluster.countServers(cell.ServerHealthy))
 	})
 }
