@@ -48,7 +48,7 @@ type health struct {
 	slowDisk, pauses, slowCommits hysteresis
 
 	pausingUntil time.Duration
-	latency time.Duration
+	latency      time.Duration
 	// eligibleTime is when the replica was last eligible.
 	eligibleTime time.Duration
 }
