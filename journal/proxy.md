@@ -30,7 +30,7 @@ Longest stall of 40 calls in all four APIs when two of five replicas fail, one o
 | Cut off from the peers, but not from the proxy | 1.6 s |
 
 In the last case the replica answers probes and sends pings until it notices by itself. With real processes and `bench --plain`, a kill
-stalled streams for 0.09 s and a SIGSTOP for 0.89 s, with no failed request (one run each).
+stalled streams for 0.09 s, no longer than without a fault, and a SIGSTOP for 0.89 s, with no failed request (one run each).
 
 ## Cancellation
 
@@ -84,7 +84,7 @@ clients: only the former use `--plain`.
 
 On loopback (three replicas, 2,000 tokens a second, 8 cores, three alternating runs), the median added wait was 5.0 to 5.4 ms without the
 proxy, 5.3 to 6.5 ms through it, and 6.1 to 6.9 ms with HTTP/2. The proxy used 2.0 to 2.4 s of CPU time in 17 s, and 1.8 s with HTTP/2, in 49 MB.
-At 9,400 tokens a second, `GOMAXPROCS=2` saved about a sixth of its CPU time. It was not made the default, because it caps the throughput.
+At 9,400 tokens a second, `GOMAXPROCS=2` saved 12 to 17% of its CPU time in three runs. It was not made the default, because it caps the throughput.
 
 ## One resumption logic
 
