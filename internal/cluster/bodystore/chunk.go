@@ -89,6 +89,16 @@ func compressChunk(name digest, chunk []byte) record {
 	return compressor.encoder.EncodeAll(chunk, append(make([]byte, 0, digestSize+len(chunk)*3/4), name[:]...))
 }
 
+// estimateContentSize returns at least the size of a valid record's chunk.
+func (record record) estimateContentSize() int {
+	const maxUnstatedSize = 256 // The header of a shorter frame has no size.
+	var header zstd.Header
+	if len(record) < digestSize || header.Decode(record[digestSize:]) != nil {
+		return 0
+	}
+	return int(min(header.FrameContentSize, maxChunkFactor<<largeChunkBits)) + maxUnstatedSize
+}
+
 // appendChunk appends the verified content of stored to body.
 func appendChunk(body []byte, caller string, stored record) ([]byte, error) {
 	decompressor := codecs.Get().(*codec)

@@ -44,7 +44,11 @@ func assembleBody(spec *request.Spec, records []record) (body []byte, err error)
 	for _, stored := range records {
 		recordsByDigest[stored.getDigest()] = stored
 	}
-	body = make([]byte, 0, len(records)*(2<<smallChunkBits))
+	capacity := 0 // The decoder grows a full buffer by one chunk only, which would copy the body for each chunk.
+	for name := range splitDigests(spec.BodyChunks) {
+		capacity += recordsByDigest[name].estimateContentSize()
+	}
+	body = make([]byte, 0, capacity)
 	for name := range splitDigests(spec.BodyChunks) {
 		if body, err = appendChunk(body, spec.Caller, recordsByDigest[name]); err != nil {
 			return nil, err
