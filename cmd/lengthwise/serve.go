@@ -45,6 +45,7 @@ func newServeCommand() *cobra.Command {
 			options.Gate = overload.NewGate(overload.SampleSchedulingDelay)
 			go options.Gate.Run(gateContext)
 			go runtimetuning.Run(command.Context())
+			go runtimetuning.LimitMemory(command.Context(), options.Config.Limits.ComputeMemoryBound())
 			return gateway.Run(command.Context(), options)
 		},
 	}

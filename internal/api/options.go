@@ -108,8 +108,9 @@ func (options *Options) applyDefaults() {
 	}
 	limits := &options.Limits
 	limits.MaxBodyBytes = cmp.Or(limits.MaxBodyBytes, 32<<20)
-	limits.MaxBufferedBodyBytes = max(cmp.Or(limits.MaxBufferedBodyBytes, 256<<20), 2*limits.MaxBodyBytes)
-	limits.MaxReaderBytes = cmp.Or(limits.MaxReaderBytes, 512<<20)
+	limits.MaxBufferedBodyBytes = cmp.Or(limits.MaxBufferedBodyBytes, overload.DefaultBufferedBytes)
+	limits.MaxBufferedBodyBytes = max(limits.MaxBufferedBodyBytes, 2*limits.MaxBodyBytes)
+	limits.MaxReaderBytes = cmp.Or(limits.MaxReaderBytes, overload.DefaultReaderBytes)
 	limits.MaxHeaderBytes = cmp.Or(limits.MaxHeaderBytes, 32<<10)
 	limits.MaxConnections = cmp.Or(limits.MaxConnections, options.Descriptors.GetClientLimit())
 	limits.HeaderTimeout = cmp.Or(limits.HeaderTimeout, 10*time.Second)

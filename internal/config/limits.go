@@ -1,6 +1,11 @@
 package config
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"lengthwise/internal/base/overload"
+)
 
 // Retention sets how long a request is remembered after it ends.
 type Retention struct {
@@ -26,4 +31,13 @@ func newDefaultRetention() Retention {
 // newDefaultLimits fits an image of 20 MiB in Base64, and 128,000 tokens with 20 top_logprobs each.
 func newDefaultLimits() Limits {
 	return Limits{MaxBodyBytes: 32 << 20, MaxOutputBytes: 256 << 20}
+}
+
+// ComputeMemoryBound returns the memory in bytes that docs/sizing.md asks for, without the client connections.
+func (limits Limits) ComputeMemoryBound() int64 {
+	const otherBytes = 512 << 20
+	bufferedBytes := max(cmp.Or(limits.MaxBufferedBytes, overload.DefaultBufferedBytes), 2*limits.MaxBodyBytes)
+	liveBytes := cmp.Or(limits.MaxLiveBytes, overload.DefaultLiveBytes)
+	readerBytes := cmp.Or(limits.MaxReaderBytes, overload.DefaultReaderBytes)
+	return 2 * int64(liveBytes+readerBytes+2*bufferedBytes+otherBytes)
 }

@@ -114,7 +114,7 @@ func New(options Options) *Service {
 
 		recoveryPermits: semaphore.NewWeighted(maxLongRecoveryCount),
 	}
-	service.liveMemory.Limit = cmp.Or(options.MaxLiveBytes, 512<<20)
+	service.liveMemory.Limit = cmp.Or(options.MaxLiveBytes, overload.DefaultLiveBytes)
 	service.liveMemory.GetOtherBytes = service.sumLiveBytes
 	service.disks.reportTimes = map[string]time.Time{}
 	options.Transport.HandleCall(kindCommand, service.handleCommand)

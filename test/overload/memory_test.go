@@ -29,8 +29,8 @@ const (
 )
 
 // expectBoundedMemory checks the peak resident size of each replica.
-func expectBoundedMemory(t *testing.T, cluster *devcluster.Cluster) {
-	for _, gateway := range cluster.Gateways {
+func expectBoundedMemory(t *testing.T, gateways []*devcluster.Gateway) {
+	for _, gateway := range gateways {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", gateway.GetPID()))
 		testutil.RequireNoError(t, err)
 		_, peak, _ := strings.Cut(string(status), "VmHWM:")
@@ -102,25 +102,38 @@ func buildFiller(index int) string {
 	return base64.StdEncoding.EncodeToString(data)
 }
 
+// largeRequest is a request whose bodyFormat takes the filler and the reply's description.
+type largeRequest struct{ path, bodyFormat string }
+
+var (
+	imageRequest = largeRequest{"/v1/chat/completions", `{"model":"sim","stream":true,"messages":[{"role":"user",` +
+		`"content":[{"type":"image_url","image_url":{"url":"data:image/png;base64,%s"}}]}],%s}`}
+	metadataRequest = largeRequest{
+		"/v1/responses", `{"model":"sim","background":true,"input":"Hi","metadata":{"a":"%s"},%s}`,
+	}
+	slowServerOptions = devcluster.Options{
+		ServerCount: 2, SlotCount: slotCount,
+		ServerArguments: []string{"--input-token-cost", "1ns", "--output-token-cost", "100ms"},
+	}
+)
+
+// startLiveRequest returns the status of a request that outlasts the test on slowServerOptions.
+func startLiveRequest(t *testing.T, gateway *devcluster.Gateway, request largeRequest, index int) int {
+	reply := simtext.Reply{Nonce: uint64(index + 1), TokenCount: 5000}
+	body := fmt.Sprintf(request.bodyFormat, buildFiller(index), reply.AppendField(nil))
+	status, _ := startCall(t, gateway, http.MethodPost, request.path, body)
+	return status
+}
+
 func TestLargeLiveRequestsStayWithinMemoryBound(t *testing.T) {
-	for name, testCase := range map[string]struct{ path, bodyFormat string }{
-		"image": {"/v1/chat/completions", `{"model":"sim","stream":true,"messages":[{"role":"user","content":[` +
-			`{"type":"image_url","image_url":{"url":"data:image/png;base64,%s"}}]}],%s}`},
-		"metadata": {"/v1/responses", `{"model":"sim","background":true,"input":"Hi","metadata":{"a":"%s"},%s}`},
-	} {
+	for name, request := range map[string]largeRequest{"image": imageRequest, "metadata": metadataRequest} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startCluster(t, devcluster.Options{
-				ServerCount: 2, SlotCount: slotCount,
-				ServerArguments: []string{"--input-token-cost", "1ns", "--output-token-cost", "500ms"},
-			})
+			cluster := startCluster(t, slowServerOptions)
 			counts := countStatuses(3, func(index int) int {
-				reply := simtext.Reply{Nonce: uint64(index + 1), TokenCount: 1000}
-				body := fmt.Sprintf(testCase.bodyFormat, buildFiller(index), reply.AppendField(nil))
-				status, _ := startCall(t, cluster.Gateways[index%3], http.MethodPost, testCase.path, body)
-				return status
+				return startLiveRequest(t, cluster.Gateways[index%3], request, index)
 			})
 			expectAdmissionsAndRefusals(t, counts, http.StatusTooManyRequests)
-			expectBoundedMemory(t, cluster)
+			expectBoundedMemory(t, cluster.Gateways)
 		})
 	}
 }
@@ -143,7 +156,7 @@ func TestBlockedReadersStayWithinMemoryBound(t *testing.T) {
 				return status
 			})
 			expectAdmissionsAndRefusals(t, counts, http.StatusServiceUnavailable)
-			expectBoundedMemory(t, cluster)
+			expectBoundedMemory(t, cluster.Gateways)
 		})
 	}
 }

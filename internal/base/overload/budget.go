@@ -6,6 +6,13 @@ import "sync/atomic"
 // ordinary requests.
 const SmallBytes = 64 << 10
 
+// The default limits of a replica's budgets.
+const (
+	DefaultBufferedBytes = 256 << 20
+	DefaultLiveBytes     = 512 << 20
+	DefaultReaderBytes   = 512 << 20
+)
+
 // Budget bounds the memory that one kind of work holds.
 type Budget struct {
 	// Limit is in bytes.
