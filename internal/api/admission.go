@@ -2,14 +2,15 @@ package api
 
 import (
 	"errors"
-	"time"
 
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/request"
 )
 
-var errSaturated = &request.RefusedError{
-	Cause: "cpu", Reason: "this gateway replica's CPU is saturated", RetryAfter: time.Second,
+func newSaturationRefusal() *request.RefusedError {
+	return &request.RefusedError{
+		Cause: "cpu", Reason: "this gateway replica's CPU is saturated", RetryAfter: overload.DrawRetryAfter(),
+	}
 }
 
 // enterGate waits until the replica has CPU time for a new submission. leaveGate must follow, also after an error.
@@ -19,7 +20,7 @@ func (call *call) enterGate(key string) error {
 	}
 	err := call.server.options.Gate.Enter(call.request.Context(), overload.Client)
 	if call.isInGate = err == nil; errors.Is(err, overload.ErrSaturated) {
-		return call.refuseUnlessStored(key, errSaturated)
+		return call.refuseUnlessStored(key, newSaturationRefusal())
 	}
 	return err
 }

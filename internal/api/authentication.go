@@ -40,6 +40,15 @@ func (credentials authenticator) findCaller(key string) (string, bool) {
 	return credentials[matchIndex].caller, true
 }
 
+func (credentials authenticator) findFirstCaller(keys []string) (string, bool) {
+	for _, key := range keys {
+		if caller, ok := credentials.findCaller(key); ok {
+			return caller, true
+		}
+	}
+	return "", false
+}
+
 func requireCaller(next handler) handler {
 	return func(call *call) (err error) {
 		if call.observation.Caller, err = call.identifyCaller(); err != nil {
@@ -59,11 +68,9 @@ func (call *call) identifyCaller() (string, error) {
 		}
 		return AnonymousCaller, nil
 	}
-	keys := listPresentedKeys(header)
-	for _, key := range keys {
-		if caller, ok := credentials.findCaller(key); ok {
-			return caller, nil
-		}
+	keys := listPresentedKeys(header.Get("Authorization"), header.Get("X-Api-Key"))
+	if caller, ok := credentials.findFirstCaller(keys); ok {
+		return caller, nil
 	}
 	call.writer.Header().Set("WWW-Authenticate", "Bearer")
 	if len(keys) == 0 {
@@ -74,12 +81,12 @@ func (call *call) identifyCaller() (string, error) {
 }
 
 // listPresentedKeys returns up to two keys, because Anthropic's SDKs send both headers if the environment sets both.
-func listPresentedKeys(header http.Header) (keys []string) {
-	if scheme, key, _ := strings.Cut(header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+func listPresentedKeys(authorization, apiKey string) (keys []string) {
+	if scheme, key, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
 		keys = append(keys, strings.TrimSpace(key))
 	}
-	if key := header.Get("X-Api-Key"); key != "" {
-		keys = append(keys, key)
+	if apiKey != "" {
+		keys = append(keys, apiKey)
 	}
 	return keys
 }

@@ -38,8 +38,10 @@ func (server *Server) adaptHandler(route string, protocol Protocol, handle handl
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		call := &call{
 			server: server, backend: server.options.Backend, protocol: protocol, writer: writer, request: httpRequest,
-			connection:    httpRequest.Context().Value(connectionKey{}).(clientConnection),
-			observation:   telemetry.Observation{Route: route, StartTime: time.Now(), Traceparent: parseTraceparent(httpRequest.Header)},
+			connection: httpRequest.Context().Value(connectionKey{}).(clientConnection),
+			observation: telemetry.Observation{
+				Route: route, StartTime: time.Now(), Traceparent: parseTraceparent(httpRequest.Header),
+			},
 			hasUnreadBody: httpRequest.ContentLength != 0,
 			bodyMemory:    server.bodies.NewReservation(),
 			reader:        readerMemory{reservation: server.readers.NewReservation()},

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"lengthwise/internal/base/nonblocking"
-	"lengthwise/internal/base/overload"
 )
 
 // clientConnection is the value of connectionKey in a request's context.
@@ -29,8 +28,7 @@ type connectionKey struct{}
 // clientListener adds the layers below TLS to each connection.
 type clientListener struct {
 	net.Listener
-	isEncrypted bool
-	gate        *overload.Gate
+	server *Server
 }
 
 func (listener clientListener) Accept() (net.Conn, error) {
@@ -39,17 +37,18 @@ func (listener clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	socket := nonblocking.NewDeferringConn(connection)
-	return &intakeConn{
-		coalescingConn: coalescingConn{DeferringConn: socket}, isEncrypted: listener.isEncrypted, gate: listener.gate,
-	}, nil
+	return &intakeConn{coalescingConn: coalescingConn{DeferringConn: socket}, server: listener.server}, nil
 }
 
-// intakeConn controls the reading of a request's headers. It paces them on a saturated replica, and it answers
+// intakeConn controls the reading of a request's headers. It screens them on a saturated replica, and it answers
 // a timeout within them: net/http would parse the truncated line and answer 400, which no client retries.
 type intakeConn struct {
 	coalescingConn
-	isEncrypted bool
-	gate        *overload.Gate
+	server *Server
+	// exceedsLimit is set before the first Read.
+	exceedsLimit bool
+	// held is the data that screenRequests has read and net/http has not.
+	held []byte
 	// isActive is set from the end of a request's headers to the end of its response.
 	isActive atomic.Bool
 	// hasPartialHeaders is set if data has arrived while isActive was not set.
@@ -59,21 +58,33 @@ type intakeConn struct {
 const headerTimeoutResponse = "HTTP/1.1 408 Request Timeout\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
 
 func (conn *intakeConn) Read(buffer []byte) (int, error) {
+	if len(conn.held) > 0 {
+		return conn.takeHeld(buffer), nil
+	}
 	byteCount, err := conn.coalescingConn.Read(buffer)
 	switch {
 	case conn.isActive.Load():
 	case byteCount > 0:
-		if !conn.hasPartialHeaders.Swap(true) {
-			conn.gate.WaitForIntake()
+		if !conn.hasPartialHeaders.Swap(true) && conn.server.options.Gate.IsSaturated() {
+			err = conn.screenRequests(buffer[:byteCount])
+			return conn.takeHeld(buffer), err
 		}
 	case errors.Is(err, os.ErrDeadlineExceeded) && conn.hasPartialHeaders.Load():
-		if !conn.isEncrypted { // Below TLS, closing is the only retryable answer.
+		if conn.server.options.TLS == nil { // Below TLS, closing is the only retryable answer.
 			_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
 			_, _ = io.WriteString(conn, headerTimeoutResponse)
 		}
 		_ = conn.Close()
 	}
 	return byteCount, err
+}
+
+func (conn *intakeConn) takeHeld(buffer []byte) int {
+	byteCount := copy(buffer, conn.held)
+	if conn.held = conn.held[byteCount:]; len(conn.held) == 0 {
+		conn.held = nil
+	}
+	return byteCount
 }
 
 func unwrapConnection(connection net.Conn) *intakeConn {
@@ -93,7 +104,9 @@ func (server *Server) registerConnection(ctx context.Context, connection net.Con
 			_ = connection.Close()
 		}
 	}
-	coalescer := &unwrapConnection(connection).coalescingConn
+	accepted := unwrapConnection(connection)
+	accepted.exceedsLimit = exceedsLimit
+	coalescer := &accepted.coalescingConn
 	return context.WithValue(ctx, connectionKey{}, clientConnection{
 		Conn: connection, coalescer: coalescer, socket: coalescer.DeferringConn, exceedsLimit: exceedsLimit,
 	})

@@ -52,16 +52,32 @@ func (call *call) writeError(err error) error {
 		if refusal, ok := errors.AsType[*request.RefusedError](err); ok && refusal.RetryAfter > 0 {
 			retryAfter = refusal.RetryAfter
 		}
-		call.writer.Header().Set("Retry-After", strconv.Itoa(int((retryAfter+time.Second-1)/time.Second)))
-		call.writer.Header().Set("Retry-After-Ms", strconv.FormatInt(max(retryAfter.Milliseconds(), 1), 10))
+		seconds, milliseconds := roundRetryAfter(retryAfter)
+		call.writer.Header().Set("Retry-After", strconv.FormatInt(seconds, 10))
+		call.writer.Header().Set("Retry-After-Ms", strconv.FormatInt(milliseconds, 10))
 	}
 	call.observation.ErrorCode = apiError.Code
 	if call.observation.RefusalCause != "" && call.observation.Model == "" { // The body was not parsed.
-		if models := call.server.options.GetModels(); len(models) == 1 {
-			call.observation.Model = models[0]
-		}
+		call.observation.Model = call.server.getSoleModel()
 	}
 	return call.writeJSON(apiError.Status, call.protocol.EncodeError(apiError))
+}
+
+func roundRetryAfter(retryAfter time.Duration) (seconds, milliseconds int64) {
+	return int64((retryAfter + time.Second - 1) / time.Second), max(retryAfter.Milliseconds(), 1)
+}
+
+// getSoleModel returns "" if there are several models.
+func (server *Server) getSoleModel() string {
+	if models := server.options.GetModels(); len(models) == 1 {
+		return models[0]
+	}
+	return ""
+}
+
+func newRefusalError(refusal *request.RefusedError) *openai.Error {
+	return newError(http.StatusTooManyRequests, "overloaded",
+		"The request was refused and nothing was stored: %s.", refusal.Reason)
 }
 
 // convertError returns nil if err only reports that the client has disconnected.
@@ -74,7 +90,7 @@ func (call *call) convertError(err error) *openai.Error {
 			return newError(http.StatusBadRequest, "too_many_choices", "The request cannot run: %s.", refusal.Reason)
 		}
 		call.observation.RefusalCause = cmp.Or(refusal.Cause, request.CausePool)
-		return newError(http.StatusTooManyRequests, "overloaded", "The request was refused and nothing was stored: %s.", refusal.Reason)
+		return newRefusalError(refusal)
 	}
 	switch {
 	case errors.Is(err, request.ErrNotFound):

@@ -110,17 +110,23 @@ func startServer(t testing.TB, listener net.Listener, backend Backend, options O
 
 func runWithFixture(t *testing.T, options Options, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		network := memnet.New(memnet.Options{})
-		listener, err := network.Listen(gatewayAddress)
-		testutil.RequireNoError(t, err)
-		f := &fixture{
-			T: t, backend: newFakeBackend(), network: network, listener: &countingListener{Listener: listener},
-			client: &http.Client{Transport: &http.Transport{DialContext: network.NewDialer("client")}}, baseURL: "http://" + gatewayAddress,
-		}
-		f.server = startServer(t, f.listener, f.backend, options)
+		f := newFixture(t, options)
 		defer f.client.CloseIdleConnections()
 		test(f)
 	})
+}
+
+func newFixture(t *testing.T, options Options) *fixture {
+	network := memnet.New(memnet.Options{})
+	listener, err := network.Listen(gatewayAddress)
+	testutil.RequireNoError(t, err)
+	f := &fixture{
+		T: t, backend: newFakeBackend(), network: network, listener: &countingListener{Listener: listener},
+		client:  &http.Client{Transport: &http.Transport{DialContext: network.NewDialer("client")}},
+		baseURL: "http://" + gatewayAddress,
+	}
+	f.server = startServer(t, f.listener, f.backend, options)
+	return f
 }
 
 // sendRequest returns once the response headers arrive. Each header is "Name: value".

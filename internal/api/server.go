@@ -24,14 +24,16 @@ type Server struct {
 	mux           *http.ServeMux
 	authenticator atomic.Pointer[authenticator]
 	results       *resultRenderer
-	cancelCalls   context.CancelFunc
-	goroutines    sync.WaitGroup
-	idleScanner   *idleScanner
-	writeQueue    writeQueue
-	batchBuffers  sync.Pool
-	uploadGate    *uploadGate
-	bodies        overload.Budget
-	readers       readerBudget
+	// ctx ends at Close.
+	ctx          context.Context
+	cancelCalls  context.CancelFunc
+	goroutines   sync.WaitGroup
+	idleScanner  *idleScanner
+	writeQueue   writeQueue
+	batchBuffers sync.Pool
+	uploadGate   *uploadGate
+	bodies       overload.Budget
+	readers      readerBudget
 
 	// multiplexedCalls is read-locked by each HTTP/2 call, which can outlive its connection.
 	multiplexedCalls sync.RWMutex
@@ -49,7 +51,9 @@ type Server struct {
 func NewServer(options Options) *Server {
 	options.applyDefaults()
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &Server{options: options, results: newResultRenderer(), cancelCalls: cancel, uploadGate: newUploadGate()}
+	server := &Server{
+		options: options, results: newResultRenderer(), ctx: ctx, cancelCalls: cancel, uploadGate: newUploadGate(),
+	}
 	server.bodies.Limit, server.readers.Limit = options.Limits.MaxBufferedBodyBytes, options.Limits.MaxReaderBytes
 	server.readers.outputs = map[request.ID]*sharedOutput{}
 	server.SetAPIKeys(options.APIKeys)
@@ -73,7 +77,7 @@ func NewServer(options Options) *Server {
 
 // Serve accepts connections until Close, and then returns nil. It closes listener.
 func (server *Server) Serve(listener net.Listener) error {
-	listener = clientListener{Listener: listener, isEncrypted: server.options.TLS != nil, gate: server.options.Gate}
+	listener = clientListener{Listener: listener, server: server}
 	if server.options.TLS != nil {
 		config := server.options.TLS.Clone()
 		config.NextProtos = []string{"h2", "http/1.1"}

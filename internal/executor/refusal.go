@@ -20,9 +20,6 @@ var (
 	errProbing = &request.RefusedError{
 		Cause: "probing", Reason: "no server has answered the continuation probe yet", RetryAfter: time.Second,
 	}
-	errLeaderSaturated = &request.RefusedError{
-		Cause: "cpu", Reason: "the CPU of the gateway replica that would run it is saturated", RetryAfter: time.Second,
-	}
 	errLiveMemory = &request.RefusedError{
 		Cause: "live_memory_full", RetryAfter: 2 * time.Second,
 		Reason: "the gateway replica that would run it has reached limits.max_live_bytes",

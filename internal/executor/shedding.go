@@ -19,7 +19,10 @@ func (service *Service) admitAndExecute(ctx context.Context, leader *leader, fro
 		case err == nil:
 			defer service.options.Gate.Leave(overload.Peer)
 		case errors.Is(err, overload.ErrSaturated):
-			return refuseUnlessStored(ctx, leader, from, command, errLeaderSaturated)
+			return refuseUnlessStored(ctx, leader, from, command, &request.RefusedError{
+				Cause: "cpu", Reason: "the CPU of the gateway replica that would run it is saturated",
+				RetryAfter: overload.DrawRetryAfter(),
+			})
 		default:
 			return &Reply{Status: ReplyStatus_NOT_LEADER}
 		}

@@ -10,7 +10,7 @@ type KeyDigest [16]byte
 
 // DigestKey returns the digest of caller's idempotency key.
 func DigestKey(caller, key string) KeyDigest {
-	encoded := binary.AppendUvarint(nil, uint64(len(caller)))
+	encoded := binary.AppendUvarint(make([]byte, 0, 128), uint64(len(caller)))
 	sum := sha256.Sum256(append(append(encoded, caller...), key...))
 	return KeyDigest(sum[:])
 }

@@ -9,6 +9,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,19 +24,20 @@ const (
 	// minLimit keeps new work flowing while the delay has another cause, such as other processes or the
 	// refusals themselves.
 	minLimit = 64
-	// Each sample adds 1 and a growthDivisor-th to the limit, or takes a reductionDivisor-th from what is in progress.
-	growthDivisor, reductionDivisor = 64, 10
+	// A sample within the target adds 1 and a growthDivisor-th to the limit.
+	growthDivisor = 64
+	// A sample above it keeps a share of what is in progress. A long delay keeps less, because samples are then rare.
+	minKeptShare, maxKeptShare = 0.5, 0.9
+	// A standing queue holds a queueDivisor-th of the limit, which replaces the submissions that end together.
+	queueDivisor = 2
 	// standingWait is the wait after which a submission in a standing queue is refused.
-	standingWait = 100 * time.Millisecond
+	standingWait = 250 * time.Millisecond
 	// maxLimit is far above what any replica has in progress, so a gate that has not seen saturation delays nothing.
 	maxLimit = 1 << 14
 	// burstDuration is the age from which a queue that has not been empty counts as standing.
 	burstDuration = time.Second
-	// maxIntakePerSample bounds the requests that a saturated replica parses between two samples. A sample waits in the
-	// run queue, so this bounds the runnable goroutines before the reader of a heartbeat.
-	maxIntakePerSample = 128
-	// maxRefusalsPerSample spreads the refusals of a long queue. It exceeds the intake, so that the queue shrinks.
-	maxRefusalsPerSample = 2 * maxIntakePerSample
+	// maxRefusalsPerSample spreads the refusals of the queue that a burst has left.
+	maxRefusalsPerSample = 256
 	// maxClockStep is the most that one sample adds to the gate's clock, so that a pause of the process expires nothing.
 	maxClockStep = 100 * time.Millisecond
 )
@@ -112,6 +114,10 @@ func (gate *Gate) Enter(ctx context.Context, origin Origin) error {
 		gate.mutex.Unlock()
 		return nil
 	}
+	if gate.refuseIfFull(origin) {
+		gate.mutex.Unlock()
+		return ErrSaturated
+	}
 	waiting := &waiter{result: make(chan error, 1), arrivalTime: gate.now}
 	element := queue.waiters.PushBack(waiting)
 	gate.lastWaitTime = gate.now
@@ -129,6 +135,26 @@ func (gate *Gate) Enter(ctx context.Context, origin Origin) error {
 	}
 	queue.waiters.Remove(element)
 	return ctx.Err()
+}
+
+// RefuseEarly reports whether Enter would refuse a Client submission without a wait, and counts that as a refusal.
+func (gate *Gate) RefuseEarly() bool {
+	if !gate.IsSaturated() {
+		return false
+	}
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	return gate.refuseIfFull(Client)
+}
+
+func (gate *Gate) refuseIfFull(origin Origin) bool {
+	queue := &gate.queues[origin]
+	// Only the limits of the other replicas bound the Peer queue, because a refusal there wastes their work.
+	if origin == Peer || !queue.isStanding(gate.now) || queue.waiters.Len() < gate.limit/queueDivisor {
+		return false
+	}
+	queue.refusalTime = gate.now
+	return true
 }
 
 // Leave ends a submission that Enter has admitted.
@@ -171,7 +197,8 @@ func (gate *Gate) addSample(delay, elapsed time.Duration) bool {
 	case delay <= targetDelay:
 		gate.limit = min(gate.limit+1+gate.limit/growthDivisor, maxLimit)
 	case activeCount > minLimit:
-		gate.limit = max(min(gate.limit, activeCount)*(reductionDivisor-1)/reductionDivisor, minLimit)
+		share := min(max(math.Sqrt(float64(targetDelay)/float64(delay)), minKeptShare), maxKeptShare)
+		gate.limit = max(int(share*float64(min(gate.limit, activeCount))), minLimit)
 	}
 	gate.intake.refill()
 	gate.admitWaiters()
@@ -181,8 +208,11 @@ func (gate *Gate) addSample(delay, elapsed time.Duration) bool {
 		}
 		gate.queues[origin].refuseOverdue(gate.now)
 	}
+	if gate.intake.hasWaiters() {
+		gate.lastWaitTime = gate.now
+	}
 	gate.isSaturated.Store(gate.now-gate.lastWaitTime < burstDuration)
-	if gate.countActive() > 0 || gate.intake.waiters.Len() > 0 {
+	if gate.countActive() > 0 || gate.intake.hasWaiters() {
 		gate.lastUseTime = gate.now
 	}
 	if !gate.isInUse() {
@@ -204,17 +234,12 @@ func (gate *Gate) hasRoom(origin Origin) bool {
 	return gate.countActive() < gate.limit
 }
 
-// admitWaiters takes the newest waiter of a standing queue, so that the requests that are served stay fast.
 func (gate *Gate) admitWaiters() {
 	for origin := range gate.queues {
 		queue := &gate.queues[origin]
 		for queue.waiters.Len() > 0 && gate.hasRoom(Origin(origin)) {
-			next := queue.waiters.Front()
-			if queue.isStanding(gate.now) {
-				next = queue.waiters.Back()
-			}
 			queue.activeCount++
-			queue.waiters.Remove(next).(*waiter).result <- nil
+			queue.waiters.Remove(queue.waiters.Front()).(*waiter).result <- nil
 		}
 	}
 }

@@ -175,7 +175,7 @@ func TestCancelledWaiterHoldsNothing(t *testing.T) {
 	})
 }
 
-func TestRefusalsArePacedBySamples(t *testing.T) {
+func TestRefusalsOfBurstArePacedBySamples(t *testing.T) {
 	runModel(t, func(m *model) {
 		defer m.fillGate(Peer)()
 		var clients sync.WaitGroup
@@ -194,12 +194,30 @@ func TestRefusalsArePacedBySamples(t *testing.T) {
 	})
 }
 
+func TestFullStandingQueueRefusesWithoutWait(t *testing.T) {
+	runModel(t, func(m *model) {
+		defer m.fillGate(Peer)()
+		testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
+		testutil.ExpectEqual(t, "early refusal while the queue has room", false, m.gate.RefuseEarly())
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range minLimit / queueDivisor {
+			clients.Go(m.submit)
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		testutil.ExpectEqual(t, "early refusal", true, m.gate.RefuseEarly())
+		testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
+		testutil.ExpectEqual(t, "virtual time of the refusal", 0, time.Since(startTime))
+	})
+}
+
 func TestIntakeIsPacedOnlyWhileSaturated(t *testing.T) {
 	runModel(t, func(m *model) {
 		measureIntake := func() time.Duration {
 			startTime := time.Now()
-			for range 4 * maxIntakePerSample {
-				m.gate.WaitForIntake()
+			for range 4 * intakePerSample {
+				m.gate.WaitForIntake(Screened)
 			}
 			return time.Since(startTime)
 		}
@@ -209,4 +227,40 @@ func TestIntakeIsPacedOnlyWhileSaturated(t *testing.T) {
 		samplePeriod := sampleInterval + 2*targetDelay
 		testutil.ExpectInRange(t, "virtual time while saturated", 2*samplePeriod, 4*samplePeriod, measureIntake())
 	})
+}
+
+func TestUrgentAndNewRequestsPassIntakeBacklog(t *testing.T) {
+	runModel(t, func(m *model) {
+		defer m.fillGate(Peer)()
+		testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		addBacklog := func() {
+			for range 5 * intakePerSample {
+				clients.Go(func() { m.gate.WaitForIntake(Screened) })
+			}
+			synctest.Wait()
+		}
+		expectShortWait := func(name string, class Class) {
+			startTime := time.Now()
+			m.gate.WaitForIntake(class)
+			testutil.ExpectInRange(t, name, 0, sampleInterval+2*targetDelay, time.Since(startTime))
+		}
+		addBacklog()
+		expectShortWait("wait of the newest submission", Screened)
+		addBacklog()
+		clients.Go(func() { expectShortWait("wait of an urgent call between two backlogs", Urgent) })
+		synctest.Wait()
+		addBacklog()
+	})
+}
+
+func TestRetryAfterIsSpread(t *testing.T) {
+	delays := map[time.Duration]bool{}
+	for range 100 {
+		delay := DrawRetryAfter()
+		testutil.ExpectInRange(t, "delay", 500*time.Millisecond, time.Second, delay)
+		delays[delay] = true
+	}
+	testutil.ExpectInRange(t, "distinct delays", 90, 100, len(delays))
 }

@@ -1,38 +1,87 @@
 package overload
 
-import "container/list"
+import (
+	"container/list"
+	"math/rand/v2"
+	"time"
+)
 
-// intake paces the parsing of HTTP requests on a saturated replica. Clients that retry can send so many requests that
-// reading their headers alone fills the run queue, before the gate can tell a new submission from any other call.
+// Class is what the first bytes of an HTTP request show about its urgency and its cost.
+type Class int
+
+const (
+	// Urgent is a call that starts no work, such as a resumption, a cancellation or a health probe. It goes first.
+	Urgent Class = iota
+	// Screened is a submission that can be refused without net/http.
+	Screened
+	// Unscreened is any other call.
+	Unscreened
+	// Handshake is the first call of a TLS connection.
+	Handshake
+)
+
+// intakeCosts holds the relative CPU time of a refusal or a short answer in each Class.
+var intakeCosts = [...]int{Urgent: 3, Screened: 1, Unscreened: 3, Handshake: 16}
+
+// intakePerSample bounds the cost of the requests that a saturated replica starts between two samples. A sample waits
+// in the run queue, so this bounds the work before the reader of a heartbeat, and leaves CPU time for accepted work.
+const intakePerSample = 768
+
+// intake paces the HTTP requests on a saturated replica. Clients that retry can send so many that refusing them alone
+// would fill the run queue.
 type intake struct {
-	// credit is the number of requests that may still start before the next sample.
+	// credit is the cost that may still start before the next sample.
 	credit int
-	// waiters holds a chan struct{} for each request that waits, oldest first.
-	waiters list.List
+	// urgent and others hold each *intakeWaiter, oldest first.
+	urgent, others list.List
 }
 
-// WaitForIntake blocks, while the gate is saturated, until another request may be parsed.
-func (gate *Gate) WaitForIntake() {
+type intakeWaiter struct {
+	cost     int
+	admitted chan struct{}
+}
+
+// WaitForIntake blocks, while the gate is saturated, until another request of class may start.
+func (gate *Gate) WaitForIntake(class Class) {
 	if !gate.IsSaturated() {
 		return
 	}
+	intake := &gate.intake
 	gate.mutex.Lock()
-	if gate.intake.credit > 0 || !gate.isSaturated.Load() {
-		gate.intake.credit--
+	if intake.credit > 0 || !gate.isSaturated.Load() {
+		intake.credit -= intakeCosts[class]
 		gate.mutex.Unlock()
 		return
 	}
-	admitted := make(chan struct{})
-	gate.intake.waiters.PushBack(admitted)
+	waiting := &intakeWaiter{cost: intakeCosts[class], admitted: make(chan struct{})}
+	if class == Urgent {
+		intake.urgent.PushBack(waiting)
+	} else {
+		intake.others.PushBack(waiting)
+	}
 	gate.mutex.Unlock()
 	select {
-	case <-admitted:
+	case <-waiting.admitted:
 	case <-gate.stopped:
 	}
 }
 
+func (intake *intake) hasWaiters() bool { return intake.urgent.Len()+intake.others.Len() > 0 }
+
+// refill starts the newest of the requests that are not urgent. In arrival order, a lasting backlog would admit only
+// requests whose clients have timed out.
 func (intake *intake) refill() {
-	for intake.credit = maxIntakePerSample; intake.credit > 0 && intake.waiters.Len() > 0; intake.credit-- {
-		close(intake.waiters.Remove(intake.waiters.Front()).(chan struct{}))
+	for intake.credit = intakePerSample; intake.credit > 0 && intake.hasWaiters(); {
+		queue, next := &intake.urgent, intake.urgent.Front()
+		if next == nil {
+			queue, next = &intake.others, intake.others.Back()
+		}
+		waiting := queue.Remove(next).(*intakeWaiter)
+		intake.credit -= waiting.cost
+		close(waiting.admitted)
 	}
 }
+
+// DrawRetryAfter returns the delay for a client that a Gate has refused. It is random, so that the clients of one burst
+// do not return together. It is 1 s at most, so that two retries end soon after the overload, also in whole seconds.
+func DrawRetryAfter() time.Duration { return time.Second - rand.N(time.Second/2) }
