@@ -158,7 +158,8 @@ func (server *Server) refuseEarly(head requestHead) bool {
 		return false
 	}
 	if head.idempotencyKey != nil {
-		if isUnused, _ := server.options.Backend.IsKeyUnused(server.ctx, caller, string(head.idempotencyKey)); !isUnused {
+		key := string(head.idempotencyKey)
+		if isUnused, _ := server.options.Backend.IsKeyUnused(server.ctx, caller, key); !isUnused {
 			return false // The handler repeats the lookup, and reports its error.
 		}
 	}

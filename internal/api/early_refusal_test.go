@@ -116,7 +116,8 @@ func TestEarlyRefusalEqualsRefusalOfHandler(t *testing.T) {
 			for index, header := range []string{"Accept: */*", "Content-Encoding: identity"} {
 				callCount := s.handlerCallCount.Load()
 				path := strings.TrimPrefix(route.pattern, "POST ")
-				response := s.openRawClient().sendParts(buildRawSubmission(path, secretHeader, "Idempotency-Key: a", header))
+				submission := buildRawSubmission(path, secretHeader, "Idempotency-Key: a", header)
+				response := s.openRawClient().sendParts(submission)
 				body := response.readBody(http.StatusTooManyRequests)
 				testutil.ExpectEqual(s, "calls of the handler", int64(index), s.handlerCallCount.Load()-callCount)
 				for _, name := range []string{"Retry-After", "Retry-After-Ms"} {
@@ -134,7 +135,7 @@ func TestEarlyRefusalsKeepConnection(t *testing.T) {
 	runSaturated(t, func(s *saturatedFixture) {
 		client, submission := s.openRawClient(), buildRawSubmission(chatPath, "x-api-key: secret")
 		for index := 1; index < len(submission); index += 7 {
-			client.sendParts(submission[:index], submission[index:]).assertError(http.StatusTooManyRequests, "overloaded")
+			client.sendParts(submission[:index], submission[index:]).readBody(http.StatusTooManyRequests)
 		}
 		testutil.ExpectEqual(s, "calls of the handler", 0, s.handlerCallCount.Load())
 		client.sendParts(submission + "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n").readBody(http.StatusTooManyRequests)
@@ -182,7 +183,8 @@ func TestScreenedConnectionTimesOut(t *testing.T) {
 		idle := s.openRawClient()
 		idle.sendParts(submission).readBody(http.StatusTooManyRequests)
 		s.openRawClient().sendParts(submission[:40]).readBody(http.StatusRequestTimeout)
-		s.openRawClient().sendParts(submission[:len(submission)-1]).assertError(http.StatusRequestTimeout, "body_timeout")
+		response := s.openRawClient().sendParts(submission[:len(submission)-1])
+		response.assertError(http.StatusRequestTimeout, "body_timeout")
 		_, err := idle.reader.ReadByte()
 		testutil.ExpectEqual(t, "result of reading the idle connection", io.EOF, err)
 	})

@@ -68,7 +68,8 @@ func scanHead(data []byte) (head requestHead, state headState) {
 		case "x-api-key":
 			field = &head.apiKey
 		case "idempotency-key":
-			field, isValid = &head.idempotencyKey, len(value) > 0 && len(value) <= MaxIdempotencyKeyBytes && value[0] != '"'
+			field = &head.idempotencyKey
+			isValid = len(value) > 0 && len(value) <= MaxIdempotencyKeyBytes && value[0] != '"'
 		case "last-event-id":
 			head.isResumption, isValid = true, false
 		case "connection":

@@ -36,6 +36,9 @@ const (
 	maxLimit = 1 << 14
 	// burstDuration is the age from which a queue that has not been empty counts as standing.
 	burstDuration = time.Second
+	// A queue of maxBurstFactor times the limit is standing at once. It would not empty within burstDuration, and each
+	// waiter holds a connection, here and in a proxy.
+	maxBurstFactor = 8
 	// maxRefusalsPerSample spreads the refusals of the queue that a burst has left.
 	maxRefusalsPerSample = 256
 	// maxClockStep is the most that one sample adds to the gate's clock, so that a pause of the process expires nothing.
@@ -149,6 +152,9 @@ func (gate *Gate) RefuseEarly() bool {
 
 func (gate *Gate) refuseIfFull(origin Origin) bool {
 	queue := &gate.queues[origin]
+	if queue.waiters.Len() >= maxBurstFactor*gate.limit {
+		queue.emptyTime = min(queue.emptyTime, gate.now-2*burstDuration)
+	}
 	// Only the limits of the other replicas bound the Peer queue, because a refusal there wastes their work.
 	if origin == Peer || !queue.isStanding(gate.now) || queue.waiters.Len() < gate.limit/queueDivisor {
 		return false

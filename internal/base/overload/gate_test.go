@@ -181,7 +181,7 @@ func TestRefusalsOfBurstArePacedBySamples(t *testing.T) {
 		var clients sync.WaitGroup
 		var mutex sync.Mutex
 		countsByTime := map[time.Time]int{}
-		for range 10 * maxRefusalsPerSample {
+		for range 2 * maxRefusalsPerSample {
 			clients.Go(func() {
 				testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
 				mutex.Lock()
@@ -190,7 +190,22 @@ func TestRefusalsOfBurstArePacedBySamples(t *testing.T) {
 			})
 		}
 		clients.Wait()
-		testutil.ExpectEqual(t, "samples with refusals", 10, len(countsByTime))
+		testutil.ExpectEqual(t, "samples with refusals", 2, len(countsByTime))
+	})
+}
+
+func TestOversizedBurstIsRefusedWithoutWait(t *testing.T) {
+	runModel(t, func(m *model) {
+		defer m.fillGate(Peer)()
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range maxBurstFactor*minLimit + 10 {
+			clients.Go(m.submit)
+		}
+		synctest.Wait()
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		testutil.ExpectEqual(m.t, "immediate refusals", 10, m.refusalCount)
 	})
 }
 

@@ -9,8 +9,8 @@ import (
 	"lengthwise/internal/base/timing"
 )
 
-// LimitMemory makes the collector keep the process within boundBytes until ctx ends, unless GOMEMLIMIT is set. The bound
-// assumes that the heap doubles between collections, so that half is a reserve for accepted work that exceeds a budget.
+// LimitMemory makes the collector keep the process within boundBytes until ctx ends, unless GOMEMLIMIT is set.
+// The bound lets the heap double between collections, so half of it is a reserve for work that exceeds a budget.
 func LimitMemory(ctx context.Context, boundBytes int64) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
