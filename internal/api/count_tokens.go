@@ -24,7 +24,7 @@ func countTokens(call *call) error {
 		return err
 	}
 	chat := submitted.Chat
-	if err := call.selectModel(chat.Model); err != nil {
+	if _, err := call.selectModel(chat); err != nil {
 		return err
 	}
 	tokenCount, isKnown := 0, false

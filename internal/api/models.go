@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 )
@@ -32,7 +31,7 @@ func newModelObject(model string) modelObject {
 
 func listModels(call *call) error {
 	models := []modelObject{}
-	for _, model := range call.server.options.GetModels() {
+	for _, model := range call.server.listModelNames() {
 		models = append(models, newModelObject(model))
 	}
 	page := struct {
@@ -49,19 +48,20 @@ func listModels(call *call) error {
 }
 
 func getModel(call *call) error {
-	if err := call.selectModel(call.request.PathValue("model")); err != nil {
+	name := call.request.PathValue("model")
+	route, err := call.findRoute(name)
+	if err != nil {
 		return err
 	}
-	return call.writeValue(newModelObject(call.observation.Model))
+	if route == nil {
+		call.observation.Model = name
+	}
+	return call.writeValue(newModelObject(name))
 }
 
-func (call *call) selectModel(model string) error {
-	models := call.server.options.GetModels()
-	if !slices.Contains(models, model) {
-		err := newError(http.StatusNotFound, "model_not_found", "The model %.256q does not exist; expected one of: %s.", model, strings.Join(models, ", "))
-		err.Param = "model"
-		return err
-	}
-	call.observation.Model = model
-	return nil
+func newUnknownModelError(name string, knownNames []string) error {
+	err := newError(http.StatusNotFound, "model_not_found",
+		"The model %.256q does not exist; expected one of: %s.", name, strings.Join(knownNames, ", "))
+	err.Param = "model"
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"lengthwise/internal/alias"
 	"lengthwise/internal/api/directory"
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/overload"
@@ -51,6 +52,10 @@ type Options struct {
 	Predict func(model string, input predictor.Input) predictor.Distribution
 	// GetModels returns the configured models. It is called for every request.
 	GetModels func() []string
+	// GetAliases returns the current aliases and adapters. It is called for every request. The default has none.
+	GetAliases func() *alias.Table
+	// RecordsEndUser stores each request's user with it, for the usage log.
+	RecordsEndUser bool
 	// CheckReplicaReady is Backend.CheckReady without the generation servers. The default is Backend.CheckReady.
 	CheckReplicaReady func() error
 	// CountPromptTokens, if set, asks a server for the size of a chat request's prompt.
@@ -103,6 +108,9 @@ func (options *Options) applyDefaults() {
 	options.KeepAliveInterval = cmp.Or(options.KeepAliveInterval, time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Descriptors = cmp.Or(options.Descriptors, descriptor.NewBudget(0))
+	if options.GetAliases == nil {
+		options.GetAliases = func() *alias.Table { return nil }
+	}
 	if options.CheckReplicaReady == nil {
 		options.CheckReplicaReady = options.Backend.CheckReady
 	}

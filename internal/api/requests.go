@@ -88,7 +88,7 @@ func (call *call) deleteObject(object string) error {
 
 func buildRequestStatus(id request.ID, view request.View) requestStatus {
 	status := requestStatus{
-		ID: id.String(), Object: "request", Model: view.GetSpec().GetModel(),
+		ID: id.String(), Object: "request", Model: view.GetSpec().GetServedModel(),
 		Status:     strings.ToLower(view.Status.String()),
 		OutputText: openai.ExtractText(view.Output), OutputTokens: view.TokenCount,
 		AttemptCount: view.AttemptCount, PreemptionCount: view.PreemptionCount,

@@ -48,11 +48,13 @@ func (call *call) submitRequest(key string) (*request.Spec, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := call.selectModel(submitted.Chat.Model); err != nil {
+	selection, err := call.selectModel(submitted.Chat)
+	if err != nil {
 		return nil, err
 	}
 	call.observation.Stream = submitted.Chat.Stream
 	spec := call.buildSpec(submitted)
+	call.recordAttribution(spec, submitted.Chat, selection)
 	retryCount, isSDK := parseRetryCount(call.request.Header)
 	spec.KeepsBody, spec.Retriable = submitted.KeepsBody, isSDK && key == ""
 	spec.LowPriority, spec.Transient = submitted.Chat.LowPriority, submitted.Chat.Transient

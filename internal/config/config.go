@@ -22,6 +22,7 @@ import (
 type Config struct {
 	Replicas []Replica `yaml:"replicas"`
 	Pools    []Pool    `yaml:"pools"`
+	Aliases  []Alias   `yaml:"aliases,omitempty"`
 	// ShardCount is the number of Raft groups. It is fixed when the cluster is founded.
 	ShardCount int `yaml:"shards,omitempty"`
 	// Leaders is "all" or the number of replicas that lead shards. With sidecars, 4 leaders of 20 save a quarter of the
@@ -35,6 +36,7 @@ type Config struct {
 	Streams       Streams       `yaml:"streams,omitempty"`
 	Limits        Limits        `yaml:"limits,omitempty"`
 	CORS          CORS          `yaml:"cors,omitempty"`
+	Usage         Usage         `yaml:"usage,omitempty"`
 	ShutdownGrace time.Duration `yaml:"shutdown_grace,omitempty"`
 }
 
@@ -78,6 +80,8 @@ func Parse(fileName string, data []byte) (*Config, error) {
 	}
 	document.validateConfig(config)
 	document.validateCORS(&config.CORS)
+	document.validateModelNames(config)
+	document.validateUsage(config.Usage)
 	if err := document.joinErrors(); err != nil {
 		return nil, err
 	}
@@ -113,7 +117,7 @@ func (c *Config) CheckFiles() error {
 }
 
 func (c *Config) resolvePaths(directory string) {
-	paths := []*string{&c.TLS.CertFile, &c.TLS.KeyFile, &c.Scheduler.PredictorModel}
+	paths := []*string{&c.TLS.CertFile, &c.TLS.KeyFile, &c.Scheduler.PredictorModel, &c.Usage.LogDirectory}
 	for index := range c.Pools {
 		pool := &c.Pools[index]
 		paths = append(paths, &pool.ServersFile, &pool.TLS.CAFile, &pool.TLS.CertFile, &pool.TLS.KeyFile,

@@ -8,6 +8,8 @@ import (
 // Pool is the set of generation servers of one model.
 type Pool struct {
 	Model string `yaml:"model"`
+	// Adapters are further names that every server knows, such as those of LoRA adapters.
+	Adapters []string `yaml:"adapters,omitempty"`
 	// Slots is the number of concurrent generations of each server that does not set its own.
 	Slots int `yaml:"slots,omitempty"`
 	// Engine is auto, vllm, sglang, llamacpp or generic.

@@ -10,8 +10,11 @@ import (
 var (
 	reloadableKeys = []string{
 		"replicas", "leaders", "pools", "shutdown_grace", "limits.min_free_disk", "tls.cert_file", "tls.key_file",
+		"aliases",
 	}
-	reloadablePoolKeys = []string{"slots", "servers", "servers_file", "servers_dns", "api_key_env", "max_attempts"}
+	reloadablePoolKeys = []string{
+		"slots", "servers", "servers_file", "servers_dns", "api_key_env", "max_attempts", "adapters",
+	}
 )
 
 // CheckReload refuses a change that not even a restart could apply.

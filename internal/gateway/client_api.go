@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"lengthwise/internal/alias"
 	"lengthwise/internal/api"
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
@@ -20,11 +21,14 @@ func (replica *replica) startClientAPI() error {
 		return err
 	}
 	limits := replica.config.Limits
+	replica.reloads.aliases.Store(alias.NewTable(replica.config))
 	replica.clientAPI = api.NewServer(api.Options{
 		Backend:           clientBackend{Service: replica.executor, replica: replica},
 		Predict:           replica.pools.predict,
 		CountPromptTokens: replica.pools.countPromptTokens,
 		GetModels:         replica.pools.getModels,
+		GetAliases:        replica.reloads.aliases.Load,
+		RecordsEndUser:    replica.usage.log != nil,
 		GetAnnouncement:   (&announcer{replica: replica}).getAnnouncement,
 		APIKeys:           replica.GetSecrets().APIKeys,
 		AllowedOrigins:    replica.config.CORS.Origins,

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"lengthwise/internal/admin"
+	"lengthwise/internal/alias"
 	"lengthwise/internal/config"
 	"lengthwise/internal/sidecar"
 )
@@ -16,6 +17,7 @@ import (
 type reloadState struct {
 	config      atomic.Pointer[config.Config]
 	credentials atomic.Pointer[credentials]
+	aliases     atomic.Pointer[alias.Table]
 	lastResult  atomic.Pointer[admin.ReloadResult]
 	// requests carries the admin API's calls to that goroutine. Each has room for its result.
 	requests chan chan admin.ReloadResult
@@ -151,6 +153,7 @@ func (replica *replica) applyFiles(ctx context.Context) (restartKeys []string, e
 	replica.reloads.credentials.Store(loaded)
 	replica.clientAPI.SetAPIKeys(loaded.APIKeys)
 	replica.configureTopology(ctx, merged.Pools)
+	replica.reloads.aliases.Store(alias.NewTable(merged)) // Its pools are now in the topology.
 	replica.startDiscovery()
 	return restartKeys, nil
 }

@@ -45,6 +45,7 @@ type replica struct {
 	runners   *runner.Directory
 	executor  *executor.Service
 	clientAPI *api.Server
+	usage     usageRecorders
 
 	topology   topologyState
 	isDraining atomic.Bool
@@ -65,7 +66,8 @@ func runReplica(ctx context.Context, options *Options, directory dataDirectory) 
 	defer func() { options.Config = replica.getConfig() }()
 	defer replica.close()
 	steps := []func() error{
-		replica.loadIdentity, replica.openStore, replica.startTelemetry, replica.openPools, replica.openTransport,
+		replica.loadIdentity, replica.openStore, replica.startTelemetry, replica.startUsageRecorders,
+		replica.openPools, replica.openTransport,
 		replica.openRunners, replica.startReplication, replica.startClientAPI, replica.startMonitors, replica.startAdminAPI,
 	}
 	for _, step := range steps {
@@ -159,6 +161,7 @@ func (replica *replica) openStore() (err error) {
 	options.OnProgress = func(progress store.Progress) {
 		replica.executor.OnProgress(progress)
 		replica.recordProgress(progress)
+		replica.recordUsage(progress)
 	}
 	if replica.store, err = store.Open(options); err == nil {
 		replica.addCloser("store", replica.store.Close)

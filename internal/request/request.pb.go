@@ -242,7 +242,13 @@ type Spec struct {
 	// Number of replies that the server generates at once, each in a slot. 0 means 1.
 	ChoiceCount uint32 `protobuf:"varint,51,opt,name=choice_count,json=choiceCount,proto3" json:"choice_count,omitempty"`
 	// Hash of a long prefix that other conversations may share, or 0. It selects the cell unless it is very common.
-	PrefixKey     uint64 `protobuf:"fixed64,52,opt,name=prefix_key,json=prefixKey,proto3" json:"prefix_key,omitempty"`
+	PrefixKey uint64 `protobuf:"fixed64,52,opt,name=prefix_key,json=prefixKey,proto3" json:"prefix_key,omitempty"`
+	// The name in the client's request, if it was resolved as an alias or an adapter. It is only logged.
+	RequestedModel string `protobuf:"bytes,60,opt,name=requested_model,json=requestedModel,proto3" json:"requested_model,omitempty"`
+	// The adapter that body names. Responses show it in place of model. It needs cluster version 3.
+	Adapter string `protobuf:"bytes,61,opt,name=adapter,proto3" json:"adapter,omitempty"`
+	// The client's identifier of its end user. It is set only for the usage log.
+	EndUser       string `protobuf:"bytes,62,opt,name=end_user,json=endUser,proto3" json:"end_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +477,27 @@ func (x *Spec) GetPrefixKey() uint64 {
 		return x.PrefixKey
 	}
 	return 0
+}
+
+func (x *Spec) GetRequestedModel() string {
+	if x != nil {
+		return x.RequestedModel
+	}
+	return ""
+}
+
+func (x *Spec) GetAdapter() string {
+	if x != nil {
+		return x.Adapter
+	}
+	return ""
+}
+
+func (x *Spec) GetEndUser() string {
+	if x != nil {
+		return x.EndUser
+	}
+	return ""
 }
 
 // Usage counts a request's tokens across all attempts.
@@ -1027,7 +1054,7 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xc5\a\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xa3\b\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -1064,7 +1091,10 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\rprefix_hashes\x182 \x03(\x06R\fprefixHashes\x12!\n" +
 	"\fchoice_count\x183 \x01(\rR\vchoiceCount\x12\x1d\n" +
 	"\n" +
-	"prefix_key\x184 \x01(\x06R\tprefixKeyJ\x04\b \x10!\"\x85\x01\n" +
+	"prefix_key\x184 \x01(\x06R\tprefixKey\x12'\n" +
+	"\x0frequested_model\x18< \x01(\tR\x0erequestedModel\x12\x18\n" +
+	"\aadapter\x18= \x01(\tR\aadapter\x12\x19\n" +
+	"\bend_user\x18> \x01(\tR\aendUserJ\x04\b \x10!\"\x85\x01\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +

@@ -81,6 +81,9 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		PrefixHashes:       spec.PrefixHashes,
 		ChoiceCount:        spec.ChoiceCount,
 		PrefixKey:          spec.PrefixKey,
+		RequestedModel:     spec.RequestedModel,
+		Adapter:            spec.Adapter,
+		EndUser:            spec.EndUser,
 		unknownFields:      spec.unknownFields,
 	}
 }

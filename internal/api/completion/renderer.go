@@ -88,7 +88,8 @@ type Renderer struct {
 // NewRenderer returns a renderer that does not retain spec.
 func NewRenderer(id request.ID, spec *request.Spec, includeUsage bool) *Renderer {
 	dialect := selectDialect(spec)
-	return &Renderer{dialect: dialect, envelope: buildEnvelope(id, dialect.chunkObject, spec.GetModel()), includeUsage: includeUsage}
+	envelope := buildEnvelope(id, dialect.chunkObject, spec.GetServedModel())
+	return &Renderer{dialect: dialect, envelope: envelope, includeUsage: includeUsage}
 }
 
 // GetFirstNumber returns 1, so that Last-Event-ID 0 means the whole stream.

@@ -56,7 +56,7 @@ type Renderer struct {
 // NewRenderer returns a renderer that does not retain spec.
 func NewRenderer(id request.ID, spec *request.Spec, presentation Presentation) *Renderer {
 	return &Renderer{
-		id: id, model: spec.GetModel(), promptTokenCount: spec.GetPromptTokenCount(), presentation: presentation,
+		id: id, model: spec.GetServedModel(), promptTokenCount: spec.GetPromptTokenCount(), presentation: presentation,
 		reader: translation.DeltaReader{TrimsAnswer: presentation.Version >= 3},
 	}
 }

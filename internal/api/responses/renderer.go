@@ -44,7 +44,8 @@ type Renderer struct {
 
 // NewRenderer returns a renderer that does not retain spec.
 func NewRenderer(id request.ID, spec *request.Spec, presentation Presentation) *Renderer {
-	response := responseObject{ID: id.String(), Object: "response", CreatedAt: id.Time().Unix(), Model: spec.GetModel(),
+	response := responseObject{ID: id.String(), Object: "response", CreatedAt: id.Time().Unix(),
+		Model:  spec.GetServedModel(),
 		Status: statusInProgress}
 	if spec.GetBackground() {
 		response.Status = statusQueued

@@ -216,7 +216,10 @@ func (shard *Shard) applyFinish(entry *request.Entry, record *request.Finish, st
 		}
 	}
 	from := roundToProgressStep(view.TokenCount)
-	shard.store.options.OnProgress(Progress{Summary: view.Summary, FromTokenCount: from, TokenCount: view.TokenCount})
+	shard.store.options.OnProgress(Progress{
+		Summary: view.Summary, FromTokenCount: from, TokenCount: view.TokenCount,
+		FinishedCount: shard.lastSerial - uint64(len(shard.live)),
+	})
 	return true
 }
 

@@ -52,6 +52,9 @@ type Progress struct {
 	// FromTokenCount is the TokenCount of the request's previous Progress.
 	FromTokenCount int
 	TokenCount     int
+	// FinishedCount is set for a finished request. It counts those of its shard, including this one, and
+	// is the same on every replica.
+	FinishedCount uint64
 }
 
 // IsAcceptance reports whether this is the request's first Progress, the only one whose spec always has the body or its chunks.

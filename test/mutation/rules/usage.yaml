@@ -1,0 +1,24 @@
+- name: usage-log-numbers-are-consecutive
+  rule: The lines of a shard have consecutive numbers, so that a missing one is visible.
+  package: internal/gateway
+  test: TestUsageLogNumbersRequestsInOrderOfCompletion
+  mutations:
+    - file: internal/cluster/store/apply.go
+      original: 'FinishedCount: shard.lastSerial - uint64(len(shard.live)),'
+      replacement: 'FinishedCount: view.Serial,'
+- name: first-check-defers-refusal
+  rule: A request is not refused while an added server that may take it awaits its first health check.
+  package: internal/gateway
+  test: TestReplacingAllServersRefusesNothing
+  mutations:
+    - file: internal/scheduling/cell/first_check.go
+      original: 'if uncheckedCount == 0 ||'
+      replacement: 'if uncheckedCount >= 0 ||'
+- name: alias-keeps-conversation-on-one-model
+  rule: The turns of a conversation resolve an alias to the same target.
+  package: internal/gateway
+  test: TestAliasDividesConversationsAndKeepsEachOnOneModel
+  mutations:
+    - file: internal/openai/model.go
+      original: 'parsed.prompt.firstUserText)'
+      replacement: 'parsed.prompt.firstUserText, parsed.prompt.systemText)'
