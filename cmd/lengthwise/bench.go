@@ -48,7 +48,7 @@ func newBenchCommand() *cobra.Command {
 	values.addClientFlags(command)
 	values.addOutputFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if values.options.Workload, err = values.workload.loadOptions(); err != nil {
+		if values.options.Workload, err = values.workload.loadOptions(command); err != nil {
 			return err
 		}
 		if values.options.Cost, err = values.cost.buildCostModel(command, values.options.Workload.Name); err != nil {

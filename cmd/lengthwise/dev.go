@@ -62,7 +62,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&policy, "policy", "", "scheduling policy, as scheduler.policy in the configuration")
 	flags.BoolVar(&useRandomPorts, "random-ports", false, "use random free ports even if the default ports are free")
 	flags.IntVar(&options.BasePort, "base-port", 0,
-		"first client port, in place of 8081; all other ports move by as much, and a busy one is an error")
+		"first client port, such as 18081; the others move by as much from their defaults, and a busy one is an error")
 	flags.StringVar(&options.Directory, "dir", "", "keep the configuration, data and logs in this directory (default: temporary)")
 	flags.BoolVar(&playDemo, "demo", false, fmt.Sprintf("compare FCFS with the default policy through a report burst and a replica crash "+
 		"(changes the defaults to --servers %d --time-scale %g)", demo.DefaultServerCount, demo.DefaultTimeScale))

@@ -26,6 +26,7 @@ type simulateFlags struct {
 	policies, routings []string
 	seeds              []uint
 	findServerCount    bool
+	compare            bool
 	shortWaitTarget    time.Duration
 	jsonPath, htmlPath string
 }
@@ -38,7 +39,8 @@ func newSimulateCommand() *cobra.Command {
 		Example: `  lengthwise simulate --workload burst --scale 0.1
   lengthwise simulate --scale 0.1 --policy gittins,fcfs --max-wait 24h --html burst.html
   lengthwise simulate --workload agents --scale 0.01 --load-factor 1.5 --routing cells,cache-aware
-  lengthwise simulate --workload replay --trace requests.csv --find-servers`,
+  lengthwise simulate --trace requests.csv --find-servers
+  lengthwise simulate --trace /var/log/lengthwise --compare --html sizing.html`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return values.runSimulations(command) },
 	}
@@ -53,6 +55,9 @@ func newSimulateCommand() *cobra.Command {
 	values.registerServerFlags(command)
 	values.registerSchedulerFlags(command)
 	flags.BoolVar(&values.findServerCount, "find-servers", false, "find the fewest servers that refuse nothing and meet --target-wait and --max-slowdown")
+	flags.BoolVar(&values.compare, "compare", false,
+		"find the servers needed with Lengthwise and behind a least-loaded balancer, and compare both on one pool")
+	command.MarkFlagsMutuallyExclusive("compare", "routing")
 	flags.DurationVar(&values.shortWaitTarget, "target-wait", 10*time.Millisecond, "short p99 added wait that --find-servers must meet")
 	flags.StringVar(&values.jsonPath, "json", "", "write a JSON array with one result per run to this file")
 	flags.StringVar(&values.htmlPath, "html", "", "write a self-contained HTML report to this file")
@@ -115,11 +120,15 @@ func (values *simulateFlags) runSimulations(command *cobra.Command) (err error) 
 	if len(values.policies) == 0 || len(values.routings) == 0 {
 		return errors.New("--policy or --routing is empty, expected at least one value in each")
 	}
-	if values.options.Workload, err = values.workload.loadOptions(); err != nil {
+	if values.options.Workload, err = values.workload.loadOptions(command); err != nil {
 		return err
 	}
 	if values.options.Servers.Cost, err = values.cost.buildCostModel(command, values.options.Workload.Name); err != nil {
 		return err
+	}
+	isReplay := strings.EqualFold(values.options.Workload.Name, workload.Replay)
+	if values.options.Servers.Count == 0 && isReplay && (values.findServerCount || values.compare) {
+		values.options.Servers.Count = simulator.EstimateServerCount(values.options)
 	}
 	runs := values.listRuns()
 	results := make([]*simulator.Result, len(runs))
@@ -127,6 +136,16 @@ func (values *simulateFlags) runSimulations(command *cobra.Command) (err error) 
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	printTrial := func(trial *simulator.Result, isSufficient bool) {
 		command.PrintErrf("%s, seed %d, %d servers: %s\n", trial.Label, trial.Seed, trial.ServerCount, report.FormatVerdict(isSufficient))
+	}
+	if values.compare {
+		if len(runs) != 1 {
+			return errors.New("--compare takes one --policy and one --seed")
+		}
+		comparison, err := simulator.CompareWithBaseline(ctx, runs[0], values.shortWaitTarget, printTrial)
+		if err != nil {
+			return err
+		}
+		return values.writeResults(command, comparison.ListResults(), comparison.ListConclusions())
 	}
 	for index, options := range runs {
 		group.Go(func() (err error) {
@@ -141,5 +160,21 @@ func (values *simulateFlags) runSimulations(command *cobra.Command) (err error) 
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return errors.Join(simulator.WriteTable(command.OutOrStdout(), results...), simulator.WriteFiles(values.jsonPath, values.htmlPath, results))
+	var conclusions []string
+	for _, result := range results {
+		if values.findServerCount {
+			conclusions = append(conclusions, result.DescribeSizing())
+		}
+	}
+	return values.writeResults(command, results, conclusions)
+}
+
+func (values *simulateFlags) writeResults(
+	command *cobra.Command, results []*simulator.Result, conclusions []string,
+) error {
+	err := simulator.WriteTable(command.OutOrStdout(), results...)
+	if len(conclusions) > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "\n%s\n", strings.Join(conclusions, "\n"))
+	}
+	return errors.Join(err, simulator.WriteFiles(values.jsonPath, values.htmlPath, results, conclusions...))
 }

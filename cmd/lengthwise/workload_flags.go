@@ -2,18 +2,21 @@ package main
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"lengthwise/internal/tools/requestlog"
 	"lengthwise/internal/tools/simserver"
 	"lengthwise/internal/tools/workload"
 )
 
 // workloadFlags holds the flags that select a workload.
 type workloadFlags struct {
-	options               workload.Options
-	promptPath, tracePath string
+	options    workload.Options
+	promptPath string
+	trace      requestlog.TraceOptions
 }
 
 func (values *workloadFlags) registerFlags(command *cobra.Command, defaultScale float64) {
@@ -31,22 +34,37 @@ func (values *workloadFlags) registerFlags(command *cobra.Command, defaultScale 
 	flags.Float64Var(&options.Kinds.Schema, "schema-share", 0, "share of replies under a JSON schema (mixed: 0.1)")
 	flags.IntVar(&options.MeanPromptByteCount, "mean-prompt-bytes", 0, "send multi-turn conversations of this mean size, such as 100000")
 	flags.StringVar(&values.promptPath, "prompts", "", "JSON Lines file with prompt and output_tokens (default: generated prompts)")
-	flags.StringVar(&values.tracePath, "trace", "", "CSV file with arrival_ms, input_tokens and output_tokens, for the trace and replay workloads")
+	flags.StringArrayVar(&values.trace.Paths, "trace", nil,
+		"requests to replay: a usage log or its directory, a log for "+
+			"train, or CSV with arrival_ms, input_tokens and output_tokens; JSON Lines may be given several times")
+	flags.StringVar(&values.trace.Model, "trace-model", "",
+		"the pool whose requests to take from a trace that has several")
+	flags.Float64Var(&values.trace.ArrivalRate, "trace-rate", 0,
+		"requests a second, at random times, in place of the trace's own times")
+	flags.BoolVar(&values.trace.ExcludesCachedTokens, "exclude-cached-tokens", false,
+		"subtract the cached tokens that the trace records from each input")
 }
 
-// loadOptions returns the workload options with the named files loaded.
-func (values *workloadFlags) loadOptions() (options workload.Options, err error) {
+// loadOptions returns the workload options with the named files loaded. With a trace, the default workload is replay.
+func (values *workloadFlags) loadOptions(command *cobra.Command) (options workload.Options, err error) {
 	options = values.options
 	if values.promptPath != "" {
 		if options.Corpus, err = workload.LoadCorpus(values.promptPath); err != nil {
 			return options, err
 		}
 	}
-	if values.tracePath != "" {
-		options.Trace, err = workload.LoadTrace(values.tracePath)
+	if values.trace.Paths = slices.DeleteFunc(values.trace.Paths, isEmpty); len(values.trace.Paths) == 0 {
+		return options, nil
 	}
+	if !command.Flags().Changed("workload") {
+		options.Name = workload.Replay
+	}
+	values.trace.Warn = func(message string) { command.PrintErrln("Warning:", message) }
+	options.Trace, err = requestlog.LoadTrace(command.Context(), values.trace)
 	return options, err
 }
+
+func isEmpty(text string) bool { return text == "" }
 
 // costFlags holds the flags that describe a server's speed.
 type costFlags struct {

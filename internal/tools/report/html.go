@@ -13,8 +13,9 @@ var pageTemplate string
 const colorCount = 8
 
 type page struct {
-	Runs  []runSection
-	Plots []plot
+	Conclusions []string
+	Runs        []runSection
+	Plots       []plot
 }
 
 type runSection struct {
@@ -24,10 +25,15 @@ type runSection struct {
 
 // WriteHTML writes one page that compares the reports. It has no scripts and loads no other resource.
 func WriteHTML(writer io.Writer, reports ...*Report) error {
+	return WriteHTMLWithConclusions(writer, nil, reports...)
+}
+
+// WriteHTMLWithConclusions is WriteHTML with one paragraph for each of conclusions at the top.
+func WriteHTMLWithConclusions(writer io.Writer, conclusions []string, reports ...*Report) error {
 	if len(reports) == 0 {
 		return errors.New("write HTML report: expected at least 1 report")
 	}
-	content := page{Plots: buildPlots(reports)}
+	content := page{Conclusions: conclusions, Plots: buildPlots(reports)}
 	for _, report := range reports {
 		content.Runs = append(content.Runs, runSection{
 			Title:          report.FormatTitle(),

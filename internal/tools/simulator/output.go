@@ -99,16 +99,20 @@ func writeThroughputRows(table io.Writer, results []*Result) {
 	}
 }
 
-// WriteFiles writes the results as a JSON array and as one HTML page. An empty path omits that format.
-func WriteFiles(jsonPath, htmlPath string, results []*Result) error {
+// WriteFiles writes the results as a JSON array and as one HTML page that begins with conclusions.
+// An empty path omits that format.
+func WriteFiles(jsonPath, htmlPath string, results []*Result, conclusions ...string) error {
 	reports := make([]*report.Report, len(results))
 	for index, result := range results {
 		labelled := *result.Report
-		labelled.Label = fmt.Sprintf("%s, seed %d", result.Label, result.Seed)
+		labelled.Label = fmt.Sprintf("%s, seed %d, %s", result.Label, result.Seed,
+			formatServerCount(result.ServerCount))
 		reports[index] = &labelled
 	}
 	return errors.Join(
 		report.WriteFile(jsonPath, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(results) }),
-		report.WriteFile(htmlPath, func(writer io.Writer) error { return report.WriteHTML(writer, reports...) }),
+		report.WriteFile(htmlPath, func(writer io.Writer) error {
+			return report.WriteHTMLWithConclusions(writer, conclusions, reports...)
+		}),
 	)
 }

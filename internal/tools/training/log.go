@@ -1,8 +1,6 @@
 package training
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -23,7 +21,6 @@ import (
 )
 
 const (
-	maxLineBytes = 16 << 20
 	// maxRowCount bounds memory: a row takes at most about 8 KiB during training.
 	maxRowCount = 1_000_000
 	// One group in holdOutModulus is held out.
@@ -59,39 +56,23 @@ type logLine struct {
 
 // ReadLog reads a JSON Lines file, plain or gzip. docs/predictor.md describes its fields.
 func ReadLog(ctx context.Context, path string) ([]Row, error) {
-	file, err := textfile.Open(path)
+	var rows []Row
+	err := textfile.ReadLines(ctx, path, func(line []byte, _ bool) error {
+		if len(rows) == maxRowCount {
+			return fmt.Errorf("the log exceeds the limit of %d rows; train on a sample", maxRowCount)
+		}
+		row, err := ParseLine(line)
+		rows = append(rows, row)
+		return err
+	})
 	if err != nil {
 		return nil, err
-	}
-	defer file.Close()
-	var rows []Row
-	scanner := bufio.NewScanner(file)
-	scanner.Buffer(nil, maxLineBytes)
-	lineNumber := 1
-	for ; ctx.Err() == nil && scanner.Scan(); lineNumber++ {
-		line := bytes.TrimSpace(scanner.Bytes())
-		if len(line) == 0 {
-			continue
-		}
-		if len(rows) == maxRowCount {
-			return nil, fmt.Errorf("%s:%d: the log exceeds the limit of %d rows; train on a sample", path, lineNumber, maxRowCount)
-		}
-		row, err := parseLine(line)
-		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, lineNumber, cmp.Or(scanner.Err(), err))
-		}
-		rows = append(rows, row)
-	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return nil, fmt.Errorf("%s:%d: the line exceeds the limit of %d bytes", path, lineNumber, maxLineBytes)
-	}
-	if err := cmp.Or(ctx.Err(), scanner.Err()); err != nil {
-		return nil, fmt.Errorf("%s:%d: %w", path, lineNumber, err)
 	}
 	return rows, nil
 }
 
-func parseLine(line []byte) (Row, error) {
+// ParseLine parses one line of a request log.
+func ParseLine(line []byte) (Row, error) {
 	var fields logLine
 	if err := json.Unmarshal(line, &fields); err != nil {
 		if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {

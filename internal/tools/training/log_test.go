@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"lengthwise/internal/base/textfile"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -77,12 +78,12 @@ func TestTurnsOfOneConversationShareGroup(t *testing.T) {
 
 func TestLogErrorsNameLineAndCause(t *testing.T) {
 	for line, expected := range map[string]string{
-		`{"prompt": "a"}`:                      "output_tokens",
-		`{"prompt": "a", "output_tokens": -1}`: `found "-1"`,
-		`{"output_tokens": 1}`:                 "prompt",
-		`{"prompt": "a", "source": 1}`:         "field source must not be a JSON number",
-		`prompt,output_tokens`:                 "expected one JSON object per line",
-		strings.Repeat("x", maxLineBytes+1):    "exceeds the limit",
+		`{"prompt": "a"}`:                            "output_tokens",
+		`{"prompt": "a", "output_tokens": -1}`:       `found "-1"`,
+		`{"output_tokens": 1}`:                       "prompt",
+		`{"prompt": "a", "source": 1}`:               "field source must not be a JSON number",
+		`prompt,output_tokens`:                       "expected one JSON object per line",
+		strings.Repeat("x", textfile.MaxLineBytes+1): "exceeds the limit",
 	} {
 		_, err := ReadLog(t.Context(), writeLog(t, validLine+line))
 		testutil.ExpectErrorContains(t, err, "log.jsonl:2: ")

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -170,13 +171,15 @@ func (generator *Generator) getTraceRow() TraceRow {
 
 func (generator *Generator) drawReply(random *rand.Rand, phase Phase, arrival *Arrival) {
 	mix, corpus := &generator.phases[phase], generator.options.Corpus
+	var recordedPrompt string
 	switch value := random.Float64(); {
 	case value < mix.reportShare:
 		arrival.OutputTokenCount = drawInteger(random, minReportTokenCount, maxReportTokenCount)
 	case value < mix.reportShare+generator.options.MediumShare:
 		arrival.OutputTokenCount = drawInteger(random, maxShortTokenCount+1, maxMediumTokenCount)
 	case generator.options.usesTrace():
-		arrival.OutputTokenCount = generator.getTraceRow().OutputTokenCount
+		row := generator.getTraceRow()
+		arrival.OutputTokenCount, recordedPrompt = row.OutputTokenCount, row.Prompt
 	default:
 		arrival.OutputTokenCount = drawInteger(random, minShortTokenCount, maxShortTokenCount)
 	}
@@ -194,7 +197,7 @@ func (generator *Generator) drawReply(random *rand.Rand, phase Phase, arrival *A
 	} else if random.Float64() < mix.overrunShare {
 		arrival.OutputTokenCount = overrunTokenCount
 	}
-	arrival.Prompt = drawElement(random, prompts)
+	arrival.Prompt = cmp.Or(recordedPrompt, drawElement(random, prompts))
 }
 
 func (generator *Generator) drawHistory(arrival *Arrival) {

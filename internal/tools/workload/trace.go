@@ -22,7 +22,15 @@ type TraceRow struct {
 	// Offset is the arrival time from the first row.
 	Offset                            time.Duration
 	InputTokenCount, OutputTokenCount int
+	// Prompt is the last user message. If it is empty, the corpus supplies one.
+	Prompt string
 }
+
+// The largest sizes that a trace file may state.
+const (
+	MaxTraceInputTokenCount  = 1e8
+	MaxTraceOutputTokenCount = 1e6
+)
 
 // traceColumn is a required column of a trace file.
 type traceColumn struct {
@@ -31,7 +39,11 @@ type traceColumn struct {
 	isInteger bool
 }
 
-var traceColumns = [...]traceColumn{{"arrival_ms", 9e12, false}, {"input_tokens", 1e8, true}, {"output_tokens", 1e6, true}}
+var traceColumns = [...]traceColumn{
+	{"arrival_ms", 9e12, false},
+	{"input_tokens", MaxTraceInputTokenCount, true},
+	{"output_tokens", MaxTraceOutputTokenCount, true},
+}
 
 // groupedNumberPattern matches a number whose separator could be a decimal mark or a thousands separator.
 var groupedNumberPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}[.,][0-9]{3}$`)
@@ -48,11 +60,16 @@ func LoadTrace(path string) ([]TraceRow, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse trace %s: %w", path, err)
 	}
+	NormalizeTrace(rows)
+	return rows, nil
+}
+
+// NormalizeTrace sorts rows by arrival, and makes their offsets count from the first.
+func NormalizeTrace(rows []TraceRow) {
 	slices.SortStableFunc(rows, func(left, right TraceRow) int { return cmp.Compare(left.Offset, right.Offset) })
 	for index := len(rows) - 1; index >= 0; index-- {
 		rows[index].Offset -= rows[0].Offset
 	}
-	return rows, nil
 }
 
 // traceReader reads the rows below the header.
@@ -114,7 +131,10 @@ func parseTrace(content []byte) (rows []TraceRow, err error) {
 				return nil, fmt.Errorf("line %d: %w", line, err)
 			}
 		}
-		rows = append(rows, TraceRow{time.Duration(values[0] * float64(time.Millisecond)), int(values[1]), max(1, int(values[2]))})
+		rows = append(rows, TraceRow{
+			Offset:          time.Duration(values[0] * float64(time.Millisecond)),
+			InputTokenCount: int(values[1]), OutputTokenCount: max(1, int(values[2])),
+		})
 	}
 }
 

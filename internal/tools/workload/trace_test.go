@@ -8,7 +8,7 @@ import (
 )
 
 func TestLoadTraceReadsSpreadsheetExports(t *testing.T) {
-	expected := []TraceRow{{0, 10, 7}, {2500 * time.Microsecond, 1200, 300}}
+	expected := []TraceRow{{0, 10, 7, ""}, {2500 * time.Microsecond, 1200, 300, ""}}
 	for name, content := range map[string]string{
 		"semicolons and a decimal comma": "arrival_ms;input_tokens;output_tokens\n0;10;7\n2,5;1200;300\n",
 		"tabs":                           "arrival_ms\tinput_tokens\toutput_tokens\n0\t10\t7\n2.5\t1200\t300\n",

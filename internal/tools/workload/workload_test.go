@@ -119,10 +119,10 @@ func TestReplayReproducesTrace(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, arrivals := generateArrivals(t, Options{Name: Replay, Trace: rows})
-	expected := []TraceRow{{0, 0, 5000}, {500 * time.Millisecond, 0, 7}, {3 * time.Second, 0, 300}}
+	expected := []TraceRow{{0, 0, 5000, ""}, {500 * time.Millisecond, 0, 7, ""}, {3 * time.Second, 0, 300, ""}}
 	var actual []TraceRow
 	for _, arrival := range arrivals {
-		actual = append(actual, TraceRow{arrival.Offset.Round(time.Microsecond), 0, arrival.OutputTokenCount})
+		actual = append(actual, TraceRow{arrival.Offset.Round(time.Microsecond), 0, arrival.OutputTokenCount, ""})
 	}
 	if !slices.Equal(expected, actual) {
 		t.Errorf("expected %v, actual %v", expected, actual)
@@ -130,7 +130,7 @@ func TestReplayReproducesTrace(t *testing.T) {
 }
 
 func TestTraceOffersStatedLoad(t *testing.T) {
-	rows := []TraceRow{{0, 1000, 100}, {time.Second, 500, 400}, {4 * time.Second, 2000, 150}}
+	rows := []TraceRow{{0, 1000, 100, ""}, {time.Second, 500, 400, ""}, {4 * time.Second, 2000, 150, ""}}
 	_, arrivals := generateArrivals(t, Options{Name: Trace, Trace: rows, Peak: -1, Recovery: -1})
 	var slotSeconds float64
 	for _, arrival := range arrivals {
