@@ -79,9 +79,7 @@ func SelectCell(loads []Load, affinityKey uint64, promptTokenCount int, random *
 	}
 	excessLoad := loads[first].JobsPerSlot - loads[second].JobsPerSlot
 	hasSpareSlots := loads[first].JobsPerSlot < 1-loadMargin && excessLoad < loadMargin
-	// The views of the waits are up to a tick old, so a smaller cost is not worth an uneven load.
-	missCost := loads[first].MissCost*time.Duration(promptTokenCount) - TickInterval
-	isWorthWaiting := missCost > max(0, loads[first].Wait-loads[second].Wait)
+	isWorthWaiting := loads[first].computeMissCost(promptTokenCount) > max(0, loads[first].Wait-loads[second].Wait)
 	if affinityKey != 0 && (hasSpareSlots || isWorthWaiting) {
 		return first
 	}
@@ -89,6 +87,17 @@ func SelectCell(loads []Load, affinityKey uint64, promptTokenCount int, random *
 		return second
 	}
 	return first
+}
+
+// computeMissCost returns a positive cost only if that is worth an uneven load. The views of the waits are up to a tick old.
+func (load Load) computeMissCost(promptTokenCount int) time.Duration {
+	return load.MissCost*time.Duration(promptTokenCount) - TickInterval
+}
+
+// ShouldRetryIn reports whether a request that the cell has refused should ask the cell with the load other.
+// If both are full, its repeated prefill would make the other refuse more requests than the one that it serves.
+func (load Load) ShouldRetryIn(other Load, promptTokenCount int) bool {
+	return load.SlotCount == 0 || load.computeMissCost(promptTokenCount) <= 0 || other.JobsPerSlot < 1-loadMargin
 }
 
 // computeWeight falls by a factor of e for each loadMargin of the slots in use, and then only with each job's share of a slot.

@@ -83,3 +83,22 @@ func TestCommonKeyDoesNotSelectCell(t *testing.T) {
 		t.Errorf("expected no count after the last Remove, actual %v", counter.counts)
 	}
 }
+
+func TestRefusedRequestLeavesItsPrefixOnlyForSpareSlots(t *testing.T) {
+	caching := Load{JobsPerSlot: 1.5, SlotCount: 100, MissCost: time.Millisecond}
+	testCases := []struct {
+		name            string
+		refusing, other Load
+		expected        bool
+	}{
+		{"both cells are full", caching, caching, false},
+		{"the other has spare slots", caching, Load{JobsPerSlot: 0.5}, true},
+		{"the servers have no cache", Load{JobsPerSlot: 1.5, SlotCount: 100}, caching, true},
+		{"the cell has lost its servers", Load{MissCost: time.Millisecond}, caching, true},
+	}
+	for _, testCase := range testCases {
+		if actual := testCase.refusing.ShouldRetryIn(testCase.other, 12000); actual != testCase.expected {
+			t.Errorf("%s: expected ShouldRetryIn %t, actual %t", testCase.name, testCase.expected, actual)
+		}
+	}
+}

@@ -76,7 +76,9 @@ func (reservation *SlotReservation) advanceAdmission(timeout *time.Duration) (is
 		return true, nil
 	case link == nil:
 		next := pool.selectLink(reservation, reservation.refusingLinks)
-		if next == nil || reservation.refusalCount > 1 {
+		promptTokenCount := int(reservation.spec.PromptTokenCount)
+		if next == nil || reservation.refusalCount > 1 ||
+			!reservation.refusingLinks[0].load.ShouldRetryIn(next.load, promptTokenCount) {
 			return false, reservation.refusal
 		}
 		reservation.moveTo(next)

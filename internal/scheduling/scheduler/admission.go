@@ -170,8 +170,8 @@ func (scheduler *Scheduler) canMeetMaxWait(longProbability float64) bool {
 	queuedCount := max(1, float64(demand.turnCount+1)-slotCount)
 	observedFraction := min(1, (queuedCount+deviationCount*math.Sqrt(queuedCount))/max(1, slotCount))
 	turn = max(min(turn, scaleDuration(scheduler.evidence.estimateTurn(), safetyFactor*observedFraction)), safetyFactor*minTurn)
-	// The slowest prefill can delay a job once.
-	maxWait := scheduler.options.MaxWait - (prefill.Upper - prefill.Mean)
+	// The slowest prefill can delay a job once, unless the queue needs only the fastest few of the slots.
+	maxWait := scheduler.options.MaxWait - scaleDuration(prefill.Upper-prefill.Mean, observedFraction)
 	horizon := maxWait - scheduler.computeMargin(scheduler.options.MaxWait)
 	if horizon <= prefill.Mean {
 		return false

@@ -92,7 +92,8 @@ func (simulation *simulation) submitJob(job *job) {
 // handleRefusal tries another cell, as a gateway does, and then lets the client retry or give up.
 func (simulation *simulation) handleRefusal(job *job, refusal *scheduler.Refusal) {
 	if len(job.triedCells) < maxRefusalCount {
-		if index := simulation.selectCell(job); index >= 0 {
+		loads, index := simulation.cellLoadView, simulation.selectCell(job)
+		if index >= 0 && loads[job.triedCells[0]].ShouldRetryIn(loads[index], job.inputTokenCount) {
 			simulation.submitToCell(job, index)
 			return
 		}

@@ -121,3 +121,11 @@
     - file: internal/scheduling/cellservice/lease.go
       original: 'link.awaitsProbe || '
       replacement: ''
+- name: slow-prefill-closes-no-large-pool
+  rule: One slow prefill makes a large pool refuse no short queue, because refused turns would repeat their prefills elsewhere.
+  package: internal/scheduling/scheduler
+  test: TestScenarios/max_wait
+  mutations:
+    - file: internal/scheduling/scheduler/admission.go
+      original: 'scaleDuration(prefill.Upper-prefill.Mean, observedFraction)'
+      replacement: '(prefill.Upper - prefill.Mean)'
