@@ -17,7 +17,7 @@ import (
 const kindRunner transport.Kind = 144
 
 // runnerPacketRate is the number of packets with tokens per second that a replica takes from all other runners.
-const runnerPacketRate = 2000
+const runnerPacketRate = 500
 
 func (replica *replica) openRunners() error {
 	peers := replica.transport

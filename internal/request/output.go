@@ -57,3 +57,28 @@ func (output Output) Events() iter.Seq[Event] {
 		}
 	}
 }
+
+// maxJoinedBytes keeps a joined event far below the line limits of clients.
+const maxJoinedBytes = 512
+
+// JoinText joins consecutive events of one kind of plain text, in place, and returns the result, which is never longer.
+func (output Output) JoinText() Output {
+	var buffer [maxJoinedBytes]byte
+	joined := output[:0]
+	for remainder := output; len(remainder) > 0; {
+		event, size := remainder.DecodeEvent()
+		remainder = remainder[size:]
+		if event.Kind != ChunkEvent && len(event.Data) <= maxJoinedBytes {
+			event.Data = append(buffer[:0], event.Data...)
+			for len(remainder) > 0 {
+				next, size := remainder.DecodeEvent()
+				if next.Kind != event.Kind || len(event.Data)+len(next.Data) > maxJoinedBytes {
+					break
+				}
+				event.Data, remainder = append(event.Data, next.Data...), remainder[size:]
+			}
+		}
+		joined = joined.Append(event.Kind, event.Data)
+	}
+	return joined
+}

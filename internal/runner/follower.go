@@ -57,8 +57,11 @@ func (follower *follower) takeUpdateLocked(update *Update) bool {
 	update.ByteOffset, update.Events, update.TokenCount, update.End = follower.position.byteOffset, nil, 0, nil
 	switch {
 	case follower.hasChangesLocked():
+		if follower.session != nil && follower.session.joinsText() {
+			attempt.output.joinUnsentText()
+		}
 		end := attempt.output.getEnd()
-		update.Events = attempt.output.getEventsFrom(follower.position)
+		update.Events = attempt.output.takeEventsFrom(follower.position)
 		update.TokenCount = end.tokenCount - follower.position.tokenCount
 		follower.position, follower.state = end, attempt.state
 		follower.hasProgressed = follower.hasProgressed || len(update.Events) > 0 || attempt.state.withheldTokenCount > 0

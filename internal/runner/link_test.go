@@ -1,6 +1,7 @@
 package runner_test
 
 import (
+	"bytes"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -262,6 +263,31 @@ func TestStartDoesNotWaitForDialThatBeganDuringPartition(t *testing.T) {
 			time.Sleep(partitionDuration)
 			w.losesHandshakes.Store(false)
 			w.start(a, w.newStart(sidecarServer, 20, "")).expectWholeReply(20)
+		})
+	}
+}
+
+// A successor has an older part of the output, which the sidecar must not have joined with later tokens.
+func TestBatchedTextIsJoinedButNeverAfterItWasSent(t *testing.T) {
+	for batchInterval, maxEventCount := range map[time.Duration]int{10 * time.Millisecond: 500, time.Second: 140} {
+		runInWorld(t, func(t *testing.T, w *world) {
+			a, b := w.startReplica("a"), w.startReplica("b")
+			a.batchInterval.Store(int64(batchInterval))
+			b.batchInterval.Store(int64(batchInterval))
+			time.Sleep(200 * time.Millisecond)
+			first := w.start(a, w.newStart(sidecarServer, 500, ""))
+			time.Sleep(time.Second)
+			committed := first.getCommitted()
+			time.Sleep(time.Second)
+			second := w.attach(b, "a", committed)
+			second.expectWholeReply(500)
+			eventCount := 0
+			for range second.output.Events() {
+				eventCount++
+			}
+			testutil.ExpectInRange(t, "events", maxEventCount/2, maxEventCount, eventCount)
+			testutil.ExpectEqual(t, "the first leader's events are kept", true,
+				bytes.HasPrefix(second.output, first.getCommitted().output))
 		})
 	}
 }

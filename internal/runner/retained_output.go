@@ -3,10 +3,15 @@ package runner
 import (
 	"cmp"
 	"slices"
+
+	"lengthwise/internal/request"
 )
 
 // MaxRetainedBytes is the unacknowledged output of one attempt past which its engine is not read.
 const MaxRetainedBytes = 1 << 20
+
+// minJoinedTokenCount keeps a reply's opening in single tokens, by which the engine recognizes a restarted reply.
+const minJoinedTokenCount = 8
 
 // position is the size of a request's output after some event.
 type position struct {
@@ -22,10 +27,12 @@ type retainedOutput struct {
 	boundaries []position
 	// acknowledgedOffset may exceed boundaries[0], because the output before it is dropped lazily.
 	acknowledgedOffset uint64
+	// sentOffset is the end of what any leader has been given. Only later output may still change.
+	sentOffset uint64
 }
 
 func newRetainedOutput(start position) retainedOutput {
-	return retainedOutput{boundaries: []position{start}, acknowledgedOffset: start.byteOffset}
+	return retainedOutput{boundaries: []position{start}, acknowledgedOffset: start.byteOffset, sentOffset: start.byteOffset}
 }
 
 func (output *retainedOutput) isInitialized() bool { return len(output.boundaries) > 0 }
@@ -54,8 +61,22 @@ func (output *retainedOutput) findBoundary(byteOffset uint64) (index int, exists
 	})
 }
 
-// getEventsFrom returns events that stay valid until the next compact.
-func (output *retainedOutput) getEventsFrom(start position) []byte {
+// joinUnsentText joins the consecutive text events that no leader has been given.
+func (output *retainedOutput) joinUnsentText() {
+	index, _ := output.findBoundary(output.sentOffset)
+	start, end := output.boundaries[index], output.getEnd()
+	if start == end || start.tokenCount < minJoinedTokenCount {
+		return
+	}
+	keptSize := int(start.byteOffset - output.boundaries[0].byteOffset)
+	joined := request.Output(output.events[keptSize:]).JoinText()
+	end.byteOffset = start.byteOffset + uint64(len(joined))
+	output.events, output.boundaries = output.events[:keptSize+len(joined)], append(output.boundaries[:index+1], end)
+}
+
+// takeEventsFrom returns events for a leader. They stay valid until the next compact.
+func (output *retainedOutput) takeEventsFrom(start position) []byte {
+	output.sentOffset = output.getEnd().byteOffset
 	return output.events[start.byteOffset-output.boundaries[0].byteOffset:]
 }
 
@@ -67,14 +88,7 @@ func (output *retainedOutput) compact() {
 		return
 	}
 	if index, exists := output.findBoundary(output.acknowledgedOffset); exists {
-		output.events, output.boundaries = slices.Delete(
-			output.events,
-			0,
-			droppedSize,
-		), slices.Delete(
-			output.boundaries,
-			0,
-			index,
-		)
+		output.events = slices.Delete(output.events, 0, droppedSize)
+		output.boundaries = slices.Delete(output.boundaries, 0, index)
 	}
 }

@@ -21,6 +21,8 @@ const (
 	// chunks, 250 and 150 ms, to the commit and the client's replica.
 	MaxBatchInterval      = 180 * time.Millisecond
 	maxEarlyBatchInterval = 80 * time.Millisecond
+	// minJoiningInterval is the shortest batch interval that usually covers several tokens.
+	minJoiningInterval = 40 * time.Millisecond
 	// heartbeatTickCount is the time without a packet after which a runner sends one. It exceeds MaxBatchInterval.
 	heartbeatTickCount = 3
 )
@@ -219,6 +221,12 @@ func (session *session) scheduleUpdate(scheduled *follower) {
 		session.flushTime = flushTime
 		session.flushTimer.Reset(delay)
 	}
+}
+
+// joinsText reports whether the leader is loaded enough to batch tokens. A client then receives a batch
+// at once anyway, and one event for it saves most of the bytes, because each event has a whole JSON envelope.
+func (session *session) joinsText() bool {
+	return time.Duration(session.batchInterval.Load()) >= minJoiningInterval
 }
 
 func (session *session) sendReport(report *Report) {

@@ -134,3 +134,11 @@
     - file: internal/base/secrettls/secrettls.go
       original: '!secondaryPublicKey.Equal(presented)'
       replacement: '!secondaryPublicKey.Equal(presented) && false'
+- name: sent-output-never-changes
+  rule: A runner joins only text that no leader has been given, because a leader may have committed the rest.
+  package: internal/runner
+  test: TestBatchedTextIsJoinedButNeverAfterItWasSent
+  mutations:
+    - file: internal/runner/retained_output.go
+      original: "output.sentOffset = output.getEnd().byteOffset"
+      replacement: "output.sentOffset = start.byteOffset"
