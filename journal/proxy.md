@@ -59,6 +59,9 @@ must first answer a probe as that member.
 
 ## Routing and HTTP/2
 
+Commit 4339b48 has all options, behind `--routing` and `--http2`. `balanced` picks the less busy of two random replicas. `own-shard` does
+too, and then picks a key of a shard that this replica leads, if any. `leader` sends the call to the leader of its key's shard.
+
 In virtual time: 20 replicas, a round trip of 4 to 8 ms, 300 requests a second of 30 to 70 tokens, one proxy, one run each
 (`go test ./test/simulation -run TestMeasureProxyRouting -measure-proxy -shards N -v`). The waits are those of the last second's arrivals,
 after the connections are open. Writes are between the clients' host and the replicas, in both directions.
@@ -85,6 +88,22 @@ clients: only the former use `--plain`.
 On loopback (three replicas, 2,000 tokens a second, 8 cores, three alternating runs), the median added wait was 5.0 to 5.4 ms without the
 proxy, 5.3 to 6.5 ms through it, and 6.1 to 6.9 ms with HTTP/2. The proxy used 2.0 to 2.4 s of CPU time in 17 s, and 1.8 s with HTTP/2, in 49 MB.
 At 9,400 tokens a second, `GOMAXPROCS=2` saved 12 to 17% of its CPU time in three runs. It was not made the default, because it caps the throughput.
+
+On separate VMs at scale 1, with `bench --plain` and one run of 12 s each:
+
+| Option | Short wait p50, p99 (ms) | Replicas' cores |
+| --- | --- | --: |
+| No proxy | 20.3, 40 | 18.9 |
+| `leader` | 19.6, 40 | 17.4 |
+| `own-shard` | 21.1, 61 | 19.1 |
+| `leader`, HTTP/2 | 22.5, 100 | 23.7 |
+
+With HTTP/2 the proxies used 11 cores instead of 6.3, which saturated the clients' 2-core VMs, so its p99 is not that of the protocol alone.
+In an earlier run, with the clients' own keys, `balanced` equalled no proxy (24.6 and 55 ms against 25.4 and 54 ms).
+
+`leader` over HTTP/1.1 is now the only behavior. The expected gain of a whole round trip did not appear on the VMs: 0.7 ms at the median is
+within the noise of single runs. The replicas used 8% less CPU time, probably because they forward nothing. The guess that fewer packets would make HTTP/2
+win on a real network was wrong too.
 
 ## One resumption logic
 

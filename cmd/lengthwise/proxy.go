@@ -23,7 +23,7 @@ func init() { rootCommand.AddCommand(newProxyCommand()) }
 
 type proxyFlags struct {
 	options                    proxy.Options
-	listenAddress, routing     string
+	listenAddress              string
 	discovers                  bool
 	maxBodyMiB, maxBufferedMiB uint16
 	replicaTLS                 config.UpstreamTLS
@@ -48,9 +48,6 @@ func newProxyCommand() *cobra.Command {
 	flags.StringVar(&values.listenAddress, "listen", "", "`address` at which the application reaches the proxy")
 	flags.StringSliceVar(&options.URLs, "url", nil, "base `URLs` of replicas, separated by commas")
 	flags.BoolVar(&values.discovers, "discover", true, "also use the replicas that the cluster announces")
-	flags.StringVar(&values.routing, "routing", string(proxy.RoutingBalanced),
-		"`policy` for the replica of a new request: balanced, own-shard or leader")
-	flags.BoolVar(&options.UsesHTTP2, "http2", false, "multiplex the calls to each replica over one HTTP/2 connection")
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", proxy.DefaultFailureTimeout,
 		"silence after which a replica's calls move to other replicas")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", proxy.DefaultRetryTimeout,
@@ -114,7 +111,7 @@ func (values *proxyFlags) buildOptions() (options proxy.Options, err error) {
 		return options, errors.New("--max-body-mib or --max-buffered-mib is 0, expected at least 1")
 	}
 	options.ShutdownGrace = cmp.Or(options.ShutdownGrace, -1)
-	options.DisablesDiscovery, options.Routing = !values.discovers, proxy.Routing(strings.ToLower(values.routing))
+	options.DisablesDiscovery = !values.discovers
 	options.MaxBodyBytes, options.MaxBufferedBytes = int64(values.maxBodyMiB)<<20, int64(values.maxBufferedMiB)<<20
 	if options.ReplicaTLS, err = values.replicaTLS.LoadConfig(); err != nil {
 		return options, fmt.Errorf("--ca-file: %w", err)

@@ -3,7 +3,6 @@ package api
 import (
 	"net/http"
 	"net/url"
-	"time"
 
 	"lengthwise/internal/api/directory"
 	"lengthwise/internal/openai"
@@ -40,14 +39,10 @@ func (call *call) announceMemberID() {
 
 // announceAcceptance gives a proxy the ID of a non-streaming request, which it needs to cancel the request.
 func (call *call) announceAcceptance() {
-	header := call.request.Header
-	isRequested := call.isMultiplexed() || header.Get("Connection") == directory.InterimOption
-	if !isRequested || header.Get(directory.ProxyHeader) == "" {
-		return
+	if call.request.Header.Get("Connection") == directory.InterimOption {
+		call.extendWriteDeadline()
+		call.writer.WriteHeader(http.StatusProcessing)
 	}
-	call.extendWriteDeadline()
-	call.writer.WriteHeader(http.StatusProcessing)
-	_ = http.NewResponseController(call.writer).SetWriteDeadline(time.Time{}) // It would reset an HTTP/2 stream.
 }
 
 // NewError returns an error with the type that belongs to status, so that a proxy's own errors equal a replica's.

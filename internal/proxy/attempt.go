@@ -84,9 +84,7 @@ func (attempt *attempt) send(original *http.Request) (*http.Response, error) {
 	outgoing := original.Clone(httptrace.WithClientTrace(attempt.ctx, trace))
 	outgoing.URL = attempt.replica.buildURL(original.URL.Path, original.URL.RawQuery)
 	outgoing.Header.Set(directory.ProxyHeader, attempt.directoryVersion)
-	if !attempt.pool.options.UsesHTTP2 {
-		outgoing.Header.Set("Connection", directory.InterimOption)
-	}
+	outgoing.Header.Set("Connection", directory.InterimOption)
 	if original.GetBody != nil {
 		outgoing.Body, _ = original.GetBody() // requestBody.open cannot fail.
 	}

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -27,6 +28,7 @@ const (
 	lastEventIDHeader    = "Last-Event-ID"
 	requestIDHeader      = "X-Request-Id"
 	retryCountHeader     = "X-Stainless-Retry-Count"
+	keyPrefix            = "proxy-"
 
 	// statusPath is answered by the proxy itself, to clients on loopback.
 	statusPath      = "/proxy/status"
@@ -98,6 +100,7 @@ func (proxy *Proxy) serveCall(writer http.ResponseWriter, source *http.Request) 
 	removeUnforwardedHeaders(source.Header)
 	if isCreation(source) {
 		call.assignKey(data)
+		call.preferredReplica = proxy.pool.findLeader(source.Header, source.Header.Get(idempotencyKeyHeader))
 	}
 	if !call.forward(int64(len(data))) {
 		panic(http.ErrAbortHandler) // A clean end would make a broken stream look complete.
@@ -127,8 +130,7 @@ func (proxy *Proxy) answerLocally(writer http.ResponseWriter, source *http.Reque
 // assignKey leaves a client's own key alone. That client can return for its request, which therefore keeps running.
 func (call *call) assignKey(data []byte) {
 	header := call.source.Header
-	if keys := header.Values(idempotencyKeyHeader); len(keys) > 0 {
-		call.preferredReplica = call.proxy.pool.routeKey(header, keys[0])
+	if len(header.Values(idempotencyKeyHeader)) > 0 {
 		return
 	}
 	// A new key would splice a new generation onto the events that the client has. A replica refuses the call instead.
@@ -144,7 +146,7 @@ func (call *call) assignKey(data []byte) {
 		}
 	}
 	if call.key == "" {
-		call.key, call.preferredReplica = call.proxy.pool.generateKey(header)
+		call.key = keyPrefix + rand.Text()
 	}
 	header.Set(idempotencyKeyHeader, call.key)
 }

@@ -28,20 +28,17 @@ func TestStreamContinuesOnAnotherReplica(t *testing.T) {
 		}, 2 * time.Second},
 	}
 	for _, testCase := range testCases {
-		for _, usesHTTP2 := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, HTTP/2 %t", testCase.name, usesHTTP2), func(t *testing.T) {
-				runFixture(t, func(f *fixture) {
-					f.options.UsesHTTP2 = usesHTTP2
-					f.startProxy()
-					f.injectFault(time.Second, func(name string) { testCase.inject(f, name) })
-					fetched := f.fetchChat()
-					testutil.RequireNoError(f.t, fetched.err)
-					testutil.ExpectEqual(f.t, "stream", formatEvents(1, eventCount), fetched.text)
-					testutil.ExpectInRange(f.t, "stall", 0, testCase.maxStall, fetched.longestStall)
-					testutil.ExpectEqual(f.t, "POST count", 1, len(f.listCalls(chatPath)))
-				})
+		t.Run(testCase.name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				f.startProxy()
+				f.injectFault(time.Second, func(name string) { testCase.inject(f, name) })
+				fetched := f.fetchChat()
+				testutil.RequireNoError(f.t, fetched.err)
+				testutil.ExpectEqual(f.t, "stream", formatEvents(1, eventCount), fetched.text)
+				testutil.ExpectInRange(f.t, "stall", 0, testCase.maxStall, fetched.longestStall)
+				testutil.ExpectEqual(f.t, "POST count", 1, len(f.listCalls(chatPath)))
 			})
-		}
+		})
 	}
 }
 

@@ -78,9 +78,7 @@ func (f *fixture) addReplica() *mockReplica {
 	added := &mockReplica{fixture: f, name: name, memberIDs: []string{"id-" + name}}
 	listener, err := f.network.Listen(added.getAddress())
 	testutil.RequireNoError(f.t, err)
-	server := &http.Server{Handler: added, Protocols: new(http.Protocols)}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{Handler: added}
 	go func() { _ = server.Serve(listener) }()
 	f.t.Cleanup(func() { _ = server.Close() })
 	f.replicas = append(f.replicas, added)

@@ -37,9 +37,6 @@ type Options struct {
 	// RequiresAPIKeys restricts the proxy to replicas that refuse a call without an API key.
 	// It must be set if other hosts can reach the proxy.
 	RequiresAPIKeys bool
-	Routing         Routing
-	// UsesHTTP2 multiplexes all calls to a replica over one connection.
-	UsesHTTP2 bool
 	// ReplicaTLS is used for https URLs. Nil trusts the system's certificate authorities.
 	ReplicaTLS *tls.Config
 	// FailureTimeout is the silence after which a replica's calls move to other replicas.
@@ -59,7 +56,6 @@ type Options struct {
 
 // normalize applies the defaults, and normalizes and deduplicates URLs.
 func (options *Options) normalize() error {
-	options.Routing = cmp.Or(options.Routing, RoutingBalanced)
 	options.FailureTimeout = cmp.Or(options.FailureTimeout, DefaultFailureTimeout)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, DefaultRetryTimeout)
 	options.ShutdownGrace = cmp.Or(options.ShutdownGrace, DefaultShutdownGrace)
@@ -71,9 +67,6 @@ func (options *Options) normalize() error {
 		// TCP keep-alives find the lost connection of a non-streaming call, which has no pings.
 		keepAlive := net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: time.Second, Count: 5}
 		options.Dial = (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext
-	}
-	if !slices.Contains(routings, options.Routing) {
-		return fmt.Errorf("routing=%q, expected one of %q", options.Routing, routings)
 	}
 	if options.FailureTimeout < MinFailureTimeout {
 		return fmt.Errorf("failure timeout=%s, expected at least %s", options.FailureTimeout, MinFailureTimeout)

@@ -137,31 +137,31 @@ func TestReadinessNeedsAReplicaAndStatusNeedsLoopback(t *testing.T) {
 	})
 }
 
-func TestKeyBelongsToAShardOfThePreferredReplica(t *testing.T) {
-	for _, routing := range []Routing{RoutingOwnShard, RoutingLeader} {
-		runFixture(t, func(f *fixture) {
-			f.options.Routing = routing
-			view := &directory.Directory{Leaders: []int{0, 1, 2, 1, 0}}
-			for _, replica := range f.replicas {
-				view.Members = append(view.Members,
-					directory.Member{ID: replica.memberIDs[0], Address: replica.getAddress()})
-			}
-			f.directory.Store(view)
-			f.handle = func(_ *mockReplica, writer http.ResponseWriter, _ *http.Request) {
-				writer.Header().Set(directory.CallerHeader, "team+a")
-			}
-			f.startProxy()
-			f.fetchChat()
-			f.countNewCalls(30)
-			for index := 0; index < 10 && routing == RoutingLeader; index++ {
-				f.fetchChat(idempotencyKeyHeader, fmt.Sprint("order-", index))
-			}
-			for _, received := range f.listCalls(chatPath)[1:] {
-				shard := request.DigestKey("team a", received.header.Get(idempotencyKeyHeader)).Shard(len(view.Leaders))
-				testutil.ExpectEqual(f.t, "replica", f.replicas[view.Leaders[shard]].name, received.replicaName)
-			}
-		})
-	}
+func TestNewRequestGoesToTheLeaderOfItsShardIfThatIsReady(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		view := &directory.Directory{Leaders: []int{0, 1, 2, 1, 0}}
+		for _, replica := range f.replicas {
+			view.Members = append(view.Members,
+				directory.Member{ID: replica.memberIDs[0], Address: replica.getAddress()})
+		}
+		f.directory.Store(view)
+		f.handle = func(_ *mockReplica, writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set(directory.CallerHeader, "team+a")
+		}
+		f.startProxy()
+		f.fetchChat()
+		f.countNewCalls(30)
+		for index := range 10 {
+			f.fetchChat(idempotencyKeyHeader, fmt.Sprint("order-", index))
+		}
+		for _, received := range f.listCalls(chatPath)[1:] {
+			shard := request.DigestKey("team a", received.header.Get(idempotencyKeyHeader)).Shard(len(view.Leaders))
+			testutil.ExpectEqual(f.t, "replica", f.replicas[view.Leaders[shard]].name, received.replicaName)
+		}
+		f.replicas[0].isUnready.Store(true)
+		time.Sleep(2 * time.Second)
+		testutil.ExpectEqual(f.t, "calls to the unready leader", 0, f.countNewCalls(30)["gw0"])
+	})
 }
 
 func TestURLsAreNormalizedOrRefused(t *testing.T) {

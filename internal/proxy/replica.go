@@ -12,11 +12,7 @@ import (
 const (
 	dialTimeout = 5 * time.Second
 	// idleConnectionTimeout is below a replica's 120 s, so that no call is sent on a connection that is closing.
-	idleConnectionTimeout = 90 * time.Second
-	// streamWindowBytes bounds what one HTTP/2 stream buffers for a client that does not read.
-	streamWindowBytes = 128 << 10
-	// connectionPingTimeout finds a lost HTTP/2 connection, which every retry on its replica would use again.
-	connectionPingTimeout  = 2 * time.Second
+	idleConnectionTimeout  = 90 * time.Second
 	maxResponseHeaderBytes = 256 << 10
 	// probeSampleCount is the number of probes in a row that must be slow, so that one lost packet changes nothing.
 	probeSampleCount = 3
@@ -74,9 +70,7 @@ type replica struct {
 
 func newReplica(options *Options, baseURL, announcedID string) *replica {
 	protocols := new(http.Protocols)
-	protocols.SetHTTP1(!options.UsesHTTP2)
-	protocols.SetHTTP2(options.UsesHTTP2)
-	protocols.SetUnencryptedHTTP2(options.UsesHTTP2)
+	protocols.SetHTTP1(true) // HTTP/2 saves packets, but costs more CPU time and latency. See journal/proxy.md.
 	created := &replica{
 		url: parseURL(baseURL), announcedID: announcedID, attempts: map[*attempt]struct{}{},
 		failure: errNotProbed, loggedState: -1,
@@ -96,10 +90,6 @@ func newReplica(options *Options, baseURL, announcedID string) *replica {
 		TLSClientConfig: options.ReplicaTLS.Clone(), TLSHandshakeTimeout: dialTimeout, Protocols: protocols,
 		MaxIdleConnsPerHost: options.MaxConnections, IdleConnTimeout: idleConnectionTimeout,
 		DisableCompression: true, MaxResponseHeaderBytes: maxResponseHeaderBytes,
-		HTTP2: &http.HTTP2Config{
-			MaxReceiveBufferPerStream: streamWindowBytes,
-			SendPingTimeout:           connectionPingTimeout, PingTimeout: connectionPingTimeout,
-		},
 	}
 	return created
 }

@@ -22,9 +22,9 @@ const proxyAddress = clientHost + ":8080"
 
 var measuresProxy = flag.Bool("measure-proxy", false, "run TestMeasureProxyRouting")
 
-// startProxy runs a proxy on the clients' host. By default it is given only the first replica.
-func (c *cluster) startProxy(options proxy.Options) *proxy.Proxy {
-	options.URLs = append(options.URLs, "http://"+c.replicas[0].Listen)
+// startProxy runs a proxy on the clients' host. It is given only the first replica.
+func (c *cluster) startProxy() {
+	options := proxy.Options{URLs: []string{"http://" + c.replicas[0].Listen}}
 	options.Dial, options.Logger = c.network.NewDialer(clientHost), c.logger.With("host", "proxy")
 	options.RequiresAPIKeys = true
 	started, err := proxy.New(options)
@@ -34,7 +34,6 @@ func (c *cluster) startProxy(options proxy.Options) *proxy.Proxy {
 	c.processes.Go(func() { c.checkNoError(started.Serve(c.ctx, listener)) })
 	c.requireStatus(httpCall{address: proxyAddress, path: "/v1/models"}, http.StatusOK) // It brings the directory.
 	time.Sleep(2 * time.Second)
-	return started
 }
 
 func buildProxiedCall(api clientAPI, prompt string, reply simtext.Reply, isStream bool) httpCall {
@@ -74,7 +73,7 @@ func TestProxyHidesTheLossOfReplicasInEveryAPI(t *testing.T) {
 		{"cut off from the peers only", func(r *replica) { r.disconnectFromPeers(nil) }, 3 * time.Second},
 		{"shutdown", func(r *replica) { r.process.terminate() }, 700 * time.Millisecond},
 	}
-	for index, testCase := range testCases {
+	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			runConfiguredScript(t, 4, func(c *cluster) {
 				c.addSidecars(4)
@@ -82,7 +81,7 @@ func TestProxyHidesTheLossOfReplicasInEveryAPI(t *testing.T) {
 			}, func(c *cluster) {
 				time.Sleep(5 * time.Second)
 				c.useEntryReplica(c.findLeader())
-				c.startProxy(proxy.Options{UsesHTTP2: index%2 == 1})
+				c.startProxy()
 				time.AfterFunc(2*time.Second, func() {
 					testCase.inject(c.replicas[0])
 					testCase.inject(c.replicas[1])
@@ -132,27 +131,25 @@ func (c *cluster) verifyProxiedCalls(survivor *replica) (longestStall time.Durat
 }
 
 func TestProxyCancelsTheRequestOfAClientThatLeft(t *testing.T) {
-	for _, usesHTTP2 := range []bool{false, true} {
-		runConfiguredScript(t, 4, func(*cluster) {}, func(c *cluster) {
-			c.startProxy(proxy.Options{UsesHTTP2: usesHTTP2})
-			for index := range 8 {
-				ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-				reply := simtext.Reply{Nonce: 1, TokenCount: 400}
-				call := buildProxiedCall(clientAPIs[index/2], "a", reply, index%2 == 0)
-				if response, err := c.openCall(ctx, call); err == nil {
-					_, _ = io.Copy(io.Discard, response.Body)
-					_ = response.Body.Close()
-				}
-				cancel()
+	runConfiguredScript(t, 4, func(*cluster) {}, func(c *cluster) {
+		c.startProxy()
+		for index := range 8 {
+			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+			reply := simtext.Reply{Nonce: 1, TokenCount: 400}
+			call := buildProxiedCall(clientAPIs[index/2], "a", reply, index%2 == 0)
+			if response, err := c.openCall(ctx, call); err == nil {
+				_, _ = io.Copy(io.Discard, response.Body)
+				_ = response.Body.Close()
 			}
-			time.Sleep(500 * time.Millisecond)
-			records := c.readAttempts()
-			testutil.ExpectEqual(c.t, "start and end records", 2*8, len(records))
-			for _, record := range records {
-				c.expectState(record.RequestID, `["failed",1,"cancelled"]`)
-			}
-		})
-	}
+			cancel()
+		}
+		time.Sleep(500 * time.Millisecond)
+		records := c.readAttempts()
+		testutil.ExpectEqual(c.t, "start and end records", 2*8, len(records))
+		for _, record := range records {
+			c.expectState(record.RequestID, `["failed",1,"cancelled"]`)
+		}
+	})
 }
 
 func TestDirectoryNeedsAnAPIKey(t *testing.T) {
@@ -172,32 +169,28 @@ func TestDirectoryNeedsAnAPIKey(t *testing.T) {
 	})
 }
 
-// TestMeasureProxyRouting prints the added wait and the writes toward the clients of each option, for 20 replicas at
-// a round trip of 4 to 8 ms. A replica's round trip does not grow with its packet rate here.
+// TestMeasureProxyRouting prints the added wait and the writes toward the clients, with and without a proxy, for
+// 20 replicas at a round trip of 4 to 8 ms. A replica's round trip does not grow with its packet rate here.
 func TestMeasureProxyRouting(t *testing.T) {
 	if !*measuresProxy {
 		t.Skip("requires -measure-proxy")
 	}
-	for name, options := range map[string]*proxy.Options{
-		"direct": nil, "balanced": {}, "own-shard": {Routing: proxy.RoutingOwnShard},
-		"leader":         {Routing: proxy.RoutingLeader},
-		"balanced-http2": {UsesHTTP2: true}, "leader-http2": {Routing: proxy.RoutingLeader, UsesHTTP2: true},
-	} {
+	for name, usesProxy := range map[string]bool{"direct": false, "proxy": true} {
 		t.Run(name, func(t *testing.T) {
 			runConfiguredScript(t, 64, func(c *cluster) {
 				c.Seed, c.SyncLatency = *firstSeed, time.Millisecond
 				c.resize(20, *measuredShardCount, 16)
-			}, func(c *cluster) { c.measureProxyRouting(options) })
+			}, func(c *cluster) { c.measureProxyRouting(usesProxy) })
 		})
 	}
 }
 
-func (c *cluster) measureProxyRouting(options *proxy.Options) {
+func (c *cluster) measureProxyRouting(usesProxy bool) {
 	c.network.SetLatency(2*time.Millisecond, 2*time.Millisecond)
 	time.Sleep(10 * time.Second) // The leaders spread.
 	load := steadyLoad{requestRate: 300, duration: 6 * time.Second, minTokenCount: 30, maxTokenCount: 70}
-	if options != nil {
-		c.startProxy(*options)
+	if usesProxy {
+		c.startProxy()
 		load.proxyURL = "http://" + proxyAddress
 	}
 	finish := c.startSteadyLoad(load)

@@ -25,7 +25,7 @@ const (
 	ReplicaHeader = "Lengthwise-Replica"
 	// InterimOption, as the Connection header of an HTTP/1.1 call, asks for a 102 response with X-Request-Id once a
 	// non-streaming request is accepted. It is a connection option because nginx, which removes those, takes a 102
-	// for the final response. An HTTP/2 call needs only the ProxyHeader.
+	// for the final response.
 	InterimOption = "lengthwise-interim"
 )
 
