@@ -13,6 +13,24 @@ import (
 	"lengthwise/internal/tools/simtext"
 )
 
+// expectNoRefusal reloads nextConfig in the middle of a steady load.
+func (f *replicaFixture) expectNoRefusal(nextConfig string) {
+	var calls sync.WaitGroup
+	for index := range 200 {
+		if time.Sleep(47 * time.Millisecond); index == 100 {
+			f.reloadConfig(nextConfig)
+		}
+		calls.Go(func() {
+			body := fmt.Sprintf(`{"model":"sim","messages":[{"role":"user","content":"a"}],%s}`,
+				simtext.Reply{Nonce: uint64(index + 1), TokenCount: 20}.AppendField(nil))
+			if status, text := f.sendCall(chatURL, body, ""); status != http.StatusOK {
+				f.t.Errorf("request %d: expected status 200, actual %d: %s", index, status, text)
+			}
+		})
+	}
+	calls.Wait()
+}
+
 func TestReplacingAllServersRefusesNothing(t *testing.T) {
 	const formatPool = `pools: [{model: sim, slots: 16, continuation: %s, servers: ["http://%s:8000", "http://%s:8000"]}]`
 	for _, testCase := range []struct {
@@ -39,20 +57,7 @@ func TestReplacingAllServersRefusesNothing(t *testing.T) {
 					})
 				}
 				f.startReplica(fmt.Sprintf(formatPool, testCase.continuation, "old1", "old2"))
-				var calls sync.WaitGroup
-				for index := range 200 {
-					if time.Sleep(47 * time.Millisecond); index == 100 {
-						f.reloadConfig(fmt.Sprintf(formatPool, testCase.continuation, "new1", "new2"))
-					}
-					calls.Go(func() {
-						body := fmt.Sprintf(`{"model":"sim","messages":[{"role":"user","content":"a"}],%s}`,
-							simtext.Reply{Nonce: uint64(index + 1), TokenCount: 20}.AppendField(nil))
-						if status, text := f.sendCall("http://localhost:1/v1/chat/completions", body, ""); status != http.StatusOK {
-							t.Errorf("request %d: expected status 200, actual %d: %s", index, status, text)
-						}
-					})
-				}
-				calls.Wait()
+				f.expectNoRefusal(fmt.Sprintf(formatPool, testCase.continuation, "new1", "new2"))
 			})
 		})
 	}
@@ -70,10 +75,32 @@ func TestReplacementByAbsentServersStillRefuses(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			startTime := time.Now()
 			const body = `{"model":"sim","messages":[{"role":"user","content":"a"}]}`
-			status, text := f.sendCall("http://localhost:1/v1/chat/completions", body, "")
+			status, text := f.sendCall(chatURL, body, "")
 			if delay := time.Since(startTime); status != http.StatusTooManyRequests || delay > maxDelay {
-				t.Errorf("server %s: expected status 429 within %s, actual %d after %s: %s", host, maxDelay, status, delay, text)
+				t.Errorf("server %s: expected status 429 within %s, actual %d after %s: %s",
+					host, maxDelay, status, delay, text)
 			}
 		}
+	})
+}
+
+// The number of cells follows the number of servers, so this replacement also creates and removes cells.
+func TestReplacingAllServersOfSeveralCellsRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newReplicaFixture(t)
+		var pools []string
+		for generation, serverCount := range []int{20, 310, 20} {
+			var urls []string
+			for index := range serverCount {
+				host := fmt.Sprintf("server-%d-%d", generation, index)
+				f.startServer(host, simserver.Options{SlotCount: 2}, nil)
+				urls = append(urls, fmt.Sprintf(`"http://%s:8000"`, host))
+			}
+			pools = append(pools,
+				`pools: [{model: sim, slots: 2, continuation: prefill, servers: [`+strings.Join(urls, ",")+`]}]`)
+		}
+		f.startReplica(pools[0])
+		f.expectNoRefusal(pools[1])
+		f.expectNoRefusal(pools[2])
 	})
 }

@@ -22,3 +22,11 @@
     - file: internal/openai/model.go
       original: 'parsed.prompt.firstUserText)'
       replacement: 'parsed.prompt.firstUserText, parsed.prompt.systemText)'
+- name: adapter-name-needs-cluster-version-3
+  rule: A response names an adapter only once every replica would render that name.
+  package: internal/api
+  test: TestResponseNamesAdapterOnlyFromClusterVersion3
+  mutations:
+    - file: internal/api/model_routing.go
+      original: 'call.backend.GetClusterVersion() >= 3'
+      replacement: 'call.backend.GetClusterVersion() >= 2'
