@@ -19,8 +19,8 @@ import (
 
 const (
 	// targetDelay is the scheduling delay above which the limit falls. It is far below the failure detector's timeouts.
-	// A lower one costs throughput, because the log's batches shrink.
-	targetDelay = 40 * time.Millisecond
+	// A higher one keeps more calls open during an overload, and their goroutines lengthen each collection.
+	targetDelay = 20 * time.Millisecond
 	// minLimit keeps new work flowing while the delay has another cause, such as other processes or the
 	// refusals themselves.
 	minLimit = 64
