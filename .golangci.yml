@@ -52,6 +52,7 @@ linters:
             - lengthwise/internal/request$
             - lengthwise/internal/scheduling/capacity$
             - lengthwise/internal/scheduling/latency$
+            - lengthwise/internal/scheduling/prefix$
             - lengthwise/internal/scheduling/scheduler$
   exclusions:
     generated: strict

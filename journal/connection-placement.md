@@ -1,5 +1,7 @@
 # Starting on a server that is already connected
 
+[home-servers.md](home-servers.md) replaced the list of idle connections.
+
 ## Problem
 At ten times the peak nearly every start dialled. A leader starts 417 requests a second and keeps 1,250 idle connections, so one lives for 3 s, and the least-loaded of 8,000 servers
 seldom has one. A lease hides the handshake's round trip, but not its packets or CPU time. Engines close an idle connection after 5 s, so a larger pool of connections would not help.

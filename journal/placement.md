@@ -19,6 +19,8 @@ Staleness alone makes short replies wait six seconds while half of the slots are
 
 ## Affinity
 
+[prefix-cache.md](prefix-cache.md) replaced this rule.
+
 The pool has 48 KB prompts and a prefix cache: `--scale 0.1 --extra-input-tokens 12000 --prefix-cache-tokens 500000`. Each simulated user is one conversation.
 
 | | affinity | `--no-affinity` |

@@ -1,5 +1,7 @@
 # Slot leases
 
+[prefix-cache.md](prefix-cache.md) replaced the rules for first turns, later turns and samples.
+
 ## Problem
 A start waited for one round trip from the shard leader to a cell. On 80 loaded VMs that took 7 to 10 ms, a fifth of the added wait.
 

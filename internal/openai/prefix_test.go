@@ -15,7 +15,8 @@ func TestBuildSpecDescribesCommonPrefixes(t *testing.T) {
 	buildSpec := func(caller, fields string, rolesAndTexts ...string) *request.Spec {
 		var messages []string
 		for index := 0; index < len(rolesAndTexts); index += 2 {
-			messages = append(messages, fmt.Sprintf(`{"role":%q,"content":%q}`, rolesAndTexts[index], rolesAndTexts[index+1]))
+			role, text := rolesAndTexts[index], rolesAndTexts[index+1]
+			messages = append(messages, fmt.Sprintf(`{"role":%q,"content":%q}`, role, text))
 		}
 		body := `{"model":"m","messages":[` + strings.Join(messages, ",") + `]` + fields + `}`
 		parsed, err := ParseRequest(request.Endpoint_CHAT, []byte(body))
@@ -37,13 +38,17 @@ func TestBuildSpecDescribesCommonPrefixes(t *testing.T) {
 		{"another question on a document", question, buildSpec("a", "", "user", document+"How?"), 4096, true},
 		{
 			"shared system prompt",
-			buildSpec("a", "", "system", document, "user", "Why?"), buildSpec("a", "", "system", document, "user", "How?"),
+			buildSpec("a", "", "system", document, "user", "Why?"),
+			buildSpec("a", "", "system", document, "user", "How?"),
 			4096, true,
 		},
 		{"another role", question, buildSpec("a", "", "system", document+"Why?"), 0, false},
 		{"another caller", question, buildSpec("b", "", "user", document+"Why?"), 0, false},
 		{"another cache_salt", question, buildSpec("a", `,"cache_salt":"s"`, "user", document+"Why?"), 0, false},
-		{"prompt_cache_key", buildSpec("a", cacheKey, "user", "Why?"), buildSpec("a", cacheKey, "user", "How?"), 0, true},
+		{
+			"prompt_cache_key",
+			buildSpec("a", cacheKey, "user", "Why?"), buildSpec("a", cacheKey, "user", "How?"), 0, true,
+		},
 	}
 	for _, testCase := range testCases {
 		actual := prefix.Hashes(testCase.left.PrefixHashes).CountCommonTokens(testCase.right.PrefixHashes)

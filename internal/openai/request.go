@@ -166,7 +166,8 @@ func (parsed *Request) BuildSpec(caller string) *request.Spec {
 	}
 }
 
-// computeAffinityKeys returns the keys by which the requests with a common prefix, and the turns of a conversation, meet in one cell.
+// computeAffinityKeys returns the keys by which the requests with a common prefix,
+// and the turns of a conversation, meet in one cell.
 func (parsed *Request) computeAffinityKeys(caller string, hashes prefix.Hashes) (prefixKey, affinityKey uint64) {
 	if parsed.cacheKey != "" {
 		return 0, hashStrings(caller, parsed.cacheKey)

@@ -120,7 +120,9 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 }
 
 func TestStoredSettingsOfEarlierReleasesAreMigrated(t *testing.T) {
-	for name, expected := range map[string]string{"Feedback": "gittins", "shortest-preemptive": "gittins", "shortest": "fcfs"} {
+	for name, expected := range map[string]string{
+		"Feedback": "gittins", "shortest-preemptive": "gittins", "shortest": "fcfs",
+	} {
 		overrides, decodeErr := DecodeOverrides([]byte(`{"format":1,"pools":{"chat":{"scheduler":` +
 			`{"victim":"cheapest","aging_rate":"0","policy":"` + name + `"}}}}`))
 		resolved, err := overrides.ResolveScheduler(testPools[0])

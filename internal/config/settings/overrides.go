@@ -83,9 +83,11 @@ func DecodeOverrides(data []byte) (Overrides, error) {
 	return stored.Pools, nil
 }
 
-// storedPolicyNames maps the policies that earlier releases could store to the one that preempts, or does not, as they did.
+// storedPolicyNames maps the policies that earlier releases could store
+// to the one that preempts, or does not, as they did.
 var storedPolicyNames = map[string]scheduler.Policy{
-	"feedback": scheduler.PolicyGittins, "shortest-preemptive": scheduler.PolicyGittins, "shortest": scheduler.PolicyFCFS,
+	"feedback": scheduler.PolicyGittins, "shortest-preemptive": scheduler.PolicyGittins,
+	"shortest": scheduler.PolicyFCFS,
 }
 
 // migrateScheduler replaces the settings that no longer exist. Unlike a file, the log cannot be edited before a start.

@@ -136,7 +136,8 @@ func TestFetchContextLength(t *testing.T) {
 		`{"data":[{"max_model_len":-1}]}`:                                                     0,
 		unavailableBody:                                                                       0,
 	} {
-		runWithServer(t, map[string]string{"/v1/models": body}, func(ctx context.Context, checker *Checker, _ *memnet.Network) {
+		bodies := map[string]string{"/v1/models": body}
+		runWithServer(t, bodies, func(ctx context.Context, checker *Checker, _ *memnet.Network) {
 			testutil.ExpectEqual(t, body, expected, checker.FetchContextLength(ctx, serverURL))
 		})
 	}

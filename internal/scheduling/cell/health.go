@@ -63,7 +63,8 @@ func (cell *Cell) requestDueCheck(server *server) {
 		return
 	}
 	isFirst := !server.isVerified || server.state == capacity.StateDown
-	needsLoad := isFirst || server.tokenBudget > 0 && 2*cell.scheduler.CountContextTokens(server.url) > server.tokenBudget
+	needsLoad := isFirst ||
+		server.tokenBudget > 0 && 2*cell.scheduler.CountContextTokens(server.url) > server.tokenBudget
 	if needsLoad || !server.capacity.IsGenerating(cell.now) {
 		cell.requestCheck(server, needsLoad)
 	}
@@ -99,7 +100,9 @@ func (input CheckResult) applyTo(cell *Cell) {
 	}
 	if input.TokenCapacity > 0 {
 		// The difference from the cell's own count is due to shared prefixes, estimated prompt sizes and other clients.
-		server.loadSource, server.tokenBudget = input.LoadSource, max(1, input.TokenCapacity-input.UsedTokenCount+cell.scheduler.CountContextTokens(server.url))
+		server.loadSource = input.LoadSource
+		ownCount := cell.scheduler.CountContextTokens(server.url)
+		server.tokenBudget = max(1, input.TokenCapacity-input.UsedTokenCount+ownCount)
 	}
 	server.contextLength = cmp.Or(input.ContextLength, server.contextLength)
 	server.isCheckRunning, server.checkTime = false, cell.now.Add(cell.drawJitteredDelay(interval))

@@ -9,7 +9,8 @@ import (
 
 func TestHomesFollowZonesAndShardCounts(t *testing.T) {
 	cell := New(scheduler.Options{}, startTime)
-	cell.Step(startTime, SetSources{{"r1", "west"}, {"r2", "east"}, {"r1", "west"}, {"r3", "east"}}, Configure{Servers: []Server{
+	sources := SetSources{{"r1", "west"}, {"r2", "east"}, {"r1", "west"}, {"r3", "east"}}
+	cell.Step(startTime, sources, Configure{Servers: []Server{
 		{URL: "a", Slots: 8, Zone: "west"}, {URL: "b", Slots: 4, Zone: "east"}, {URL: "c", Slots: 4, Zone: "east"},
 		{URL: "d", Slots: 8, Zone: "west"}, {URL: "e", Slots: 8, Zone: "east"},
 	}})

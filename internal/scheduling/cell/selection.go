@@ -17,7 +17,8 @@ type Load struct {
 	SlotCount int
 	// IsDegraded tells that a significant part of the configured slots is unusable.
 	IsDegraded bool
-	// ConfiguredSlotCount sets the cell's share of the affinity keys. Unlike SlotCount, it does not change with a failure.
+	// ConfiguredSlotCount sets the cell's share of the affinity keys.
+	// Unlike SlotCount, it does not change with a failure.
 	ConfiguredSlotCount int
 	// Wait is the time for which an arrival waits for a slot.
 	Wait time.Duration
@@ -89,7 +90,8 @@ func SelectCell(loads []Load, affinityKey uint64, promptTokenCount int, random *
 	return first
 }
 
-// computeMissCost returns a positive cost only if that is worth an uneven load. The views of the waits are up to a tick old.
+// computeMissCost returns a positive cost only if that is worth an uneven load.
+// The views of the waits are up to a tick old.
 func (load Load) computeMissCost(promptTokenCount int) time.Duration {
 	return load.MissCost*time.Duration(promptTokenCount) - TickInterval
 }

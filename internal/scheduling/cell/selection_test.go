@@ -25,13 +25,14 @@ func TestSelectCell(t *testing.T) {
 		{"a slightly lower load does not draw every job", Load{JobsPerSlot: 1, SlotCount: 100}, Load{JobsPerSlot: 0.9, SlotCount: 100}, 0.27},
 		{"a full cell is about as good as one just over", Load{JobsPerSlot: 1.05, SlotCount: 100}, Load{JobsPerSlot: 1, SlotCount: 100}, 0.49},
 		{"paused jobs turn few arrivals away", Load{JobsPerSlot: 1.8, SlotCount: 100}, Load{JobsPerSlot: 1.6, SlotCount: 100}, 0.47},
-		{"a cached prefix keeps it in a full cell", withCache(Load{JobsPerSlot: 1.5, Wait: time.Second}), withCache(Load{}), 1},
+		{"a cached prefix keeps it", withCache(Load{JobsPerSlot: 1.5, Wait: time.Second}), withCache(Load{}), 1},
 		{"unless the wait costs more", withCache(Load{JobsPerSlot: 1.5, Wait: 5 * time.Second}), withCache(Load{}), 0},
 		{"a cell without slots gets none", Load{}, Load{JobsPerSlot: 2, SlotCount: 100}, 0},
 	}
 	for _, testCase := range testCases {
 		random := rand.New(rand.NewPCG(1, 1))
-		affineIndex, loads, share := FindAffineCell(make([]Load, 2), affinityKey, random), []Load{testCase.other, testCase.other}, 0.0
+		loads, share := []Load{testCase.other, testCase.other}, 0.0
+		affineIndex := FindAffineCell(loads, affinityKey, random)
 		loads[affineIndex] = testCase.affine
 		for range drawCount {
 			if SelectCell(loads, affinityKey, 1000, random) == affineIndex {

@@ -47,8 +47,9 @@ func TestChoicesTakeSlotsOfOneServer(t *testing.T) {
 		time.Sleep(time.Second)
 		expectEqual(t, "free slots", 5, cluster.sumSlots().Free)
 		cluster.runLocked(func() {
-			if refusal, ok := errors.AsType[*request.RefusedError](refused.err); !ok || refusal.Cause != request.CauseChoiceCount {
-				t.Errorf("5 choices on servers of 4 slots: expected cause %q, actual %v", request.CauseChoiceCount, refused.err)
+			refusal, ok := errors.AsType[*request.RefusedError](refused.err)
+			if !ok || refusal.Cause != request.CauseChoiceCount {
+				t.Errorf("5 choices on 4 slots: expected cause %q, actual %v", request.CauseChoiceCount, refused.err)
 			}
 		})
 	})

@@ -145,7 +145,8 @@ func (live *testRequest) Preempt() {
 func (live *testRequest) GetTokenCount() int { return int(live.tokenCount.Load()) }
 func (live *testRequest) isRejected() bool   { return live.err != nil }
 
-// hashPrefixes gives the requests with equal affinity keys the same prompt, and one without a key a prompt without a block.
+// hashPrefixes gives the requests with equal affinity keys the same prompt,
+// and one without a key a prompt without a block.
 func (live *testRequest) hashPrefixes() (hashes []uint64) {
 	for index := uint64(1); live.affinityKey != 0 && index <= 7; index++ {
 		hashes = append(hashes, live.affinityKey<<3+index)

@@ -222,15 +222,17 @@ func TestNewCellHostKnowsCachedPrefixes(t *testing.T) {
 		cluster.electLeader(cluster.getCellShard(0), cluster.getCellShard(2))
 		time.Sleep(2 * time.Second)
 		submitTurns(7)
-		expectEqual(t, "turns on the first turn's server", 4*conversationCount, cluster.countRequests(func(live *testRequest) bool {
+		hitCount := cluster.countRequests(func(live *testRequest) bool {
 			return live.lastServer == cluster.requests[live.affinityKey-1].lastServer
-		}))
+		})
+		expectEqual(t, "turns on the first turn's server", 4*conversationCount, hitCount)
 	})
 }
 
 // A cell that awaits a probe gives no lease, so its requests could all start on the leases of another cell.
 func TestEjectedServerReturnsWhileAnotherCellLeases(t *testing.T) {
-	runCluster(t, clusterOptions{serverCount: 50, slotCount: 16, serversPerCell: 25}, func(t *testing.T, cluster *testCluster) {
+	options := clusterOptions{serverCount: 50, slotCount: 16, serversPerCell: 25}
+	runCluster(t, options, func(t *testing.T, cluster *testCluster) {
 		cluster.setFault(1, faultRejecting)
 		for index := range 600 { // Pinned requests use no lease, so the suspect server gets a second one.
 			cluster.submitRequest(index, &testRequest{length: 40, isPinned: true})

@@ -29,7 +29,8 @@ func (session *Session) Reserve(ctx context.Context, job Job, claimant Claimant)
 	// A pool without servers may get some, so its refusal is the cell's.
 	if count := int(job.Spec.ChoiceCount); layout.maxSlotCount > 0 && count > layout.maxSlotCount {
 		return nil, &request.RefusedError{Cause: request.CauseChoiceCount, Reason: fmt.Sprintf(
-			"the request has %d choices (n times the number of prompts), and the largest server of model %q runs %d at once",
+			"the request has %d choices (n times the number of prompts), "+
+				"and the largest server of model %q runs %d at once",
 			count, job.Spec.Model, layout.maxSlotCount)}
 	}
 	session.mutex.Lock()
@@ -123,7 +124,8 @@ func (pool *sessionPool) selectLink(reservation *SlotReservation, excluded []*ce
 				loads[index].SlotCount = 0
 			}
 		}
-		if index := cell.SelectCell(loads, key, int(reservation.spec.PromptTokenCount), pool.session.random); index >= 0 {
+		index := cell.SelectCell(loads, key, int(reservation.spec.PromptTokenCount), pool.session.random)
+		if index >= 0 {
 			return pool.links[index]
 		}
 	}

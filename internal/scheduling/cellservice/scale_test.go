@@ -27,8 +27,8 @@ type trafficSample struct {
 }
 
 func (sample trafficSample) String() string {
-	return fmt.Sprintf("leased %.3f, dials %.3f, urgent %.2f, deferred %.2f, refused %d, attempts per server %d to %d, "+
-		"leaders per server %.1f, wait p99 %s, max %s",
+	return fmt.Sprintf("leased %.3f, dials %.3f, urgent %.2f, deferred %.2f, refused %d, "+
+		"attempts per server %d to %d, leaders per server %.1f, wait p99 %s, max %s",
 		sample.leasedRate, sample.dialRate, sample.urgentRate, sample.deferredRate, sample.refusalCount,
 		sample.minActiveCount, sample.maxActiveCount, sample.leadersPerServer, sample.p99Delay, sample.maxDelay)
 }

@@ -55,7 +55,8 @@ func TestSelectKey(t *testing.T) {
 	for _, testCase := range testCases {
 		key := hashes.SelectKey(testCase.systemTokenCount, testCase.systemTokenCount+testCase.userTokenCount)
 		if actual := CountTokens(slices.Index(hashes, key) + 1); actual != testCase.expectedTokenCount {
-			t.Errorf("%s: expected a prefix of %d tokens, actual %d", testCase.name, testCase.expectedTokenCount, actual)
+			t.Errorf("%s: expected a prefix of %d tokens, actual %d",
+				testCase.name, testCase.expectedTokenCount, actual)
 		}
 	}
 }

@@ -26,7 +26,8 @@ func (scheduler *Scheduler) computeAllowedWait(tokenCount float64) time.Duration
 	return scheduler.computeDecodingTime((scheduler.options.MaxSlowdown - 1) * tokenCount)
 }
 
-// computeResumptionDeadline returns the time by which a job needs a slot for its client to get a token within max_pause.
+// computeResumptionDeadline returns the time by which a job needs a slot
+// for its client to get a token within max_pause.
 // It allows for a whole prefill, because the job's context may have been evicted.
 func (scheduler *Scheduler) computeResumptionDeadline(job *jobRecord) time.Duration {
 	maxPause := scheduler.options.MaxPause
@@ -39,7 +40,8 @@ func (scheduler *Scheduler) computeResumptionDeadline(job *jobRecord) time.Durat
 func (scheduler *Scheduler) computeDueTime(job *jobRecord) time.Duration {
 	// A due job may wait for a quantum to end.
 	quantum := scheduler.computeDecodingTime(float64(scheduler.options.QuantumTokenCount))
-	horizon := scheduler.computeResumptionDeadline(job) - job.waitStartTime - scheduler.computeMargin(scheduler.options.MaxPause)
+	horizon := scheduler.computeResumptionDeadline(job) - job.waitStartTime -
+		scheduler.computeMargin(scheduler.options.MaxPause)
 	pauseEndTime := job.waitStartTime + horizon - min(safetyFactor*quantum, scaleDuration(horizon, maxLeadFraction))
 	if !scheduler.latency.HasTokenSample() {
 		return pauseEndTime // On slow servers, the prior would make every job that a new cell adopts due at once.

@@ -22,13 +22,16 @@ func (scheduler *Scheduler) isOverloadBrief(extension time.Duration) bool {
 // canAbsorbArrival reports whether an arrival starts within horizon if turns go on ending at the observed rate.
 // If they do not, it preempts a protected job, which is why a turn is never counted as shorter than minTurn.
 // A job that is likely to be long keeps the safety factor, so it is refused first.
-func (scheduler *Scheduler) canAbsorbArrival(queuedCount, slotCount, longProbability float64, minTurn, horizon time.Duration) bool {
+func (scheduler *Scheduler) canAbsorbArrival(
+	queuedCount, slotCount, longProbability float64, minTurn, horizon time.Duration,
+) bool {
 	if !scheduler.isOverloadBrief(0) || slotCount <= 0 {
 		return false
 	}
 	turn := max(scheduler.evidence.estimateTurn(), minTurn)
 	// The margin keeps first quanta from being cut. It is one standard deviation of a Poisson
 	// count of turns, and at least a short turn, because those of equal replies end together.
-	wait := scaleDuration(turn, queuedCount/slotCount) + max(minTurn, scaleDuration(turn, math.Sqrt(queuedCount)/slotCount))
+	margin := max(minTurn, scaleDuration(turn, math.Sqrt(queuedCount)/slotCount))
+	wait := scaleDuration(turn, queuedCount/slotCount) + margin
 	return scaleDuration(wait, 1+(safetyFactor-1)*longProbability) <= horizon
 }

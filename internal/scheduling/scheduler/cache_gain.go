@@ -9,13 +9,15 @@ import (
 
 const (
 	// gainSampleWindow is the approximate number of recent hits that cacheGain covers.
-	// It assumes a cache until at least minGainSampleCount decide, because in a full pool only waiting for a server yields hits.
+	// It assumes a cache until at least minGainSampleCount decide,
+	// because in a full pool only waiting for a server yields hits.
 	gainSampleWindow, minGainSampleCount = 256, 4
 	// minGainFraction is the smallest saving, relative to a miss, that is taken for a cache and not for a bias.
 	minGainFraction = 0.1
 )
 
-// cacheGain measures the time to the first token that one cached token saves. It is 0 on engines without a prefix cache.
+// cacheGain measures the time to the first token that one cached token saves.
+// It is 0 on engines without a prefix cache.
 // Misses have an estimate of their own, so that it survives a period in which nearly every attempt is a hit.
 type cacheGain struct {
 	miss latency.Model
@@ -85,7 +87,8 @@ func (scheduler *Scheduler) getCacheGain() time.Duration {
 	return scheduler.gain.perToken
 }
 
-// EstimatePlacementGain returns the time per prompt token by which an arrival's first token comes later on an arbitrary server.
+// EstimatePlacementGain returns the time per prompt token by which
+// an arrival's first token comes later on an arbitrary server.
 func (scheduler *Scheduler) EstimatePlacementGain() time.Duration {
 	if fraction := &scheduler.typicalCachedFraction; fraction.sampleCount > 0 {
 		return scaleDuration(scheduler.getCacheGain(), fraction.value)

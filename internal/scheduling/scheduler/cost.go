@@ -110,7 +110,8 @@ func (model *costModel) computeWait(server *serverRecord, cachedTokenCount int) 
 	}
 }
 
-// countSharers returns the number of other queued jobs of server with the job's prefix, each in proportion to that part.
+// countSharers returns the number of other queued jobs of server with the job's prefix,
+// each in proportion to that part.
 func (model *costModel) countSharers(server *serverRecord) float64 {
 	job, tokenCount := model.job, 0
 	for _, other := range server.waitingJobs {
@@ -127,7 +128,8 @@ func (model *costModel) computeChoice(server *serverRecord, cachedTokenCount int
 	if job.awaitedServer == server && job.deadlineQueue != nil {
 		otherCount, backlog = otherCount-1, backlog-job.countUncachedTokens()
 	}
-	choice := serverChoice{server: server, cachedTokenCount: cachedTokenCount, wait: model.computeWait(server, cachedTokenCount)}
+	choice := serverChoice{server: server, cachedTokenCount: cachedTokenCount}
+	choice.wait = model.computeWait(server, cachedTokenCount)
 	choice.cost = choice.wait
 	if choice.wait > model.preemptionTime && cachedTokenCount > 0 {
 		// A copy of the prefix on another server would end the wait of the jobs that share it too.
@@ -153,7 +155,8 @@ func (scheduler *Scheduler) selectByCost(job *jobRecord) (best, bestFree serverC
 			return
 		}
 		choice := model.computeChoice(server, cachedTokenCount)
-		if choice.isBetterThan(bestFree, job.Source) && server.freeCount > 0 && scheduler.computeFitness(job, server) == fitnessFree {
+		if choice.isBetterThan(bestFree, job.Source) && server.freeCount > 0 &&
+			scheduler.computeFitness(job, server) == fitnessFree {
 			bestFree = choice
 		}
 		if choice.isBetterThan(best, job.Source) && choice.wait <= maxWait {

@@ -65,7 +65,8 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 	result := demand{slotCount: job.ChoiceCount, longTokenCount: float64(job.ChoiceCount) * job.forecast.longTokenCount}
 	switch {
 	case !job.isPreemptible():
-		result.pinnedCount, result.pinnedLongCount = job.ChoiceCount, float64(job.ChoiceCount)*job.forecast.longProbability
+		result.pinnedCount = job.ChoiceCount
+		result.pinnedLongCount = float64(job.ChoiceCount) * job.forecast.longProbability
 	case job.LowPriority:
 		result = demand{slotCount: 1, yieldingCount: 1}
 		if job.state == stateYielded {

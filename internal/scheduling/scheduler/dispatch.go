@@ -43,7 +43,8 @@ func (scheduler *Scheduler) Schedule(now time.Time) Decisions {
 	scheduler.offerFreeSlots()
 	headroom, hysteresis := scheduler.computeHeadroom()
 	for scheduler.freeCount > 0 {
-		if job, isCritical := scheduler.selectWaitingJob(headroom, hysteresis); job == nil || !scheduler.placeJob(job, isCritical) {
+		job, isCritical := scheduler.selectWaitingJob(headroom, hysteresis)
+		if job == nil || !scheduler.placeJob(job, isCritical) {
 			break
 		}
 	}
@@ -52,7 +53,8 @@ func (scheduler *Scheduler) Schedule(now time.Time) Decisions {
 	critical := scheduler.computeUrgency()
 	scheduler.preemptVictims(critical, headroom, hysteresis)
 	wakeTime := min(serverWakeTime, critical.nextTime, getFirstTime(&scheduler.releases),
-		getFirstTime(&scheduler.dueTimers), getFirstTime(&scheduler.preemptionTimers), getFirstTime(&scheduler.choiceTimers))
+		getFirstTime(&scheduler.dueTimers), getFirstTime(&scheduler.preemptionTimers),
+		getFirstTime(&scheduler.choiceTimers))
 	if wakeTime < never {
 		decisions.WakeTime = scheduler.epoch.Add(wakeTime)
 	}

@@ -163,25 +163,15 @@ func (scheduler *Scheduler) findFreeHolder(job *jobRecord) (best *serverRecord) 
 
 // placeJob gives a waiting job a slot, or takes it out of the way of the others. It returns false if it did neither.
 func (scheduler *Scheduler) placeJob(job *jobRecord, isCritical bool) bool {
-	var server *serverRecord
-	var fitness fitness
-	if probe := scheduler.probeServers.getFirst(); scheduler.isPlacedByCost(job) &&
-		(probe == nil || scheduler.computeFitness(job, probe) != fitnessFree) {
-		best, bestFree := scheduler.selectByCost(job)
-		if server = bestFree.server; best.server != server && !isCritical && scheduler.shouldAwait(job, best) {
-			if best.server.freeCount == 0 || job.deadlineQueue == nil {
-				scheduler.awaitServer(job, best)
-				return true
-			}
-			// The server has a slot, but its KV cache is full.
-			if fitness = scheduler.computeFitness(job, best.server); fitness < fitnessDistrusted {
-				server = best.server
-			} else {
-				fitness = fitnessFree
-			}
-		}
+	server, awaited := scheduler.selectCheapestServer(job, isCritical)
+	if awaited.server != nil {
+		scheduler.awaitServer(job, awaited)
+		return true
 	}
-	if server == nil {
+	var fitness fitness
+	if server != nil {
+		fitness = scheduler.computeFitness(job, server)
+	} else {
 		server, fitness = scheduler.selectServer(job)
 	}
 	switch {

@@ -16,7 +16,8 @@ const (
 // prefixCache estimates the contents of one server's cache from the prompts that it has received.
 // Engines evict the least recently used blocks, so a block's age is the number of tokens stored since its last use.
 type prefixCache struct {
-	// clock counts the tokens that the server has stored, and useTimes maps a prefix's hash to the clock at its last use.
+	// clock counts the tokens that the server has stored,
+	// and useTimes maps a prefix's hash to the clock at its last use.
 	clock    int
 	useTimes recentTable[int]
 	// resetClock is the clock at which the server last lost its cache.

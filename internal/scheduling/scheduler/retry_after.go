@@ -39,6 +39,7 @@ func (scheduler *Scheduler) computeRetryAfter(reason string, job *jobRecord) tim
 	delay := min(maxRetryAfter, max(0, *queueEnd-scheduler.now)+spacing)
 	*queueEnd = scheduler.now + delay
 	delay = min(maxRetryAfter/2, max(minRetryAfter, delay))
-	scheduler.retries.retryTimes.storeValue(job.computeRetryKey(), scheduler.now+delay, recentEntriesPerSlot*scheduler.capacity)
+	generationSize := recentEntriesPerSlot * scheduler.capacity
+	scheduler.retries.retryTimes.storeValue(job.computeRetryKey(), scheduler.now+delay, generationSize)
 	return scaleDuration(delay, 1+scheduler.random.Float64())
 }

@@ -158,7 +158,8 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 	record.waitStartTime -= history.Waited
 	if history.RunningOn == "" && !job.LowPriority {
 		// A new cell cannot tell for how long its predecessor was overloaded.
-		scheduler.overloadStartTime = min(scheduler.overloadStartTime, scheduler.now-scheduler.options.MaxPause-scheduler.options.MaxWait)
+		startTime := scheduler.now - scheduler.options.MaxPause - scheduler.options.MaxWait
+		scheduler.overloadStartTime = min(scheduler.overloadStartTime, startTime)
 	}
 	if history.RunningOn == "" {
 		scheduler.setState(record, scheduler.selectWaitingState(record, history.Interrupted))
@@ -244,7 +245,8 @@ func (scheduler *Scheduler) SetWithheldTokens(id JobID, tokenCount int, now time
 		return
 	}
 	attempt, tokenCount := &job.attempt, max(0, tokenCount)
-	if deliveredCount := job.tokenCount - tokenCount; attempt.withheldTokenCount == 0 || deliveredCount > attempt.deliveredTokenCount {
+	deliveredCount := job.tokenCount - tokenCount
+	if attempt.withheldTokenCount == 0 || deliveredCount > attempt.deliveredTokenCount {
 		attempt.deliveredTokenCount, attempt.withholdTime = deliveredCount, scheduler.now
 	}
 	if attempt.withheldTokenCount != tokenCount {

@@ -122,7 +122,9 @@ func (scheduler *Scheduler) indexServer(server *serverRecord) {
 
 // occupySlot gives job a slot of server, in stateReserved or stateRunning.
 func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, state jobState) {
-	job.attempt = attempt{server: server, grantTime: scheduler.now, progressTime: scheduler.now, startTokenCount: job.tokenCount}
+	job.attempt = attempt{
+		server: server, grantTime: scheduler.now, progressTime: scheduler.now, startTokenCount: job.tokenCount,
+	}
 	scheduler.dequeueJob(job)
 	scheduler.startPrefill(job)
 	if release := server.lastRelease; release != nil && server.freeCount == 1 {

@@ -5,7 +5,8 @@ import (
 )
 
 // A waiting job is either ready, and takes the next slot of any server, or it awaits the one server that is cheapest
-// for it. It stays in its deadline queue in both cases, so that admission and the deadlines do not depend on the choice.
+// for it. It stays in its deadline queue in both cases,
+// so that admission and the deadlines do not depend on the choice.
 
 // precedes orders the jobs that await one server: those with a deadline first, and then the paused ones by rank.
 func precedes(left, right *jobRecord) bool {
@@ -67,7 +68,27 @@ func (scheduler *Scheduler) endServerWait(job *jobRecord) {
 // shouldAwait reports whether job should wait for the cheapest server. If that has neither its prefix
 // nor a queue, any server will do, and the victim with the worst rank in the cell decides which.
 func (scheduler *Scheduler) shouldAwait(job *jobRecord, best serverChoice) bool {
-	return best.server != nil && (best.cachedTokenCount > 0 || best.wait > scheduler.computePoolReleaseDelay().Seconds())
+	return best.server != nil &&
+		(best.cachedTokenCount > 0 || best.wait > scheduler.computePoolReleaseDelay().Seconds())
+}
+
+// selectCheapestServer returns the server whose slot job should take now, or the one that it should await.
+// It returns neither if selectServer decides. A job without slack awaits no server.
+func (scheduler *Scheduler) selectCheapestServer(job *jobRecord, isCritical bool) (*serverRecord, serverChoice) {
+	probe := scheduler.probeServers.getFirst()
+	if !scheduler.isPlacedByCost(job) || probe != nil && scheduler.computeFitness(job, probe) == fitnessFree {
+		return nil, serverChoice{}
+	}
+	switch best, bestFree := scheduler.selectByCost(job); {
+	case isCritical || best.server == bestFree.server || !scheduler.shouldAwait(job, best):
+		return bestFree.server, serverChoice{}
+	case best.server.freeCount == 0 || job.deadlineQueue == nil:
+		return nil, best
+	case scheduler.computeFitness(job, best.server) < fitnessDistrusted:
+		return best.server, serverChoice{} // It has a slot, and a preemption can make room in its KV cache.
+	default:
+		return bestFree.server, serverChoice{}
+	}
 }
 
 // selectAwaitedServers decides anew for the jobs that have begun to wait, and for those whose choice has become stale.
@@ -129,7 +150,11 @@ func (scheduler *Scheduler) preemptForWaitingJobs() (claimedCount int) {
 		for _, claim := range [...]struct {
 			maxTier   tier
 			slotCount int
-		}{{tierLowPriority, outlook.queuedCount + pausedCount}, {tierRanked, outlook.queuedCount}, {tierWithholding, urgentCount}} {
+		}{
+			{tierLowPriority, outlook.queuedCount + pausedCount},
+			{tierRanked, outlook.queuedCount},
+			{tierWithholding, urgentCount},
+		} {
 			for supplyCount < claim.slotCount && scheduler.preemptOnServer(server, claim.maxTier) != nil {
 				supplyCount++
 			}

@@ -93,7 +93,8 @@ func (scheduler *Scheduler) GetLoad() float64 {
 // EstimateWait returns the mean time for which an arrival waits for the end of other jobs' turns.
 func (scheduler *Scheduler) EstimateWait() time.Duration {
 	excessCount := max(0, scheduler.demand.turnCount+scheduler.demand.blockingCount-scheduler.capacity)
-	return scaleDuration(time.Second, scheduler.typicalTurn.value*float64(excessCount)/float64(max(1, scheduler.capacity)))
+	turnCount := float64(excessCount) / float64(max(1, scheduler.capacity))
+	return scaleDuration(time.Second, scheduler.typicalTurn.value*turnCount)
 }
 
 // GetFreeSlotCount returns the number of slots that can be granted now.

@@ -92,5 +92,6 @@ func (scheduler *Scheduler) GetServerTokenInterval(name string) time.Duration {
 
 // EstimatePrefill returns the mean time to the first token of an input of tokenCount tokens, none of them cached.
 func (scheduler *Scheduler) EstimatePrefill(tokenCount int) time.Duration {
-	return max(scheduler.latency.EstimatePrefill(tokenCount).Mean, time.Duration(tokenCount)*scheduler.GetMeasuredCacheGain())
+	return max(scheduler.latency.EstimatePrefill(tokenCount).Mean,
+		time.Duration(tokenCount)*scheduler.GetMeasuredCacheGain())
 }

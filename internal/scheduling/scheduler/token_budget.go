@@ -30,7 +30,8 @@ func (scheduler *Scheduler) countSharedTokens(job *jobRecord, server *serverReco
 		if other == job {
 			break
 		}
-		tokenCount = max(tokenCount, min(job.PrefixHashes.CountCommonTokens(other.PrefixHashes), other.PromptTokenCount))
+		commonCount := job.PrefixHashes.CountCommonTokens(other.PrefixHashes)
+		tokenCount = max(tokenCount, min(commonCount, other.PromptTokenCount))
 	}
 	return min(tokenCount, job.PromptTokenCount)
 }
@@ -60,7 +61,8 @@ func (scheduler *Scheduler) CountContextTokens(serverName string) (tokenCount in
 	if server := scheduler.servers[serverName]; server != nil {
 		for _, job := range server.jobs {
 			if job.state != stateReserved {
-				tokenCount += job.PromptTokenCount + job.ChoiceCount*job.tokenCount - scheduler.countSharedTokens(job, server)
+				tokenCount += job.PromptTokenCount + job.ChoiceCount*job.tokenCount -
+					scheduler.countSharedTokens(job, server)
 			}
 		}
 	}

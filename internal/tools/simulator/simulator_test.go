@@ -100,7 +100,8 @@ func TestLoadNeverBreaksWaitOrPauseBounds(t *testing.T) {
 			t.Parallel()
 			options := drawOverloadedOptions(seed)
 			result := runOrFail(t, options)
-			longestPause := float64(max(result.Short.LongestPause.Max, result.Medium.LongestPause.Max, result.Reports.LongestPause.Max))
+			longestPause := float64(max(result.Short.LongestPause.Max, result.Medium.LongestPause.Max,
+				result.Reports.LongestPause.Max))
 			if result.LongestWaitSeconds > options.Scheduler.MaxWait.Seconds() || longestPause > options.Scheduler.MaxPause.Seconds() ||
 				result.Pool.SlotOverflowCount > 0 || result.TokenCount == 0 {
 				t.Errorf("expected progress within the bounds and no overflow; actual wait %.2fs, pause %.2fs, %d overflows with %+v",
