@@ -16,7 +16,9 @@ type Demand struct {
 	LiveSlotCount int `json:"live_slot_count"`
 	// RefusedSlotCount is the mean number of slots that the recently refused requests would keep busy.
 	RefusedSlotCount float64 `json:"refused_slot_count"`
-	// OfferedSlotCount is the mean number that all arrivals, accepted or not, would keep busy.
+	// ArrivalSlotCount is the same for all recent arrivals, accepted or not. Both rest on predicted lengths.
+	ArrivalSlotCount float64 `json:"arrival_slot_count"`
+	// OfferedSlotCount is ArrivalSlotCount within the bounds that the live requests set.
 	OfferedSlotCount float64 `json:"offered_slot_count"`
 	// SlotsPerServer counts only the slots that a request can get. It is 0 for a pool without servers.
 	SlotsPerServer     float64 `json:"slots_per_server"`
@@ -30,13 +32,8 @@ func (demand Demand) CountMissingServers() int {
 }
 
 // estimateSlots applies Little's law: the mean number of busy slots is the rate of arrivals times the duration of each.
-// The predicted lengths are scaled by how the predictions of the last minute's requests turned out.
 func (pool *PoolStatus) estimateSlots(requestCount uint64, predictedTokenCount, periodSeconds float64) float64 {
-	minute, correction := &pool.LastMinute, 1.0
-	if minute.CompletedCount >= minSampleCount && minute.PredictedTokenCount > 0 {
-		correction = float64(minute.TokenCount) / minute.PredictedTokenCount
-	}
-	milliseconds := float64(requestCount)*minute.Prefill.P50 + correction*predictedTokenCount*pool.TokenInterval
+	milliseconds := float64(requestCount)*pool.LastMinute.Prefill.P50 + predictedTokenCount*pool.TokenInterval
 	return milliseconds / 1000 / periodSeconds
 }
 
@@ -44,16 +41,18 @@ func (pool *PoolStatus) estimateSlots(requestCount uint64, predictedTokenCount, 
 // because pauses let it grow to max_slowdown times the slots in any overload. See journal/diagnosis.md.
 // Requests of low priority use only spare slots, and so need none.
 func computeDemand(pool *PoolStatus) Demand {
-	refused, minute := &pool.Last10Seconds.RefusedWork, &pool.LastMinute
+	recent, minute, refused := &pool.Last10Seconds, &pool.LastMinute, &pool.Last10Seconds.RefusedWork
 	demand := Demand{
 		LiveSlotCount:    pool.ClaimedSlotCount,
 		RefusedSlotCount: pool.estimateSlots(refused.SumCounts(), refused.TokenCount, telemetry.ShortWindowSeconds),
 	}
-	// The accepted load lies between the busy slots and the live requests. Without a backlog those are equal, and
-	// no estimate is involved.
-	arrivalSlotCount := pool.estimateSlots(minute.ArrivalCount, minute.ArrivalTokenCount, telemetry.LongWindowSeconds)
-	acceptedSlotCount := max(float64(pool.countBusySlots()), arrivalSlotCount-demand.RefusedSlotCount)
-	demand.OfferedSlotCount = min(acceptedSlotCount, float64(demand.LiveSlotCount)) + demand.RefusedSlotCount
+	// The short period follows a rise at once, and the long one covers the gaps between bursts.
+	demand.ArrivalSlotCount = max(
+		pool.estimateSlots(recent.ArrivalCount, recent.ArrivalTokenCount, telemetry.ShortWindowSeconds),
+		pool.estimateSlots(minute.ArrivalCount, minute.ArrivalTokenCount, telemetry.LongWindowSeconds))
+	// The estimate is kept between what runs and what could run. If nothing waits or is refused, those are equal.
+	demand.OfferedSlotCount = min(max(float64(pool.countBusySlots()), demand.ArrivalSlotCount),
+		float64(demand.LiveSlotCount)+demand.RefusedSlotCount)
 
 	usableCount, table := 0, &pool.Servers
 	for index, state := range table.States {

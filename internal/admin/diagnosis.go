@@ -140,7 +140,8 @@ func evaluateService(pool *PoolStatus) Diagnosis {
 	recent := &pool.Last10Seconds
 	if count := recent.RefusedCount + recent.FailedCount + recent.UnavailableCount; count > recent.CompletedCount {
 		return newVerdict(SeverityCritical, "Most requests are not served",
-			"%s refused or failed and %s completed in the last 10 s.", formatCount(count), formatCount(recent.CompletedCount))
+			"%s refused or failed and %s completed in the last 10 s.",
+			formatCount(count), formatCount(recent.CompletedCount))
 	}
 	// A queue makes the last minute's latencies obsolete.
 	short, period := recent.Classes[0], "last 10 s"

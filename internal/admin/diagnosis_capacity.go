@@ -96,12 +96,16 @@ func (inspection *inspection) inspectCapacity() {
 			inspection.proposeCause("slots were scarce in the last 10 s")
 		}
 	}
+	if inspection.hasFinding("backlog") {
+		severity = SeverityNeutral
+	}
 	if missingCount > 0 && !pool.IsIncomplete {
 		inspection.addFinding(severity, "capacity", "Add %s: the load needs %s, and the pool has %s healthy. "+
 			"The offered load is %s slots, of which %s are refused. A server offers %g, and should be %s busy.",
 			formatQuantity(missingCount, "server"), formatCount(demand.NeededServerCount),
 			formatCount(demand.HealthyServerCount), formatCount(demand.OfferedSlotCount),
-			formatCount(demand.RefusedSlotCount), math.Round(10*demand.SlotsPerServer)/10, formatPercent(targetUtilization))
+			formatCount(demand.RefusedSlotCount), math.Round(10*demand.SlotsPerServer)/10,
+			formatPercent(targetUtilization))
 	}
 	if pool.QueuedCount+pool.PausedCount > 0 {
 		inspection.addFinding(SeverityNeutral, "waiting",
@@ -135,6 +139,13 @@ func (inspection *inspection) explainLackOfSlots() {
 			return
 		}
 	}
+	if demand, busyCount := pool.Demand, pool.countBusySlots(); pool.PausedCount > 0 &&
+		demand.RefusedSlotCount == 0 && demand.ArrivalSlotCount < float64(busyCount) {
+		inspection.addFinding(SeverityWarning, "backlog", "The last minute's arrivals are predicted to need only %s "+
+			"of the %s busy slots, so the paused replies should drain without more servers.",
+			formatCount(demand.ArrivalSlotCount), formatCount(busyCount))
+		inspection.proposeCause("a backlog of earlier replies fills the pool")
+	}
 }
 
 func (inspection *inspection) inspectOutcomes() {
@@ -156,7 +167,8 @@ func (inspection *inspection) inspectOutcomes() {
 			}
 		}
 	}
-	if share := computeShare(overrunCount, minute.CompletedCount); overrunCount >= minOverrunCount && share > maxOverrunShare {
+	share := computeShare(overrunCount, minute.CompletedCount)
+	if overrunCount >= minOverrunCount && share > maxOverrunShare {
 		inspection.addFinding(SeverityNeutral, "overruns", "%s of replies were predicted short but exceeded %s tokens.",
 			formatPercent(share), formatCount(minOverrunLength))
 	}

@@ -66,7 +66,8 @@ func (inspection *inspection) inspectServerSpeed() {
 	if pool.RunningCount == 0 && pool.LastMinute.CompletedCount == 0 {
 		return
 	}
-	interval, prefill := computeMedian(table.TokenInterval, table.TokenInterval), computeMedian(table.Prefill, table.Prefill)
+	interval := computeMedian(table.TokenInterval, table.TokenInterval)
+	prefill := computeMedian(table.Prefill, table.Prefill)
 	// The excess allows for the sizes of each server's prompts.
 	maxExcess := computeMedian(table.prefillExcess, table.Prefill) + max(minPrefillExcess, (slowFactor-1)*prefill)
 	var names, details []string
@@ -129,11 +130,13 @@ func (inspection *inspection) inspectPoolSpeed() {
 			subject, FormatDuration(actual), FormatDuration(expected), remedy)
 		inspection.proposeCause(fmt.Sprintf("the servers are %.1f times slower than usual", actual/expected))
 	}
-	if actual, expected := recent.TokenInterval.P50, usual.TokenInterval.P50; expected > 0 && actual > slowFactor*expected {
+	actual, expected := recent.TokenInterval.P50, usual.TokenInterval.P50
+	if expected > 0 && actual > slowFactor*expected {
 		report("slow_tokens", "A token", actual, expected,
 			"This affects most servers: look for a changed model or engine setting, longer contexts or other clients.")
 	}
-	if actual, expected := recent.Prefill.P50, usual.Prefill.P50; expected > 0 && actual > slowFactor*expected &&
+	actual, expected = recent.Prefill.P50, usual.Prefill.P50
+	if expected > 0 && actual > slowFactor*expected &&
 		actual > expected+minPrefillExcess && !inspection.hasFinding("cache_misses") {
 		report("slow_prefill", "A prefill", actual, expected,
 			"This affects most servers: look for longer prompts, or for a queue inside the engines.")

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/telemetry"
@@ -61,116 +63,122 @@ func overloadPool(pool *PoolStatus) {
 	recent := &pool.Last10Seconds
 	recent.RefusedCount, recent.Refusals = 20, telemetry.CauseCounts{"max_slowdown": 20}
 	recent.RefusedWork = telemetry.RefusedWork{Counts: [3]uint64{2: 20}, TokenCount: 19_933}
+	recent.ArrivalTokenCount = 62_500 // With the 50 prefills, 188 slots.
 }
 
 func TestDiagnosis(t *testing.T) {
-	type edit = func(*ClusterStatus, *PoolStatus)
-	clearSamples := func(pool *PoolStatus) { pool.Last10Seconds.Classes[0] = ClassStatistics{} }
+	var status *ClusterStatus
+	var pool *PoolStatus
+	clearSamples := func() { pool.Last10Seconds.Classes[0] = ClassStatistics{} }
 	// The key is the expected "severity: headline. findings".
-	for expected, editStatus := range map[string]edit{
-		`^good: Short replies are fast\.$`: func(*ClusterStatus, *PoolStatus) {},
-		`^neutral: The pool is idle`:       func(_ *ClusterStatus, pool *PoolStatus) { clearSamples(pool); pool.RunningCount = 0 },
-		`^critical: Requests are waiting.*75% of the slots, and policy fcfs never`: func(_ *ClusterStatus, pool *PoolStatus) {
+	for expected, editStatus := range map[string]func(){
+		`^good: Short replies are fast\.$`: func() {},
+		`^neutral: The pool is idle`:       func() { clearSamples(); pool.RunningCount = 0 },
+		`^critical: Requests are waiting.*75% of the slots, and policy fcfs never`: func() {
 			overloadPool(pool)
-			clearSamples(pool)
+			clearSamples()
 			pool.Policy, pool.QueuedCount, pool.PinnedSlotCount = "fcfs", 9, 128
 		},
 		`^warning: Short replies are fast, but the pool needs 7 more servers\. Add 7 servers.*` +
-			`20 for max_slowdown\. Their predicted lengths are 100% long\.$`: func(_ *ClusterStatus, pool *PoolStatus) {
+			`20 for max_slowdown\. Their predicted lengths are 100% long\.$`: func() {
 			overloadPool(pool)
 		},
-		`^warning: .*, but the pool needs 7 more servers.*load is 186 slots`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^warning: .*, but the pool needs 7 more servers.*load is 186 slots`: func() {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
 			pool.ClaimedSlotCount, pool.Last10Seconds.ArrivalTokenCount = 186, 1e6
 		},
-		`^good: Short replies are fast\. Add 2 servers`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^warning: .*, but a backlog of earlier replies fills the pool.*need only 62 of the 128`: func() {
+			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
+			pool.ClaimedSlotCount, pool.PausedCount, pool.Last10Seconds.ArrivalTokenCount = 186, 58, 20_500
+		},
+		`^good: Short replies are fast\. Add 2 servers`: func() {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
 		},
-		`^warning: .*, but a burst of long replies.*900 output tokens each, against 300`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^warning: .*, but a burst of long replies.*900 output tokens each, against 300`: func() {
 			overloadPool(pool)
 			pool.Last10Seconds.TokensPerRequest = 900
 		},
-		`^critical: Short replies wait for slots: pinned.*continuation is none`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^critical: Short replies wait for slots: pinned.*continuation is none`: func() {
 			overloadPool(pool)
 			pool.Last10Seconds.Classes[0].SlotWait.P99, pool.PinnedSlotCount = 4000, 128
 			pool.Last10Seconds.Pins = telemetry.CauseCounts{request.PinCauseContinuation: 40, request.PinCauseGrammar: 1}
 		},
-		`^good: Short replies are fast\. 64 of the 64 live replies are pinned.*a penalty`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^good: Short replies are fast\. 64 of the 64 live replies are pinned.*a penalty`: func() {
 			pool.PinnedSlotCount, pool.Last10Seconds.Pins = 64, telemetry.CauseCounts{request.PinCauseSampling: 40}
 		},
-		`, but the KV caches are full.*104 of 128 slots`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`, but the KV caches are full.*104 of 128 slots`: func() {
 			setServers(pool, cell.SlotCounts{Long: 3, Blocked: 13}, repeatState(8, cell.ServerHealthy)...)
 			pool.QueuedCount, pool.KVLimitedSlotCount = 9, 104
 		},
-		`, but most slots are blocked.*another client`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`, but most slots are blocked.*another client`: func() {
 			setServers(pool, cell.SlotCounts{Long: 1, Blocked: 15}, cell.ServerHealthy)
 			pool.QueuedCount = 2
 		},
-		`, but prompts miss.*10% of the prompt tokens.*against 90%[^A]*$`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`, but prompts miss.*10% of the prompt tokens.*against 90%[^A]*$`: func() {
 			pool.Last10Seconds.CachedShare, pool.Last10Seconds.Prefill.P50 = 0.1, 900
 		},
-		`, but the servers are 9\.0 times slower.*A prefill takes 900 ms`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`, but the servers are 9\.0 times slower.*A prefill takes 900 ms`: func() {
 			pool.Last10Seconds.Prefill.P50 = 900
 		},
-		`, but the servers are 5\.0 times slower.*A token takes 150 ms.*Add `: func(_ *ClusterStatus, pool *PoolStatus) {
+		`, but the servers are 5\.0 times slower.*A token takes 150 ms.*Add `: func() {
 			overloadPool(pool)
 			pool.Last10Seconds.TokenInterval.P50 = 150
 		},
-		`^warning: Short replies are slow: server gpu03 is slow\. Server gpu03 takes 1\.1 s`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^warning: Short replies are slow: server gpu03 is slow\. Server gpu03 takes 1\.1 s`: func() {
 			pool.Last10Seconds.Classes[0].FirstToken.P99 = 1200
 			pool.Servers.Prefill[3], pool.Servers.prefillExcess[3] = 1100, 900
 			pool.Servers.Prefill[4] = 1100 // Its prompts are longer.
 		},
-		`, but server gpu01 is slow\. Server gpu01 takes 90 ms per token`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`, but server gpu01 is slow\. Server gpu01 takes 90 ms per token`: func() {
 			pool.Servers.TokenInterval[1] = 90
 		},
-		`, but replica gw2 is slow\. Replica gw2 could not run for 85%`: func(status *ClusterStatus, _ *PoolStatus) {
+		`, but replica gw2 is slow\. Replica gw2 could not run for 85%`: func() {
 			status.Replicas[0].Overhead = telemetry.Quantiles{Count: 50, P90: 400}
 			status.Replicas[1].SuspendedShare = 0.85
 		},
-		`, but replica gw1 is slow\. Replica gw1 adds 400 ms`: func(status *ClusterStatus, _ *PoolStatus) {
+		`, but replica gw1 is slow\. Replica gw1 adds 400 ms`: func() {
 			status.Replicas[0].Overhead = telemetry.Quantiles{Count: 50, P90: 400}
 		},
-		`, but replica gw3 is refusing calls \(body_buffer_full\).*7 calls.*max_buffered_bytes`: func(status *ClusterStatus, _ *PoolStatus) {
+		`, but replica gw3 is refusing calls \(body_buffer_full\).*7 calls.*max_buffered_bytes`: func() {
 			counts := telemetry.CauseCounts{"body_buffer_full": 7}
 			status.Replicas[2].Refusals, status.Replicas[2].recentRefusals = counts, counts
 		},
-		`^warning: Short replies are slow\. Disk slow: gw1`: func(status *ClusterStatus, pool *PoolStatus) {
+		`^warning: Short replies are slow\. Disk slow: gw1`: func() {
 			pool.Last10Seconds.Classes[0].FirstToken.P99, status.Replicas[0].IsDiskSlow = 2000, true
 		},
-		`^critical: Most requests are not served\. 900 requests refused`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^critical: Most requests are not served\. 900 requests refused`: func() {
 			pool.Last10Seconds.RefusedCount = 900
 		},
-		`^critical: No server is available\. 1 of 1 server down`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^critical: No server is available\. 1 of 1 server down`: func() {
 			setServers(pool, halfBusy, cell.ServerDown)
 		},
-		`^critical: Most servers are down.*gpu01, gpu02, gpu03 and 3 more`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^critical: Most servers are down.*gpu01, gpu02, gpu03 and 3 more`: func() {
 			setServers(pool, halfBusy, repeatState(6, cell.ServerDown, cell.ServerHealthy)...)
 		},
-		`^warning: Short replies are fast, but 2 servers are down`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^warning: Short replies are fast, but 2 servers are down`: func() {
 			setServers(pool, halfBusy, repeatState(5, cell.ServerHealthy, cell.ServerEjected, cell.ServerHalfOpen)...)
 		},
-		`^good: Short replies are fast\. 1 of 20 servers down`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^good: Short replies are fast\. 1 of 20 servers down`: func() {
 			setServers(pool, halfBusy, repeatState(19, cell.ServerHealthy, cell.ServerDown)...)
 		},
-		`^good: Short replies are fast\. 1 of 8 servers draining: gpu00\.$`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^good: Short replies are fast\. 1 of 8 servers draining: gpu00\.$`: func() {
 			setServers(pool, halfBusy, repeatState(7, cell.ServerHealthy, cell.ServerDraining)...)
 		},
-		`^warning: Short replies are fast, but most servers are draining`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`^warning: Short replies are fast, but most servers are draining`: func() {
 			setServers(pool, halfBusy, repeatState(2, cell.ServerDraining, cell.ServerHealthy)...)
 		},
-		`Reload failed: gw1`:                           func(status *ClusterStatus, _ *PoolStatus) { status.Replicas[0].LastReload.Error = "unknown key" },
-		`Damaged data.*gw2`:                            func(status *ClusterStatus, _ *PoolStatus) { status.Replicas[1].IsDataDamaged = true },
-		`^good: .*version is 2 of 3.*upgrade finalize`: func(status *ClusterStatus, _ *PoolStatus) { status.Versions = Versions{2, 3} },
-		`^critical: No majority`: func(status *ClusterStatus, _ *PoolStatus) {
+		`Reload failed: gw1`:                           func() { status.Replicas[0].LastReload.Error = "unknown key" },
+		`Damaged data.*gw2`:                            func() { status.Replicas[1].IsDataDamaged = true },
+		`^good: .*version is 2 of 3.*upgrade finalize`: func() { status.Versions = Versions{2, 3} },
+		`^critical: No majority`: func() {
 			status.Replicas[1].State, status.Replicas[2].State = ReplicaUnreachable, ReplicaDown
 		},
-		`20% of replies were predicted short`: func(_ *ClusterStatus, pool *PoolStatus) {
+		`20% of replies were predicted short`: func() {
 			pool.Last10Seconds.Predictions[3] = [9]uint64{5: 40, 6: 10}
 		},
 	} {
-		status, pool := newHealthyStatus()
-		editStatus(status, pool)
+		status, pool = newHealthyStatus()
+		editStatus()
 		pool.LastMinute = pool.Last10Seconds
 		pool.Demand = computeDemand(pool)
 		diagnosis := diagnosePool(status, pool)
@@ -200,15 +208,14 @@ func TestDemand(t *testing.T) {
 	}{
 		{"half-busy pool shrinks to the target utilization", func(*PoolStatus) {}, 5},
 		{"refused work counts", overloadPool, 15},
-		{"standing backlog adds nothing", func(pool *PoolStatus) { overloadPool(pool); pool.ClaimedSlotCount = 400 }, 15},
+		{"standing backlog adds nothing", func(pool *PoolStatus) {
+			overloadPool(pool)
+			pool.ClaimedSlotCount = 400
+		}, 15},
 		{"arrivals that a backlog absorbs count", func(pool *PoolStatus) {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
 			pool.ClaimedSlotCount, pool.LastMinute.ArrivalTokenCount = 400, 400_000
 		}, 16},
-		{"predictions are corrected", func(pool *PoolStatus) {
-			overloadPool(pool)
-			pool.LastMinute.TokenCount, pool.LastMinute.PredictedTokenCount = 3000, 1000
-		}, 25},
 		{"low priority needs no slots", func(pool *PoolStatus) { pool.ClaimedSlotCount = 12 }, 1},
 		// Dividing by all 16 slots would give 5, and so shrink the pool.
 		{"pool that its KV cache limits grows", func(pool *PoolStatus) {
@@ -228,6 +235,24 @@ func TestDemand(t *testing.T) {
 		testCase.edit(pool)
 		if actual := computeDemand(pool); actual.NeededServerCount != testCase.expectedCount {
 			t.Errorf("%s: expected %d servers, actual %+v", testCase.name, testCase.expectedCount, actual)
+		}
+	}
+}
+
+func TestPartialViewReportsNoDemand(t *testing.T) {
+	for _, testCase := range []struct {
+		isIncomplete             bool
+		downCount, expectedCount int
+	}{{false, 1, 1}, {true, 1, 0}, {false, 2, 0}} {
+		status, pool := newHealthyStatus()
+		pool.Demand, pool.IsIncomplete = computeDemand(pool), testCase.isIncomplete
+		status.Pools = []PoolStatus{*pool}
+		for index := range testCase.downCount {
+			status.Replicas[1+index].State = ReplicaDown
+		}
+		metrics := make(chan prometheus.Metric, 1)
+		if (metricWriter{metrics: metrics}).writeDemand(status); len(metrics) != testCase.expectedCount {
+			t.Errorf("%+v: actual %d samples", testCase, len(metrics))
 		}
 	}
 }

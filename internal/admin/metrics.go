@@ -138,7 +138,8 @@ func (writer metricWriter) writePool(pool Pool) {
 	writer.writeGauge("continuation_enabled", "0 if the pool can neither preempt nor continue a reply.", convertToNumber(pool.EngineStatus.Continuation != engine.ContinuationNone))
 	writer.writeGauge("upstream_streams", "Attempts that this replica runs on servers without a sidecar.",
 		float64(pool.EngineStatus.StreamCount))
-	writer.writeGauge("upstream_token_interval_seconds", "Mean time per token of those attempts.", pool.EngineStatus.TokenInterval.Seconds())
+	writer.writeGauge("upstream_token_interval_seconds", "Mean time per token of those attempts.",
+		pool.EngineStatus.TokenInterval.Seconds())
 	writer.writeCounter("upstream_dials_total", "Connections opened to servers.", float64(pool.EngineStatus.DialCount))
 	writer.writeCounter("upstream_stalls_total", "Attempts ended because the server fell silent.", float64(pool.EngineStatus.StallCount))
 }

@@ -146,8 +146,8 @@ func buildTimeline(
 			timeline.DeliveryDelay, timeline.DeliveryReplica = delay, reply.member.Name
 		}
 		for _, silence := range reply.value.Silences {
-			gaps = append(gaps,
-				TimelineInterval{computeOffset(time.UnixMicro(silence.Start)), computeOffset(time.UnixMicro(silence.End))})
+			start, end := time.UnixMicro(silence.Start), time.UnixMicro(silence.End)
+			gaps = append(gaps, TimelineInterval{computeOffset(start), computeOffset(end)})
 		}
 	}
 	timeline.computeBreakdown(gaps, float64(view.OmittedPauseDuration)/1000)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -68,7 +69,9 @@ func (timeline *Timeline) computeBreakdown(gaps []TimelineInterval, omittedPause
 		beforeFirstToken.EndOffset = *timeline.FirstToken
 	}
 	// Several readers report the same silence, so each gap counts only from the end of those before it.
-	slices.SortFunc(gaps, func(left, right TimelineInterval) int { return int(left.StartOffset - right.StartOffset) })
+	slices.SortFunc(gaps, func(left, right TimelineInterval) int {
+		return cmp.Compare(left.StartOffset, right.StartOffset)
+	})
 	for _, phase := range timeline.Phases {
 		duration := phase.getDuration()
 		switch phase.Kind {
@@ -133,18 +136,23 @@ func explainTimeline(timeline *Timeline) string {
 	if breakdown.Silent >= minOverheadMilliseconds {
 		addSentence("For %s it held a slot while its client got no output.", FormatDuration(breakdown.Silent))
 	}
-	outcome := map[string]string{"completed": "It completed", "failed": "It failed (" + timeline.ErrorCode + ")"}[timeline.Status]
-	if outcome == "" {
-		outcome = "It is " + timeline.Status
+	outcome := "It is " + timeline.Status
+	switch timeline.Status {
+	case "completed":
+		outcome = "It completed"
+	case "failed":
+		outcome = "It failed (" + timeline.ErrorCode + ")"
 	}
-	addSentence("%s after %s, with %s.", outcome, FormatDuration(timeline.Duration), formatQuantity(timeline.TokenCount, "token"))
+	addSentence("%s after %s, with %s.",
+		outcome, FormatDuration(timeline.Duration), formatQuantity(timeline.TokenCount, "token"))
 	if description := pinDescriptions[timeline.PinCause]; description != "" {
 		addSentence("It is pinned because of %s.", description)
 	}
 	return strings.Join(sentences, " ")
 }
 
-// countPauses uses the totals, because Phases holds only the latest attempts. Every attempt but the last was interrupted.
+// countPauses uses the totals, because Phases holds only the latest attempts.
+// Every attempt but the last was interrupted.
 func countPauses(timeline *Timeline) (pauseCount int, causes []string) {
 	listedCounts := map[string]int{}
 	for _, phase := range timeline.Phases {

@@ -72,6 +72,7 @@ func TestTimelineSumsPausesOfOmittedAttempts(t *testing.T) {
 	const explanation = "paused 40 times, for 28 s, by 39 preemptions and 1 other interruption."
 	if expected := (Breakdown{Prefill: 100, Generating: 11_900, Paused: 28_000}); timeline.Breakdown != expected ||
 		!strings.Contains(timeline.Explanation, explanation) {
-		t.Errorf("expected %+v and %q, actual %+v and %q", expected, explanation, timeline.Breakdown, timeline.Explanation)
+		t.Errorf("expected %+v and %q, actual %+v and %q",
+			expected, explanation, timeline.Breakdown, timeline.Explanation)
 	}
 }

@@ -15,7 +15,7 @@ const (
 
 // Delivery is the part of a request's timeline that only the replica which served its client has seen.
 type Delivery struct {
-	// Delay is the time from the leader's receipt of the first token until the call had it.
+	// Delay is the time from the leader's receipt of the first token until the call had it, without any withholding.
 	Delay    time.Duration `json:"delay_ns"`
 	Silences []Interval    `json:"silences"`
 }
@@ -29,11 +29,25 @@ type deliveryLog struct {
 	nextIndex int
 }
 
+// measureWithholding returns the part of a first submission's TimeToFirstToken in which the gateway withheld the
+// output on purpose. It does so with a tool call, and with an unstreamed reply that could not be continued.
+func measureWithholding(call *Observation) time.Duration {
+	summary := call.Summary
+	if !summary.IsFinished() || call.Stream && !endsInToolCall(summary) ||
+		call.TimeToFirstToken < measureInterval(summary.AcceptTime, summary.FinishTime) {
+		return 0
+	}
+	return measureInterval(summary.FirstTokenTime, summary.FinishTime)
+}
+
 func (log *deliveryLog) recordCall(call *Observation) {
-	delivery := Delivery{Silences: call.Silences}
+	delivery, summary := Delivery{Silences: call.Silences}, call.Summary
 	if isFirstSubmission(call) {
-		receiveTime := GetReceiveTime(call.Summary).UnixMicro()
-		delivery.Delay = max(0, call.TimeToFirstToken-measureInterval(receiveTime, call.Summary.FirstTokenTime))
+		withheld, receiveTime := measureWithholding(call), GetReceiveTime(summary).UnixMicro()
+		delivery.Delay = max(0, call.TimeToFirstToken-withheld-measureInterval(receiveTime, summary.FirstTokenTime))
+		if call.Stream && withheld >= minSilence {
+			delivery.Silences = []Interval{{summary.FirstTokenTime, summary.FinishTime}}
+		}
 	}
 	if delivery.Delay < minDeliveryDelay && len(delivery.Silences) == 0 {
 		return

@@ -39,7 +39,8 @@ func TestOnlyRefusalsForCapacityCountAsDemand(t *testing.T) {
 		testutil.ExpectEqual(t, "refused work", RefusedWork{[3]uint64{2: 1}, 3000}, window.RefusedWork)
 		testutil.ExpectEqual(t, "refusals for max_slowdown", 2, window.Refusals["max_slowdown"])
 		testutil.ExpectEqual(t, "arrivals", 1, window.Trend.ArrivalCount)
-		testutil.ExpectEqual(t, "refusals without a model", 1, activity[NoModel].LastMinute.Refusals["too_many_connections"])
+		testutil.ExpectEqual(t, "refusals without a model", 1,
+			activity[NoModel].LastMinute.Refusals["too_many_connections"])
 	})
 }
 
@@ -64,7 +65,6 @@ func TestDeliveryKeepsDelayAndSilencesWithinBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder, _ := newTestRecorder(t, Options{})
 		call, view := newCall(0, 0), request.View{}
-		call.Stream = true
 		for _, delay := range []time.Duration{1400, 30, 2300, 0, 30} {
 			time.Sleep(delay * time.Millisecond)
 			if delay > 0 {
@@ -84,6 +84,22 @@ func TestDeliveryKeepsDelayAndSilencesWithinBound(t *testing.T) {
 		}
 		testutil.ExpectEqual(t, "delay of the oldest request", 0, recorder.FindDelivery(call.ID).Delay)
 		testutil.ExpectEqual(t, "deliveries", maxDeliveryCount, len(recorder.deliveries.deliveries))
+	})
+}
+
+func TestWithheldToolCallIsNoOverhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder, _ := newTestRecorder(t, Options{})
+		call := newCall(6*time.Second+2*time.Millisecond, 200)
+		call.Summary.FinishTime, call.Summary.Result.FinishReason = call.Summary.FirstTokenTime+6e6, "tool_calls"
+		recorder.RecordCall(call)
+		time.Sleep(time.Second)
+		window, delivery := recorder.GetActivity()["sim"].LastMinute, recorder.FindDelivery(call.ID)
+		testutil.ExpectInRange(t, "first token in ms", 1.9, 2.1, window.FirstToken[0].ComputeQuantiles().Max)
+		testutil.ExpectInRange(t, "overhead in ms", 0.4, 0.6, window.Overhead.ComputeQuantiles().Max)
+		if delivery.Delay != 500*time.Microsecond || !slices.Equal(delivery.Silences, []Interval{{2500, 6_002_500}}) {
+			t.Errorf("expected a delay of 0.5 ms and a silence of 6 s, actual %+v", delivery)
+		}
 	})
 }
 

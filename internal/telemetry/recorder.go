@@ -140,12 +140,14 @@ func (recorder *Recorder) recordFirstToken(ring *windowRing, call *Observation) 
 	}
 	recorder.metrics.recordFirstToken(call, LengthClasses[class])
 	slotWait := measureInterval(call.Summary.AcceptTime, call.Summary.StartTime)
+	// The diagnosis must not blame a healthy pool for the length of its tool calls.
+	firstTokenTime := call.TimeToFirstToken - measureWithholding(call)
 	ring.updateWindow(func(window *Window) {
-		window.FirstToken[class].recordDuration(call.TimeToFirstToken)
+		window.FirstToken[class].recordDuration(firstTokenTime)
 		window.SlotWait[class].recordDuration(slotWait)
 		window.Overhead.recordDuration(
-			call.TimeToFirstToken - measureInterval(call.Summary.AcceptTime, call.Summary.FirstTokenTime))
-		if firstToken := ConvertToMilliseconds(call.TimeToFirstToken); window.isAmongSlowest(firstToken) {
+			firstTokenTime - measureInterval(call.Summary.AcceptTime, call.Summary.FirstTokenTime))
+		if firstToken := ConvertToMilliseconds(firstTokenTime); window.isAmongSlowest(firstToken) {
 			window.insertSlowRequest(SlowRequest{
 				ID: call.ID.String(), LengthClass: LengthClasses[class], FirstToken: firstToken,
 				SlotWait: ConvertToMilliseconds(slotWait), TokenCount: call.TokenCount,
@@ -192,10 +194,8 @@ func (recorder *Recorder) RecordResult(summary *request.Summary, tokenCount int)
 		return
 	}
 	recorder.metrics.recordResult(summary, outcome, tokenCount)
-	predictedCount := computeMeanLength(summary.Spec)
 	ring.updateWindow(func(window *Window) {
 		window.TokenCount += uint64(tokenCount)
-		window.PredictedTokenCount += predictedCount
 		switch outcome {
 		case outcomeCompleted:
 			window.CompletedCount++

@@ -50,7 +50,7 @@ func newCall(firstToken time.Duration, tokenCount int) Observation {
 	start, summary := time.Now(), newSummary()
 	return Observation{
 		Route: "POST /v1/chat/completions", Status: http.StatusOK, Model: "sim", ID: request.ID(summary.Id),
-		StartTime: start, TimeToFirstToken: firstToken, TokenCount: tokenCount, Summary: summary,
+		StartTime: start, TimeToFirstToken: firstToken, TokenCount: tokenCount, Summary: summary, Stream: true,
 	}
 }
 

@@ -34,11 +34,11 @@ func (trend *Trend) mergeTrend(other *Trend) {
 }
 
 // measureGeneration returns the server's time to the first token and per later token. Only a completed request with
-// one attempt shows them. A tool call does not, because it is withheld until it is complete.
+// one attempt shows them. A tool call does not, because some engines send nothing of it until it is complete.
 func measureGeneration(summary *request.Summary, tokenCount int) (prefill, tokenInterval time.Duration, isKnown bool) {
 	choiceCount := max(1, int(summary.Spec.ChoiceCount))
 	if summary.AttemptCount != 1 || tokenCount <= choiceCount || summary.FirstTokenTime == summary.FinishTime ||
-		summary.Result.GetFinishReason() == "tool_calls" {
+		endsInToolCall(summary) {
 		return 0, 0, false
 	}
 	return measureInterval(summary.StartTime, summary.FirstTokenTime), measureTokenTime(summary, tokenCount), true
@@ -48,6 +48,10 @@ func measureGeneration(summary *request.Summary, tokenCount int) (prefill, token
 func measureTokenTime(summary *request.Summary, tokenCount int) time.Duration {
 	intervalCount := max(1, tokenCount/max(1, int(summary.Spec.ChoiceCount))-1)
 	return measureInterval(summary.FirstTokenTime, summary.FinishTime) / time.Duration(intervalCount)
+}
+
+func endsInToolCall(summary *request.Summary) bool {
+	return summary.Result.GetFinishReason() == "tool_calls"
 }
 
 func countCachedTokens(usage *request.Usage) uint64 {

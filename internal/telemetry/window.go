@@ -79,8 +79,6 @@ type Counts struct {
 	UnavailableCount uint64 `json:"unavailable_count"`
 	// TokenCount is the output of the requests that ended.
 	TokenCount uint64 `json:"token_count"`
-	// PredictedTokenCount sums the mean lengths that were predicted for the same requests.
-	PredictedTokenCount float64 `json:"predicted_token_count"`
 }
 
 // SlowRequest identifies a request whose timeline is worth inspecting.
@@ -98,7 +96,6 @@ func (window *Window) mergeWindow(other *Window) {
 	window.RefusedCount += other.RefusedCount
 	window.UnavailableCount += other.UnavailableCount
 	window.TokenCount += other.TokenCount
-	window.PredictedTokenCount += other.PredictedTokenCount
 	for class := range lengthClassCount {
 		window.FirstToken[class].mergeCounts(other.FirstToken[class])
 		window.SlotWait[class].mergeCounts(other.SlotWait[class])

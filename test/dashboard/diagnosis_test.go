@@ -4,6 +4,7 @@ package dashboard
 
 import (
 	"fmt"
+	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -22,17 +23,18 @@ func (s *scenario) setFaults(server *scenarioServer, faults simserver.Faults) {
 	testutil.RequireNoError(s, server.SetFaults(faults))
 }
 
-// The load needs 10 × 9.1 s = 91 slots, which at 80% is 7.1 servers. The refusals vary from second to second.
+// The load needs 10 × 9.1 s = 91 slots, which at 80% is 7.1 servers.
 func TestDiagnosisOfCapacity(t *testing.T) {
 	s := startScenario(t, simserver.Options{}, devcluster.Options{})
 	s.startLoad(load{ratePerSecond: 10, tokenCount: 300})
 	time.Sleep(usualDuration)
-	s.expectDiagnosis(`the pool needs [3-6] more servers`, `Add [3-6] servers: the load needs \d+, and the pool has 4 healthy`,
+	s.expectDiagnosis(`the pool needs [3-5] more servers`,
+		`Add [3-5] servers: the load needs \d+, and the pool has 4 healthy`,
 		map[string][]string{
-			"#figures": {`Servers needed([7-9]|10)and 4 healthy`},
+			"#figures": {`Servers needed[7-9]and 4 healthy`},
 			"#verdict": {`refused with 429 in the last minute: \d+ for max_.*predicted lengths are \d+% `},
 		})
-	s.expectMetric(1, `lengthwise_servers_needed\{model="sim"\} ([7-9]|10)`)
+	s.expectMetric(1, `lengthwise_servers_needed\{model="sim"\} [7-9]`)
 }
 
 func TestDiagnosisOfLongBurst(t *testing.T) {
@@ -83,7 +85,8 @@ func TestDiagnosisOfSlowPool(t *testing.T) {
 	for _, server := range s.servers {
 		s.setFaults(server, simserver.Faults{SlowdownFactor: 5})
 	}
-	s.expectDiagnosis(`the servers are [45]\.\d times slower than usual`, `A token takes 1\d\d ms, against a median of 3\d`,
+	s.expectDiagnosis(`the servers are [45]\.\d times slower than usual`,
+		`A token takes 1\d\d ms, against a median of 3\d`,
 		map[string][]string{"#figures": {`Time per token, p501\d\d ms`}})
 }
 
@@ -105,7 +108,8 @@ func TestDiagnosisOfSlowServerWithSidecar(t *testing.T) {
 	s.runHealthy(0)
 	slow := s.cluster.Servers[1]
 	testutil.RequireNoError(t, slow.SetFaults(t.Context(), simserver.Faults{SlowdownFactor: 2.5}))
-	s.expectDiagnosis(`is slow`, `Server \S*`+slow.GetPoolURL()[len(slow.GetPoolURL())-6:]+` takes [67]\d\S* ms per token`,
+	address := regexp.QuoteMeta(slow.GetPoolURL())
+	s.expectDiagnosis(`server `+address+` is slow`, address+` takes [67]\d\S* ms per token`,
 		map[string][]string{"#figures": {`Time per token, p503\d`}})
 }
 

@@ -98,8 +98,8 @@ func (load load) sendRequest(ctx context.Context, url string, index int64) strin
 		prefix = ""
 	}
 	body := fmt.Sprintf(`{"model":"sim","stream":true,"max_tokens":%d%s,"messages":[{"role":"user",`+
-		`"content":"%s%s Write a %d-token reply about case %d."}]}`, load.tokenCount, load.parameters,
-		prefix, strings.Repeat("text ", load.promptByteCount/5), load.tokenCount, index)
+		`"content":"Write a %d-token reply. %s%s Case %d."}]}`, load.tokenCount, load.parameters,
+		load.tokenCount, prefix, strings.Repeat("text ", load.promptByteCount/5), index)
 	call, _ := http.NewRequestWithContext(ctx, http.MethodPost, url+"/v1/chat/completions", strings.NewReader(body))
 	call.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(call)
@@ -184,7 +184,8 @@ type pageExpectation struct {
 }
 
 func (s *scenario) expectPage(fragment string, expectation pageExpectation) {
-	expectation.URL, expectation.Screenshot = s.cluster.Gateways[0].AdminURL+"/"+fragment, s.Name()+expectation.Screenshot
+	expectation.URL = s.cluster.Gateways[0].AdminURL + "/" + fragment
+	expectation.Screenshot = s.Name() + expectation.Screenshot
 	encoded, err := json.Marshal(expectation)
 	testutil.RequireNoError(s, err)
 	runScript(s.T, "expectation.test.mjs", "DASHBOARD_FIXTURE="+string(encoded))
@@ -205,7 +206,8 @@ func (s *scenario) expectDiagnosis(headline, finding string, otherPatterns map[s
 
 // scrapeMetrics returns the metrics of one replica.
 func (s *scenario) scrapeMetrics(gatewayIndex int) string {
-	call, _ := http.NewRequestWithContext(s.Context(), http.MethodGet, s.cluster.Gateways[gatewayIndex].AdminURL+"/metrics", nil)
+	url := s.cluster.Gateways[gatewayIndex].AdminURL + "/metrics"
+	call, _ := http.NewRequestWithContext(s.Context(), http.MethodGet, url, nil)
 	response, err := http.DefaultClient.Do(call)
 	testutil.RequireNoError(s, err)
 	defer response.Body.Close()

@@ -28,7 +28,8 @@ func writeReplicas(output io.Writer, replicas []admin.ReplicaHealth) {
 			fmt.Fprint(output, "-\t-\t-\t-\t-\t-\t")
 		} else {
 			writeText(output, "%s\t%d\t%d\t%s\t%s\t%s\t",
-				replica.Version, replica.LedShardCount, replica.StreamCount, formatBytes(replica.DataBytes), formatBytes(replica.DiskFreeBytes),
+				replica.Version, replica.LedShardCount, replica.StreamCount,
+				formatBytes(replica.DataBytes), formatBytes(replica.DiskFreeBytes),
 				formatSample(replica.FirstToken.P99))
 		}
 		details := slices.DeleteFunc([]string{string(replica.State), replica.Reason, describeReloadProblem(replica.LastReload)},

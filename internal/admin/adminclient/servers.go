@@ -43,7 +43,8 @@ func writeServers(output io.Writer, rows []ServerRow) {
 	fmt.Fprintln(output, "MODEL\tSERVER\tSTATE\tSHORT\tLONG\tFREE\tBLOCKED\tDOWN\tPREFILL\tPER TOKEN")
 	for _, row := range rows {
 		writeText(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t%s\t%s\n", row.Model, row.URL, row.State,
-			row.Short, row.Long, row.Free, row.Blocked, row.Down, formatSample(row.Prefill), formatSample(row.TokenInterval))
+			row.Short, row.Long, row.Free, row.Blocked, row.Down,
+			formatSample(row.Prefill), formatSample(row.TokenInterval))
 	}
 }
 

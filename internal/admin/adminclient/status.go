@@ -63,7 +63,8 @@ func writeStatus(output io.Writer, status *admin.ClusterStatus) {
 	fmt.Fprintln(output)
 	writeReplicas(output, status.Replicas)
 	if status.UnparsedRefusalCount > 0 {
-		writeText(output, "Calls refused in the last minute before their model was known: %d\n", status.UnparsedRefusalCount)
+		writeText(output, "Calls refused in the last minute before their model was known: %d\n",
+			status.UnparsedRefusalCount)
 	}
 	for _, pool := range status.Pools {
 		writePool(output, pool)
@@ -90,7 +91,8 @@ func writePool(output io.Writer, pool admin.PoolStatus) {
 			continue
 		}
 		writeText(output, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", class.Name, class.FirstToken.Count,
-			formatMilliseconds(class.FirstToken.P50), formatMilliseconds(class.FirstToken.P99), formatMilliseconds(class.SlotWait.P99),
+			formatMilliseconds(class.FirstToken.P50), formatMilliseconds(class.FirstToken.P99),
+			formatMilliseconds(class.SlotWait.P99),
 			formatMilliseconds(class.TokenTime.P50), formatMilliseconds(class.TokenTime.P99))
 	}
 }
@@ -157,7 +159,8 @@ func writeTimeline(output io.Writer, timeline *admin.Timeline) {
 	}
 	writeText(output, "Attempts:\t%d (%d preempted, %d failed)\n", timeline.AttemptCount, timeline.PreemptionCount, timeline.FailureCount)
 	if parts := timeline.Breakdown; timeline.Explanation != "" {
-		writeText(output, "Duration:\t%s = %s accepting + %s queued + %s prefill + %s generating + %s silent + %s paused\n",
+		writeText(output,
+			"Duration:\t%s = %s accepting + %s queued + %s prefill + %s generating + %s silent + %s paused\n",
 			formatMilliseconds(timeline.Duration), formatMilliseconds(parts.Accepting), formatMilliseconds(parts.Queued),
 			formatMilliseconds(parts.Prefill), formatMilliseconds(parts.Generating), formatMilliseconds(parts.Silent),
 			formatMilliseconds(parts.Paused))

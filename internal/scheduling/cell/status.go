@@ -137,7 +137,8 @@ func (cell *Cell) GetStatus() CellStatus {
 		}
 		status.Slots.AddCounts(entry.SlotCounts)
 		status.Servers = append(status.Servers, entry)
-		status.Latencies = append(status.Latencies, ServerLatency{usage.TokenInterval, usage.Prefill, usage.PrefillExcess})
+		status.Latencies = append(status.Latencies,
+			ServerLatency{usage.TokenInterval, usage.Prefill, usage.PrefillExcess})
 	}
 	return status
 }

@@ -43,7 +43,8 @@ function createSlowestTable(slowest, selectedID) {
 
 /** The list costs the replica a pass over all live requests, so it is fetched only while it is shown. */
 async function loadPaused(model, selectedID) {
-  const content = await fetchPaused(model).then(({ count, requests }) => (count === 0 ? createEmptyState("No request is paused.") : [
+  const content = await fetchPaused(model).then(({ count, requests }) => (count === 0
+    ? createEmptyState("No request is paused.") : [
     createTable([
       { title: "Request", renderCell: (request) => createRequestLink(request.id, request.id === selectedID) },
       { title: "Paused for", isRightAligned: true, renderCell: (request) => formatDuration(request.pause_ms) },

@@ -16,7 +16,8 @@ let servers = [], layout;
 
 attachTooltip(canvas, (x, y) => {
   const server = layout && servers[findServerIndex(layout, x, y)];
-  return server && [createElement("b", {}, server.url), createNote(` ${server.state}`), createLegendItems(server.counts),
+  return server && [createElement("b", {}, server.url), createNote(` ${server.state}`),
+    createLegendItems(server.counts),
     createLegendItem(false, "Prefill", formatSample(server.prefill)),
     createLegendItem(false, "Time per token", formatSample(server.interval))];
 });

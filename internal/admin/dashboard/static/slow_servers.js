@@ -20,9 +20,11 @@ export function renderSlowServers(table) {
     const prefill = table.prefill_ms[index], interval = table.token_interval_ms[index];
     const ratio = Math.max(prefill / median.prefill || 0, interval / median.interval || 0);
     const busyCount = formatCount(table.short[index] + table.long[index]);
-    return ratio > 0 ? [{ name: formatServerURL(url), state: table.state[index], busyCount, prefill, interval, ratio }] : [];
+    if (ratio === 0) return [];
+    return [{ name: formatServerURL(url), state: table.state[index], busyCount, prefill, interval, ratio }];
   }).sort((left, right) => right.ratio - left.ratio).slice(0, MAX_ROW_COUNT);
-  renderChildren(getElement("slow-servers"), rows.length === 0 ? createEmptyState("No server has generated yet.") : createTable([
+  const container = getElement("slow-servers");
+  renderChildren(container, rows.length === 0 ? createEmptyState("No server has generated yet.") : createTable([
     { title: "Server", renderCell: (row) => row.name },
     { title: "State", renderCell: (row) => row.state },
     { title: "Busy slots", isRightAligned: true, renderCell: (row) => row.busyCount },

@@ -41,9 +41,11 @@ function listFigures({ replicas, unparsed_refusal_count: unparsedCount }, pool) 
     ["Short first token, p99", ...(firstToken.count > 0
       ? [formatDuration(firstToken.p99_ms), `p50 ${formatDuration(firstToken.p50_ms)}, ${period}`]
       : ["–", `none in the ${period}`])],
-    ["Time per token, p50", formatMedian(tokenInterval), `${formatMedian(pool.last_hour.token_interval)} in the last hour`],
+    ["Time per token, p50", formatMedian(tokenInterval),
+      `${formatMedian(pool.last_hour.token_interval)} in the last hour`],
     ["Prefill, p50", formatMedian(prefill), `${formatPercent(cachedShare)} of input cached`],
-    ["Servers needed", formatCount(demand.needed_server_count), `and ${formatCount(demand.healthy_server_count)} healthy`],
+    ["Servers needed", formatCount(demand.needed_server_count),
+      `and ${formatCount(demand.healthy_server_count)} healthy`],
     ["Slots in use", slots.usable > 0 ? formatPercent(slots.busy / slots.usable) : "–",
       `${formatCount(slots.busy)} of ${formatCount(slots.usable)} usable`],
     ["Queued", formatCount(pool.queued_count), `and ${formatCount(pool.paused_count)} paused`],

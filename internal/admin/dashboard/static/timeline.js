@@ -6,7 +6,8 @@ import { buildFragment } from "./route.js";
 
 const PHASE_LABELS = { accepting: "Before acceptance", queued: "Queued", paused: "Paused", omitted: "Earlier attempts" };
 const BREAKDOWN_LABELS = {
-  accepting: "Before acceptance", queued: "Queued", prefill: "Prefill", generating: "Generating", silent: "No output", paused: "Paused",
+  accepting: "Before acceptance", queued: "Queued", prefill: "Prefill",
+  generating: "Generating", silent: "No output", paused: "Paused",
 };
 
 export function createTimeline(timeline) {
@@ -25,7 +26,8 @@ export function createTimeline(timeline) {
       createElement("code", {}, timeline.id)),
     createElement("p", { class: "explanation" }, timeline.explanation),
     createBreakdown(timeline.breakdown),
-    createElement("ul", { class: "phases", tabindex: 0, "aria-label": "Phases" }, timeline.phases.map((phase) => createPhaseRow(phase, timeline))),
+    createElement("ul", { class: "phases", tabindex: 0, "aria-label": "Phases" },
+      timeline.phases.map((phase) => createPhaseRow(phase, timeline))),
     createNote(attributes.filter(Boolean).join(" · ")),
   ];
 }
@@ -34,13 +36,16 @@ function createBreakdown(breakdown) {
   return createElement("div", { class: "legend breakdown" }, Object.entries(BREAKDOWN_LABELS)
     .filter(([kind]) => breakdown[`${kind}_ms`] > 0)
     .map(([kind, label]) =>
-      createLegendItem(createElement("span", { class: `swatch ${kind}` }), label, formatDuration(breakdown[`${kind}_ms`]))));
+      createLegendItem(createElement("span", { class: `swatch ${kind}` }), label,
+        formatDuration(breakdown[`${kind}_ms`]))));
 }
 
 function createPhaseRow(phase, { duration_ms: totalDuration, first_token_ms: firstToken, silences }) {
   const formatShare = (milliseconds) => `${100 * milliseconds / (totalDuration || 1)}%`;
   const createBar = (kind, start, end) =>
-    createElement("div", { class: `phase-bar ${kind}`, style: { "--start": formatShare(start), "--width": formatShare(end - start) } });
+    createElement("div", {
+      class: `phase-bar ${kind}`, style: { "--start": formatShare(start), "--width": formatShare(end - start) },
+    });
   const { start_ms: start, end_ms: end } = phase, prefillEnd = Math.min(end, firstToken ?? end);
   const label = PHASE_LABELS[phase.kind] ??
     [`Attempt ${phase.attempt_number} `, createNote(`${formatServerURL(phase.server ?? "")} · ${formatIdentifier(phase.stop_reason ?? "running")}`)];
@@ -51,5 +56,6 @@ function createPhaseRow(phase, { duration_ms: totalDuration, first_token_ms: fir
       .map((silence) => createBar("silent", silence.start_ms, silence.end_ms)),
   ];
   return createElement("li", { class: "phase" }, createElement("span", {}, label),
-    createElement("div", { class: "phase-track" }, bars), createElement("span", { class: "numeric" }, formatDuration(end - start)));
+    createElement("div", { class: "phase-track" }, bars),
+    createElement("span", { class: "numeric" }, formatDuration(end - start)));
 }
