@@ -96,10 +96,7 @@ func (inspection *inspection) inspectCapacity() {
 			inspection.proposeCause("slots were scarce in the last 10 s")
 		}
 	}
-	if inspection.hasFinding("backlog") {
-		severity = SeverityNeutral
-	}
-	if missingCount > 0 && !pool.IsIncomplete {
+	if missingCount > 0 && !pool.IsIncomplete && !inspection.hasFinding("backlog") {
 		inspection.addFinding(severity, "capacity", "Add %s: the load needs %s, and the pool has %s healthy. "+
 			"The offered load is %s slots, of which %s are refused. A server offers %g, and should be %s busy.",
 			formatQuantity(missingCount, "server"), formatCount(demand.NeededServerCount),
@@ -141,8 +138,8 @@ func (inspection *inspection) explainLackOfSlots() {
 	}
 	if demand, busyCount := pool.Demand, pool.countBusySlots(); pool.PausedCount > 0 &&
 		demand.RefusedSlotCount == 0 && demand.ArrivalSlotCount < float64(busyCount) {
-		inspection.addFinding(SeverityWarning, "backlog", "The last minute's arrivals are predicted to need only %s "+
-			"of the %s busy slots, so the paused replies should drain without more servers.",
+		inspection.addFinding(SeverityWarning, "backlog", "The last minute's arrivals are predicted to need %s "+
+			"of the %s busy slots, so the backlog should drain by itself. More servers would only drain it sooner.",
 			formatCount(demand.ArrivalSlotCount), formatCount(busyCount))
 		inspection.proposeCause("a backlog of earlier replies fills the pool")
 	}

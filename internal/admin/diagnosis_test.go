@@ -87,7 +87,7 @@ func TestDiagnosis(t *testing.T) {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
 			pool.ClaimedSlotCount, pool.Last10Seconds.ArrivalTokenCount = 186, 1e6
 		},
-		`^warning: .*, but a backlog of earlier replies fills the pool.*need only 62 of the 128`: func() {
+		`^warning: .*, but a backlog of earlier replies fills the pool.*need 62 of the 128[^A]*$`: func() {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
 			pool.ClaimedSlotCount, pool.PausedCount, pool.Last10Seconds.ArrivalTokenCount = 186, 58, 20_500
 		},
