@@ -47,6 +47,11 @@ func (client *Client) GetStatus(ctx context.Context) (*ClusterStatus, error) {
 	return sendCall[ClusterStatus](ctx, client, http.MethodGet, "status", nil)
 }
 
+// GetFreshStatus returns a status that was gathered after the call began.
+func (client *Client) GetFreshStatus(ctx context.Context) (*ClusterStatus, error) {
+	return sendCall[ClusterStatus](ctx, client, http.MethodGet, "status?fresh", nil)
+}
+
 // WaitForStatus polls until condition holds. If ctx ends first, it returns the context's error.
 func (client *Client) WaitForStatus(ctx context.Context, condition func(*ClusterStatus) bool) (*ClusterStatus, error) {
 	for ; ; time.Sleep(pollInterval) {

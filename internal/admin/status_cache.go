@@ -56,6 +56,9 @@ func (cache *statusCache) getStatus(gather func() *ClusterStatus) (encodedStatus
 }
 
 func (server *Server) serveClusterStatus(writer http.ResponseWriter, call *http.Request) {
+	if call.URL.Query().Has("fresh") {
+		server.statusCache.discardStatus()
+	}
 	status, err := server.statusCache.getStatus(server.gatherClusterStatus)
 	if err != nil {
 		writeError(writer, err)

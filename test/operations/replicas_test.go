@@ -91,3 +91,10 @@ func TestShutdownCompletesCallsThatCannotMove(t *testing.T) {
 	testutil.WaitUntil(t, "the replica exits", func() bool { return !gateway.IsRunning() })
 	testutil.RequireNoError(t, gateway.Terminate(testTimeout))
 }
+
+func TestStatusCheckBypassesCache(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.waitUntilHealthy()
+	f.Gateways[2].Kill()
+	f.expectCommandError("degraded", "status", "--check")
+}

@@ -13,7 +13,11 @@ import (
 
 // PrintStatus prints the cluster's status. With requireHealthy it also fails if the cluster is degraded.
 func (console Console) PrintStatus(ctx context.Context, requireHealthy bool) error {
-	status, err := console.Client.GetStatus(ctx)
+	getStatus := console.Client.GetStatus
+	if requireHealthy { // A script that has just stopped a replica must not get the status from before that.
+		getStatus = console.Client.GetFreshStatus
+	}
+	status, err := getStatus(ctx)
 	if err == nil {
 		err = printResult(console, status, writeStatus)
 	}
