@@ -139,16 +139,24 @@ func TestKeylessRetryDoesNotRepeatDeliveryOfCrashedReplica(t *testing.T) {
 }
 
 func TestAbandonedRequestGoesToOneKeylessRetry(t *testing.T) {
-	runScript(t, func(c *cluster, leader, _ *replica) {
-		leader.sendAsSDK(0, time.Second)
-		time.Sleep(sdkBackoff)
-		var calls sync.WaitGroup
-		ids := make([]string, 2*len(c.replicas))
-		for index := range ids {
-			calls.Go(func() { ids[index] = c.replicas[index/2].sendAsSDK(1, 2*callTimeout) })
-		}
-		calls.Wait()
-		slices.Sort(ids)
-		testutil.ExpectEqual(t, "distinct IDs", len(ids), len(slices.Compact(slices.Clone(ids))))
-	})
+	for _, retriesOnOwner := range []bool{true, false} {
+		runScript(t, func(c *cluster, owner, _ *replica) {
+			owner.sendAsSDK(0, time.Second)
+			time.Sleep(sdkBackoff)
+			targets := slices.Clone(c.replicas)
+			if !retriesOnOwner {
+				// Without jitter, both other replicas see the request as abandoned before either asks for it.
+				c.network.SetLatency(c.NetworkLatency, 0)
+				targets = slices.DeleteFunc(targets, func(r *replica) bool { return r == owner })
+			}
+			var calls sync.WaitGroup
+			ids := make([]string, 2*len(targets))
+			for index := range ids {
+				calls.Go(func() { ids[index] = targets[index/2].sendAsSDK(1, 2*callTimeout) })
+			}
+			calls.Wait()
+			slices.Sort(ids)
+			testutil.ExpectEqual(t, "distinct IDs", len(ids), len(slices.Compact(slices.Clone(ids))))
+		})
+	}
 }
