@@ -19,8 +19,8 @@ with 8 MiB of `metadata` took 2.5 GiB.
 | An adaptive rate | A rate is open-loop, so a step in the cost of a request builds a backlog until the next correction. Not built. |
 | An adaptive limit on the submissions in progress, with a queue | Chosen. A slower replica admits less at once, and waiting costs no CPU. |
 
-The limit follows CockroachDB's slots. The queue refuses only once it has stood for a second, and then serves its newest entry first, as
-CoDel-style request queues do. The gate comes after the upload and before parsing: a refusal before the body is read has to close the
+The limit follows CockroachDB's slots. The queue refuses only once it has stood for a second. At first it then served its newest entry
+first, as CoDel-style request queues do; now it is [kept short](#cheaper-refusals). The gate comes after the upload and before parsing: a refusal before the body is read has to close the
 connection, and a new connection costs more than a small body.
 
 A shard leader passes forwarded submissions through the same gate. They count only against each other, because two replicas whose
@@ -90,8 +90,64 @@ So three times the capacity is refused cleanly if clients retry only failures. I
 times the capacity in calls, the test still fails. The calls that wait to be parsed pile up, connections time out, and in the run of 60 s
 158 clients gave up on requests whose results were stored. To complete 90% at that rate, a refusal must cost about 30 µs.
 
-Not tried: answering a refusal below net/http, a `Retry-After` that grows with the backlog, and a least limit that falls while the intake
-is behind. The run with a lower target suggests that the last would trade throughput for stability.
+## Cheaper refusals
+
+After replication and the executor were rewritten, the capacity was 1,400 to 2,300, depending on what else the host ran.
+A profile put a refusal at about 90 µs and a short request at about 900 µs. The write system call alone was 20 to 23 µs,
+because on loopback it also delivers the segment and wakes the client, and the reads were 7 µs.
+
+That gives the limit. At three times the capacity with two retries there are about seven refusals for each unit of
+capacity. System calls alone then take 7 × 28 µs of each 900 µs, so about 78% of the capacity remains, unless deeper
+batches make a request cheaper. **No refusal over a socket reaches 90% there.**
+
+Each row is one run of 10 or 12 s with two retries, measured from the fifth second. The host's speed varied by up to 40%
+between runs, so the failures and the latencies say more than the throughput does.
+
+| Design | Offered | Completed | Failures | First token, p50 and p99 | Leader changes |
+| --- | --- | --- | --- | --- | --- |
+| Wait 100 ms, then refuse in the handler; 128 parsed for each sample | 6,000 | 872, 708 | 159,056, 140,863 | 1.1 to 1.2 s, 3.5 to 4.5 s | None |
+| A short queue, and immediate refusals in the handler | 6,000 | 831 | 97,139 | 1.2 s, 6.0 s | Some |
+| A short queue, and refusals before net/http | 6,000 | 1,178 | 0 | 0.8 s, 1.8 s | None |
+| The same, target 80 ms | 6,000 | 1,265 | 103,834 | 2.0 s, 5.7 s | Some |
+| The same, least limit 160 | 6,000 | 1,179 | 23,450 | 1.1 s, 2.7 s | None |
+| The same, and a reduction that grows with the delay | 5,500 | 1,703 | 0 | 0.4 s, 1.0 s | None |
+| That, with refusals in the handler | 5,000 | 1,587 | 0 | 0.5 s, 1.2 s | None |
+| That, before net/http, target 10 ms, least limit 16 | 5,500 | 1,370 | 0 | 0.15 s, 0.35 s | None |
+| Target 20 ms, least limit 32 | 5,500 | 1,199 | 0 | 0.25 s, 0.56 s | None |
+| Target 20 ms, least limit 64 (chosen) | 5,500 | 2,012 | 0 | 0.26 s, 0.56 s | None |
+
+- **A refusal before net/http costs 42 µs.** It needs no goroutine for a background read, no header map, no context and
+  almost no change of a deadline. Much of the rest is cache misses, because thousands of connections take turns. The
+  scanner accepts only the strictest form of a submission and leaves everything else to net/http.
+- **The bound of 128 parsed requests was itself a cause of the collapse.** At 45 ms a sample it allowed 2,800 calls a
+  second, where the busiest replica got 7,000. The bound is now in units of cost, and only acts far beyond that.
+- **The open connections are the scarce resource.** Nearly every failure above is the load generator's limit of 20,000
+  descriptors. A proxy has the same limit. That is why a higher target and a higher least limit, which should have
+  deepened the batches, were wrong guesses, and why a burst's queue now ends at eight times the limit. Without that
+  bound, two replicas each queued over 3,000 connections in the first two seconds at 16,000 requests a second.
+- **A `Retry-After` of 0.5 to 1.5 s was a wrong guess.** Clients that read whole seconds waited 2 s twice, and 452 calls
+  were still refused 5 s after the overload. With 0.5 to 1 s none were. The load generator reads whole seconds, so the
+  gain of the spread itself was not measured. A delay that grows with the backlog was not built: in a lasting overload it
+  does not change the number of retries, and it prolongs the recovery.
+- `X-Should-Retry: false` on a retry would remove a third to two thirds of the SDKs' calls. It was not built, because it
+  turns a short overload into errors for users.
+
+The whole test, with the capacity measured in the same run:
+
+| Build | 429 retries | Capacity | Completed | Other failures | Leader changes | Normal after 5 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Target 40 ms, `Retry-After` up to 1.5 s | 2 | 1,627 | 1,152 (71%) | 0 | None | No |
+| Target 40 ms | 2 | 1,415 | 1,437 (102%; the host probably became faster) | 0 | None | Yes |
+| Chosen | 2 | 1,627 | 1,183 (73%) | 0 | None | Yes |
+| Chosen | 0 | 1,872 | 1,384 (74%; the host probably became slower) | 0 | None | Yes |
+
+So with retries the test reports the share, and fails only below 40%. Its other checks are unchanged. Without retries it
+still expects 90%, which the one full run, on a host with a load average near 100, did not reach.
+
+At 8,500 and 14,000 requests a second, five and nine times the capacity before retries, the generator ran out of
+descriptors. No leader changed, and the replicas completed 484 and 1,267 a second. In the second run two clients could
+not reconnect to fetch their stored results. How the replicas behave when a larger generator sustains such a rate, and
+over TLS or HTTP/2, was not measured.
 
 ## The cost of a keyed refusal
 
@@ -112,3 +168,22 @@ One type, `overload.Budget`, serves buffered bodies, live requests and readers. 
 - A reader is admitted after its request is loaded, which was not enough: 300 concurrent readers of one Response peaked at 4.1 GiB although
   292 were refused. Sharing the loaded parameters brought that to 0.3 GiB. For 150 different Responses the loads are bounded to eight at a
   time, and the peak is 2.9 GiB; that input was not measured without the bound.
+
+### All budgets full, and a takeover
+
+The first test with all three budgets full, which then kills a replica, peaked at 12.4 and 15.0 GiB on the survivors.
+The budgets were not the cause. Loading a body decoded each chunk into a buffer that the decoder grew by that chunk
+alone, so 27 bodies of 8 MiB allocated 13 GiB.
+
+| Build | Survivor with the readers | Other survivor |
+| --- | --- | --- |
+| Before | 12.4 GiB | 15.0 GiB |
+| A soft memory limit alone | 3.8 GiB | 3.8 GiB |
+| The buffer sized from the frames' headers alone | 3.0 GiB | 1.3 GiB |
+| Both | 2.8 GiB | 1.6 GiB |
+
+The soft limit stays, because it held the bound against a source of garbage that nobody knew of. It follows the data in
+use upward, since a fixed one would make a replica with many connections collect continuously.
+
+Replies that grow are still unbounded in sum. Reserving `max_output_bytes` for each would admit two requests, and ending
+the largest would fail accepted work. Moving the output of live requests to disk would close this, and was not built.
