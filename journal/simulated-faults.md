@@ -49,3 +49,7 @@ Running every test against every mutant would take hours, and a mutant that some
 protection. Each rule therefore names one scripted test, and the run builds one mutant per rule and runs only that test,
 first without the mutation. The entries are data files, one per area, and a test that builds nothing checks that they
 still match the source.
+
+A scripted test can still depend on chance. Two of about 110 entries had been verified once and later let their mutant
+survive; one did so in 23 of 30 runs. Both tests now force the order of events that needs the rule. All 116 mutants were
+then run up to five times each, and none passed. One complete run takes about 4 minutes on a busy machine.
