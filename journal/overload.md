@@ -139,10 +139,17 @@ The whole test, with the capacity measured in the same run:
 | Target 40 ms, `Retry-After` up to 1.5 s | 2 | 1,627 | 1,152 (71%) | 0 | None | No |
 | Target 40 ms | 2 | 1,415 | 1,437 (102%; the host probably became faster) | 0 | None | Yes |
 | Chosen | 2 | 1,627 | 1,183 (73%) | 0 | None | Yes |
+| Chosen | 2 | 1,627 | 979 (60%) | 0 | None | No: 50 refusals, p99 566 ms |
 | Chosen | 0 | 1,872 | 1,384 (74%; the host probably became slower) | 0 | None | Yes |
 
 So with retries the test reports the share, and fails only below 40%. Its other checks are unchanged. Without retries it
 still expects 90%, which the one full run, on a host with a load average near 100, did not reach.
+
+The cause of the late recovery in one run is not known. The host may have slowed down, which makes half the capacity a
+high load. Also, the generator closes about 10,000 idle connections 3 to 7 s after the overload, and nothing paces that.
+
+Without retries, three alternating runs of 11 s at 5,000 requests a second completed 1,670, 1,827 and 1,420 with a target
+of 20 ms, and 1,604, 1,781 and 1,659 with 40 ms. The p99 of the first token was 0.5 to 0.6 s against 0.8 to 0.9 s.
 
 At 8,500 and 14,000 requests a second, five and nine times the capacity before retries, the generator ran out of
 descriptors. No leader changed, and the replicas completed 484 and 1,267 a second. In the second run two clients could
