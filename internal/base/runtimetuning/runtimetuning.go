@@ -34,9 +34,9 @@ func Run(ctx context.Context) {
 	collector := newCollectorController()
 	var holder processorHolder
 	defer holder.release()
-	lastCPUTime, lastTime := readCPUTime(), time.Now()
+	lastCPUTime, lastTime := ReadCPUTime(), time.Now()
 	timing.RunPeriodically(ctx, sampleInterval, func() {
-		cpuTime, now := readCPUTime(), time.Now()
+		cpuTime, now := ReadCPUTime(), time.Now()
 		usage := float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime))
 		if tunesProcessors && processors.addSample(usage) {
 			count := processors.count
@@ -57,7 +57,8 @@ func Run(ctx context.Context) {
 	})
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the CPU time that the process has used.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

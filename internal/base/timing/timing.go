@@ -25,6 +25,11 @@ func SleepUntil(ctx context.Context, deadline time.Time) bool {
 // alignment is the grid of periodic calls. Waking an idle process costs more than most steps, so they share the wake-up.
 const alignment = 100 * time.Millisecond
 
+// GetTimeUntilAligned returns the time from now until the next wake-up that the periodic calls share.
+func GetTimeUntilAligned(now time.Time) time.Duration {
+	return now.Truncate(alignment).Add(alignment).Sub(now)
+}
+
 // RunPeriodically calls step once per interval until ctx ends. Calls that a slow step misses are dropped.
 // The first call is early by up to 100 ms, so that the calls of all loops coincide.
 func RunPeriodically(ctx context.Context, interval time.Duration, step func()) {
