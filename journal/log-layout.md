@@ -79,3 +79,32 @@ empty. Treating it as a torn tail would make the disk an old one, of which the [
 
 An upgraded replica keeps its Pebble log until truncation has passed it. It then leaves a file that Pebble reads as a future format, which
 the first release refuses. For a missing log, that release would have discarded the state.
+
+## Direct I/O
+
+On separate VMs a follower spent 29 ms a second filling spare files with zeros, nearly all of it allocating page cache, and 51 ms writing and syncing the log about 400 times. The log is seldom read, so
+it is now written with `O_DIRECT`, in whole blocks. In a later profile, on other VMs, the two took 2 ms and 55 ms for about 480 syncs.
+
+On one machine whose page cache is already warm there is no gain beyond the noise: 361, 347 and 356 ms/s with it and 339, 312 and 317 without, on a host that withheld CPU, and 309 to 320 with it on a quiet one.
+An earlier series seemed to show 4% (342, 301, 302 against 345, 324, 313), but its other side filled files with writes of 256 KiB, which are slow through the page cache. It stays for the VMs' profiles, and because
+up to 1 GiB of log no longer displaces stored results from the cache. That rests on one profile of each variant.
+
+## A start after a failed sync
+
+After a failed `fdatasync`, Linux keeps the pages readable and marks them clean. A restarted process would read the batch, sync nothing, and acknowledge it. Dropping the cached pages before the scan
+also solves that, but only on Linux, and a test in memory cannot show it. Only the last batch can be affected, because the process exits at the first failure. A start therefore writes that batch again.
+
+## Retention across catch-ups and restarts
+
+A replica counted the retention from when it stored or replayed a record, so a deleted request's text was found in a new replica's log after 12 minutes. Now an append of committed entries carries their age, in a
+field that Raft does not use there, and the recipient expires its log up to them when the sender does.
+
+- Dropping everything that arrives by catch-up at the next checkpoint needs no age, but two replicas that return together would then need snapshots from each other.
+- Storing ages would be exact after a restart, but after a long outage of the whole cluster every log would expire at once, and a replica that lacks one entry would need a snapshot. So a start needs a grace period anyway,
+  and two minutes of it serve alone.
+- Sending the age of every entry would let one replica's shortened retention spread to all others and back, without end. Only committed entries, which means catch-ups, carry it.
+- The first version also shortened the retention for an append that only repeated entries, which a leader sends after every restart. A mutation test found that.
+
+## Format 1
+
+The Pebble writer is removed. A log of format 1 is copied to segment files when it is opened, and the database is authoritative until a marker file exists, so an interrupted copy starts again.

@@ -1,5 +1,7 @@
 # Paced replication
 
+[replication-rounds.md](replication-rounds.md) describes what has since replaced this design.
+
 ## Problem
 
 At scale 10 a replica used under half of its cores, yet short requests waited 82 / 433 ms at p50 / p99 and 0.9% were refused because commits

@@ -1,5 +1,7 @@
 # Replication messages
 
+[replication-rounds.md](replication-rounds.md) describes what has since replaced this design.
+
 ## Problem
 
 On 80 VMs every packet crosses a user-space tunnel, and a lightly loaded replica of 20 received 27,000 segments a second and used 1.3

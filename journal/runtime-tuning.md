@@ -111,3 +111,24 @@ at all was 0.7 ms better in two of three runs. The processor is therefore releas
 to 1.029, and the last row delays every token and acceptance, so neither was kept.
 
 None of these reaches a p99 of 5 ms. In those runs the simulated server alone was 2.0 ms late at p99, and the load generator 0.9 ms.
+
+## Measuring the three shortcuts again
+
+The processor holder, the sync through `go:linkname` and the raw socket calls all depended on the runtime's internals. Each was switched off in turn: the steady trace at scale 0.1 with 5 replicas,
+three clusters at once on separate cores of an idle 32-core VM, three times.
+
+| Variant | µs per token | Short wait p99, ms |
+| --- | --- | --- |
+| All three, in two sets of runs | 42.4, 38.6, 37.6 and 37.7, 37.4, 37.8 | 11.6, 12.3, 13.5 and 8.7, 11.5, 10.0 |
+| Without the holder | 54.8, 49.4, 47.6 | 14.3, 18.7, 11.0 |
+| Without `go:linkname` | 37.2, 38.0, 36.8 | 19.9, 10.5, 10.0 |
+| Without raw socket calls | 37.9, 37.6, 37.2 | 10.2, 9.7, 11.2 |
+| **The holder alone** | 37.5, 38.9, 36.9 | 17.3, 11.0, 11.0 |
+| None | 50.8, 51.7, 49.3 | 13.2, 10.2, 16.4 |
+
+The holder saves a quarter of the CPU time, so it stays. It keeps the monitor thread asleep, which was all that the other two were for, so they are removed. At 700 syncs a second, in the
+replication benchmark, they made no difference either: 342, 301 and 302 ms/s with both, 298, 293 and 301 without the first, and 311, 313 and 302 without the second. A sync now keeps its processor until it ends or the
+monitor thread takes it, which can be 20 ms. We did not measure that on a slow disk.
+
+The probe for suspensions woke an idle replica 50 times a second. With three clusters at once on a busy machine, the median idle replica used 4.1% of a core with it, 2.0% once an idle process probed only on the
+timer grid, and 1.8% in the previous release, which uses 1.0% on a quiet machine.

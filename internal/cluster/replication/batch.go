@@ -21,7 +21,8 @@ func (n *Node) queueMessage(p *peer, item shardMessage) {
 	case len(message.Context) > 0 || message.GetReject():
 		n.scheduleBatch(p)
 	case message.GetType() == raftpb.MsgHeartbeatResp: // This replica's next heartbeat carries it.
-	case message.GetType() == raftpb.MsgApp, message.GetType() == raftpb.MsgAppResp, message.GetType() == raftpb.MsgHeartbeat:
+	case message.GetType() == raftpb.MsgApp, message.GetType() == raftpb.MsgAppResp,
+		message.GetType() == raftpb.MsgHeartbeat:
 		n.deferBatch(p)
 	default:
 		n.scheduleBatch(p)

@@ -95,7 +95,9 @@ func TestLeaderWithADamagedAppliedEntrySendsASnapshot(t *testing.T) {
 			return bytes.ReplaceAll(content, data, make([]byte, len(data)))
 		})
 		startReplicas(follower)
-		c.waitUntil("the follower has caught up", func() bool { return follower.getAppliedIndex() == leader.getAppliedIndex() })
+		c.waitUntil("the follower has caught up", func() bool {
+			return follower.getAppliedIndex() == leader.getAppliedIndex()
+		})
 		testutil.ExpectEqual(t, "snapshots", 1, follower.node.GetStatus().ReceivedSnapshotCount)
 	})
 }

@@ -24,7 +24,8 @@ func TestBusyLeaderSendsOneRoundPerRoundTripToAQuorumAndOneSpare(t *testing.T) {
 			leader.proposeIfLeader(index%shardCount, Delivery{IsUrgent: true})
 			time.Sleep(networkDelay / 10)
 		}
-		roundCount, flushCount := uint64(time.Since(startTime)/(2*networkDelay)), uint64(time.Since(startTime)/earlyFlushInterval)
+		roundCount := uint64(time.Since(startTime) / (2 * networkDelay))
+		flushCount := uint64(time.Since(startTime) / earlyFlushInterval)
 		status := leader.node.GetStatus()
 		testutil.ExpectInRange(t, "syncs", roundCount*9/10, roundCount*6/5, status.SyncCount-initial.SyncCount)
 		const selectedCount = 11

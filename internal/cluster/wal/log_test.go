@@ -154,7 +154,8 @@ func createFormat1Log(t *testing.T) *vfs.MemFS {
 	source, err := database.Open(directory, &pebble.Options{FS: fs}, discardLogger, func(error) {})
 	testutil.RequireNoError(t, err)
 	for sequence := uint64(11); sequence <= 310; sequence++ {
-		err = errors.Join(err, source.Set(binary.BigEndian.AppendUint64(nil, sequence), buildValue(sequence), pebble.Sync))
+		key := binary.BigEndian.AppendUint64(nil, sequence)
+		err = errors.Join(err, source.Set(key, buildValue(sequence), pebble.Sync))
 		if sequence == 300 {
 			err = errors.Join(err, source.Flush())
 		}
