@@ -47,7 +47,7 @@ operator's status cache, and a test caught `replica list` showing the state from
 
 | Signal | Chosen | Rejected, without a trial |
 | --- | --- | --- |
-| Latency by server | The cell's own estimates. They are live, cover sidecars, and each server is reported once. | Statistics of finished requests by server: with 8,000 servers every leader would report every server. |
+| Latency by server | Means that the cell keeps. They are live, cover sidecars, and each server is reported once. | Statistics of finished requests by server: with 8,000 servers every leader would report every server. |
 | A slow or cold pool | The median of the last 10 s against that of the last hour, from histograms that merge exactly. | A fixed limit, because time per token differs tenfold between models. |
 | A stopped replica | A 20 ms timer whose lateness is summed. | Its own latencies: with gw2 stopped 85% of the time the short p99 read 220 ms, because a call's clock starts when the process runs. |
 | Delivery delay and silence | The serving replica remembers them, and a timeline asks all members. It costs one clock read, 38 ns, for each update of a stream. | A log record for each, which every follower would pay for. The price is that a restart forgets them. |
@@ -61,6 +61,15 @@ The injected causes all passed before any of these was seen. Polling the diagnos
 - `mixed`: 161 of 165 said "Short replies are slow", and 34 blamed a replica. A tool call is withheld until it is
   complete, while the log records the server's first token at once, so the whole call looked like delivery. With that
   time taken out, none of 165 did. The timeline now draws it as time without output.
-- `burst`: after the burst had left the last minute, the headline asked for more servers while the backlog drained by
-  itself. That case now has a finding of its own. On a cluster that is only two minutes old, the burst also dominates
-  "the last hour", so it was named for only 10 of the 55 seconds in which slots were scarce.
+- `burst`, in real time: the headline named the burst from 39 s after its start, when slots became scarce, until 36 s
+  after its end. It then asked for servers, because on a cluster that is five minutes old the burst also dominates
+  "the last hour". A backlog that outlasts the last minute's arrivals has a finding of its own, with which the
+  request for servers alternated over the next two minutes.
+- `agents` on eight equal caching servers, at load factor 0.8: 94 of 300 samples told the operator to drain a server,
+  and each server had its turn. I had used the scheduler's estimates, which cover 32 samples, or about a second. One
+  cold prefill slows all streams of its server for longer than that. The cell now keeps separate means that fade over
+  20 s, and judges prefills by the share that are late and not by their mean. In the first 240 s of a second
+  run no server was blamed. The price is that a slow server takes longer to name: by calculation up to 40 s.
+- `agents` and `shared-prefix` also gave "Short replies are slow" and "wait for slots" without a cause, in a pool with
+  nothing wrong. They now get the findings `long_prefills` and `cache_affinity`. The second is an inference from free
+  slots and a high cached share, because the scheduler does not record why a request waited.

@@ -80,6 +80,7 @@ func diagnosePool(status *ClusterStatus, pool *PoolStatus) Diagnosis {
 	inspection.inspectPoolSpeed()
 	inspection.inspectPreemption()
 	inspection.inspectCapacity()
+	inspection.inspectTail()
 	inspection.inspectOutcomes()
 	inspection.inspectCluster()
 	slices.SortStableFunc(inspection.findings, func(left, right Finding) int {

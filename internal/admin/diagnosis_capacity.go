@@ -36,9 +36,10 @@ var pinDescriptions = map[string]string{
 }
 
 // lacksSlots reports whether requests are refused for capacity, or wait more than is usual.
+// A queue that the free slots could take waits for particular servers, and not for capacity.
 func (pool *PoolStatus) lacksSlots() bool {
 	slotCount := float64(pool.countBusySlots() + pool.Slots.Free)
-	return float64(pool.QueuedCount) > max(1, maxQueuedPerSlot*slotCount) ||
+	return float64(pool.QueuedCount) > max(1, maxQueuedPerSlot*slotCount, float64(pool.Slots.Free)) ||
 		float64(pool.ClaimedSlotCount) > maxLivePerSlot*slotCount ||
 		slices.ContainsFunc(telemetry.CapacityCauses, func(cause string) bool {
 			return pool.Last10Seconds.Refusals[cause] > 0
@@ -138,7 +139,7 @@ func (inspection *inspection) explainLackOfSlots() {
 	}
 	if demand, busyCount := pool.Demand, pool.countBusySlots(); pool.PausedCount > 0 &&
 		demand.RefusedSlotCount == 0 && demand.ArrivalSlotCount < float64(busyCount) {
-		inspection.addFinding(SeverityWarning, "backlog", "The last minute's arrivals are predicted to need %s "+
+		inspection.addFinding(SeverityWarning, "backlog", "The recent arrivals are predicted to need %s "+
 			"of the %s busy slots, so the backlog should drain by itself. More servers would only drain it sooner.",
 			formatCount(demand.ArrivalSlotCount), formatCount(busyCount))
 		inspection.proposeCause("a backlog of earlier replies fills the pool")

@@ -68,8 +68,8 @@ func (inspection *inspection) inspectServerSpeed() {
 	}
 	interval := computeMedian(table.TokenInterval, table.TokenInterval)
 	prefill := computeMedian(table.Prefill, table.Prefill)
-	// The excess allows for the sizes of each server's prompts.
-	maxExcess := computeMedian(table.prefillExcess, table.Prefill) + max(minPrefillExcess, (slowFactor-1)*prefill)
+	// While the whole pool slows down, all servers are late.
+	maxLateShare := computeMedian(table.lateShares, table.Prefill) + 0.5
 	var names, details []string
 	for index, url := range table.URLs {
 		var detail string
@@ -77,9 +77,10 @@ func (inspection *inspection) inspectServerSpeed() {
 		case table.States[index] == cell.ServerDown, table.States[index] == cell.ServerDraining:
 			continue
 		case table.TokenInterval[index] > slowFactor*interval:
-			detail = FormatDuration(table.TokenInterval[index]) + " per token"
-		case table.Prefill[index] > 0 && table.prefillExcess[index] > maxExcess:
-			detail = FormatDuration(table.Prefill[index]) + " to the first token"
+			detail = FormatDuration(table.TokenInterval[index]) + " per token (median " + FormatDuration(interval) + ")"
+		case table.lateShares[index] > maxLateShare:
+			detail = FormatDuration(table.Prefill[index]) + " to the first token (median " +
+				FormatDuration(prefill) + ")"
 		default:
 			continue
 		}
@@ -88,9 +89,8 @@ func (inspection *inspection) inspectServerSpeed() {
 	if len(names) == 0 {
 		return
 	}
-	inspection.addFinding(SeverityWarning, "slow_server", "Server %s. The median server takes %s to the first token "+
-		"and %s per token. Take a slow server out with `lengthwise server drain`.",
-		formatNames(details), FormatDuration(prefill), FormatDuration(interval))
+	inspection.addFinding(SeverityWarning, "slow_server",
+		"Server %s. Take a slow server out with `lengthwise server drain`.", formatNames(details))
 	// The p99 shows a slow server only if it has about 1% of the requests.
 	if computeShare(len(names), len(table.URLs)) >= 0.01 {
 		inspection.proposeCause(describeSubject("server", names) + " slow")
@@ -135,10 +135,31 @@ func (inspection *inspection) inspectPoolSpeed() {
 		report("slow_tokens", "A token", actual, expected,
 			"This affects most servers: look for a changed model or engine setting, longer contexts or other clients.")
 	}
+	// With a prefix cache a prefill is either short or long, and the median jumps between the two. It counts as slow
+	// only if it is also among the last hour's slowest tenth.
 	actual, expected = recent.Prefill.P50, usual.Prefill.P50
-	if expected > 0 && actual > slowFactor*expected &&
+	if expected > 0 && actual > slowFactor*expected && actual >= usual.Prefill.P90 &&
 		actual > expected+minPrefillExcess && !inspection.hasFinding("cache_misses") {
 		report("slow_prefill", "A prefill", actual, expected,
 			"This affects most servers: look for longer prompts, or for a queue inside the engines.")
+	}
+}
+
+// inspectTail explains a slow p99 in a pool in which nothing has changed and no part is at fault.
+func (inspection *inspection) inspectTail() {
+	pool, limit := inspection.pool, latencyLimits[len(latencyLimits)-1]
+	short, recent := pool.Last10Seconds.Classes[0], pool.selectRecentTrend()
+	switch {
+	case inspection.cause != "":
+	case short.SlotWait.P99 > limit.slotWait && pool.Slots.Free > 0 && recent.CachedShare > 0.5:
+		inspection.addFinding(SeverityWarning, "cache_affinity", "The pool has %s, and %s of the prompt tokens are "+
+			"cached. A request waits for the server that has its prefix if that is faster than a prefill elsewhere.",
+			formatQuantity(pool.Slots.Free, "free slot"), formatPercent(recent.CachedShare))
+		inspection.proposeCause("probably for the servers that have their prefixes")
+	case short.FirstToken.P99 > limit.firstToken && recent.Prefill.P99 > limit.firstToken:
+		inspection.addFinding(SeverityWarning, "long_prefills", "The longest prefills take %s and the median one %s, "+
+			"with %s of the prompt tokens cached. Long prompts that no server has cached take that time.",
+			FormatDuration(recent.Prefill.P99), FormatDuration(recent.Prefill.P50), formatPercent(recent.CachedShare))
+		inspection.proposeCause("some prefills are long")
 	}
 }

@@ -126,8 +126,14 @@ func TestDiagnosis(t *testing.T) {
 		},
 		`^warning: Short replies are slow: server gpu03 is slow\. Server gpu03 takes 1\.1 s`: func() {
 			pool.Last10Seconds.Classes[0].FirstToken.P99 = 1200
-			pool.Servers.Prefill[3], pool.Servers.prefillExcess[3] = 1100, 900
+			pool.Servers.Prefill[3], pool.Servers.lateShares[3] = 1100, 0.9
 			pool.Servers.Prefill[4] = 1100 // Its prompts are longer.
+		},
+		`^warning: Short replies are slow: some prefills are long`: func() {
+			pool.Last10Seconds.Classes[0].FirstToken.P99, pool.Last10Seconds.Prefill.P99 = 2500, 2400
+		},
+		`^warning: Short replies wait for slots: probably for the servers.*64 free slots`: func() {
+			pool.Last10Seconds.Classes[0].SlotWait.P99 = 300
 		},
 		`, but server gpu01 is slow\. Server gpu01 takes 90 ms per token`: func() {
 			pool.Servers.TokenInterval[1] = 90

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/latency"
 	"lengthwise/internal/scheduling/scheduler"
 	"lengthwise/internal/telemetry"
 )
@@ -139,7 +140,7 @@ func selectCurrentCells(model string, reports []memberReport) map[int]cell.CellS
 // serverReport is what a cell reports of one server.
 type serverReport struct {
 	cell.ServerStatus
-	cell.ServerLatency
+	latency.Summary
 }
 
 // mergeServers returns each server's status by URL. A server that moves between cells
@@ -151,7 +152,7 @@ func mergeServers(configured []cell.Server, cells map[int]cell.CellStatus) map[s
 			if _, isDuplicate := servers[server.URL]; !isDuplicate || server.State != cell.ServerDraining {
 				reported := serverReport{ServerStatus: server}
 				if index < len(current.Latencies) {
-					reported.ServerLatency = current.Latencies[index]
+					reported.Summary = current.Latencies[index]
 				}
 				servers[server.URL] = reported
 			}
@@ -172,7 +173,7 @@ func buildServerTable(servers map[string]serverReport) (table ServerTable, total
 	table = ServerTable{
 		URLs: slices.AppendSeq(make([]string, 0, count), maps.Keys(servers)), States: make([]cell.ServerState, count),
 		Short: make([]int, count), Long: make([]int, count), Free: make([]int, count), Blocked: make([]int, count), Down: make([]int, count),
-		TokenInterval: make([]float64, count), Prefill: make([]float64, count), prefillExcess: make([]float64, count),
+		TokenInterval: make([]float64, count), Prefill: make([]float64, count), lateShares: make([]float64, count),
 	}
 	slices.Sort(table.URLs)
 	for index, url := range table.URLs {
@@ -182,7 +183,7 @@ func buildServerTable(servers map[string]serverReport) (table ServerTable, total
 		// A tenth of a millisecond is precise enough, and keeps the status of a large pool small.
 		table.TokenInterval[index] = telemetry.ConvertToMilliseconds(server.TokenInterval.Round(time.Millisecond / 10))
 		table.Prefill[index] = telemetry.ConvertToMilliseconds(server.Prefill.Round(time.Millisecond))
-		table.prefillExcess[index] = telemetry.ConvertToMilliseconds(server.PrefillExcess)
+		table.lateShares[index] = server.LatePrefillShare
 		total.AddCounts(server.SlotCounts)
 	}
 	return table, total

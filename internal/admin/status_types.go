@@ -175,10 +175,10 @@ type ServerTable struct {
 	Free    []int              `json:"free"`
 	Blocked []int              `json:"blocked"`
 	Down    []int              `json:"down"`
-	// These are described by cell.ServerLatency, and are in milliseconds.
+	// These are described by latency.Summary. The times are in milliseconds.
 	TokenInterval []float64 `json:"token_interval_ms"`
 	Prefill       []float64 `json:"prefill_ms"`
-	prefillExcess []float64
+	lateShares    []float64
 }
 
 // ReplicaStatus is the body of GET /admin/v1/replica: the answering replica's own state.

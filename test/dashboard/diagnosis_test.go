@@ -96,7 +96,7 @@ func TestDiagnosisOfSlowServer(t *testing.T) {
 	s.runHealthy(0)
 	slow := s.servers[2]
 	slow.prefillDelay.Store(int64(time.Second))
-	s.expectDiagnosis(`server `+slow.address+` is slow`, `Server `+slow.address+` takes [\d.]+ m?s to the first token\.`,
+	s.expectDiagnosis(`server `+slow.address+` is slow`, `Server `+slow.address+` takes [\d.]+ m?s to the first token`,
 		map[string][]string{"#slow-servers tbody tr:first-child": {slow.address}})
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lengthwise/internal/scheduling/capacity"
+	"lengthwise/internal/scheduling/latency"
 )
 
 // ServerState tells how a cell uses a server.
@@ -68,15 +69,7 @@ type CellStatus struct {
 	PinnedSlotCount    int `json:"pinned_slot_count"`
 	KVLimitedSlotCount int `json:"kv_limited_slot_count"`
 	// Latencies is indexed like Servers. A replica of cluster version 2 does not report it.
-	Latencies []ServerLatency `json:"latencies"`
-}
-
-// ServerLatency holds a server's recent means, which are 0 without samples.
-type ServerLatency struct {
-	TokenInterval time.Duration `json:"token_interval_ns,omitempty"`
-	Prefill       time.Duration `json:"prefill_ns,omitempty"`
-	// PrefillExcess is Prefill minus the cell's mean for prompts of the same sizes.
-	PrefillExcess time.Duration `json:"prefill_excess_ns,omitempty"`
+	Latencies []latency.Summary `json:"latencies"`
 }
 
 // ServerStatus is the state of one server and the use of its slots.
@@ -117,7 +110,7 @@ func (cell *Cell) GetStatus() CellStatus {
 		PreemptionCount: source.PreemptionCount, EjectionCount: cell.ejectionCount,
 		HeadroomCount: source.HeadroomCount, TokenInterval: source.TokenInterval, ReleaseDelay: source.ReleaseDelay,
 		ClaimedSlotCount: source.ClaimedSlotCount, PinnedSlotCount: source.PinnedSlotCount,
-		KVLimitedSlotCount: source.KVLimitedSlotCount, Latencies: make([]ServerLatency, 0, len(source.Servers)),
+		KVLimitedSlotCount: source.KVLimitedSlotCount, Latencies: make([]latency.Summary, 0, len(source.Servers)),
 	}
 	for _, usage := range source.Servers {
 		entry := ServerStatus{URL: usage.Name, State: ServerDraining, SlotCounts: SlotCounts{
@@ -137,8 +130,7 @@ func (cell *Cell) GetStatus() CellStatus {
 		}
 		status.Slots.AddCounts(entry.SlotCounts)
 		status.Servers = append(status.Servers, entry)
-		status.Latencies = append(status.Latencies,
-			ServerLatency{usage.TokenInterval, usage.Prefill, usage.PrefillExcess})
+		status.Latencies = append(status.Latencies, usage.Latency)
 	}
 	return status
 }

@@ -38,8 +38,8 @@ type Model struct {
 // Server holds the estimates of one server. Its pool's Model supplies those for which it has no sample.
 type Server struct {
 	interval intervalEstimator
-	// prefill is the time to an attempt's first token, and prefillExcess its distance from the pool's estimate.
-	prefill, prefillExcess movingAverage
+	// History is only displayed.
+	History History
 	// lateReleaseTime is the release time that the server's refusals have shown.
 	lateReleaseTime time.Duration
 }
@@ -62,22 +62,7 @@ func (model *Model) AddPrefillSample(server *Server, promptTokenCount int, elaps
 	if decodingTime > elapsed { // The interval is overestimated, and a reply that ends within one sample yields no other correction.
 		model.AddTokenSample(server, elapsed, tokenCount)
 	}
-	prefill := max(0, elapsed-decodingTime)
-	if server != nil && model.HasPrefillSample() {
-		server.prefill.addSample(float64(prefill), serverSampleWindow)
-		server.prefillExcess.addSample(float64(prefill-model.EstimatePrefill(promptTokenCount).Mean), serverSampleWindow)
-	}
-	model.prefill.addSample(max(1, promptTokenCount), prefill)
-}
-
-// GetPrefill returns the server's recent mean prefill time, and by how much that exceeds the pool's for prompts of
-// the same sizes. Both are 0 until there are enough samples that one cold start does not decide them.
-func (server *Server) GetPrefill() (mean, excess time.Duration) {
-	const minSampleCount = 4
-	if server.prefill.sampleCount < minSampleCount {
-		return 0, 0
-	}
-	return time.Duration(server.prefill.value), time.Duration(server.prefillExcess.value)
+	model.prefill.addSample(max(1, promptTokenCount), max(0, elapsed-decodingTime))
 }
 
 // HasTokenSample reports whether EstimateTokenInterval is based on a sample.

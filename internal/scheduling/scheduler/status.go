@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"lengthwise/internal/scheduling/latency"
 )
 
 // ServerStatus is the use of one server's slots.
@@ -17,8 +19,7 @@ type ServerStatus struct {
 	FreeCount             int
 	// BlockedCount counts usable slots that are being released, or that the token budget leaves empty.
 	BlockedCount int
-	// TokenInterval, Prefill and PrefillExcess are the server's recent means, or 0. See latency.Server.GetPrefill.
-	TokenInterval, Prefill, PrefillExcess time.Duration
+	Latency      latency.Summary
 }
 
 // Status is a snapshot of a Scheduler.
@@ -69,10 +70,9 @@ func (scheduler *Scheduler) GetStatus() Status {
 		}
 		status.SlotCount += server.slotCount
 		status.KVLimitedSlotCount += server.slotCount - server.usableCount
-		prefill, prefillExcess := server.latency.GetPrefill()
 		status.Servers = append(status.Servers, ServerStatus{
-			TokenInterval: scheduler.GetServerTokenInterval(server.name), Prefill: prefill, PrefillExcess: prefillExcess,
-			Name: server.name, SlotCount: server.slotCount, FreeCount: server.freeCount,
+			Latency: server.latency.History.ComputeSummary(),
+			Name:    server.name, SlotCount: server.slotCount, FreeCount: server.freeCount,
 			ShortCount: server.occupiedCount - longCount, LongCount: longCount,
 			BlockedCount: max(0, server.slotCount-server.occupiedCount-server.freeCount),
 		})

@@ -68,15 +68,20 @@ func (scheduler *Scheduler) learnLatency(job *jobRecord, addedCount int) {
 	switch {
 	case attempt.isAdopted:
 	case !attempt.hasProgressed:
+		prefill := max(0, elapsed-scheduler.computeDecodingTime(float64(addedCount-1)))
+		if scheduler.latency.HasPrefillSample() {
+			expected := scheduler.latency.EstimatePrefill(attempt.prefillTokenCount).Mean
+			server.History.AddPrefill(scheduler.now, prefill, expected)
+		}
 		scheduler.latency.AddPrefillSample(server, attempt.prefillTokenCount, elapsed, addedCount)
 		if !attempt.isBehindPrefill {
-			prefill := max(0, elapsed-scheduler.computeDecodingTime(float64(addedCount-1)))
 			scheduler.gain.addSample(job.getInputTokenCount(), job.cachedTokenCount, prefill)
 		}
 		scheduler.evidence.isFirstTokenPending = false
 		scheduler.hasTestedRelease = scheduler.hasTestedRelease || attempt.isTestingRelease
 	case job.state != statePreempting: // The last report of a preempted attempt covers too short a time, and would bias the mean.
 		scheduler.latency.AddTokenSample(server, elapsed, addedCount)
+		server.History.AddTokens(scheduler.now, elapsed, addedCount)
 	}
 	attempt.progressTime, attempt.isAdopted = scheduler.now, false
 }
