@@ -68,7 +68,7 @@ The injected causes all passed before any of these was seen. Polling the diagnos
 - `agents` on eight equal caching servers, at load factor 0.8: 94 of 300 samples told the operator to drain a server,
   and each server had its turn. I had used the scheduler's estimates, which cover 32 samples, or about a second. One
   cold prefill slows all streams of its server for longer than that. The cell now keeps separate means that fade over
-  20 s, and judges prefills by the share that are late and not by their mean. In the first 240 s of a second
+  20 s, and judges prefills by the share that are late and not by their mean. In the 300 samples of a second
   run no server was blamed. The price is that a slow server takes longer to name: by calculation up to 40 s.
 - `agents` and `shared-prefix` also gave "Short replies are slow" and "wait for slots" without a cause, in a pool with
   nothing wrong. They now get the findings `long_prefills` and `cache_affinity`. The second is an inference from free
