@@ -69,6 +69,7 @@ func (values *benchFlags) addTargetFlags(command *cobra.Command) {
 	flags.StringVar(&options.Model, "model", simserver.DefaultModel, "model name")
 	flags.StringVar(&values.caPath, "ca-file", "", "PEM file that replaces the system's certificate authorities")
 	flags.BoolVar(&options.HTTP2, "http2", false, "multiplex the requests over HTTP/2; for http URLs, by prior knowledge (h2c)")
+	flags.IntVar(&options.HTTP2ConnectionCount, "http2-connections", 1, "with --http2, the connections to each URL")
 	flags.BoolVar(&options.Plain, "plain", false, "the target is not a Lengthwise gateway: use no keys, retries or status reads")
 	flags.BoolVar(&options.RealEngine, "real-engine", false, "the servers are not simulated: force lengths with max_tokens and ignore_eos, and do not verify text")
 	flags.BoolVar(&options.SendPrediction, "send-prediction", false, "send X-Predicted-Length: short or long, as the prompt looks")

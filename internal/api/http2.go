@@ -41,10 +41,21 @@ type multiplexedState struct {
 // The goroutine that applies the log only announces each update to the connection.
 func (stream *stream) followMultiplexed(subscription request.Subscription) error {
 	coalescer := stream.connection.coalescer
-	subscription.SetInlineReader(func() bool {
+	announceUpdate := func() {
 		if !stream.isUpdatePending.Swap(true) {
 			coalescer.pendingCount.Add(1)
 		}
+	}
+	stream.writeQueued = func() {
+		stream.isQueued.Store(false)
+		announceUpdate()
+		stream.activity.signalIdle()
+	}
+	subscription.SetInlineReader(func() bool {
+		if stream.tryDeferUpdate(subscription) {
+			return true
+		}
+		announceUpdate()
 		return false
 	})
 	err := stream.writeUntilEnd(subscription)
@@ -52,6 +63,19 @@ func (stream *stream) followMultiplexed(subscription request.Subscription) error
 		coalescer.endUpdate()
 	}
 	return err
+}
+
+// tryDeferUpdate leaves tokens in the middle of a stream to the server's writeQueue, if that is past its rate.
+func (stream *stream) tryDeferUpdate(subscription request.Subscription) bool {
+	if !stream.mutex.TryLock() {
+		return false
+	}
+	defer stream.mutex.Unlock()
+	if stream.renderedByteCount == 0 {
+		return false
+	}
+	view, err := subscription.Read()
+	return err == nil && !view.IsFinished() && !stream.admitOrEnqueue()
 }
 
 // refreshWriteDeadline keeps the deadline ahead: in HTTP/2 it resets the stream even when no write is blocked.

@@ -14,7 +14,7 @@ const (
 	writeQueueInterval = 10 * time.Millisecond
 	// maxWriteGap is the time since a stream's last write from which it no longer waits, whatever the rate. Counting
 	// from that write keeps the delays of earlier stages, such as a sidecar's batches, from adding to the gap.
-	maxWriteGap = 130 * time.Millisecond
+	maxWriteGap = 120 * time.Millisecond
 	// writeBurstDuration is the time for which an unused rate accumulates.
 	writeBurstDuration = 50 * time.Millisecond
 )
@@ -37,7 +37,7 @@ type queuedWrite struct {
 	deadline time.Time
 }
 
-// SetWriteRate limits the writes per second in the middle of HTTP/1 streams. writeRate must be positive.
+// SetWriteRate limits the writes per second in the middle of streams. writeRate must be positive.
 func (server *Server) SetWriteRate(writeRate int) { server.writeQueue.setRate(writeRate) }
 
 func (queue *writeQueue) setRate(writeRate int) {

@@ -53,7 +53,7 @@ func (target *target) prepareCall(ctx context.Context, request httpRequest) (cal
 	if request.header = header; len(request.body) > 0 {
 		header.Set("Content-Type", "application/json")
 	}
-	if target.http2Transport != nil {
+	if len(target.http2Transports) > 0 {
 		return target.prepareHTTP2Call(ctx, request)
 	}
 	message := target.encodeRequest(request)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
@@ -48,7 +49,8 @@ func (target *target) prepareHTTP2Call(ctx context.Context, request httpRequest)
 		return nil, err
 	}
 	prepared.Header = request.header
-	return &http2Call{transport: target.http2Transport, request: prepared, cancel: cancel}, nil
+	transport := target.http2Transports[rand.IntN(len(target.http2Transports))]
+	return &http2Call{transport: transport, request: prepared, cancel: cancel}, nil
 }
 
 func (call *http2Call) send(silenceTimeout time.Duration) (*response, error) {

@@ -39,6 +39,8 @@ type Options struct {
 	Dial   DialFunc
 	// HTTP2 multiplexes the requests on shared HTTP/2 connections, as a load balancer can. Without TLS it uses prior knowledge (h2c).
 	HTTP2 bool
+	// HTTP2ConnectionCount is the number of those connections to each URL. The default is 1.
+	HTTP2ConnectionCount int
 	// Label names the system under test in reports.
 	Label string
 	// Cost is an idle server's cost before division by the workload's TimeScale.

@@ -27,8 +27,8 @@ type target struct {
 	commonHeader                      http.Header
 	tlsConfig                         *tls.Config
 	dial                              DialFunc
-	// http2Transport replaces idleConnections if it is set.
-	http2Transport *http.Transport
+	// http2Transports, each of which has one connection, replaces idleConnections unless it is empty.
+	http2Transports []*http.Transport
 
 	mutex sync.Mutex
 	// idleConnections is ordered from least to most recently used.
@@ -62,7 +62,9 @@ func newTarget(baseURL string, options Options) (*target, error) {
 		result.tlsConfig.NextProtos = nil
 	}
 	if options.HTTP2 {
-		result.http2Transport = result.newHTTP2Transport(options.SilenceTimeout)
+		for range max(options.HTTP2ConnectionCount, 1) {
+			result.http2Transports = append(result.http2Transports, result.newHTTP2Transport(options.SilenceTimeout))
+		}
 	}
 	return result, nil
 }
@@ -124,8 +126,8 @@ func (target *target) releaseConnection(released *connection) {
 }
 
 func (target *target) closeIdleConnections(minIdleTime time.Duration) {
-	if target.http2Transport != nil {
-		target.http2Transport.CloseIdleConnections()
+	for _, transport := range target.http2Transports {
+		transport.CloseIdleConnections()
 	}
 	target.mutex.Lock()
 	idle, expiredCount := target.idleConnections, 0
