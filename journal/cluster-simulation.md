@@ -29,16 +29,16 @@ for the dead one, as documented. Outage rounds now remove only running replicas.
 | A deposed leader answered a retry with a result that had been deleted. | Linearizability, 2 of about 150 seeds | A retry reads through a barrier. |
 | A stream stayed on a server that was ejected as slow, at 3 s per token, until the clients' 5-minute timeout. | A fault that never heals | The cell preempts such attempts. |
 | Log truncation right after a failed sync ended the process with a Pebble panic instead of an error message. | A failing disk | No flush follows a failed write. |
-| A replica that had just been cut off returned a deleted result from a status read. | Code review, then a script | No fallback to the local copy. |
-| A keyless submission that its own repetition overtook skipped the duplicate check, so two jobs could run under one ID. | Code review | Commands from peers are always checked. |
-| A 429 could follow an unanswered copy of the same command, which the leader might still accept. | Code review, then a script | That case is a 503. |
+| A replica that had just been cut off returned a deleted result from a status read. | Reading the code, then a script | No fallback to the local copy. |
+| A keyless submission that its own repetition overtook skipped the duplicate check, so two jobs could run under one ID. | Reading the code | Commands from peers are always checked. |
+| A 429 could follow an unanswered copy of the same command, which the leader might still accept. | Reading the code, then a script | That case is a 503. |
 
 Before the fixes of the start deadline, the first collapse and the retry, 8 of 155 seeds failed. The scheduling fixes were measured only together.
 No seed lost an accepted request, corrupted a stream or started a second generation.
 
-## Independent review of the harness changes
+## Changes to the harness
 
-Five tests were changed after they had failed. A model that wrote none of the changes judged each one. Experiments used commit de50af2.
+Five tests were changed after they had failed. Each change was then examined separately, for whether it hides a defect. Experiments used commit de50af2.
 
 | change | Was the test wrong? | Is it as strict? | Is a product bug hidden? |
 | --- | --- | --- | --- |

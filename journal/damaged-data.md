@@ -2,7 +2,7 @@
 
 ## Problem
 
-A replica answered any failed checksum by moving all its data aside. A review damaged one byte on each of three replicas, in three different
+A replica answered any failed checksum by moving all its data aside. A test damaged one byte on each of three replicas, in three different
 finished results. One read then emptied the whole cluster in 56 ms of virtual time: the first replica asked for a snapshot, the snapshot read the
 leader's damaged record, and so on. Every record had had two intact copies.
 
@@ -31,7 +31,7 @@ record of a few hundred bytes. Neither variant was timed.
 
 ## Discarding a log or an index
 
-The review proposed to discard once a quorum is initialized and not recovering. That deadlocks after a full outage: of three replicas, the two intact ones end their
+The first idea was to discard once a quorum is initialized and not recovering. That deadlocks after a full outage: of three replicas, the two intact ones end their
 recovery only when the third has reported, and the damaged one cannot report. So the test is the recovery rule's own: initialized peers that intersect every majority.
 A replica reports its own damage before it asks, so the last of several damaged replicas to ask sees all the others as damaged.
 

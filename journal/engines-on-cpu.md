@@ -9,7 +9,7 @@ when a request has stop strings, so a preemption changed words.
 
 | Option | Result |
 | --- | --- |
-| Official CPU builds | Neither is on PyPI or conda-forge. |
+| Official CPU builds | Neither engine offers one as an installable package. |
 | The GPU wheels, with a greedy worker class for vLLM and placeholder kernels for SGLang | Their own API servers, templates, schedulers, detokenizers, parsers and grammars run. **Chosen.** |
 | SmolLM2-135M-Instruct | It neither reasons nor calls tools. It stays for llama.cpp, as the one real model. |
 | A two-layer model and tokenizer trained in the step, on six replies | 25 s, no download. A wrong prefix derails it at once. **Chosen.** |

@@ -79,7 +79,7 @@ On 59d6562, with other VMs (server machines of 3 cores, clients of 2), the whole
 job: no short reply was restarted, against 377. But the round trip was 11 ms, the hosts withheld up to 2 cores from a replica, and the two replicas that took over
 the slow ones' shards received 105,000 and 113,000 segments a second, tunnel included, where the others had about 75,000. By shard the p99 ran from 74 to 239 ms.
 
-No budget was left to repeat the older build on those VMs. To tell a regression from noise, we alternated both builds on 20 smaller VMs at scale 0.25:
+The older build was not run on those VMs. To tell a regression from noise, we alternated both builds on 20 smaller VMs at scale 0.25:
 5 replicas of 6 cores, 5 shards, a token per chunk, Zipf clients, 21 measured seconds of the steady trace. Each replica reads as many tokens as at scale 1.
 
 | Build | Short wait p50, ms | p99, ms | Short p99 slowdown |

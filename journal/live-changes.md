@@ -20,7 +20,7 @@ request. The first and the last have tests.
 
 ## Shutdown
 
-The first version waited until its shards were safe to transfer, transferred them, and waited for open streams. Review found:
+The first version waited until its shards were safe to transfer, transferred them, and waited for open streams. It had these defects:
 
 - Non-streaming calls were not counted, so they were aborted as soon as leadership had moved.
 - It accepted calls until the exit, so the last ones could be cut off before they had an ID. The listener now closes halfway, and
