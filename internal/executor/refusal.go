@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"fmt"
 	"time"
 
 	"lengthwise/internal/request"
@@ -25,7 +26,9 @@ var (
 		Reason: "the gateway replica that would run it has reached limits.max_live_bytes",
 	}
 	errBacklog = &request.RefusedError{
-		Cause: "replication_backlog", Reason: "replication is behind", RetryAfter: time.Second,
+		Cause: "replication_backlog", RetryAfter: time.Second,
+		Reason: fmt.Sprintf("replication is behind: commits keep lagging by over %s, or over %d MiB are uncommitted",
+			backlogAge, maxUnappliedBytes>>20),
 	}
 )
 

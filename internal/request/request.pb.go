@@ -880,7 +880,7 @@ type Summary struct {
 	// Shard clock at which the request last began to wait for a slot.
 	WaitClock int64 `protobuf:"varint,17,opt,name=wait_clock,json=waitClock,proto3" json:"wait_clock,omitempty"`
 	// The value of failure_count when an attempt last added output and was then preempted or lost its leader.
-	ExcusedFailureCount uint32 `protobuf:"varint,18,opt,name=excused_failure_count,json=excusedFailureCount,proto3" json:"excused_failure_count,omitempty"`
+	FailureCountAtLastProgress uint32 `protobuf:"varint,18,opt,name=failure_count_at_last_progress,json=failureCountAtLastProgress,proto3" json:"failure_count_at_last_progress,omitempty"`
 	// Microseconds of the pauses after the attempts that attempts no longer holds. It is only displayed.
 	OmittedPauseDuration int64 `protobuf:"varint,19,opt,name=omitted_pause_duration,json=omittedPauseDuration,proto3" json:"omitted_pause_duration,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1036,9 +1036,9 @@ func (x *Summary) GetWaitClock() int64 {
 	return 0
 }
 
-func (x *Summary) GetExcusedFailureCount() uint32 {
+func (x *Summary) GetFailureCountAtLastProgress() uint32 {
 	if x != nil {
-		return x.ExcusedFailureCount
+		return x.FailureCountAtLastProgress
 	}
 	return 0
 }
@@ -1123,7 +1123,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x06runner\x18\x06 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\"6\n" +
 	"\x06Runner\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe3\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf3\x05\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x122\n" +
@@ -1147,8 +1147,8 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"key_digest\x18\x0f \x01(\fR\tkeyDigest\x12!\n" +
 	"\faccept_clock\x18\x10 \x01(\x03R\vacceptClock\x12\x1d\n" +
 	"\n" +
-	"wait_clock\x18\x11 \x01(\x03R\twaitClock\x122\n" +
-	"\x15excused_failure_count\x18\x12 \x01(\rR\x13excusedFailureCount\x124\n" +
+	"wait_clock\x18\x11 \x01(\x03R\twaitClock\x12B\n" +
+	"\x1efailure_count_at_last_progress\x18\x12 \x01(\rR\x1afailureCountAtLastProgress\x124\n" +
 	"\x16omitted_pause_duration\x18\x13 \x01(\x03R\x14omittedPauseDuration*%\n" +
 	"\bEndpoint\x12\b\n" +
 	"\x04CHAT\x10\x00\x12\x0f\n" +

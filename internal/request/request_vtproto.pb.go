@@ -224,7 +224,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.Serial = m.Serial
 	r.AcceptClock = m.AcceptClock
 	r.WaitClock = m.WaitClock
-	r.ExcusedFailureCount = m.ExcusedFailureCount
+	r.FailureCountAtLastProgress = m.FailureCountAtLastProgress
 	r.OmittedPauseDuration = m.OmittedPauseDuration
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -883,8 +883,8 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.ExcusedFailureCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcusedFailureCount))
+	if m.FailureCountAtLastProgress != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureCountAtLastProgress))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1309,8 +1309,8 @@ func (m *Summary) SizeVT() (n int) {
 	if m.WaitClock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitClock))
 	}
-	if m.ExcusedFailureCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcusedFailureCount))
+	if m.FailureCountAtLastProgress != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureCountAtLastProgress))
 	}
 	if m.OmittedPauseDuration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedPauseDuration))
@@ -3423,9 +3423,9 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 			}
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExcusedFailureCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureCountAtLastProgress", wireType)
 			}
-			m.ExcusedFailureCount = 0
+			m.FailureCountAtLastProgress = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3435,7 +3435,7 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ExcusedFailureCount |= uint32(b&0x7F) << shift
+				m.FailureCountAtLastProgress |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5614,9 +5614,9 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExcusedFailureCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureCountAtLastProgress", wireType)
 			}
-			m.ExcusedFailureCount = 0
+			m.FailureCountAtLastProgress = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5626,7 +5626,7 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ExcusedFailureCount |= uint32(b&0x7F) << shift
+				m.FailureCountAtLastProgress |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

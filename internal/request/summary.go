@@ -21,32 +21,32 @@ func (summary *Summary) GetLastAttempt() *Attempt {
 // CountSuspectFailures returns the number of server failures that the request itself may have caused:
 // those since a server last generated for it without failing.
 func (summary *Summary) CountSuspectFailures() int {
-	return int(summary.FailureCount - summary.ExcusedFailureCount)
+	return int(summary.FailureCount - summary.FailureCountAtLastProgress)
 }
 
 // WithSpec returns a shallow copy of summary that has the given spec.
 func (summary *Summary) WithSpec(spec *Spec) *Summary {
 	return &Summary{
-		Id:                   summary.Id,
-		Spec:                 spec,
-		Status:               summary.Status,
-		AcceptTime:           summary.AcceptTime,
-		StartTime:            summary.StartTime,
-		FirstTokenTime:       summary.FirstTokenTime,
-		FinishTime:           summary.FinishTime,
-		Attempts:             summary.Attempts,
-		AttemptCount:         summary.AttemptCount,
-		PreemptionCount:      summary.PreemptionCount,
-		FailureCount:         summary.FailureCount,
-		ExcusedFailureCount:  summary.ExcusedFailureCount,
-		Pinned:               summary.Pinned,
-		Result:               summary.Result,
-		Serial:               summary.Serial,
-		KeyDigest:            summary.KeyDigest,
-		AcceptClock:          summary.AcceptClock,
-		WaitClock:            summary.WaitClock,
-		OmittedPauseDuration: summary.OmittedPauseDuration,
-		unknownFields:        summary.unknownFields,
+		Id:                         summary.Id,
+		Spec:                       spec,
+		Status:                     summary.Status,
+		AcceptTime:                 summary.AcceptTime,
+		StartTime:                  summary.StartTime,
+		FirstTokenTime:             summary.FirstTokenTime,
+		FinishTime:                 summary.FinishTime,
+		Attempts:                   summary.Attempts,
+		AttemptCount:               summary.AttemptCount,
+		PreemptionCount:            summary.PreemptionCount,
+		FailureCount:               summary.FailureCount,
+		FailureCountAtLastProgress: summary.FailureCountAtLastProgress,
+		Pinned:                     summary.Pinned,
+		Result:                     summary.Result,
+		Serial:                     summary.Serial,
+		KeyDigest:                  summary.KeyDigest,
+		AcceptClock:                summary.AcceptClock,
+		WaitClock:                  summary.WaitClock,
+		OmittedPauseDuration:       summary.OmittedPauseDuration,
+		unknownFields:              summary.unknownFields,
 	}
 }
 

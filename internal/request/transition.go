@@ -86,7 +86,7 @@ func (view *View) ApplyStop(entry *Entry, record *Stop) bool {
 	}
 	isHealthy := record.Reason == StopReason_PREEMPTED || record.Reason == StopReason_LEADER_CHANGED
 	if isHealthy && view.TokenCount > int(attempt.PrefixTokenCount) {
-		view.ExcusedFailureCount = view.FailureCount
+		view.FailureCountAtLastProgress = view.FailureCount
 	}
 	return true
 }

@@ -58,7 +58,7 @@ func (s *shard) isFollowingLeader() bool {
 	return !s.isInstalling() && now-f.contactTime <= timeout && now-f.targetTime <= lagTimeout && !s.isInMinority()
 }
 
-// isInMinority reports whether no majority hears this follower, and no leader vouches for one.
+// isInMinority reports whether no majority hears this follower, and its leader does not report flagCurrent.
 // A leader in the same minority sends heartbeats until it steps down, so those alone prove nothing.
 func (s *shard) isInMinority() bool {
 	if leader := s.node.peers[s.leaderID]; s.leadership != nil || len(s.voters) == 0 || leader != nil && leader.hasFlags(flagCurrent) {

@@ -10,8 +10,9 @@ import (
 // endWatchDuration is the age up to which a poll's delay exceeds 1% of a response's duration.
 const endWatchDuration = 100 * PollInterval
 
-// endWatcher reads the end of a young polled response at once. Engines send the last token, the usage and the
-// terminator together, so the socket wakes the response's goroutine if it holds much more than a poll usually finds.
+// endWatcher reads the end of a polled response at once if it comes within endWatchDuration. Engines send the last
+// token, the usage and the terminator together, so the socket wakes the response's goroutine if it holds much more
+// than a poll usually finds.
 // Polling continues regardless, so a wrong threshold costs a wake-up or a poll's delay. See journal/upstream-token-path.md.
 type endWatcher struct {
 	response *Response

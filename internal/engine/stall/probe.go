@@ -22,7 +22,8 @@ func (detector *Detector) startDueProbe(ctx context.Context, stream *Stream, ass
 	if assessment.moveTime > 0 {
 		delay = min(delay, assessment.moveTime-minTimeout+evidenceDelay)
 	}
-	if probe.cancel != nil || stream.idleDuration < delay || stream.isTokenDue() || stream.isFinal() || !detector.model.HasPrefillSample() {
+	if probe.cancel != nil || stream.idleDuration < delay || stream.isTokenDue() || stream.abortFailsRequest() ||
+		!detector.model.HasPrefillSample() {
 		return
 	}
 	mayBeQueued := stream.isPrefilling() && !stream.hasSlot() && !stream.precedesProbe(probe.sendTime)

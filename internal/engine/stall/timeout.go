@@ -13,9 +13,9 @@ const (
 	minTimeout = 2 * time.Second
 	// evidenceDelay is the silence from which a stream is examined. It leaves time to obtain evidence within minTimeout.
 	evidenceDelay = minTimeout / 4
-	// backoffFactor multiplies a timeout for each reason to doubt an abort. A healthy prefill should be repeated at most once.
+	// backoffFactor multiplies a timeout for each backoff level. A healthy prefill should be repeated at most once.
 	backoffFactor = 10
-	// maxLevel is the level of backoff with both reasons for doubt, on a server that progresses.
+	// maxLevel is the backoff level with both mayBeSlow and mayBufferOutput, on a server that progresses.
 	maxLevel = 3
 	// cacheMissPerToken is the prefill time allowed per prompt token, because every sample may have been a prefix cache hit.
 	cacheMissPerToken = time.Millisecond
@@ -27,9 +27,9 @@ type assessment struct {
 	expected, baseTimeout time.Duration
 	// moveTime, if positive, is the silence at which a request that the engine may be queueing moves, to start elsewhere in time.
 	moveTime time.Duration
-	// mayBeSlow and mayBeHidden are the two reasons to doubt an abort: the model may underestimate
+	// mayBeSlow and mayBufferOutput each add one backoff level: the model may underestimate
 	// this request, and the engine may work on it without sending.
-	mayBeSlow, mayBeHidden bool
+	mayBeSlow, mayBufferOutput bool
 	// isSuspected and isProbeOverdue are evidence against the server.
 	isSuspected, isProbeOverdue bool
 }
@@ -79,7 +79,7 @@ func (detector *Detector) assessSilence(stream *Stream) assessment {
 	isModelUntested := !detector.hasClientSample && !attempt.IsProbe && !result.isProbeOverdue && !stream.server.isProgressing()
 	result.mayBeSlow = stream.hasStalledBefore() || stream.isPrefilling() && (!model.HasPrefillSample() || isModelUntested)
 	// A buffered call stops neither other streams, nor a probe, nor the token counter.
-	result.mayBeHidden = (attempt.MayBuffer || stream.isPrefilling() && stream.hasSlot()) &&
+	result.mayBufferOutput = (attempt.MayBuffer || stream.isPrefilling() && stream.hasSlot()) &&
 		!stream.server.hasStalledStream && !result.isProbeOverdue && !stream.isCounterStopped(result.expected)
 
 	// The mean decides whether a prefill explains the silence, because other requests' waits in an engine's queue raise the bound.
@@ -96,10 +96,11 @@ func (stream *Stream) computePrefillTimeout(expected time.Duration) time.Duratio
 
 // computeTimeout returns the longest silence of the server that the stream tolerates.
 func (detector *Detector) computeTimeout(stream *Stream, assessment *assessment) time.Duration {
-	isFinal := stream.isFinal()
-	level := countTrue(assessment.mayBeSlow || isFinal, assessment.mayBeHidden || isFinal) - countTrue(assessment.isSuspected)
-	timeout := applyBackoff(assessment.baseTimeout, max(0, level), assessment.mayBeSlow || isFinal)
-	if isFinal || stream.isStartingOnOnlyServer() || !detector.model.HasPrefillSample() {
+	abortFailsRequest := stream.abortFailsRequest()
+	level := countTrue(assessment.mayBeSlow || abortFailsRequest, assessment.mayBufferOutput || abortFailsRequest) -
+		countTrue(assessment.isSuspected)
+	timeout := applyBackoff(assessment.baseTimeout, max(0, level), assessment.mayBeSlow || abortFailsRequest)
+	if abortFailsRequest || stream.isStartingOnOnlyServer() || !detector.model.HasPrefillSample() {
 		// A wrong abort fails the request, or the engine's speed is unknown. Allow for an engine on a CPU.
 		timeout = max(timeout, time.Duration(stream.server.largestPromptTokenCount)*cacheMissPerToken*backoffFactor)
 	}
@@ -121,16 +122,16 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 		return explained
 	case !stream.hasOutput() && !stream.hasSlot() && assessment.isProbeOverdue: // It queues although the cell counts a free slot.
 		limit = explained
-	case stream.deservesEarlyMove() && !assessment.mayBeSlow: // The last minTimeout is left for the move.
+	case stream.shouldMoveEarly() && !assessment.mayBeSlow: // The last minTimeout is left for the move.
 		limit = applyBackoff(assessment.baseTimeout, 1, false) - minTimeout
 	}
 	return min(limit, cmp.Or(assessment.moveTime, limit))
 }
 
-// deservesEarlyMove reports whether a stream that may be buffered moves before the limit for buffered output. On a
+// shouldMoveEarly reports whether a stream that may be buffered moves before the limit for buffered output. On a
 // server that serves other streams, nothing tells a buffered call from a hang. The request therefore moves early once,
 // which costs a buffered call that much repeated work. A pool that is known to buffer arguments is spared that.
-func (stream *Stream) deservesEarlyMove() bool {
+func (stream *Stream) shouldMoveEarly() bool {
 	attempt, detector, progressTime := &stream.attempt, stream.detector, stream.server.streamProgressTime
 	servesOthers := progressTime > 0 && detector.now-progressTime < minTimeout
 	isUsualPause := stream.wasInToolCall && detector.buffersArguments
@@ -168,8 +169,8 @@ func (stream *Stream) hasStalledBefore() bool {
 	return stream.countEarlierStalls() > 1 || stream.isPrefilling() && history.countOtherServers(stream.attempt.Server) > 0
 }
 
-// isFinal reports whether an abort would fail a request on which the engine may be working.
-func (stream *Stream) isFinal() bool {
+// abortFailsRequest reports whether an abort would fail a request on which the engine may be working.
+func (stream *Stream) abortFailsRequest() bool {
 	return stream.isIrreversible() || stream.isStartingOnOnlyServer() && (stream.attempt.MayBuffer || stream.hasSlot())
 }
 

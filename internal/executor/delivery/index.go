@@ -69,7 +69,7 @@ func (index *index) addCandidate(id request.ID, key bodyKey, isSilentUntilEnd bo
 	index.idsByKey[key][id] = struct{}{}
 }
 
-// recordEnd drops a failed request, because its retry deserves a new attempt.
+// recordEnd drops a failed request, because its retry must start a new one.
 func (index *index) recordEnd(id request.ID, summary *request.Summary) {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()

@@ -63,7 +63,7 @@ func formatProgress(progress *bench.Progress) string {
 type summaryRow struct{ label, value string }
 
 func listSummaryRows(result *checker.Result) []summaryRow {
-	wait, slowdown := result.Report.Short.AddedWait, result.Report.Reports.Slowdown
+	wait, slowdown := result.Report.Short.AddedWait, result.Report.ReportReplies.Slowdown
 	return []summaryRow{
 		{"Short replies: added wait, p50", report.UnitSeconds.Format(wait.P50)},
 		{"Short replies: added wait, p99", report.UnitSeconds.Format(wait.P99)},

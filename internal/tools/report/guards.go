@@ -77,7 +77,7 @@ func evaluateGuards(report *Report, options *Options, evidence Evidence) []Guard
 		workload.Agents, workload.SharedPrefix, workload.AgentsBurst:
 		guards.add("refused requests", Figure(refusedCount), AtMost, 0, UnitCount)
 	case workload.Mixed:
-		refusedCount -= report.Long.SchemaRefusedCount + report.Reports.SchemaRefusedCount
+		refusedCount -= report.Long.SchemaRefusedCount + report.ReportReplies.SchemaRefusedCount
 		guards.add("refused requests, except long schema replies", Figure(refusedCount), AtMost, 0, UnitCount)
 	case workload.Overload, workload.OverloadAll:
 		guards.add("short replies refused", computeShare(short.RefusedCount, short.RequestCount), AtMost, 0.02, UnitShare)
@@ -102,7 +102,7 @@ func (guards *guardList) addSlowdownGuards(report *Report, options *Options) {
 			guards.add(name, actual, AtMost, limit, UnitRatio)
 		}
 	}
-	short, medium, reports := &report.Short, &report.Medium, &report.Reports
+	short, medium, reports := &report.Short, &report.Medium, &report.ReportReplies
 	// A busy caching server slows every stream, whatever the gateway does.
 	if !workload.IsClosedLoop(options.Workload) {
 		addGuard("short p99 slowdown", short, short.Slowdown.P99, 1.05)

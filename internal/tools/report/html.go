@@ -38,7 +38,7 @@ func WriteHTMLWithConclusions(writer io.Writer, conclusions []string, reports ..
 		content.Runs = append(content.Runs, runSection{
 			Title:          report.FormatTitle(),
 			ShortWait:      formatP99Wait(report.Short.AddedWait),
-			ReportSlowdown: UnitRatio.Format(report.Reports.Slowdown.P99),
+			ReportSlowdown: UnitRatio.Format(report.ReportReplies.Slowdown.P99),
 			Verdict:        FormatVerdict(report.MeetsGuards()),
 			Tables:         report.buildTables(),
 		})

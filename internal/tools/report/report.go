@@ -13,10 +13,10 @@ type Report struct {
 	TimeScale     float64 `json:"time_scale"`
 	WarmUpSeconds float64 `json:"warm_up_seconds"`
 
-	Short   ClassFigures `json:"short"`
-	Medium  ClassFigures `json:"medium"`
-	Long    ClassFigures `json:"long"`
-	Reports ClassFigures `json:"report"`
+	Short         ClassFigures `json:"short"`
+	Medium        ClassFigures `json:"medium"`
+	Long          ClassFigures `json:"long"`
+	ReportReplies ClassFigures `json:"report"`
 
 	// TokenCount counts the tokens of completed requests, warm-up included.
 	TokenCount int        `json:"token_count"`
@@ -75,7 +75,7 @@ type Point struct {
 
 // GetClass returns the figures of class.
 func (report *Report) GetClass(class Class) *ClassFigures {
-	return [classCount]*ClassFigures{&report.Short, &report.Medium, &report.Long, &report.Reports}[class]
+	return [classCount]*ClassFigures{&report.Short, &report.Medium, &report.Long, &report.ReportReplies}[class]
 }
 
 // CheckMeasured returns an error if no request of the measured period has a latency.

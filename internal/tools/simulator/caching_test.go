@@ -32,7 +32,7 @@ func TestPauseIncludesRepeatedPrefill(t *testing.T) {
 	result := runOrFail(t, options)
 	// The short reply has a prefill of 2 s and 3 s of tokens, and the long one then repeats its own prefill.
 	const minPauseSeconds = 2 + 3 + 2
-	if pause := float64(result.Reports.LongestPause.Max); pause < minPauseSeconds {
+	if pause := float64(result.ReportReplies.LongestPause.Max); pause < minPauseSeconds {
 		t.Errorf("expected a pause of at least %ds, actual:\n%s", minPauseSeconds, formatResults(t, result))
 	}
 }

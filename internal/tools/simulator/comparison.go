@@ -67,10 +67,11 @@ func (comparison *Comparison) ListConclusions() []string {
 			report.UnitSeconds.Format(scheduled.Short.AddedWait.P99),
 			report.UnitSeconds.Format(baseline.Short.AddedWait.P99)))
 	}
-	if scheduled.Reports.RequestCount > 0 {
+	if scheduled.ReportReplies.RequestCount > 0 {
 		conclusions = append(conclusions, fmt.Sprintf(
 			"On %s, the p99 slowdown of the longest replies is %.2f with Lengthwise, and %.2f without.",
-			formatServerCount(scheduled.ServerCount), scheduled.Reports.Slowdown.P99, baseline.Reports.Slowdown.P99))
+			formatServerCount(scheduled.ServerCount), scheduled.ReportReplies.Slowdown.P99,
+			baseline.ReportReplies.Slowdown.P99))
 	}
 	return conclusions
 }

@@ -15,7 +15,7 @@ import (
 
 // countUnserved returns the refused and failed requests of all length classes.
 func (result *Result) countUnserved() (refusedCount, failedCount int) {
-	for _, class := range []*report.ClassFigures{&result.Short, &result.Medium, &result.Long, &result.Reports} {
+	for _, class := range []*report.ClassFigures{&result.Short, &result.Medium, &result.Long, &result.ReportReplies} {
 		refusedCount += class.RefusedCount
 		failedCount += class.FailedCount
 	}
@@ -71,7 +71,7 @@ func WriteTable(writer io.Writer, results ...*Result) error {
 	fmt.Fprintln(table, "\t\t\tshort wait\tlongest\trefused\treport slowdown\treport\tpreemptions\tbusy while\trepeated\t")
 	fmt.Fprintln(table, "policy\tseed\tservers\tp99 / p99.9\twait\tshort / report\tmean / p99\tpause p99\tper report\twork waits\tprefill\tguards")
 	for _, result := range results {
-		short, reports := &result.Short, &result.Reports
+		short, reports := &result.Short, &result.ReportReplies
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s / %s\t%s\t%s / %s\t%.2f / %.2f\t%.0f s\t%.1f\t%.1f%%\t%.2f%%\t%s\n",
 			result.Label, result.Seed, result.ServerCount, formatSeconds(short.AddedWait.P99), formatSeconds(short.AddedWait.P999),
 			formatSeconds(report.Figure(result.LongestWaitSeconds)),
@@ -89,7 +89,7 @@ func writeThroughputRows(table io.Writer, results []*Result) {
 	fmt.Fprintln(table, "\t\t\ttokens\tcached\trepeated\tshort wait\trefused\treport\t")
 	fmt.Fprintln(table, "policy\tseed\tservers\ta second\tinput\tprefill\tp50 / p99\tshort / report\tslowdown p99\tguards")
 	for _, result := range results {
-		short, reports, throughput := &result.Short, &result.Reports, &result.Throughput
+		short, reports, throughput := &result.Short, &result.ReportReplies, &result.Throughput
 		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.1f%%\t%.2f%%\t%s / %s\t%s / %s\t%.2f\t%s\n",
 			result.Label, result.Seed, result.ServerCount, throughput.TokenRate, 100*throughput.CachedInputShare,
 			100**cmp.Or(throughput.RepeatedPrefillShare, new(0.0)),

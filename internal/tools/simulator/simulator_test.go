@@ -101,7 +101,7 @@ func TestLoadNeverBreaksWaitOrPauseBounds(t *testing.T) {
 			options := drawOverloadedOptions(seed)
 			result := runOrFail(t, options)
 			longestPause := float64(max(result.Short.LongestPause.Max, result.Medium.LongestPause.Max,
-				result.Reports.LongestPause.Max))
+				result.ReportReplies.LongestPause.Max))
 			if result.LongestWaitSeconds > options.Scheduler.MaxWait.Seconds() || longestPause > options.Scheduler.MaxPause.Seconds() ||
 				result.Pool.SlotOverflowCount > 0 || result.TokenCount == 0 {
 				t.Errorf("expected progress within the bounds and no overflow; actual wait %.2fs, pause %.2fs, %d overflows with %+v",
@@ -115,7 +115,8 @@ func TestFCFSQueuesUnderLargeMaxWait(t *testing.T) {
 	options := buildOptions(workload.Burst, 0.02)
 	options.Scheduler = scheduler.Options{Policy: scheduler.PolicyFCFS, MaxWait: 24 * time.Hour}
 	result := runOrFail(t, options)
-	if refusedCount, _ := result.countUnserved(); refusedCount > 0 || result.Short.AddedWait.P99 < 60 || result.Reports.PreemptionCount > 0 {
+	if refusedCount, _ := result.countUnserved(); refusedCount > 0 || result.Short.AddedWait.P99 < 60 ||
+		result.ReportReplies.PreemptionCount > 0 {
 		t.Errorf("expected a short p99 wait above 60s without refusals or preemptions, actual:\n%s", formatResults(t, result))
 	}
 }

@@ -34,7 +34,8 @@ func FindServerCount(
 		refusedCount, failedCount := trial.countUnserved()
 		isSufficient := refusedCount+failedCount == 0 && trial.SustainedLoad <= 1 &&
 			float64(trial.Short.AddedWait.P99) <= shortWaitTarget.Seconds() &&
-			float64(trial.Reports.Slowdown.P99) <= cmp.Or(options.Scheduler.MaxSlowdown, scheduler.DefaultMaxSlowdown)
+			float64(trial.ReportReplies.Slowdown.P99) <=
+				cmp.Or(options.Scheduler.MaxSlowdown, scheduler.DefaultMaxSlowdown)
 		observeTrial(trial, isSufficient)
 		if isSufficient {
 			sufficient = trial

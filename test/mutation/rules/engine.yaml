@@ -47,5 +47,5 @@
   test: TestSilentStreamWithToolsMovesOnceFromBusyServer
   mutations:
     - file: internal/engine/stall/timeout.go
-      original: 'case stream.deservesEarlyMove() && '
+      original: 'case stream.shouldMoveEarly() && '
       replacement: 'case false && '
