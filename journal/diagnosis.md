@@ -27,12 +27,12 @@ each estimate over seconds 90 to 165, all computed from the same status document
 | Predicted work of all arrivals, kept between the busy slots and the second row (chosen) | 155 (140 to 181) | 203 (177 to 240) |
 | The same, scaled by actual / predicted tokens of the last minute's finished requests | not run | 162 (151 to 189), from another run in which the unscaled one gave 199 |
 
-- The backlog is no measure of load. Pauses let it grow until `max_slowdown` stops it, whatever the excess is. My first
+- The backlog is no measure of load. Pauses let it grow until `max_slowdown` stops it, whatever the excess is. Our first
   version used the larger of the live requests and the third row. For a load of 91 slots on 64 it asked for 12 servers
   where 7.1 suffice.
 - Busy slots plus refused work is right on average once refusals have begun, but blind while pauses absorb the excess.
-- Scaling by the outcome of predictions was a wrong guess. I added it after a test's refused requests were predicted
-  far shorter than I expected. The predictor was right: the test's prompt stated its length too late for the simulated
+- Scaling by the outcome of predictions was a wrong guess. We added it after a test's refused requests were predicted
+  far shorter than we expected. The predictor was right: the test's prompt stated its length too late for the simulated
   server to read it. And in an overload the long replies finish late, so the finished ones look shorter than predicted
   (ratio 0.81). It is removed.
 - The bounds matter at ordinary load. With nothing waiting they are equal, so the figure is exactly the busy slots
@@ -66,7 +66,7 @@ The injected causes all passed before any of these was seen. Polling the diagnos
   "the last hour". A backlog that outlasts the last minute's arrivals has a finding of its own, with which the
   request for servers alternated over the next two minutes.
 - `agents` on eight equal caching servers, at load factor 0.8: 94 of 300 samples told the operator to drain a server,
-  and each server had its turn. I had used the scheduler's estimates, which cover 32 samples, or about a second. One
+  and each server had its turn. We had used the scheduler's estimates, which cover 32 samples, or about a second. One
   cold prefill slows all streams of its server for longer than that. The cell now keeps separate means that fade over
   20 s, and judges prefills by the share that are late and not by their mean. In the 300 samples of a second
   run no server was blamed. The price is that a slow server takes longer to name: by calculation up to 40 s.

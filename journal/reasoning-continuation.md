@@ -18,7 +18,7 @@ Every wrong form returns status 200. For vLLM there were five more candidates:
 
 | Option | Result |
 | --- | --- |
-| `continue_final_message: "reasoning_content"` in `chat_template_kwargs`, which transformers supports | My first guess. By the source, the request's Boolean overrides it. |
+| `continue_final_message: "reasoning_content"` in `chat_template_kwargs`, which transformers supports | Our first guess. By the source, the request's Boolean overrides it. |
 | Token IDs in `kv_transfer_params` of a chat request | By the source, ignored unless the server has `--enable-prompt-token-ids`. |
 | `/inference/v1/generate` with derendering | Needs `--enable-scale-out`, and a second stream format. Not built. |
 | `/v1/completions` with token IDs | The gateway would have to parse each model's reasoning and tool syntax. Not built. |
