@@ -80,8 +80,32 @@ that reserve. After each of the 3,046 preemptions, the next request arrived on t
 All those intervals together are 0.34% of the slot time, and most of each is the reserve, which is idle on purpose.
 The message would also tie together the commits of two requests that usually belong to different shards.
 
+## Calls from an abandoned connection
+
+A fault test against the five promises left a request `running` for good. The links stalled for 3 s, the first reconnect
+stalled after the runner's greeting, the second worked, and then the stalled bytes arrived. The late attach had the
+leader's own term, so it replaced the live follower. That follower got neither output nor an end, while the connection's
+heartbeats told the leader that the runner was alive. A late attach at an offset that the runner had already dropped
+stopped the generation instead, and a late start could run an attempt that the leader had given up.
+
+There were two defects, and each has its own fix.
+
+| Defect | Chosen | Set aside, by reasoning |
+| --- | --- | --- |
+| Nothing ordered the connections of one leader. | Each connection begins with a link ID and an increasing number. The runner closes the link's previous connection, refuses lower numbers, and checks each call under the link's mutex. It keeps one small record per replica process. | A sequence number per stream, which the runner forgets with the attempt, so a late start would still run. Expiring the records, which assumes a maximum delay. |
+| A runner dropped a follower silently. | A follower that is replaced, fenced, or refused for its term receives an end with `LEADER_CHANGED` and `is_runner_lost`, so its leader keeps the slot reserved. | Attaching again, with which two followers would take the attempt from each other in a loop. |
+
+The second fix alone turns the hang into a failed reply. The first alone keeps the reply, but leaves any later cause of
+an eviction as a hang.
+
+A review for the same kind found one more path. A leader that had detached from an attempt dropped the unsent call if
+the sidecar was silent for 0.4 s while its server was suspected. The connection survived, so the runner kept a follower
+that nobody read, and the detach timeout never began. The call now stays pending.
+
 ## Wrong guesses
 
+- That resetting an abandoned connection discards its calls. It discards only the sender's buffer. A proxy, or the
+  receive buffer of a runner that is short of CPU time, still delivers them.
 - That a sidecar with 16 streams is the expensive case. The replicas' threshold for polling is 16 streams, so a server at
   the usual 80% of its slots woke the sidecar for every token, and cost twice as much.
 - That the old leader's runner should keep every reply after a planned transfer, since attaching makes that free. A shard

@@ -18,9 +18,11 @@ const maxDiscardedTokenCount = 64
 type job struct {
 	start *Start
 	pool  *engine.Pool
-	// slotCount, if positive, is the number of running attempts at which the start is refused.
+	// slotCount, if positive, is the number of slots that the running attempts, with this one, may occupy.
 	slotCount int
 }
+
+func (job *job) countNeededSlots() int64 { return int64(max(1, job.start.Spec.GetChoiceCount())) }
 
 // attempt is one run of a request. It is the engine.Sink and the stall.Evidence of its generation.
 type attempt struct {
@@ -66,10 +68,12 @@ func (attempt *attempt) begin(job job) {
 	attempt.job, attempt.hasDiscarded = job, start.History.GetHasDiscardedOutput()
 	attempt.output = newRetainedOutput(position{uint64(len(start.Output)), start.TokenCount})
 	runner.runningCount.Add(1)
+	runner.occupiedSlotCount.Add(job.countNeededSlots())
 	runner.goroutines.Go(func() {
 		defer attempt.cancel()
 		end := attempt.generate(ctx)
 		runner.runningCount.Add(-1)
+		runner.occupiedSlotCount.Add(-job.countNeededSlots())
 		attempt.mutex.Lock()
 		if runner.ctx.Err() != nil && end.Reason == request.StopReason_PREEMPTED {
 			end.Reason, end.Error = getLossReason(runner.options.IsSidecar), "the runner has shut down"
@@ -167,6 +171,7 @@ func (attempt *attempt) abortLocked(cause string) {
 func (attempt *attempt) setFollower(follower *follower, byteOffset uint64) {
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
+	attempt.evictFollowerLocked()
 	follower.attempt, follower.position = attempt, position{byteOffset: byteOffset}
 	attempt.follower, attempt.detachedTickCount = follower, 0
 	attempt.source.Store(&follower.observer)
@@ -188,10 +193,18 @@ func (attempt *attempt) isInheritedLocked() bool {
 	return attempt.follower == nil || attempt.follower.session != nil
 }
 
-func (attempt *attempt) removeAnyFollower() {
+func (attempt *attempt) evictFollower() {
 	attempt.mutex.Lock()
 	defer attempt.mutex.Unlock()
-	attempt.removeFollowerLocked()
+	attempt.evictFollowerLocked()
+}
+
+// evictFollowerLocked removes a follower that has not asked for it. Its leader gets an End, or it would wait for ever.
+func (attempt *attempt) evictFollowerLocked() {
+	if evicted := attempt.follower; evicted != nil {
+		attempt.removeFollowerLocked()
+		evicted.notifyLocked()
+	}
 }
 
 func (attempt *attempt) removeFollowerLocked() {

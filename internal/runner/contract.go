@@ -13,8 +13,9 @@ import (
 // Observer is a leader's end of one attempt.
 type Observer struct {
 	// OnUpdate receives the attempt's updates in order, without gaps or duplicates, from the offset of the Start or
-	// Attach. The last one has an End, also if the runner is lost, unless the leader detaches or is fenced first. The
-	// calls are sequential. OnUpdate does not block, calls no Handle method, and does not retain update or its events.
+	// Attach. The last one has an End, also if the runner is lost or serves a later leader, unless the leader releases
+	// or detaches first. The calls are sequential. OnUpdate does not block, calls no Handle method, and does not retain
+	// update or its events.
 	// An update with an End has no events. A call that has begun may overlap Release or Detach.
 	OnUpdate func(update *Update)
 	// Evidence is the cell's knowledge of the server, which a replica's runner needs for stall detection.

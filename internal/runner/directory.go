@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"hash/maphash"
 	"maps"
 	"net"
 	"slices"
@@ -53,6 +54,9 @@ type Directory struct {
 	stop          context.CancelFunc
 	goroutines    sync.WaitGroup
 	batchInterval atomic.Int64
+	// linkSeed and connectionCount outlive the links, so that a new link supersedes a closed one of the same name.
+	linkSeed        maphash.Seed
+	connectionCount atomic.Uint64
 
 	mutex sync.Mutex
 	// links is keyed by a sidecar's URL or a replica's name.
@@ -65,7 +69,7 @@ type Directory struct {
 func NewDirectory(options DirectoryOptions) *Directory {
 	directory := &Directory{
 		options: options, local: New(Options{Descriptors: options.Descriptors}),
-		links: map[string]*link{}, slotCounts: map[string]map[string]int{},
+		links: map[string]*link{}, slotCounts: map[string]map[string]int{}, linkSeed: maphash.MakeSeed(),
 	}
 	directory.ctx, directory.stop = context.WithCancel(context.Background())
 	return directory
@@ -123,6 +127,10 @@ func (directory *Directory) dialRunner(ctx context.Context, dialed *link) (net.C
 		return directory.options.DialSidecar(ctx, strings.TrimPrefix(dialed.name, sidecarPrefix))
 	}
 	return directory.options.DialReplica(ctx, dialed.name)
+}
+
+func (directory *Directory) newHello(linkName string) *Hello {
+	return &Hello{LinkId: maphash.String(directory.linkSeed, linkName), ConnectionNumber: directory.connectionCount.Add(1)}
 }
 
 func (directory *Directory) openStream(name string, stream *remoteStream, byteOffset uint64) Handle {

@@ -8,8 +8,8 @@ import (
 
 const offsetMismatchCause = "the runner does not have the output at the leader's offset"
 
-// follower is a runner's record of what one leader has received of an attempt. It implements Handle. Its
-// calls have no effect once another follower has replaced it, or a higher term has fenced it.
+// follower is a runner's record of what one leader has received of an attempt. It implements Handle. Once
+// another follower has replaced it, or a higher term has fenced it, its calls have no effect and it receives an End.
 type follower struct {
 	// session is nil for a leader in this process, which receives observer.OnUpdate.
 	session      *session
@@ -17,7 +17,7 @@ type follower struct {
 	evidence     *remoteEvidence
 	cluster      string
 	observer     Observer
-	// attempt is nil if the term was fenced from the start. Its mutex guards the remaining fields.
+	// attempt is nil until a valid Start or Attach. Its mutex guards the remaining fields.
 	attempt *attempt
 
 	// position and state are those of the last update. Without hasPosition, only an End follows.
@@ -25,8 +25,10 @@ type follower struct {
 	hasPosition bool
 	state       replyState
 	// hasProgressed is set by the first update with events or withheld tokens.
-	hasProgressed, hasEnded bool
-	isDelivering            bool
+	hasProgressed bool
+	// hasEnded is set once the leader has been given an End, or has released or detached.
+	hasEnded     bool
+	isDelivering bool
 	// isScheduled is set while the session has the follower for its next packet. sendTime is that of its last one.
 	isScheduled bool
 	sendTime    time.Time
@@ -45,7 +47,7 @@ func (follower *follower) hasChangesLocked() bool {
 
 func (follower *follower) hasUpdateLocked() bool {
 	attempt := follower.attempt
-	return attempt.follower == follower && !follower.hasEnded && (attempt.end != nil || follower.hasChangesLocked())
+	return !follower.hasEnded && (attempt.follower != follower || attempt.end != nil || follower.hasChangesLocked())
 }
 
 // takeUpdateLocked stores the next update, or returns false if there is none. The events alias the retained output.
@@ -56,6 +58,8 @@ func (follower *follower) takeUpdateLocked(update *Update) bool {
 	}
 	update.ByteOffset, update.Events, update.TokenCount, update.End = follower.position.byteOffset, nil, 0, nil
 	switch {
+	case attempt.follower != follower:
+		update.End, follower.hasEnded = newSupersededEnd(), true
 	case follower.hasChangesLocked():
 		if follower.session != nil && follower.session.joinsText() {
 			attempt.output.joinUnsentText()
@@ -110,9 +114,6 @@ func (follower *follower) deliverLocked() {
 // lockIfCurrent returns true, with the attempt's mutex held, if the follower controls the attempt.
 func (follower *follower) lockIfCurrent() bool {
 	attempt := follower.attempt
-	if attempt == nil {
-		return false
-	}
 	if attempt.mutex.Lock(); attempt.follower != follower {
 		attempt.mutex.Unlock()
 		return false
@@ -152,12 +153,8 @@ func (follower *follower) Stop() {
 
 // Release implements Handle. The record of an unknown attempt stays for the detach timeout, to refuse a delayed Start.
 func (follower *follower) Release() {
-	if attempt := follower.attempt; follower.lockIfCurrent() {
-		attempt.stopLocked()
-		attempt.removeFollowerLocked()
-		if attempt.mutex.Unlock(); !attempt.isUnknown {
-			attempt.runner.removeAttempt(attempt)
-		}
+	if released := follower.attempt; follower.leaveAttempt((*attempt).stopLocked) && !released.isUnknown {
+		released.runner.removeAttempt(released)
 	}
 }
 
@@ -166,9 +163,21 @@ func (follower *follower) Detach() { follower.detachAfter(0) }
 
 // detachAfter detaches a leader that has been silent for silentTickCount, which counts toward the timeout.
 func (follower *follower) detachAfter(silentTickCount int) {
-	if attempt := follower.attempt; follower.lockIfCurrent() {
-		defer attempt.mutex.Unlock()
-		attempt.removeFollowerLocked()
-		attempt.detachedTickCount = silentTickCount
+	follower.leaveAttempt(func(left *attempt) { left.detachedTickCount = silentTickCount })
+}
+
+// leaveAttempt ends the updates. If the follower controlled the attempt, it calls finishLocked and returns true.
+func (follower *follower) leaveAttempt(finishLocked func(*attempt)) bool {
+	attempt := follower.attempt
+	if attempt == nil {
+		return false
 	}
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	if follower.hasEnded = true; attempt.follower != follower {
+		return false
+	}
+	attempt.removeFollowerLocked()
+	finishLocked(attempt)
+	return true
 }

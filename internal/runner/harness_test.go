@@ -52,6 +52,8 @@ type world struct {
 	lastHeader                                   atomic.Pointer[http.Header]
 	// generate, if set, replaces the engine's reply of max_tokens numbered tokens.
 	generate http.HandlerFunc
+	// wrapConnection, if set, is applied to the connections to runners of the replicas that start afterwards.
+	wrapConnection func(net.Conn) net.Conn
 
 	sidecar      *sidecar.Sidecar
 	drainSidecar context.CancelFunc
@@ -171,6 +173,13 @@ func (w *world) startReplicaWithSecret(name, secret string) *replica {
 		return dial(ctx, network, address)
 	}
 	dialer := sidecar.Dialer{Dial: dialServer, GetCredentials: func() sidecar.Credentials { return credentials }}
+	wrapConnection := w.wrapConnection
+	wrapDialed := func(connection net.Conn, err error) (net.Conn, error) {
+		if err != nil || wrapConnection == nil {
+			return connection, err
+		}
+		return wrapConnection(connection), nil
+	}
 	started := &replica{clusterID: "first", pool: engine.NewPool(engine.Options{
 		Model: model, Continuation: engine.ContinuationPrefill, Adapter: adapter.Generic, Dial: dialer.DialServer,
 		GetAPIKey: func() string { return "engine-key" }, Logger: discardLogger,
@@ -178,8 +187,13 @@ func (w *world) startReplicaWithSecret(name, secret string) *replica {
 	started.pool.SetServers([]string{plainServer, sidecarServer})
 	started.Directory = runner.NewDirectory(runner.DirectoryOptions{
 		Name: name, GetPool: func(string) *engine.Pool { return started.pool },
-		GetClusterID: func() string { return started.clusterID }, DialSidecar: dialer.DialRunner,
-		DialReplica: func(ctx context.Context, peer string) (net.Conn, error) { return dial(ctx, "tcp", peer+":7081") },
+		GetClusterID: func() string { return started.clusterID },
+		DialSidecar: func(ctx context.Context, address string) (net.Conn, error) {
+			return wrapDialed(dialer.DialRunner(ctx, address))
+		},
+		DialReplica: func(ctx context.Context, peer string) (net.Conn, error) {
+			return wrapDialed(dial(ctx, "tcp", peer+":7081"))
+		},
 		IsConnected: func(string) bool { return true }, IsIsolated: started.isIsolated.Load,
 		ComputeBatchInterval: func(int) time.Duration { return time.Duration(started.batchInterval.Load()) },
 	})

@@ -230,7 +230,8 @@ func (link *link) runConnection() (wasConnected bool, err error) {
 	link.failStreams(errors.New("it has restarted"), true, func(stream *remoteStream) bool {
 		return stream.incarnation != 0 && stream.incarnation != greeting.Incarnation
 	})
-	link.setConnection(&linkConnection{Conn: socket, incarnation: greeting.Incarnation})
+	hello := link.directory.newHello(link.name)
+	link.setConnection(&linkConnection{Conn: socket, incarnation: greeting.Incarnation, packet: appendMessage(nil, hello)})
 	defer link.setConnection(nil)
 	return true, link.readReports(reader)
 }
@@ -247,9 +248,7 @@ func (link *link) setConnection(connection *linkConnection) {
 		stream.isOpen, stream.isPending, stream.sentEvidence = false, false, evidenceValues{}
 		link.markPendingLocked(stream)
 	}
-	if len(link.pending) > 0 {
-		link.flushLocked()
-	}
+	link.flushLocked()
 }
 
 // readReports allocates nothing for an update without an End.
@@ -301,9 +300,9 @@ func (link *link) failStreams(cause error, isGone bool, isSelected func(*remoteS
 			Reason: getLossReason(link.isSidecar), Error: fmt.Sprintf("runner %s is lost: %v", link.name, cause),
 			IsUnreached: isUnreached, IsRunnerLost: !isGone && !isUnreached,
 		}
-		if isGone || isUnreached || stream.isDetached && !stream.isReleased { // A detached attempt is the successor's.
+		if isGone || isUnreached {
 			delete(link.streams, number)
-		} else {
+		} else if !stream.isDetached { // A detached attempt is the successor's, and its call is already pending.
 			stream.isReleased = true
 			link.markPendingLocked(stream)
 		}

@@ -157,6 +157,21 @@ func TestSidecarEnforcesTheSlotLimit(t *testing.T) {
 	})
 }
 
+func TestSidecarCountsASlotPerChoice(t *testing.T) {
+	runInWorld(t, func(t *testing.T, w *world) {
+		a := w.startReplica("a")
+		triple := w.start(a, w.newStart(sidecarServer, 500, `,"n":3`))
+		w.start(a, w.newStart(sidecarServer, 5, `,"n":2`)).waitForEnd(request.StopReason_SERVER_BUSY, 10*time.Millisecond)
+		single := w.start(a, w.newStart(sidecarServer, 50, ""))
+		w.start(a, w.newStart(sidecarServer, 5, "")).waitForEnd(request.StopReason_SERVER_BUSY, 10*time.Millisecond)
+		triple.Stop()
+		triple.waitForEnd(request.StopReason_PREEMPTED, 50*time.Millisecond)
+		next := w.start(a, w.newStart(sidecarServer, 500, `,"n":3`))
+		single.expectWholeReply(50)
+		testutil.ExpectEqual(t, "three more choices have ended", false, next.hasEnded())
+	})
+}
+
 func TestSidecarBatchesAllButTheFirstTokenAndTheEnd(t *testing.T) {
 	runInWorld(t, func(t *testing.T, w *world) {
 		const tokenCount = 1000

@@ -61,12 +61,14 @@ type Runner struct {
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 	isDraining atomic.Bool
-	// runningCount rises only under mutex.
-	runningCount atomic.Int64
-	packetCount  atomic.Uint64
+	// runningCount and occupiedSlotCount rise only under mutex.
+	runningCount, occupiedSlotCount atomic.Int64
+	packetCount                     atomic.Uint64
 	// incarnation is random and not 0. The keys of sessions are *session.
 	incarnation uint64
 	sessions    sync.Map
+	// fences maps each Hello.LinkId to its *linkFence.
+	fences sync.Map
 
 	// mutex precedes the mutex of an attempt.
 	mutex                                 sync.Mutex
@@ -120,9 +122,6 @@ func (runner *Runner) startAttempt(job job, follower *follower) {
 	runner.mutex.Lock()
 	defer runner.mutex.Unlock()
 	found, isNew := runner.findAttemptLocked(start.Target, follower)
-	if found == nil {
-		return
-	}
 	if isNew {
 		if found.end = runner.findRefusal(&job); found.end == nil {
 			runner.startCount++
@@ -140,8 +139,8 @@ func (runner *Runner) findRefusal(job *job) *End {
 		return &End{Reason: getLossReason(runner.options.IsSidecar), Error: "the runner is shutting down"}
 	case job.pool == nil:
 		return &End{Reason: request.StopReason_SERVER_FAILED, Error: "the runner has no pool for the model"}
-	case job.slotCount > 0 && int(runner.runningCount.Load()) >= job.slotCount:
-		return &End{Reason: request.StopReason_SERVER_BUSY, Error: "all slots of the server are in use"}
+	case job.slotCount > 0 && runner.occupiedSlotCount.Load()+job.countNeededSlots() > int64(job.slotCount):
+		return &End{Reason: request.StopReason_SERVER_BUSY, Error: "the server has too few free slots"}
 	default:
 		return nil
 	}
@@ -153,12 +152,9 @@ func (runner *Runner) attachAttempt(attach *Attach, follower *follower) {
 	runner.mutex.Lock()
 	defer runner.mutex.Unlock()
 	found, isNew := runner.findAttemptLocked(attach.Target, follower)
-	if found == nil {
-		return
-	}
 	if isNew {
 		found.end, found.isUnknown = newUnknownEnd(), true
-	} else {
+	} else if found.job.start != nil {
 		runner.attachCount++
 	}
 	found.setFollower(follower, attach.ByteOffset)
@@ -168,23 +164,29 @@ func newUnknownEnd() *End {
 	return &End{Reason: request.StopReason_LEADER_CHANGED, Error: "the runner does not have the attempt"}
 }
 
-// findAttemptLocked returns nil if follower's term is fenced. isNew is set for an attempt that the caller must begin
-// or end.
+// newSupersededEnd ends the stream of a follower that has lost its attempt to another, which may still run it.
+func newSupersededEnd() *End {
+	return &End{Reason: request.StopReason_LEADER_CHANGED, Error: "the runner serves a later leader", IsRunnerLost: true}
+}
+
+// findAttemptLocked answers an outdated target with an unlisted attempt that has ended. isNew is set for an attempt
+// that the caller must begin or end.
 func (runner *Runner) findAttemptLocked(target *Target, follower *follower) (found *attempt, isNew bool) {
 	id := request.ID(target.Id)
 	key := shardKey{follower.cluster, id.Shard()}
+	created := &attempt{runner: runner, id: id, number: target.AttemptNumber, key: key}
 	if target.Term < runner.terms[key] {
-		return nil, false
+		created.end = newSupersededEnd()
+		return created, false
 	}
 	if target.Term > runner.terms[key] {
 		runner.terms[key] = target.Term
 		for _, other := range runner.attempts {
 			if other.key == key {
-				other.removeAnyFollower()
+				other.evictFollower()
 			}
 		}
 	}
-	created := &attempt{runner: runner, id: id, number: target.AttemptNumber, key: key}
 	switch previous := runner.attempts[id]; {
 	case previous == nil:
 	case previous.number == target.AttemptNumber:

@@ -503,7 +503,7 @@ type End struct {
 	IsUnresponsive bool `protobuf:"varint,12,opt,name=is_unresponsive,json=isUnresponsive,proto3" json:"is_unresponsive,omitempty"`
 	// The server took the request, produced nothing, failed, and then refused a health check.
 	HasServerCrashed bool `protobuf:"varint,13,opt,name=has_server_crashed,json=hasServerCrashed,proto3" json:"has_server_crashed,omitempty"`
-	// The runner stopped answering, so it may still hold the connection.
+	// The runner stopped answering, or serves another leader, so it may still hold the connection.
 	IsRunnerLost  bool     `protobuf:"varint,14,opt,name=is_runner_lost,json=isRunnerLost,proto3" json:"is_runner_lost,omitempty"`
 	History       *History `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -114,6 +114,19 @@ func (runner *Runner) ShareServerProfile(model, server string, profile engine.Pr
 }
 
 func (session *session) readCalls() error {
+	data, err := session.reader.readMessage()
+	if err != nil {
+		return err
+	}
+	var hello Hello
+	if err := hello.UnmarshalVT(data); err != nil {
+		return fmt.Errorf("decode hello: %w", err)
+	}
+	fence := session.runner.ensureFence(hello.LinkId)
+	if err := fence.admitSession(session, hello.ConnectionNumber); err != nil {
+		return err
+	}
+	defer fence.removeSession(session)
 	for {
 		data, err := session.reader.readMessage()
 		if err != nil {
@@ -123,7 +136,7 @@ func (session *session) readCalls() error {
 		if err := call.UnmarshalVT(data); err != nil {
 			return fmt.Errorf("decode call: %w", err)
 		}
-		if err := session.applyCall(&call); err != nil {
+		if err := fence.applyCall(session, &call); err != nil {
 			return err
 		}
 	}
@@ -178,7 +191,7 @@ func (session *session) openStream(call *Call, opened *follower) error {
 		}
 	}
 	switch {
-	case start == nil && call.Attach == nil:
+	case start == nil && call.Attach == nil && opened.attempt != nil:
 	case opened.attempt != nil:
 		return fmt.Errorf("stream_number=%d is already open", call.StreamNumber)
 	case isValidTarget(call.Attach.GetTarget()):

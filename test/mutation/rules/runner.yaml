@@ -12,7 +12,7 @@
   test: TestHigherTermFencesEveryCallOfTheShard
   mutations:
     - file: internal/runner/runner.go
-      original: 'other.removeAnyFollower()'
+      original: 'other.evictFollower()'
       replacement: '_ = other'
 - name: terms-belong-to-a-cluster
   rule: The terms of one cluster do not fence a later cluster on the same sidecar.
@@ -36,7 +36,7 @@
   test: TestUnknownAttemptNeverStartsLater
   mutations:
     - file: internal/runner/follower.go
-      original: '!attempt.isUnknown {'
+      original: '!released.isUnknown {'
       replacement: 'true {'
 - name: result-follows-the-leaders-output
   rule: A leader whose output is no retained prefix of the runner's never receives the runner's result.
@@ -100,16 +100,16 @@
   test: TestSilentSidecarIsLostAndStopsTheAttemptWhenItReturns
   mutations:
     - file: internal/runner/link.go
-      original: 'if isGone || isUnreached ||'
-      replacement: 'if true ||'
+      original: 'if isGone || isUnreached {'
+      replacement: 'if true {'
 - name: detached-attempt-is-not-stopped
   rule: A leader that has detached from an attempt does not stop it when its link to the runner returns.
   package: internal/runner
   test: TestDeposedLeaderLeavesItsAttemptWhenTheLinkReturns
   mutations:
     - file: internal/runner/link.go
-      original: '|| stream.isDetached && !stream.isReleased { //'
-      replacement: '{ //'
+      original: '} else if !stream.isDetached { //'
+      replacement: '} else { //'
 - name: retained-output-is-bounded
   rule: A runner stops reading an engine at MaxRetainedBytes of unacknowledged output.
   package: internal/runner
@@ -142,3 +142,59 @@
     - file: internal/runner/retained_output.go
       original: "output.sentOffset = output.getEnd().byteOffset"
       replacement: "output.sentOffset = start.byteOffset"
+- name: earlier-connection-is-refused
+  rule: A runner refuses a connection of a link from which it has received a higher connection number.
+  package: internal/runner
+  test: TestLateAttachOfAnAbandonedConnectionHasNoEffect
+  mutations:
+    - file: internal/runner/link_fence.go
+      original: 'if connectionNumber <= fence.connectionNumber {'
+      replacement: 'if false {'
+- name: reordered-connections-keep-output-exact
+  rule: No order in which the connections of a link deliver their calls breaks a reply.
+  package: internal/runner
+  test: TestRandomReconnectsEndEveryStreamWithExactOutput
+  mutations:
+    - file: internal/runner/link_fence.go
+      original: 'if connectionNumber <= fence.connectionNumber {'
+      replacement: 'if false {'
+- name: superseded-connection-starts-nothing
+  rule: A Start on a connection that a later one has superseded runs nothing, however late it arrives.
+  package: internal/runner
+  test: TestLateStartOfAnAbandonedConnectionHasNoEffect
+  mutations:
+    - file: internal/runner/session.go
+      original: 'ensureFence(hello.LinkId)'
+      replacement: 'ensureFence(hello.LinkId + hello.ConnectionNumber)'
+- name: superseded-session-applies-no-buffered-call
+  rule: A call that a runner has read before its connection was superseded has no effect afterwards.
+  package: internal/runner
+  test: TestFenceRefusesTheBufferedCallsOfASupersededSession
+  mutations:
+    - file: internal/runner/link_fence.go
+      original: 'if fence.session != caller {'
+      replacement: 'if false {'
+- name: evicted-follower-receives-an-end
+  rule: A follower that a runner replaces or fences receives an End.
+  package: internal/runner
+  test: TestSupersededLeaderReceivesAnEnd
+  mutations:
+    - file: internal/runner/attempt.go
+      original: 'evicted.notifyLocked()'
+      replacement: '_ = evicted'
+- name: detach-survives-a-short-silence
+  rule: A Detach reaches a runner whose connection survives a silence, so that the detach timeout begins.
+  package: internal/runner
+  test: TestDetachReachesARunnerThatWasBrieflySilent
+  mutations:
+    - file: internal/runner/link.go
+      original: 'if isGone || isUnreached {'
+      replacement: 'if isGone || isUnreached || stream.isDetached {'
+- name: sidecar-counts-a-slot-per-choice
+  rule: An attempt with n choices occupies n slots of its sidecar.
+  package: internal/runner
+  test: TestSidecarCountsASlotPerChoice
+  mutations:
+    - file: internal/runner/attempt.go
+      original: 'max(1, job.start.Spec.GetChoiceCount())'
+      replacement: '1'
