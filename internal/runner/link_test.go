@@ -306,3 +306,16 @@ func TestBatchedTextIsJoinedButNeverAfterItWasSent(t *testing.T) {
 		})
 	}
 }
+
+func TestSuspendedAttemptEndsWhenItIsStopped(t *testing.T) {
+	runOnBothRunners(t, func(t *testing.T, w *world, server string) {
+		var isFull atomic.Bool
+		isFull.Store(true)
+		reply := &leader{t: t, done: make(chan struct{})}
+		reply.Handle = w.startReplica("a").Start(w.newStart(server, 5000, ""),
+			runner.Observer{OnUpdate: reply.recordUpdate, IsFull: &isFull})
+		time.Sleep(10 * time.Second)
+		reply.Stop()
+		reply.waitForEnd(request.StopReason_PREEMPTED, 50*time.Millisecond)
+	})
+}
