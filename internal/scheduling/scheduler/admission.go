@@ -134,7 +134,8 @@ func (scheduler *Scheduler) countSharedSlots() int {
 	if !scheduler.HasStandingQueue() {
 		return 0
 	}
-	return min(scheduler.computeLongShare(), scheduler.demand.resumedCount+scheduler.resumptions.Len())
+	dueCount := scheduler.demand.resumedCount + scheduler.resumptions.Len()
+	return max(scheduler.demand.lateQuantumCount, min(scheduler.computeLongShare(), dueCount))
 }
 
 // hasOpenSlot reports whether an arrival gets a slot that is free, or that it can preempt at once.

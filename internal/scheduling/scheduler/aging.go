@@ -35,20 +35,26 @@ func (scheduler *Scheduler) computeResumptionDeadline(job *jobRecord) time.Durat
 	return job.waitStartTime + maxPause - min(prefill, scaleDuration(maxPause, maxMarginFraction))
 }
 
-// computeDueTime returns the end of a paused job's slack. The total wait is proportional to the length that the
-// job is nearly certain to reach, and with any prediction to at most max_slowdown times its tokens so far.
+// computeDueTime returns the end of a paused job's slack.
 func (scheduler *Scheduler) computeDueTime(job *jobRecord) time.Duration {
 	// A due job may wait for a quantum to end.
 	quantum := scheduler.computeDecodingTime(float64(scheduler.options.QuantumTokenCount))
 	horizon := scheduler.computeResumptionDeadline(job) - job.waitStartTime -
 		scheduler.computeMargin(scheduler.options.MaxPause)
 	pauseEndTime := job.waitStartTime + horizon - min(safetyFactor*quantum, scaleDuration(horizon, maxLeadFraction))
+	return min(scheduler.computeSlowdownDueTime(job), pauseEndTime)
+}
+
+// computeSlowdownDueTime returns the time at which one quantum is left of the wait that max_slowdown allows. That wait
+// is proportional to the length that the job is nearly certain to reach, and with any prediction to at most
+// max_slowdown times its tokens so far.
+func (scheduler *Scheduler) computeSlowdownDueTime(job *jobRecord) time.Duration {
 	if !scheduler.latency.HasTokenSample() {
-		return pauseEndTime // On slow servers, the prior would make every job that a new cell adopts due at once.
+		return never // On slow servers, the prior would make every job that a new cell adopts due at once.
 	}
 	tokenCount := min(job.forecast.earlyTokenCount, scheduler.options.MaxSlowdown*float64(job.tokenCount))
 	slack := scheduler.computeAllowedWait(tokenCount) - scheduler.computeWaitedTime(job)
-	return min(scheduler.now+slack-quantum, pauseEndTime)
+	return scheduler.now + slack - scheduler.computeDecodingTime(float64(scheduler.options.QuantumTokenCount))
 }
 
 // getRankStepTokenCount returns the progress, or the equivalent pause, after which a job is ranked again.

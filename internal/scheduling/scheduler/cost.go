@@ -30,7 +30,7 @@ func (server *serverRecord) getOutlook() *serverOutlook {
 		if !job.attempt.hasProgressed {
 			outlook.prefillTokenCount += job.countUncachedTokens()
 		}
-		if job.state == statePreempting || job.attempt.tier < tierProtected {
+		if job.state == statePreempting || job.attempt.tier < tierLate {
 			outlook.yieldingCount++
 		} else if job.attempt.tier < tierPinned {
 			outlook.protectedCount++

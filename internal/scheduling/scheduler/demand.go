@@ -26,6 +26,10 @@ type demand struct {
 	yieldedCount int
 	// resumedCount counts the running jobs within the quantum that follows stateDue.
 	resumedCount int
+	// lateQuantumCount counts those of them with attempt.hasLateQuantum.
+	lateQuantumCount int
+	// lateDueCount counts the late jobs of stateDue.
+	lateDueCount int
 	// longCount and pinnedLongCount are the expected numbers of preemptible and of pinned jobs that outlast their first quantum.
 	longCount, pinnedLongCount float64
 	// longTokenCount is the expected number of tokens that remain after the first quantum.
@@ -47,6 +51,8 @@ func (total *demand) addScaled(term *demand, factor int) {
 	total.yieldingCount += factor * term.yieldingCount
 	total.yieldedCount += factor * term.yieldedCount
 	total.resumedCount += factor * term.resumedCount
+	total.lateQuantumCount += factor * term.lateQuantumCount
+	total.lateDueCount += factor * term.lateDueCount
 	total.longCount += float64(factor) * term.longCount
 	total.pinnedLongCount += float64(factor) * term.pinnedLongCount
 	total.longTokenCount += float64(factor) * term.longTokenCount
@@ -101,6 +107,12 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 	}
 	if job.state != statePreempting && job.tokenCount < job.attempt.quantumEnd {
 		result.resumedCount = 1
+		if job.attempt.hasLateQuantum {
+			result.lateQuantumCount = 1
+		}
+	}
+	if job.isLateAndDue() {
+		result.lateDueCount = 1
 	}
 	return result
 }

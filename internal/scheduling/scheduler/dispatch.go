@@ -72,6 +72,7 @@ func getFirstTime[Item any](timers *priorityQueue[Item]) time.Duration {
 func (scheduler *Scheduler) expireJobTimers() {
 	for getFirstTime(&scheduler.dueTimers) <= scheduler.now {
 		if job := scheduler.dueTimers.getFirst(); scheduler.computeDueTime(job) <= scheduler.now+reportLatency {
+			job.isLate = scheduler.computeSlowdownDueTime(job) < scheduler.computeResumptionDeadline(job)
 			scheduler.setState(job, stateDue)
 		} else {
 			scheduler.updateJob(job)
@@ -112,7 +113,17 @@ func (scheduler *Scheduler) computeLongShare() int {
 	if scheduler.HasStandingQueue() && scheduler.isOverloadBrief(scheduler.options.MaxWait) {
 		return 0
 	}
+	return scheduler.computeFullShare()
+}
+
+// computeFullShare returns computeLongShare outside a brief overload.
+func (scheduler *Scheduler) computeFullShare() int {
 	return int(math.Ceil(minLongShare * float64(scheduler.capacity-scheduler.runningJobs[tierPinned].Len())))
+}
+
+// isShareUnused reports whether due jobs hold fewer slots than computeLongShare.
+func (scheduler *Scheduler) isShareUnused() bool {
+	return scheduler.demand.resumedCount < scheduler.computeLongShare()
 }
 
 // HasStandingQueue reports whether arrivals alone keep the slots busy: the oldest has waited for longer than a preemption takes.
@@ -143,11 +154,13 @@ func (scheduler *Scheduler) selectReadyJob(headroom, hysteresis int) *jobRecord 
 	starts, continuations := &scheduler.starts.readyJobs, &scheduler.continuations.readyJobs
 	resumptions := &scheduler.resumptions.readyJobs
 	hasStart, hasResumption := starts.Len() > 0, resumptions.Len() > 0
-	isShareUnused := hasResumption && scheduler.demand.resumedCount < scheduler.computeLongShare()
+	isShareUnused := hasResumption && scheduler.isShareUnused()
+	// Arrivals can take every slot without forming a standing queue, as those of a fixed number of clients do.
+	isLateJobBlocked := scheduler.demand.lateDueCount > 0 && scheduler.runningJobs[tierRanked].Len() == 0
 	switch {
 	case continuations.Len() > 0:
 		return continuations.getFirst()
-	case hasStart && (!isShareUnused || !scheduler.HasStandingQueue()):
+	case hasStart && (!isShareUnused || !scheduler.HasStandingQueue() && !isLateJobBlocked):
 		return starts.getFirst()
 	case hasStart, hasResumption && scheduler.freeCount > headroom, isShareUnused && scheduler.runningJobs[tierRanked].Len() == 0:
 		return resumptions.getFirst()

@@ -81,6 +81,8 @@ const (
 	tierResumed
 	// tierWithholding would lose tokens.
 	tierWithholding
+	// tierLate is within a quantum that max_slowdown requires. Like a first quantum, it yields only to a job without slack.
+	tierLate
 	// tierProtected is within its first quantum, or would lose tokens for the second time.
 	tierProtected
 	// tierRefilling has started earlier, and its current attempt has no token yet.
@@ -98,9 +100,11 @@ type attempt struct {
 	tier   tier
 	// progressTime is the time of the grant or of the last progress report.
 	progressTime time.Duration
-	// quantumEnd is the token count at which tierResumed ends.
+	// quantumEnd is the token count at which tierResumed or tierLate ends.
 	quantumEnd int
-	grantTime  time.Duration
+	// hasLateQuantum selects tierLate.
+	hasLateQuantum bool
+	grantTime      time.Duration
 	// startTokenCount is the job's token count at the grant.
 	startTokenCount int
 	// While withheldTokenCount is positive, the client has had deliveredTokenCount tokens since withholdTime.
@@ -138,6 +142,8 @@ type jobRecord struct {
 	// wasPolicyPreemptive stays set after a change of policy, because admission has counted on preempting the job.
 	wasPolicyPreemptive            bool
 	hasStarted, hasDiscardedTokens bool
+	// isLate applies to stateDue. It tells that max_slowdown requires the resumption earlier than max_pause does.
+	isLate bool
 	// maxWait is the lowest Options.MaxWait since the job's admission.
 	maxWait                   time.Duration
 	acceptTime, waitStartTime time.Duration
@@ -205,6 +211,8 @@ func (job *jobRecord) isPreemptible() bool {
 	return job.Continuable && job.wasPolicyPreemptive && !job.attempt.isUnresponsive
 }
 
+func (job *jobRecord) isLateAndDue() bool { return job.state == stateDue && job.isLate }
+
 // isProtected reports whether the job holds a slot that an arrival must wait for, and that it will yield later.
 func (job *jobRecord) isProtected() bool {
 	return job.state == stateRunning && job.attempt.tier >= tierProtected && job.attempt.tier < tierPinned
@@ -243,6 +251,8 @@ func (scheduler *Scheduler) classifyRunningJob(job *jobRecord) (tier, float64) {
 		return tierRefilling, -float64(attempt.progressTime)
 	case job.tokenCount < scheduler.options.QuantumTokenCount, attempt.withheldTokenCount > 0 && job.hasDiscardedTokens:
 		return tierProtected, -tokenCount
+	case attempt.hasLateQuantum && job.tokenCount < attempt.quantumEnd:
+		return tierLate, float64(attempt.quantumEnd) - tokenCount
 	case attempt.withheldTokenCount > 0:
 		return tierWithholding, float64(attempt.withheldTokenCount)
 	case job.tokenCount < attempt.quantumEnd:

@@ -86,7 +86,7 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 	case hasRoom && isDistrusted:
 		return fitnessDistrusted
 	case hasRoom && job.deadlineQueue != nil && server.freeCount < job.ChoiceCount+server.UnprovenSlotCount:
-		if needed.slotCount += server.UnprovenSlotCount; server.canHoldBeside(tierProtected, needed) {
+		if needed.slotCount += server.UnprovenSlotCount; server.canHoldBeside(tierLate, needed) {
 			return fitnessAfterPreemption
 		}
 		return fitnessUnproven
@@ -96,7 +96,7 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 		return fitnessFree
 	case isDistrusted || isRisky:
 		return fitnessBlocked
-	case server.canHoldBeside(tierProtected, occupancy{needed.slotCount + server.UnprovenSlotCount, footprint}):
+	case server.canHoldBeside(tierLate, occupancy{needed.slotCount + server.UnprovenSlotCount, footprint}):
 		return fitnessAfterPreemption
 	case server.canHoldBeside(tierPinned, needed):
 		return fitnessAfterTurn

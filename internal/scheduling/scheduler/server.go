@@ -132,6 +132,7 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, sta
 	}
 	if job.state == stateDue {
 		job.attempt.quantumEnd = job.tokenCount + scheduler.options.QuantumTokenCount
+		job.attempt.hasLateQuantum = job.isLate && scheduler.demand.lateQuantumCount < scheduler.computeFullShare()
 	}
 	if state == stateReserved {
 		server.reservedCount++

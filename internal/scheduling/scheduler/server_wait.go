@@ -108,6 +108,7 @@ func (scheduler *Scheduler) selectAwaitedServers() {
 }
 
 // offerFreeSlots makes ready the first jobs that await a server, one for each of its free slots.
+// A late job is first while the share is unused, because the deadlines of arrivals would precede its own.
 func (scheduler *Scheduler) offerFreeSlots() {
 	for index := scheduler.availableServers.Len() - 1; index >= 0 && scheduler.awaitedServers.Len() > 0; index-- {
 		server := scheduler.availableServers.nodes[index].item
@@ -117,6 +118,10 @@ func (scheduler *Scheduler) offerFreeSlots() {
 				if precedes(job, first) {
 					first = job
 				}
+			}
+			lateIndex := slices.IndexFunc(server.waitingJobs, (*jobRecord).isLateAndDue)
+			if lateIndex >= 0 && scheduler.isShareUnused() {
+				first = server.waitingJobs[lateIndex]
 			}
 			scheduler.endServerWait(first)
 		}

@@ -129,3 +129,35 @@
     - file: internal/scheduling/scheduler/admission.go
       original: 'scaleDuration(prefill.Upper-prefill.Mean, observedFraction)'
       replacement: '(prefill.Upper - prefill.Mean)'
+- name: late-reply-completes-its-quantum
+  rule: An arrival with slack does not preempt a quantum that max_slowdown requires.
+  package: internal/scheduling/scheduler
+  test: TestClosedLoopDoesNotStarveLongJob
+  mutations:
+    - file: internal/scheduling/scheduler/job.go
+      original: "case attempt.hasLateQuantum && job.tokenCount < attempt.quantumEnd:"
+      replacement: "case false:"
+- name: late-reply-precedes-arrivals
+  rule: A reply near max_slowdown gets the next slot if it has no victim, even without a standing queue.
+  package: internal/scheduling/scheduler
+  test: TestClosedLoopDoesNotStarveLongJob
+  mutations:
+    - file: internal/scheduling/scheduler/dispatch.go
+      original: "scheduler.demand.lateDueCount > 0 &&"
+      replacement: "false &&"
+- name: late-reply-precedes-arrivals-on-its-server
+  rule: A reply near max_slowdown gets the next slot of the server that it awaits for its prefix.
+  package: internal/scheduling/scheduler
+  test: TestClosedLoopDoesNotStarveLongJob
+  mutations:
+    - file: internal/scheduling/scheduler/server_wait.go
+      original: "lateIndex >= 0 &&"
+      replacement: "false &&"
+- name: late-quanta-keep-only-their-share
+  rule: Quanta that max_slowdown requires keep at most a fifth of the slots from arrivals.
+  package: internal/scheduling/scheduler
+  test: TestScenarios/slowdown_bound
+  mutations:
+    - file: internal/scheduling/scheduler/server.go
+      original: "scheduler.demand.lateQuantumCount < scheduler.computeFullShare()"
+      replacement: "true"
