@@ -81,7 +81,7 @@ const (
 	tierResumed
 	// tierWithholding would lose tokens.
 	tierWithholding
-	// tierLate is within a quantum that max_slowdown requires. Like a first quantum, it yields only to a job without slack.
+	// tierLate is within a quantum that max_slowdown requires. It yields only to a job without slack.
 	tierLate
 	// tierProtected is within its first quantum, or would lose tokens for the second time.
 	tierProtected
