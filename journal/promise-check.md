@@ -4,8 +4,9 @@ The repository's tests share their authors' assumptions: its simulated server, i
 harness therefore checked the built binary as a black box. All checks on this page were model-run, and no person
 reviewed their results.
 The three defects under [Request path](#request-path) were fixed together with the harness, so the check of those fixes is not independent.
-[guarantees.md](../docs/guarantees.md) states the outcome for users. [The check of cluster version 2](#the-check-of-cluster-version-2) comes last;
-the sections before it describe the builds up to f6c8822.
+[guarantees.md](../docs/guarantees.md) states the outcome for users. The first sections describe the builds up to
+f6c8822. [The check of cluster version 2](#the-check-of-cluster-version-2) follows them, and
+[the check of cluster version 3](#the-check-of-cluster-version-3) comes last.
 
 ## Method
 
@@ -229,3 +230,102 @@ a lag threshold of 100 ms instead of 150 ms survive; both refuse slightly earlie
 265 of 269 cases passed, with 33,410 accepted requests, 331 faults and no broken promise. The two cases that pause every replica for 1.5 s failed as above, and
 one cutting case again missed its precondition. In the cold pool with 8 KB prompts all 78 requests completed, but one needed a second attempt. That case had passed
 on 8e814ee, and the cause of the repeat was not examined.
+
+## The check of cluster version 3
+
+This check was model-run, by a model that wrote none of the product's code. It used a new Go harness, kept out of the
+repository, with its own clients, mock servers and record checker. Replicas, sidecars and proxies were real processes on
+loopback with `GOMAXPROCS=2`. The mock servers ran inside the harness, and TCP relays cut or delayed the links. Each
+token holds its index and a random value of its generation, and the servers log each call's request ID and prefix.
+
+### What was checked
+
+| Promise or documented behavior | Check of the record |
+| --- | --- |
+| One durable terminal result | Every accepted request ends. Its status and its replay are equal on all replicas. Under faults, only a streamed schema reply may fail. |
+| Tokens in order | Event IDs and token indexes are contiguous. A resumed stream equals the replay. Each continuation starts from a prefix of the result. Length, finish reason and usage are exact. |
+| No second generation | All clients of a key, and all servers, see one ID. The servers run no more generations than `attempt_count`. |
+| Refusal up front | Every 429 and 503 has `Retry-After`. A refused request reaches no server, and a started one never gets 429. |
+| Start within `max_wait` | The first call reaches a server within `max_wait` plus 0.5 s, unless all replicas were killed. |
+| Sidecars keep generations | Across replica faults, each schema stream completes in exactly one generation. |
+| The proxy hides replica faults | A keyless client that never retries gets every reply whole. |
+| Upgrades lose nothing | Results, replays and keys of f6c8822 and f307751 are unchanged after the upgrade, a wipe and a crash. No request fails in a rolling upgrade from f307751, a rollback, a second upgrade and its finalization. |
+
+The load used all four APIs, with and without streaming and keys, and prompts of up to 200 KiB. Pools were plain, with
+sidecars, or mixed. Replicas were killed, terminated, paused, partitioned, wiped and restored from an old copy. Sidecars
+were killed, terminated, paused and cut off, proxies were killed, terminated and paused, and servers died, froze or
+truncated a stream.
+
+| Commit | Scenarios passed | Accepted | Refused | Keys sent to three replicas at once | Faults | Tokens |
+| --- | --- | --- | --- | --- | --- | --- |
+| 97cee18 | 22 of 25 | 15,138 | 1,376 | 4,556 | 191 | 779,768 |
+| f7797b4 | 23 of 25 | 15,310 | 1,357 | 4,739 | 185 | 778,053 |
+| ee25e3a | 24 of 25 | 14,568 | 1,409 | 4,400 | 183 | 729,033 |
+
+The failed scenarios are the first two findings below and, on 97cee18, one harness error. These inputs, which f307751
+had handled wrongly, now give the right result:
+
+| Input | Result |
+| --- | --- |
+| Two of five replicas are killed, with 110 ms one way between them | 80 new requests end within about 2 s. |
+| A namespace name of 200 KB with 6,000 tools | 413, with a peak of about 50 MiB. |
+| Two identical keyless SDK calls during replica faults | None of about 700 pairs per run shares a request. |
+| One of four servers has too small a context | All 80 requests complete, 40 of them after a truncated stream. |
+| A prompt crashes every server that receives it | It reaches two, and all other requests complete. |
+| One of two servers rejects everything | It is ejected, and no valid request fails. |
+| A stream with tools hangs on a busy server | It gets a new attempt after 18.7 s. |
+| `replica remove` twice; a reload that changes `shards` | Success; a refusal that says that the count is fixed. |
+| A background Response of 20 s among 18 clients with long replies on 16 slots | It completes in 28.7 s (f6c8822: 29.7 s), in one run each. |
+
+As a control, the harness ran against f307751. It found a key under two IDs, the failures from the small context and the
+rejecting server, and shared keyless requests. The last showed in only one of three runs, so that scenario is weak
+evidence.
+
+### Findings
+
+1. **A late attach left requests running without an end, which broke the first promise.** A replica's link to a sidecar
+   stalled, its first new connection stalled after the handshake, and its second one worked. When the stalled bytes
+   arrived, 3 s after the fault, the old attach had the leader's own term and replaced the live follower. Seven of eight
+   schema streams then received only pings for 10 minutes, and the eighth ended in `server_lost`. ee25e3a fixed this,
+   and the scenario passes there.
+2. **A lasting overload of short requests starves a long reply.** With 18 closed-loop clients of 40 to 120 tokens on 16
+   slots, a background Response of 800 tokens got its first quantum and then about 10 tokens in 95 s, mostly one token
+   per attempt. It went on only when the load stopped. That happened in every run up to ee25e3a, and on f6c8822 too.
+   `max_slowdown` is a target, so no promise is broken, but the manual says that a due reply gets a new quantum.
+3. **A sidecar that returns from a pause or a partition runs a start that its leader has given up.** The server then
+   sees the bare prompt, under the same ID, after clients have received tokens. In the three cases that were examined,
+   the connection closed within 16 ms, before any token. Each run had three to six such late attempts.
+
+### Harness errors and limits
+
+- The first version read `/proc/net/tcp` for each peer connection, which took 13 cores and stalled its own relays for
+  seconds. That run had six starts up to 1.8 s past a `max_wait` of 5 s, and schema streams that failed or started twice.
+  None of this recurred without the stalls, so it is not counted, but two of its error messages led to the first finding.
+- The harness at first blamed the new release for a generation that f307751 had sent before its commit and its crash.
+- The rolling upgrade set most keys that f307751 documents, but not `victim`, `aging_rate` or a policy alias. A file
+  with one of those is refused, and needs the changelog's upgrade step first.
+- Not covered: TLS, HTTP/2, power loss, damaged files, several cells, zones, CPU overload, memory bounds, tool calls,
+  reasoning, several choices, and real engines or SDKs.
+
+### Review of the changed tests
+
+The review read the deletions and changes in the tests and the checker between f307751 and 97cee18. It left out the
+benchmarks, and did not compare the dashboard's diagnosis tests, which moved from JavaScript to Go, case by case.
+
+| Change | Verdict |
+| --- | --- |
+| A successor's crash during a handover may cause 0 to 5 continuations, instead of 1 to 128 | Stricter, and justified because the next leader attaches. The count was 0 in three runs. |
+| Three stall scenarios are silent for 17 s instead of 1 or 2 minutes | Justified by the deliberate move after 18 s. New scenarios cover that move, and a call of 3 minutes in its second attempt. |
+| The simulation ignores continuations from before the loss of a majority | Justified, because a forced membership may lose those entries. It is wider than necessary: it drops every later attempt in a period of 3 to 6 s, not only a repeated attempt number. |
+| Scripted simulations set a checkpoint interval of 5 s | As strict, because that was the default. With the new default of 15 s only `TestNewLeaderSurvivesOneStateReadError` fails, which assumes two checkpoints in 12 s. The seeded simulations never draw 15 s either. |
+| The checker's allowance for abandoned attempts, and the tests of early dispatch, are gone | Stricter. |
+| An urgent entry may take three network delays to reach its reader, instead of two | Looser, and justified by the removal of the commit at the reader. |
+| The busiest server may have 15 attempts instead of 14 | Looser. The old limit passed in three runs. |
+| A shard that slows every receiver is watched for 20 s instead of a minute | Looser. The old duration passed in three runs, but takes 20 s of real time. |
+| The test that a cured replica takes its shard back ever less often is replaced | The new test checks that the shard stays away, and nothing in it checks a return. |
+| The write queue's test bounds the gap between writes instead of the delay, and allows up to 7% more writes | Justified by the new bound on the gap. |
+| The simulation does not check `max_wait` in rounds with links slower than 110 ms | This exempts only a new kind of round. |
+| A sidecar's SIGTERM may end a long pinned reply | This is a new fault, and matches its documented grace period. |
+| The tests of pacing, the leader lease, writing format 1, cluster version 1 and idle connections are gone | Their mechanisms are gone. |
+| The executor's preemption tests, and the tests of the log files and of damaged results, have moved | Lifecycle scenarios and tests of the runner, the log and the repair cover the same cases, judged mostly by their titles. |
+| Expectations changed for error messages, crashing prompts, readerless requests, system messages, `web_search`, DNS, `replica remove` and removed keys | Each follows a deliberate change of behavior. |
