@@ -2,8 +2,8 @@ package lifecycle
 
 import (
 	"fmt"
-	"net/http"
-	"net/url"
+	"net/http" //nolint:depguard // Only its status constants are used.
+	"net/url"  //nolint:depguard // It only parses text.
 	"regexp"
 	"strings"
 	"time"
