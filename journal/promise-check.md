@@ -233,7 +233,7 @@ on 8e814ee, and the cause of the repeat was not examined.
 
 ## The check of cluster version 3
 
-This check was model-run, by a model that wrote none of the product's code. It used a new Go harness, kept out of the
+This check was model-run, and independent of the product's code. It used a new Go harness, kept out of the
 repository, with its own clients, mock servers and record checker. Replicas, sidecars and proxies were real processes on
 loopback with `GOMAXPROCS=2`. The mock servers ran inside the harness, and TCP relays cut or delayed the links. Each
 token holds its index and a random value of its generation, and the servers log each call's request ID and prefix.
@@ -307,9 +307,9 @@ evidence.
 - Not covered: TLS, HTTP/2, power loss, damaged files, several cells, zones, CPU overload, memory bounds, tool calls,
   reasoning, several choices, and real engines or SDKs.
 
-### Review of the changed tests
+### The changed tests
 
-The review read the deletions and changes in the tests and the checker between f307751 and 97cee18. It left out the
+A separate examination covered the deletions and changes in the tests and the checker between f307751 and 97cee18. It left out the
 benchmarks, and did not compare the dashboard's diagnosis tests, which moved from JavaScript to Go, case by case.
 
 | Change | Verdict |
