@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -50,7 +49,7 @@ type cluster struct {
 	processes, clients sync.WaitGroup
 
 	attemptLog    *simserver.AttemptLog
-	attemptBuffer bytes.Buffer
+	attemptBuffer lockedBuffer
 	operations    *operationLog
 	apiStreams    streamSet
 	// isOutage and roundLinkDelay belong to the current round.

@@ -3,12 +3,38 @@ package simulation
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"time"
 
 	"lengthwise/internal/tools/simserver"
 )
 
-// readAttempts requires that the servers have stopped.
+// lockedBuffer is a bytes.Buffer that a test may read while the servers write to it.
+type lockedBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (locked *lockedBuffer) Write(data []byte) (int, error) {
+	locked.mutex.Lock()
+	defer locked.mutex.Unlock()
+	return locked.buffer.Write(data)
+}
+
+func (locked *lockedBuffer) Read(data []byte) (int, error) {
+	locked.mutex.Lock()
+	defer locked.mutex.Unlock()
+	return locked.buffer.Read(data)
+}
+
+// Bytes returns a copy of the unread bytes.
+func (locked *lockedBuffer) Bytes() []byte {
+	locked.mutex.Lock()
+	defer locked.mutex.Unlock()
+	return bytes.Clone(locked.buffer.Bytes())
+}
+
+// readAttempts returns the records that the servers have written so far.
 func (c *cluster) readAttempts() (records []simserver.AttemptRecord) {
 	c.requireNoError(
 		simserver.ReadAttemptLog(bytes.NewReader(c.attemptBuffer.Bytes()), func(record simserver.AttemptRecord) {
