@@ -98,7 +98,7 @@ There were two defects, and each has its own fix.
 The second fix alone turns the hang into a failed reply. The first alone keeps the reply, but leaves any later cause of
 an eviction as a hang.
 
-A review for the same kind found one more path. A leader that had detached from an attempt dropped the unsent call if
+A search for the same kind found one more path. A leader that had detached from an attempt dropped the unsent call if
 the sidecar was silent for 0.4 s while its server was suspected. The connection survived, so the runner kept a follower
 that nobody read, and the detach timeout never began. The call now stays pending.
 
