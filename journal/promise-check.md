@@ -261,6 +261,7 @@ truncated a stream.
 | 97cee18 | 22 of 25 | 15,138 | 1,376 | 4,556 | 191 | 779,768 |
 | f7797b4 | 23 of 25 | 15,310 | 1,357 | 4,739 | 185 | 778,053 |
 | ee25e3a | 24 of 25 | 14,568 | 1,409 | 4,400 | 183 | 729,033 |
+| 6e25734 | All | 15,363 | 1,279 | 4,829 | 180 | 786,095 |
 
 The failed scenarios are the first two findings below and, on 97cee18, one harness error. These inputs, which f307751
 had handled wrongly, now give the right result:
@@ -292,6 +293,7 @@ evidence.
    slots, a background Response of 800 tokens got its first quantum and then about 10 tokens in 95 s, mostly one token
    per attempt. It went on only when the load stopped. That happened in every run up to ee25e3a, and on f6c8822 too.
    `max_slowdown` is a target, so no promise is broken, but the manual says that a due reply gets a new quantum.
+   326d41a [fixed this](late-replies.md).
 3. **A sidecar that returns from a pause or a partition runs a start that its leader has given up.** The server then
    sees the bare prompt, under the same ID, after clients have received tokens. In the three cases that were examined,
    the connection closed within 16 ms, before any token. Each run had three to six such late attempts.
