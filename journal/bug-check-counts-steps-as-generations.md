@@ -7,6 +7,9 @@
 **Cause:** The check of a continuation's start can send further requests, all with the attempt's number.
 
 **Fix:** They now have the header `X-Lengthwise-Step`, which the simulated server logs. Two records of one attempt are
-still a violation if their steps are equal or their servers differ.
+still a violation if their steps are equal or their servers differ. The first version stopped there, so a whole second
+generation passed if it had another step number. Now only a continuation may have several steps with tokens, their
+prefixes never shrink, and the steps of one prefix discard at most 32 tokens and one tool call.
 
 **Test:** `TestRequestsOfOneAttemptAreNumbered` and `TestLegitimateBehaviorBreaksNoPromise`.
+`TestEachViolationBreaksOnlyItsPromise` has six cases with steps, five of which the first version missed.

@@ -3,6 +3,7 @@ package checker
 import (
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +85,17 @@ func (s *scenario) failWithoutStart(endSeconds int64) {
 	})
 }
 
+// splitAttempt replaces an attempt with one step for each pair of a prefix's and an output's token count.
+func (s *scenario) splitAttempt(index int, tokenCounts [][2]int) {
+	record := s.attempts[index]
+	s.attempts = slices.Delete(s.attempts, index, index+1)
+	for step, counts := range tokenCounts {
+		record.AttemptID, record.Step = record.AttemptID+100, step
+		record.PrefixTokenCount, record.OutputTokenCount = counts[0], counts[1]
+		s.attempts = append(s.attempts, record)
+	}
+}
+
 // addOutage adds one that ends just after the acceptance, and so does not shorten the measured wait.
 func (s *scenario) addOutage() {
 	s.options.FaultsInjected = true
@@ -114,6 +126,18 @@ var violationCases = []struct {
 	{3, "second ID", func(s *scenario) { s.duplicate.Exchanges[0].RequestId = "req_2" }},
 	{3, "under another ID", func(s *scenario) { s.attempts[0].RequestID = "req_2" }},
 	{3, "generated tokens twice", func(s *scenario) { s.attempts[1].AttemptNumber = 1 }},
+	{3, "attempt 1 generated tokens twice", func(s *scenario) { s.splitAttempt(0, [][2]int{{0, 5}, {0, 250}}) }},
+	{3, "attempt 2 generated tokens twice", func(s *scenario) {
+		s.splitAttempt(1, [][2]int{{250, 2}, {250, 250}})
+		s.attempts[2].Server = "other"
+	}},
+	{3, "discarded 250 tokens", func(s *scenario) { s.splitAttempt(1, [][2]int{{250, 250}, {250, 250}}) }},
+	{3, "discarded 40 tokens", func(s *scenario) { s.splitAttempt(1, slices.Repeat([][2]int{{250, 8}}, 6)) }},
+	{3, "discarded 500 tokens", func(s *scenario) {
+		s.request.CallTokenCount = 250
+		s.splitAttempt(1, slices.Repeat([][2]int{{250, 250}}, 3))
+	}},
+	{3, "step 1 of attempt 2 has a shorter", func(s *scenario) { s.splitAttempt(1, [][2]int{{251, 1}, {250, 250}}) }},
 	{3, "shorter prefix", func(s *scenario) { s.attempts[0].PrefixTokenCount = 251 }},
 	{3, "again from token 0", func(s *scenario) { s.attempts[1].PrefixTokenCount = 0 }},
 	{3, "again from token 250 at 20s", func(s *scenario) {
@@ -154,11 +178,12 @@ var legitimateCases = map[string]func(*scenario){
 		s.attempts[0].AttemptNumber, s.attempts[1].AttemptNumber = 2, 3
 		s.attempts = append(s.attempts, buildAttempt(1, 10, 11, 0, simserver.OutcomeDisconnected))
 	},
-	"further request of one attempt": func(s *scenario) {
-		further := s.attempts[1]
-		further.AttemptID, further.Step = further.AttemptID+100, 1
-		s.attempts = append(s.attempts, further)
+	"discarded start and sample": func(s *scenario) { s.splitAttempt(1, [][2]int{{250, 2}, {250, 8}, {251, 249}}) },
+	"discarded buffered call": func(s *scenario) {
+		s.request.CallTokenCount = 250
+		s.splitAttempt(1, [][2]int{{250, 250}, {250, 8}, {250, 250}})
 	},
+	"stop at a quoted marker": func(s *scenario) { s.splitAttempt(1, [][2]int{{250, 100}, {350, 150}}) },
 	"server killed before it logged the end": func(s *scenario) {
 		s.attempts[0].Phase, s.attempts[0].EndTime, s.attempts[0].ReleaseTime, s.attempts[0].Outcome = simserver.PhaseStart, 0, 0, ""
 	},

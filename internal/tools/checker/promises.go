@@ -29,7 +29,8 @@ var promises = [PromiseCount]struct {
 		return cmp.Or(request.checkStreams(), request.checkSingleText())
 	}},
 	{"a retry never starts a second generation", func(request *observedRequest) error {
-		return cmp.Or(request.checkSingleID(), request.checkAttemptPairs(), request.checkAttemptsKeepDeliveredTokens())
+		return cmp.Or(request.checkSingleID(), request.checkSteps(), request.checkAttemptPairs(),
+			request.checkAttemptsKeepDeliveredTokens())
 	}},
 	{"overload is refused up front, never accepted and dropped", func(request *observedRequest) error {
 		return cmp.Or(request.checkRefusals(), request.checkNotDropped())
@@ -146,18 +147,10 @@ func (request *observedRequest) checkSingleID() error {
 	return nil
 }
 
-// checkAttemptPairs relies on two properties of one generation: its attempts have
-// distinct numbers, and its committed text, which is each attempt's prefix, only grows. The further requests
-// of one attempt have distinct steps on one server.
+// checkAttemptPairs relies on the committed text of one generation, which is each attempt's prefix, only growing.
 func (request *observedRequest) checkAttemptPairs() error {
 	for _, first := range request.attempts {
 		for _, second := range request.attempts {
-			isOtherStep := first.step != second.step && first.server == second.server
-			if first.number == second.number && !isOtherStep &&
-				first.id != second.id && first.outputTokenCount > 0 && second.outputTokenCount > 0 {
-				return fmt.Errorf("attempt %d generated tokens twice, on %s and %s",
-					first.number, first.server.Value().name, second.server.Value().name)
-			}
 			if first.number < second.number && second.started && second.prefixTokenCount < first.prefixTokenCount {
 				return fmt.Errorf("attempt %d has a shorter prefix (%d tokens) than attempt %d (%d tokens)",
 					second.number, second.prefixTokenCount, first.number, first.prefixTokenCount)
