@@ -186,24 +186,39 @@ func (n *Node) adoptInterruptedIdentity(identity *schema.Identity) {
 	}
 }
 
-// followForcedIdentity handles a message with another cluster ID. A replica without entries that waits to be added
-// takes the later identity of its cluster, as it would after the removal of its data directory.
-func (n *Node) followForcedIdentity(p *peer, kind transport.Kind, body []byte) {
+// followForcedIdentity handles a message with another cluster ID, and returns true if it has taken that ID.
+// A replica without entries takes the identity of any cluster of the same founding that is adding it. The generation
+// cannot decide, because a repeated restore has the same one, or a lower one if its backup is older.
+func (n *Node) followForcedIdentity(p *peer, kind transport.Kind, body []byte) bool {
 	hasData := func(s *shard) bool {
 		return s.log.initialized || s.log.getLastIndex() > 0 || s.installing || s.applier.stateMachine.GetDurableIndex() > 0
 	}
 	if len(n.options.ForceMembers) > 0 || slices.ContainsFunc(n.shards, hasData) {
-		return
+		return false
 	}
 	report := n.readForeignReport(p, kind, body)
-	// A repeated restore has the same generation, or a lower one if its backup is older.
-	wasInSameCluster := p.received.clusterID == n.identity.ClusterId
-	if report.GetIdentity().GetFoundingClusterId() == getFoundingClusterID(n.identity) &&
-		(report.Identity.Generation >= n.identity.Generation || wasInSameCluster) && !report.IsForcePending &&
-		!slices.Contains(listVoterNames(report.Membership), n.options.Name) {
-		n.setIdentity(report.Identity)
-		n.queueReplicaRecord()
+	if report.GetIdentity() == nil || getFoundingClusterID(report.Identity) != getFoundingClusterID(n.identity) ||
+		report.IsForcePending || !findMember(report.Membership, n.options.Name).GetLearner() ||
+		report.Identity.Generation <= n.identity.Generation && n.isMemberOfRunningCluster() {
+		return false
 	}
+	n.setIdentity(report.Identity)
+	n.queueReplicaRecord()
+	n.newestMembership.Store(report.Membership) // The revisions of two restores are not comparable.
+	for _, other := range n.peers {
+		other.report = nil
+	}
+	return true
+}
+
+// isMemberOfRunningCluster keeps an empty replica from alternating between two clusters that are both adding it.
+func (n *Node) isMemberOfRunningCluster() bool {
+	for _, p := range n.peers {
+		if p.received.clusterID == n.identity.ClusterId && n.now-p.receiveTime <= acknowledgementLifetime {
+			return findMember(n.newestMembership.Load(), n.options.Name) != nil
+		}
+	}
+	return false
 }
 
 // isAdoptionUnsynced delays the next identity, after which a crash would leave this replica two identities behind.

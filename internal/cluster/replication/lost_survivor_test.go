@@ -1,10 +1,13 @@
 package replication
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -53,15 +56,15 @@ func TestEmptyReplicaJoinsAfterRepeatedForce(t *testing.T) {
 // The second restore has the generation of the first, or a lower one if the first backup followed a forced membership.
 func TestEmptyReplicaJoinsAfterRepeatedRestore(t *testing.T) {
 	for _, forceCount := range []int{1, 2} {
-		t.Run(fmt.Sprint(forceCount), func(t *testing.T) { testutil.RequireNoError(t, addAfterRepeatedRestore(t, forceCount, false)) })
+		t.Run(fmt.Sprint(forceCount), func(t *testing.T) { addAfterRepeatedRestore(t, forceCount, false) })
 	}
 }
 
 func TestRestartedEmptyReplicaJoinsAfterRestoreOfOlderBackup(t *testing.T) {
-	testutil.ExpectKnownBug(t, addAfterRepeatedRestore(t, 2, true))
+	addAfterRepeatedRestore(t, 2, true)
 }
 
-func addAfterRepeatedRestore(t *testing.T, forceCount int, restartsEmptyReplica bool) (err error) {
+func addAfterRepeatedRestore(t *testing.T, forceCount int, restartsEmptyReplica bool) {
 	runWithCluster(t, clusterOptions{replicaCount: 2, shardCount: 1}, func(c *testCluster) {
 		survivor, added := c.replicas[0], c.replicas[1]
 		c.pauseClients()
@@ -89,9 +92,56 @@ func addAfterRepeatedRestore(t *testing.T, forceCount int, restartsEmptyReplica 
 		c.idle.Store(false)
 		c.startForced(getNames(survivor), survivor)
 		c.requireMembers(survivor)
-		if err = survivor.node.AddMember(c.createContext(waitTimeout), added.getMember()); err == nil {
-			c.requireMembers(c.replicas...)
+		testutil.RequireNoError(c.t, survivor.node.AddMember(c.createContext(waitTimeout), added.getMember()))
+		c.requireMembers(c.replicas...)
+	})
+}
+
+// Two restores of one cluster run at once. The empty replica receives only their reports, so it stays without entries.
+func TestEmptyReplicaStaysWithOneOfTwoRestores(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 1}, func(c *testCluster) {
+		restores, added := c.replicas[:2], c.replicas[2]
+		c.pauseClients()
+		crashReplicas(c.replicas...)
+		c.network.Partition(getNames(restores[0]), getNames(restores[1]))
+		second := &testCluster{t: c.t, network: c.network, options: c.options, histories: []*history{
+			{entries: slices.Clone(c.histories[0].entries), leaders: map[uint64]string{}},
+		}}
+		restores[1].cluster, restores[1].disk.stateMachines[0].history = second, second.histories[0]
+		for _, r := range restores {
+			r.cluster.startForced(getNames(r), r)
+		}
+		time.Sleep(2 * firstReportTimeout)
+		c.wipeAndRestart(added)
+		time.Sleep(firstReportTimeout)
+		c.network.Partition(getNames(added), getNames(restores...))
+		time.Sleep(firstReportTimeout)
+		expected := added.node.clusterID.Load()
+		deliverReports := func() {
+			for _, r := range slices.Concat(restores, restores) {
+				r.deliverReport(added)
+				testutil.ExpectEqual(c.t, "cluster ID after a report of "+r.name, expected, added.node.clusterID.Load())
+			}
+		}
+		deliverReports()
+		expected = restores[0].node.clusterID.Load()
+		for _, r := range restores {
+			c.requireError(context.DeadlineExceeded, r.node.AddMember(c.createContext(time.Second), added.getMember()))
+			deliverReports()
 		}
 	})
-	return err
+}
+
+// deliverReport bypasses the network.
+func (r *testReplica) deliverReport(recipient *testReplica) {
+	var payload []byte
+	testutil.RequireNoError(r.cluster.t, r.node.callOnLoop(func() error {
+		payload = r.node.encodeEnvelope(r.node.getPeer(recipient.name), 0)
+		payload = append(payload, transport.MustMarshal(r.node.buildReport())...)
+		return nil
+	}))
+	testutil.RequireNoError(r.cluster.t, recipient.node.callOnLoop(func() error {
+		recipient.node.handlePeerMessage(recipient.node.getPeer(r.name), kindReport, payload)
+		return nil
+	}))
 }

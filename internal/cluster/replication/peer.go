@@ -92,9 +92,10 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 			return nil
 		}
 		n.detectSecondFounding(p, kind, input.remaining)
-		n.followForcedIdentity(p, kind, input.remaining)
-		return fmt.Errorf("cluster_id=%016x, expected %016x: a replica of another cluster can join only with an empty data directory",
-			header.clusterID, clusterID)
+		if !n.followForcedIdentity(p, kind, input.remaining) {
+			return fmt.Errorf("cluster_id=%016x, expected %016x: a replica of another cluster can join only with an "+
+				"empty data directory", header.clusterID, clusterID)
+		}
 	}
 	if err := n.exchangeClusterVersion(header); err != nil {
 		return err
