@@ -103,6 +103,9 @@ func (call *call) convertError(err error) *openai.Error {
 	case errors.Is(err, request.ErrLost) && !errors.Is(err, request.ErrUnavailable):
 		return newError(http.StatusGone, "result_lost",
 			"No replica has the stored request's input or parameters. It will not run again; send it with a new key.")
+	case errors.Is(err, request.ErrResultLost):
+		return newError(http.StatusGone, "result_lost",
+			"The stored request is damaged on every replica. It will not run again; send it with a new key.")
 	case errors.Is(err, request.ErrKeyConflict):
 		return newError(http.StatusUnprocessableEntity, "idempotency_key_conflict",
 			"The Idempotency-Key was already used with a different request body.")

@@ -15,6 +15,14 @@ func (replica *replica) listCopies(ctx context.Context, shard int, id request.ID
 	return store.FetchCopies(ctx, replica.transport, shard, id)
 }
 
+// fetchDamagedParts is the store's Options.FetchDamagedParts. Only a current replica knows the voters.
+func (replica *replica) fetchDamagedParts(ctx context.Context, id request.ID) store.RequestParts {
+	if !replica.node.IsCurrent(0) {
+		return 0
+	}
+	return store.FetchDamagedParts(ctx, replica.transport, replica.node.GetVoters(), id)
+}
+
 // startRepairs connects the handling of damaged data to the peers, and exports its counters.
 func (replica *replica) startRepairs() {
 	replica.store.ServeCopies(replica.transport)

@@ -161,6 +161,7 @@ func (replica *replica) openStore() (err error) {
 	options.OnApply = func(shard int, term, sequence uint64) { replica.executor.OnApply(shard, term, sequence) }
 	options.GetClusterVersion = func() int { return replica.node.GetClusterVersion() }
 	options.ListCopies, options.LoadPresentation = replica.listCopies, replica.loadPresentation
+	options.FetchDamagedParts = replica.fetchDamagedParts
 	options.OnProgress = func(progress store.Progress) {
 		replica.executor.OnProgress(progress)
 		replica.recordMetricsAndUsage(progress)

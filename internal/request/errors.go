@@ -13,6 +13,8 @@ var (
 	ErrExpired = errors.New("request result expired or deleted")
 	// ErrLost reports that every replica has answered, and none has a part of the request.
 	ErrLost = errors.New("no replica has the request body")
+	// ErrResultLost reports that a finished request is damaged on every replica. Its caller may not have been checked.
+	ErrResultLost = errors.New("no replica has an intact copy of the request")
 	// ErrKeyConflict reports that an idempotency key was reused with another request body.
 	ErrKeyConflict = errors.New("idempotency key already used with a different request body")
 	// ErrUnavailable reports that no majority answered. The operation may or may not have taken effect.

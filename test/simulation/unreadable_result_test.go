@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"fmt"
+	"bytes"
 	"net/http"
 	"testing"
 	"time"
@@ -10,23 +10,46 @@ import (
 )
 
 func TestResultDamagedOnEveryReplicaEndsInExplicitError(t *testing.T) {
-	const retryDuration = 5 * time.Minute
 	runScript(t, func(c *cluster, leader, _ *replica) {
-		id := c.requireStatus(leader.buildShortRequest(), http.StatusOK).requestID
+		submission := leader.buildKeyedRequest()
+		id := c.requireStatus(submission, http.StatusOK).requestID
 		time.Sleep(time.Minute)
 		for _, r := range c.replicas {
 			r.corruptResult(id)
 		}
-		call := httpCall{address: leader.Listen, path: requestsPath + id}
-		c.requireStatus(call, http.StatusServiceUnavailable) // This read starts the repair.
-		time.Sleep(retryDuration)
-		response, err := c.sendCall(call, callTimeout)
-		c.requireNoError(err)
-		var violation error
-		if response.statusCode != http.StatusGone {
-			testutil.ExpectEqual(c.t, "status", http.StatusServiceUnavailable, response.statusCode)
-			violation = fmt.Errorf("status=%d after %s, expected %d", response.statusCode, retryDuration, http.StatusGone)
+		read := httpCall{address: leader.Listen, path: requestsPath + id}
+		c.requireStatus(read, http.StatusServiceUnavailable) // This read starts the repair.
+		for _, delay := range []time.Duration{5 * time.Second, 5 * time.Minute} {
+			time.Sleep(delay)
+			for _, r := range c.replicas {
+				// The damaged record names the request's caller, so nobody may delete the request.
+				for _, call := range []httpCall{{method: http.MethodDelete, path: read.path}, read, submission} {
+					call.address = r.Listen
+					body := c.requireStatus(call, http.StatusGone).body
+					testutil.ExpectEqual(c.t, "the code is result_lost", true, bytes.Contains(body, []byte("result_lost")))
+				}
+			}
 		}
-		testutil.ExpectKnownBug(c.t, violation)
+	})
+}
+
+func TestResultIsNotLostWhileIntactReplicaIsDown(t *testing.T) {
+	runScript(t, func(c *cluster, leader, intact *replica) {
+		id := c.requireStatus(leader.buildShortRequest(), http.StatusOK).requestID
+		time.Sleep(time.Minute)
+		intact.stopInOrder()
+		for _, r := range c.replicas {
+			if r != intact {
+				r.corruptResult(id)
+			}
+		}
+		read := httpCall{address: leader.Listen, path: requestsPath + id}
+		for range 2 {
+			c.requireStatus(read, http.StatusServiceUnavailable)
+			time.Sleep(30 * time.Second)
+		}
+		intact.startProcess()
+		time.Sleep(2 * time.Minute)
+		c.requireStatus(read, http.StatusOK)
 	})
 }

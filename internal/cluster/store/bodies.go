@@ -10,6 +10,11 @@ import (
 // ReadKeptBody returns the spec of caller's request with its Body or BodyChunks. It returns the
 // errors of Subscribe, and request.ErrNotFound if the request does not have Spec.KeepsBody.
 func (shard *Shard) ReadKeptBody(caller string, id request.ID) (*request.Spec, error) {
+	spec, err := shard.loadKeptBody(caller, id)
+	return spec, shard.convertLoss(id, keptBodyPart, err)
+}
+
+func (shard *Shard) loadKeptBody(caller string, id request.ID) (*request.Spec, error) {
 	state, reader, err := shard.findRequest(id)
 	if err != nil {
 		return nil, err

@@ -34,6 +34,8 @@ type repairSchedule struct {
 	delay       time.Duration
 	// isReportedAgain is set by a report since the last attempt began.
 	isReportedAgain bool
+	// lostParts are damaged on every voter.
+	lostParts RequestParts
 }
 
 // damageList holds the requests that wait for a repair. It is safe for concurrent use.
@@ -78,7 +80,8 @@ func (list *damageList) takeDue() (due map[int][]request.ID, nextDelay time.Dura
 	for damaged, schedule := range list.pending {
 		if !schedule.attemptTime.After(now) {
 			due[damaged.shard] = append(due[damaged.shard], damaged.id)
-			schedule = repairSchedule{attemptTime: now.Add(schedule.delay), delay: min(2*schedule.delay, maxRepairDelay)}
+			schedule.attemptTime, schedule.delay = now.Add(schedule.delay), min(2*schedule.delay, maxRepairDelay)
+			schedule.isReportedAgain = false
 			list.pending[damaged] = schedule
 		}
 		if delay := schedule.attemptTime.Sub(now); nextDelay == 0 || delay < nextDelay {

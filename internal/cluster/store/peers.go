@@ -26,6 +26,7 @@ const (
 
 // ServeCopies lets the peers repair their damaged records from this store.
 func (store *Store) ServeCopies(peers *transport.Transport) {
+	peers.HandleStream(kindDamagedParts, store.sendDamagedParts)
 	peers.HandleStream(kindCopy, func(_ string, socket net.Conn) {
 		stream := &transport.IdleTimeoutConn{Conn: socket, Timeout: copyTimeout}
 		var query [2 + len(request.ID{})]byte
@@ -56,16 +57,25 @@ func FetchCopies(ctx context.Context, peers *transport.Transport, shard int, id 
 func fetchCopy(
 	ctx context.Context, peers *transport.Transport, peer string, shard int, id request.ID,
 ) (*Segment, error) {
-	socket, err := peers.OpenStream(ctx, peer, kindCopy)
+	segment, query := &Segment{}, append(binary.BigEndian.AppendUint16(nil, uint16(shard)), id[:]...)
+	return segment, queryPeer(ctx, peers, peer, kindCopy, query, func(stream io.Reader) error {
+		return protodelim.UnmarshalOptions{MaxSize: -1}.UnmarshalFrom(bufio.NewReader(stream), segment)
+	})
+}
+
+// queryPeer sends query on a new stream, and calls readReply with that stream.
+func queryPeer(ctx context.Context, peers *transport.Transport, peer string,
+	kind transport.Kind, query []byte, readReply func(io.Reader) error,
+) error {
+	socket, err := peers.OpenStream(ctx, peer, kind)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	stream := &transport.IdleTimeoutConn{Conn: socket, Timeout: copyTimeout}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	if _, err := stream.Write(append(binary.BigEndian.AppendUint16(nil, uint16(shard)), id[:]...)); err != nil {
-		return nil, err
+	if _, err := stream.Write(query); err != nil {
+		return err
 	}
-	segment := &Segment{}
-	return segment, protodelim.UnmarshalOptions{MaxSize: -1}.UnmarshalFrom(bufio.NewReader(stream), segment)
+	return readReply(stream)
 }

@@ -98,6 +98,8 @@ func (shard *Shard) repairRequests(ids []request.ID) {
 			peerCopy := shard.fillFromPeers(id, inlined, true)
 			if peerCopy != nil || inlined.isLive() && inlined.hasLostSummary() {
 				copies[id], byteCount = peerCopy, byteCount+peerCopy.SizeVT()
+			} else if !inlined.isLive() {
+				shard.detectLoss(id)
 			}
 		}
 		if len(copies) > 0 && (byteCount >= repairBatchBytes || index == len(ids)-1) {

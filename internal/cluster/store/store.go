@@ -79,6 +79,8 @@ type Options struct {
 	GetClusterVersion func() int
 	// ListCopies supplies the data of damaged records. It is not called before EnableWrites.
 	ListCopies CopySource
+	// FetchDamagedParts returns the parts of a finished request that every other voter reports as damaged. It may be nil.
+	FetchDamagedParts func(ctx context.Context, id request.ID) RequestParts
 	// LoadPresentation reads Spec.PresentationChunks from the body store. It is required if a spec has them.
 	LoadPresentation func(ctx context.Context, spec *request.Spec) ([]byte, error)
 	// OnApply receives the term and sequence number of each applied proposal. It must not block.

@@ -28,9 +28,10 @@ type Subscription struct {
 }
 
 // Subscribe follows caller's request as of the locally applied log. It returns
-// request.ErrNotFound or request.ErrExpired if there is none.
+// request.ErrNotFound or request.ErrExpired if there is none, and request.ErrResultLost if no voter can read it.
 func (shard *Shard) Subscribe(caller string, id request.ID) (*Subscription, error) {
-	return shard.subscribe(caller, id, true)
+	subscription, err := shard.subscribe(caller, id, true)
+	return subscription, shard.convertLoss(id, resultPart, err)
 }
 
 // SubscribeWithoutPresentation is Subscribe for a caller that renders nothing. Its views may lack Spec.Presentation.
