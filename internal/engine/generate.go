@@ -43,6 +43,8 @@ type Attempt struct {
 	PromptTokenCount uint32
 	// IsReadSuspended, if set, suspends reading and stall detection while it returns true. It must not block.
 	IsReadSuspended func() bool
+	// WaitForLeader, if set, is httpstream.Request.WaitBeforeWrite of each generation request.
+	WaitForLeader func(ctx context.Context)
 	// HeldByteCount, if set, receives the size of the events that the sink has not been given yet.
 	HeldByteCount *atomic.Int64
 	// AlternativeCount is the number of the pool's other servers, if SetServers has not listed them.
@@ -207,5 +209,7 @@ func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Requ
 			headers += "Tracestate: " + tracestate + "\r\n"
 		}
 	}
-	return httpstream.Request{Method: http.MethodPost, Path: path, Headers: headers, Body: body}
+	return httpstream.Request{
+		Method: http.MethodPost, Path: path, Headers: headers, Body: body, WaitBeforeWrite: attempt.WaitForLeader,
+	}
 }

@@ -88,7 +88,7 @@ func (job *job) followAttempt(view request.View, urgency urgency, open func(runn
 	job.tokenCount.Store(int64(view.TokenCount) + int64(attempt.stagedTokenCount))
 	attempt.handle = open(runner.Observer{
 		OnUpdate: attempt.receiveUpdate, Evidence: attempt.reservation, IsFull: &job.leader.proposer.isFull,
-		IsOverBudget: &attempt.growth.IsSuspended,
+		IsOverBudget: &attempt.growth.IsSuspended, ConfirmLeadership: job.renewConfirmation,
 	})
 	job.attempt.Store(attempt)
 }

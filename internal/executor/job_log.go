@@ -5,16 +5,12 @@ import (
 	"math"
 	"time"
 
-	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
 )
-
-// maxUnconfirmedCommitDelay is the silence after which the other replicas replace a leader.
-const maxUnconfirmedCommitDelay = 700 * time.Millisecond
 
 // submission is a new request, and the call that waits for its acceptance.
 type submission struct {
@@ -65,7 +61,7 @@ func (job *job) commitAcceptance(accept *request.Accept) (*store.Subscription, e
 		return leader.commit(leader.ctx, &request.Record{Operation: &request.Record_Accept{Accept: accept}}, job.getReader())
 	})
 	if err == nil && accept.Server != "" {
-		err = leader.confirmLateCommit(proposalTime)
+		err = job.confirmLateCommit(proposalTime)
 	}
 	if err != nil {
 		return nil, err
@@ -87,25 +83,11 @@ func (job *job) commitStart(effect lifecycle.CommitStart) {
 	records, proposalTime := []*request.Record{{Operation: &request.Record_Start{Start: effect.Start}}}, time.Now()
 	job.leader.proposer.addRecords(records, job.getReader(), urgency(effect.IsUrgent), func() {
 		go func() {
-			if job.leader.confirmLateCommit(proposalTime) == nil {
+			if job.confirmLateCommit(proposalTime) == nil {
 				job.queue.run(func() { job.stepWithView(newCommittedEvent) })
 			}
 		}()
 	})
-}
-
-// confirmLateCommit precedes the dispatch of an attempt whose record was proposed at proposalTime. After a pause, a
-// leader can learn of that commit when a successor has already replaced the attempt. It fails only if the term ends.
-func (leader *leader) confirmLateCommit(proposalTime time.Time) error {
-	if time.Since(proposalTime) <= maxUnconfirmedCommitDelay {
-		return nil
-	}
-	for leader.confirmLeadership(leader.ctx) != nil {
-		if !timing.Sleep(leader.ctx, retryInterval) {
-			return errLeadershipLost
-		}
-	}
-	return nil
 }
 
 func (job *job) commitFinish(effect lifecycle.CommitFinish) {

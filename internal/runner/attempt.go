@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"lengthwise/internal/base/overload"
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
 )
@@ -193,6 +194,7 @@ func (attempt *attempt) setFollower(follower *follower, byteOffset uint64) {
 	follower.attempt, follower.position = attempt, position{byteOffset: byteOffset}
 	attempt.follower, attempt.detachedTickCount = follower, 0
 	attempt.source.Store(&follower.observer)
+	wakeup.Send(attempt.confirmation.changed)
 	if index, exists := attempt.output.findBoundary(byteOffset); exists {
 		follower.position, follower.hasPosition = attempt.output.boundaries[index], true
 		attempt.acknowledgeLocked(min(byteOffset, attempt.output.acknowledgedOffset))
@@ -241,7 +243,8 @@ func (attempt *attempt) removeFollowerLocked() {
 
 func (attempt *attempt) isReadSuspended() bool {
 	source := attempt.source.Load()
-	return attempt.isRetentionFull.Load() || attempt.withheld.IsSuspended.Load() || source != nil && source.isSuspended()
+	return attempt.isRetentionFull.Load() || attempt.withheld.IsSuspended.Load() ||
+		attempt.confirmation.isAwaited.Load() || source != nil && source.isSuspended()
 }
 
 // GetServerProgressCount implements stall.Evidence.

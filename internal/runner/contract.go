@@ -5,6 +5,7 @@
 package runner
 
 import (
+	"context"
 	"sync/atomic"
 
 	"lengthwise/internal/engine/stall"
@@ -25,6 +26,9 @@ type Observer struct {
 	IsFull *atomic.Bool
 	// IsOverBudget, if set, is true while the leader has no memory for more output of this reply.
 	IsOverBudget *atomic.Bool
+	// ConfirmLeadership, if set, precedes each request of this replica's runner to the server. It returns true once no
+	// successor can have replaced the attempt, and false if ctx or the term ends.
+	ConfirmLeadership func(ctx context.Context) bool
 }
 
 func (observer *Observer) isSuspended() bool {

@@ -37,7 +37,7 @@ func (attempt *attempt) generate(ctx context.Context) *End {
 }
 
 func (attempt *attempt) runGeneration(ctx context.Context, stalls *stall.History) engine.Outcome {
-	if !attempt.confirmation.waitForLeader(ctx) {
+	if attempt.waitForLeader(ctx); ctx.Err() != nil { // This keeps the usual round trip out of the measured prefill.
 		return engine.Outcome{Reason: request.StopReason_PREEMPTED, Unreached: true}
 	}
 	if descriptors := attempt.runner.options.Descriptors; descriptors != nil {
@@ -67,6 +67,7 @@ func (attempt *attempt) runGeneration(ctx context.Context, stalls *stall.History
 		Evidence:         attempt,
 		PromptTokenCount: start.History.GetPromptTokenCount(),
 		IsReadSuspended:  attempt.isReadSuspended,
+		WaitForLeader:    attempt.waitForLeader,
 		HeldByteCount:    &attempt.withheld.ByteCount,
 	}, attempt)
 }

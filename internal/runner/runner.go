@@ -134,9 +134,8 @@ func (runner *Runner) startAttempt(job job, follower *follower) {
 	found, isNew := runner.findAttemptLocked(start.Target, follower)
 	if isNew {
 		if found.end = runner.findRefusal(&job); found.end == nil {
-			if runner.startCount++; follower.session != nil {
-				found.confirmation = newStartConfirmation()
-			}
+			runner.startCount++
+			found.confirmation.initialize(follower)
 			found.begin(job)
 		} else {
 			found.end.IsUnreached, found.end.History = true, start.History

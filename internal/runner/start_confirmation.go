@@ -2,36 +2,68 @@ package runner
 
 import (
 	"context"
+	"math"
+	"sync/atomic"
 	"time"
+
+	"lengthwise/internal/base/wakeup"
 )
 
 // maxCallAge is less than the shortest silence after which a leader gives up an attempt.
 const maxCallAge = (suspectedTickCount - 1) * tickInterval
 
-// startConfirmation keeps an attempt from its server until a recent call shows that a leader still follows it. A pause
-// or a partition can delay a Start until its leader has run the request elsewhere. Each call echoes the runner's own
-// clock, which bounds its age without synchronized clocks. The zero value is confirmed.
+// startConfirmation keeps each request of an attempt from its server until a recent call shows that a leader still
+// follows it. A pause, a partition, a dial or a probe can delay the request until its leader has run it elsewhere.
+// Each call echoes the runner's own clock, which bounds its age without synchronized clocks.
 type startConfirmation struct {
-	// confirmed is nil for a leader in this process. It does not change.
-	confirmed chan struct{}
-	// maxAge is 0 once confirmed is closed. The attempt's mutex guards it.
+	// changed signals a new follower or a recent call.
+	changed chan struct{}
+	// isAwaited is set during waitForLeader, which is no stall of the server.
+	isAwaited atomic.Bool
+
+	// The attempt's mutex guards the remaining fields.
 	maxAge time.Duration
+	// expiryClock is the last readClock at which the latest call is recent.
+	expiryClock uint64
+	// expectedCaller is the follower whose next call the attempt waits for, or nil.
+	expectedCaller *follower
 }
 
-func newStartConfirmation() startConfirmation {
-	return startConfirmation{make(chan struct{}), maxCallAge}
+func (confirmation *startConfirmation) initialize(starter *follower) {
+	confirmation.changed, confirmation.maxAge, confirmation.expectedCaller = make(chan struct{}, 1), maxCallAge, starter
 }
 
-// waitForLeader returns false if ctx ends before the confirmation.
-func (confirmation *startConfirmation) waitForLeader(ctx context.Context) bool {
-	if confirmation.confirmed == nil {
-		return true
+// waitForLeader returns once a leader is known to follow the attempt, or ctx has ended.
+func (attempt *attempt) waitForLeader(ctx context.Context) {
+	attempt.confirmation.isAwaited.Store(true)
+	defer attempt.confirmation.isAwaited.Store(false)
+	for ctx.Err() == nil && !attempt.tryConfirmLeader(ctx) {
+		select {
+		case <-attempt.confirmation.changed:
+		case <-ctx.Done():
+		}
 	}
-	select {
-	case <-confirmation.confirmed:
-	case <-ctx.Done():
+}
+
+// tryConfirmLeader asks a leader in another process for a call if the last one is too old.
+func (attempt *attempt) tryConfirmLeader(ctx context.Context) bool {
+	attempt.mutex.Lock()
+	confirmation, current := &attempt.confirmation, attempt.follower
+	// A pinned reply has no successor, and goes on without a leader.
+	isConfirmed := attempt.state.isPinned || attempt.runner.readClock() <= confirmation.expiryClock
+	if !isConfirmed && current != nil && current.session != nil && confirmation.expectedCaller != current {
+		confirmation.requestCallLocked(current)
 	}
-	return ctx.Err() == nil
+	attempt.mutex.Unlock()
+	if isConfirmed || current == nil || current.session != nil {
+		return isConfirmed
+	}
+	return current.observer.ConfirmLeadership == nil || current.observer.ConfirmLeadership(ctx)
+}
+
+func (confirmation *startConfirmation) requestCallLocked(caller *follower) {
+	confirmation.expectedCaller = caller
+	caller.session.sendReport(&Report{StreamNumber: caller.streamNumber, NeedsConfirmation: true})
 }
 
 // readClock returns Report.clock.
@@ -39,7 +71,7 @@ func (runner *Runner) readClock() uint64 {
 	return uint64(time.Since(runner.startTime).Milliseconds()) + 1
 }
 
-// confirmStart lets the attempt of caller run if call is recent, and otherwise asks the leader for another call.
+// confirmStart extends the confirmation if call is recent. An attempt that waits for one otherwise asks for another.
 func (session *session) confirmStart(caller *follower, call *Call) {
 	if !caller.lockIfCurrent() {
 		return
@@ -47,16 +79,21 @@ func (session *session) confirmStart(caller *follower, call *Call) {
 	defer caller.attempt.mutex.Unlock()
 	confirmation := &caller.attempt.confirmation
 	switch age := time.Duration(session.runner.readClock()-call.RunnerClock) * time.Millisecond; {
-	case confirmation.maxAge == 0:
-	case call.RunnerClock == 0 || age <= confirmation.maxAge:
-		confirmation.maxAge = 0
-		close(confirmation.confirmed)
-	default:
+	case call.RunnerClock == 0: // The leader's release does not echo the clock.
+		confirmation.extendLocked(math.MaxUint64)
+	case age <= confirmation.maxAge:
+		confirmation.extendLocked(call.RunnerClock + uint64(confirmation.maxAge.Milliseconds()))
+	case confirmation.expectedCaller == caller:
 		if call.Start == nil { // The round trip may exceed maxAge, which must not delay the attempt for ever.
 			confirmation.maxAge *= 2
 		}
-		session.sendReport(&Report{StreamNumber: caller.streamNumber, NeedsConfirmation: true})
+		confirmation.requestCallLocked(caller)
 	}
+}
+
+func (confirmation *startConfirmation) extendLocked(expiryClock uint64) {
+	confirmation.expiryClock, confirmation.expectedCaller = expiryClock, nil
+	wakeup.Send(confirmation.changed)
 }
 
 // repeatCall answers Report.needs_confirmation. If the leader has given up the attempt, the call releases it.

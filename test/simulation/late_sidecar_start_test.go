@@ -1,12 +1,9 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"lengthwise/internal/testing/testutil"
 )
 
 // occupyOneServer starts a long reply on one of two servers, and returns the other, which gets the next request.
@@ -36,11 +33,35 @@ func TestSidecarStartsNoAttemptAfterItsSuccessor(t *testing.T) {
 		time.Sleep(time.Second)
 		reconnect()
 		c.clients.Wait()
-		var violation error
-		if attempts := c.listKeyedAttempts(); len(attempts) > 1 && attempts[1].AttemptNumber < attempts[0].AttemptNumber {
-			violation = fmt.Errorf("attempt %d reached its server %s after attempt %d, expected no such start",
-				attempts[1].AttemptNumber, time.Duration(attempts[1].ArrivalTime-attempts[0].ArrivalTime), attempts[0].AttemptNumber)
-		}
-		testutil.ExpectKnownBug(c.t, violation)
+		c.expectOnlySuccessorAttempts()
 	})
+}
+
+// The leader loses its peers after the commit of the attempt, while it still dials a plain server.
+func TestDeposedLeaderStartsNoAttemptAfterSlowDial(t *testing.T) {
+	runConfiguredScript(t, 2, func(*cluster) {}, func(c *cluster) {
+		leader, target := c.findLeader(), c.occupyOneServer()
+		target.killProcess() // The restart closes the leader's idle connections.
+		target.startProcess()
+		time.Sleep(10 * time.Millisecond)
+		reconnectServer := leader.disconnectFromServers(newRandom(1))
+		c.clients.Go(func() { _, _ = c.sendCall(leader.buildKeyedRequest(), callTimeout) }) // The call may get 503.
+		time.Sleep(20 * time.Millisecond)
+		reconnectPeers := leader.disconnectFromPeers(newRandom(1))
+		time.Sleep(960 * time.Millisecond)
+		reconnectServer()
+		time.Sleep(5 * time.Second)
+		reconnectPeers()
+		c.expectOnlySuccessorAttempts()
+	})
+}
+
+func (c *cluster) expectOnlySuccessorAttempts() {
+	var numbers []int
+	for _, record := range c.listKeyedAttempts() {
+		numbers = append(numbers, record.AttemptNumber)
+	}
+	if len(numbers) == 0 || slices.Contains(numbers, 1) {
+		c.t.Errorf("attempts %v reached the servers, expected only successors of attempt 1", numbers)
+	}
 }

@@ -33,6 +33,15 @@ type Request struct {
 	// Headers holds complete header lines.
 	Headers string
 	Body    []byte
+	// WaitBeforeWrite, if set, directly precedes each write of the request. The write follows unless ctx has ended.
+	WaitBeforeWrite func(ctx context.Context)
+}
+
+func (request *Request) waitBeforeWrite(ctx context.Context) error {
+	if request.WaitBeforeWrite != nil {
+		request.WaitBeforeWrite(ctx)
+	}
+	return ctx.Err()
 }
 
 // Response is an HTTP response whose body is read directly from the connection's buffer.
@@ -57,7 +66,7 @@ func (pool *connectionPool) sendRequest(ctx context.Context, server string, requ
 	} else if apiKey != "" {
 		request.Headers += "Authorization: Bearer " + apiKey + "\r\n"
 	}
-	if err := ctx.Err(); err != nil {
+	if err := request.waitBeforeWrite(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreached, err)
 	}
 	var reuseError error
@@ -69,6 +78,11 @@ func (pool *connectionPool) sendRequest(ctx context.Context, server string, requ
 		reuseError = err
 	}
 	connection, err := pool.dialServer(ctx, server)
+	if err == nil {
+		if err = request.waitBeforeWrite(ctx); err != nil {
+			connection.close()
+		}
+	}
 	switch {
 	case err == nil:
 		return pool.exchangeHeaders(ctx, connection, request)
