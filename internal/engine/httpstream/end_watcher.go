@@ -52,6 +52,8 @@ func (watcher *endWatcher) watchUntil(ctx context.Context, deadline time.Time) {
 	socket.setWakeupThreshold(maxWakeupThreshold)
 	poller.mutex.Unlock()
 	if _ = socket.SetReadDeadline(time.Time{}); ctx.Err() != nil {
+		// ctx ends before its AfterFunc begins. Until then, Close would keep the interrupted connection for reuse.
+		<-watcher.response.interrupted
 		connection.interrupt() // The deadlines above may have replaced that of the interruption.
 	}
 }

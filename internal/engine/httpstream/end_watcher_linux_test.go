@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -70,4 +71,57 @@ func TestCancellationEndsWatch(t *testing.T) {
 	writeText(t, server, strings.Repeat("b", watchedTokenBytes))
 	cancel()
 	testutil.ExpectEqual(t, "error is os.ErrDeadlineExceeded", true, errors.Is(<-result, os.ErrDeadlineExceeded))
+}
+
+// delayedContext runs the functions of context.AfterFunc when notification ends, later than its own end. An ordinary
+// context does so if the goroutine that cancels it loses its CPU.
+type delayedContext struct {
+	context.Context
+	notification context.Context
+}
+
+// Value hides the embedded context, with which context.AfterFunc would otherwise register directly.
+func (delayedContext) Value(any) any { return nil }
+
+func (ctx delayedContext) AfterFunc(function func()) func() bool {
+	return context.AfterFunc(ctx.notification, function)
+}
+
+// cancellingConsumer calls cancel at the first body bytes.
+type cancellingConsumer struct {
+	polledConsumer
+	cancel func()
+}
+
+func (consumer *cancellingConsumer) Consume([]byte) error {
+	consumer.cancel()
+	return nil
+}
+
+func TestCancellationAtEndOfResponseBlocksNoLaterRequest(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	client := NewClient(Options{Polling: Polling{MinStreamCount: 1, EndWatchDuration: time.Hour}})
+	defer client.Close()
+	request := Request{Method: http.MethodGet, Path: "/"}
+
+	cancelled, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	notification, notify := context.WithCancel(t.Context())
+	defer notify()
+	ctx := delayedContext{cancelled, notification}
+	response, err := client.Send(ctx, server.URL, request)
+	testutil.RequireNoError(t, err)
+	err = response.Relay(ctx, &cancellingConsumer{cancel: func() {
+		cancel()
+		time.AfterFunc(200*time.Millisecond, notify)
+	}})
+	testutil.ExpectEqual(t, "error is io.EOF", true, errors.Is(err, io.EOF))
+	response.DrainAndClose()
+
+	nextContext, cancelNext := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancelNext()
+	response, err = client.Send(nextContext, server.URL, request)
+	testutil.RequireNoError(t, err)
+	response.Close()
 }
