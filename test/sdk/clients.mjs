@@ -24,6 +24,12 @@ function assertComplete(text) {
   assert.equal(text.trim().split(/\s+/).length, TOKEN_COUNT, text);
 }
 
+/** Resolves once crash_control_test.go has completed the step. */
+async function runCrashStep(name) {
+  const response = await fetch(`${process.env.CRASH_CONTROL_URL}/${name}`, { method: "POST" });
+  assert.ok(response.ok, `step ${name}: status ${response.status}`);
+}
+
 /** Returns provider options that add the simulated reply to each body, and append the body to sentBodies. */
 function buildProviderOptions(reply, sentBodies = [], baseFetch = fetch) {
   const addReply = (url, init) => {
@@ -57,9 +63,18 @@ test("Vercel's tool loop works with every protocol", async () => {
 });
 
 test("the resuming fetch survives a gateway crash in every SDK", async () => {
-  const client = new OpenAI({ baseURL: urls[0], apiKey, fetch: createResumingFetch(urls) });
-  const claude = new Anthropic({ baseURL: new URL(urls[0]).origin, apiKey, fetch: createResumingFetch(urls) });
-  const model = createOpenAI(buildProviderOptions(LONG, [], createResumingFetch(urls)))("sim");
+  let responseCount = 0;
+  let hasRetried = false;
+  const recordFetch = async (url, init) => {
+    hasRetried ||= init.headers.get("x-stainless-retry-count") === "1";
+    const response = await fetch(url, init);
+    responseCount++;
+    return response;
+  };
+  await runCrashStep("throttle");
+  const client = new OpenAI({ baseURL: urls[0], apiKey, fetch: createResumingFetch(urls, recordFetch) });
+  const claude = new Anthropic({ baseURL: new URL(urls[0]).origin, apiKey, fetch: createResumingFetch(urls, recordFetch) });
+  const model = createOpenAI(buildProviderOptions(LONG, [], createResumingFetch(urls, recordFetch)))("sim");
   const pendingResult = client.chat.completions.create({ model: "sim", messages, sim_reply: LONG });
   const pendingTexts = Promise.all([
     pendingResult.then((result) => result.choices[0].message.content),
@@ -67,9 +82,12 @@ test("the resuming fetch survives a gateway crash in every SDK", async () => {
     claude.messages.stream({ model: "sim", max_tokens: 1000, messages, sim_reply: LONG }).finalText(),
     streamText({ model, messages }).text,
   ]);
-  await sleep(1000);
+  while (responseCount < 3) await sleep(20); // Only a stream that has its ID can resume.
+  await runCrashStep("await-requests");
   const killTime = Date.now();
   process.kill(Number(process.env.FIRST_GATEWAY_PID), "SIGKILL");
+  while (!hasRetried) await sleep(20);
+  await runCrashStep("restore");
   await writeFile(process.env.RESUMED_TEXTS_PATH, JSON.stringify(await pendingTexts));
   assert.ok(parseInt((await pendingResult).id.slice("req_".length, "req_".length + 12), 16) < killTime, "the retry started a second request");
 });

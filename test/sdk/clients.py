@@ -11,6 +11,7 @@ import unittest
 import anthropic
 import openai
 import pydantic
+from crash_control import run_crash_step
 from resuming_transport import AsyncResumingTransport, ResumingTransport
 
 URLS = os.environ["LENGTHWISE_URLS"].split(",")
@@ -70,29 +71,50 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     def test_retry_after_timeout_attaches(self) -> None:
         """The reply takes 3 s, so no try could finish a generation of its own."""
         client = openai.OpenAI(base_url=URLS[2], api_key=API_KEY, timeout=1, max_retries=6)
-        response = client.chat.completions.with_raw_response.create(messages=[{"role": "user", "content": "Timeout"}], **LONG)
+        response = client.chat.completions.with_raw_response.create(
+            model="sim", messages=[{"role": "user", "content": "Timeout"}], extra_body={"sim_reply": {"nonce": "3", "tokens": 400}}
+        )
         self.assertGreater(response.retries_taken, 0)
         self.assertEqual(400, response.parse().usage.completion_tokens)
 
     async def test_transports_survive_gateway_crash(self) -> None:
+        first_retries = []
+
+        def record_retry(request) -> None:
+            if request.headers["X-Stainless-Retry-Count"] == "1":
+                first_retries.append(request)
+
+        async def record_async_retry(request) -> None:
+            record_retry(request)
+
+        async def restore_speed_after_retries() -> None:
+            while len(first_retries) < 2 and not (pending_result.done() or pending_blocking_result.done()):
+                await asyncio.sleep(0.02)
+            await asyncio.to_thread(run_crash_step, "restore")
+
         def create_async_client(module, client_class, base_url):
-            return client_class(base_url=base_url, api_key=API_KEY, http_client=module.DefaultAsyncHttpxClient(transport=AsyncResumingTransport(URLS)))
+            http_client = module.DefaultAsyncHttpxClient(transport=AsyncResumingTransport(URLS), event_hooks={"request": [record_async_retry]})
+            return client_class(base_url=base_url, api_key=API_KEY, http_client=http_client)
 
         client = create_async_client(openai, openai.AsyncOpenAI, URLS[0])
         claude = create_async_client(anthropic, anthropic.AsyncAnthropic, URLS[0].removesuffix("/v1"))
-        blocking = openai.OpenAI(base_url=URLS[0], api_key=API_KEY, http_client=openai.DefaultHttpxClient(transport=ResumingTransport(URLS)))
+        http_client = openai.DefaultHttpxClient(transport=ResumingTransport(URLS), event_hooks={"request": [record_retry]})
+        blocking = openai.OpenAI(base_url=URLS[0], api_key=API_KEY, http_client=http_client)
+        await asyncio.to_thread(run_crash_step, "throttle")
         pending_result = asyncio.create_task(client.chat.completions.create(messages=MESSAGES, **LONG))
         pending_blocking_result = asyncio.create_task(asyncio.to_thread(blocking.chat.completions.create, messages=MESSAGES, **LONG))
         chunks = await client.chat.completions.create(messages=MESSAGES, stream=True, **LONG)
         async with client.responses.stream(input="Hi", **LONG) as response, claude.messages.stream(messages=MESSAGES, max_tokens=1000, **LONG) as message:
-            await asyncio.sleep(0.5)
+            await asyncio.to_thread(run_crash_step, "await-requests")
             kill_time = time.time()
             os.kill(int(os.environ["FIRST_GATEWAY_PID"]), signal.SIGKILL)
 
             async def read_chunks() -> str:
                 return "".join([chunk.choices[0].delta.content or "" async for chunk in chunks])
 
-            chat_text, final_response, message_text = await asyncio.gather(read_chunks(), response.get_final_response(), message.get_final_text())
+            chat_text, final_response, message_text, _ = await asyncio.gather(
+                read_chunks(), response.get_final_response(), message.get_final_text(), restore_speed_after_retries()
+            )
         results = [await pending_result, await pending_blocking_result]
         self.assertNotEqual(results[0].id, results[1].id)
         for result in results:

@@ -9,6 +9,7 @@ import unittest
 
 import openai
 import pydantic
+from crash_control import run_crash_step
 
 FIRST, SECOND, THIRD = (
     openai.OpenAI(base_url=url, api_key=os.environ["LENGTHWISE_API_KEY"], max_retries=10)
@@ -102,10 +103,12 @@ class ConformanceTest(unittest.TestCase):
             SECOND.responses.retrieve(response.id)
 
     def test_gateway_crash(self) -> None:
+        run_crash_step("throttle")
         chat_stream = FIRST.chat.completions.create(messages=MESSAGES, stream=True, **LONG)
         response_stream = FIRST.responses.create(input="Hi", background=True, stream=True, **LONG)
         chunks, events = list(itertools.islice(chat_stream, 10)), list(itertools.islice(response_stream, 10))
         os.kill(int(os.environ["FIRST_GATEWAY_PID"]), signal.SIGKILL)
+        run_crash_step("restore")
         for received, stream in ((chunks, chat_stream), (events, response_stream)):
             with self.assertRaises(openai.APIConnectionError):
                 received.extend(stream)

@@ -36,7 +36,9 @@ func verifyConformance(t *testing.T, expectedTextCount int, arguments ...string)
 	ctx, cluster := startCluster(t)
 	outputPath := filepath.Join(t.TempDir(), "texts.json")
 	command := buildClientCommand(ctx, t, cluster, arguments...)
-	command.Env, command.Stdout = append(command.Env, "RESUMED_TEXTS_PATH="+outputPath), command.Stderr
+	controlURL := startCrashControl(t, cluster, expectedTextCount)
+	command.Env = append(command.Env, "RESUMED_TEXTS_PATH="+outputPath, "CRASH_CONTROL_URL="+controlURL)
+	command.Stdout = command.Stderr
 	testutil.RequireNoError(t, command.Run())
 	output, err := os.ReadFile(outputPath)
 	testutil.RequireNoError(t, err)
@@ -46,6 +48,9 @@ func verifyConformance(t *testing.T, expectedTextCount int, arguments ...string)
 	for _, text := range texts {
 		testutil.RequireNoError(t, simtext.VerifyText(longReply, text))
 	}
+	requestCount, err := countLongRequests(cluster)
+	testutil.RequireNoError(t, err)
+	testutil.ExpectEqual(t, "generated request count", expectedTextCount, requestCount)
 }
 
 func TestPythonSDK(t *testing.T) { verifyConformance(t, 2, getPythonPath(t), "conformance.py") }
