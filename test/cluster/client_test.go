@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -42,13 +43,15 @@ type stream struct {
 	request chatRequest
 	body    io.ReadCloser
 	lines   *bufio.Reader
+	// timer restarts at each event, so that a stream fails if it stops, and not if it is slow.
+	timer *time.Timer
 
 	id          string
 	lastEventID int
 	text        string
 	textBuilder strings.Builder
 	// choiceTexts holds the text of each choice by its index.
-	choiceTexts   [2]string
+	choiceTexts   [2][]byte
 	finishReasons []string
 	usages        []gjson.Result
 	errorObject   gjson.Result
@@ -62,6 +65,8 @@ type httpResponse struct {
 	status int
 	header http.Header
 	body   io.ReadCloser
+	// timer aborts the response after testTimeout.
+	timer *time.Timer
 }
 
 func (r httpResponse) readJSON() gjson.Result {
@@ -71,8 +76,9 @@ func (r httpResponse) readJSON() gjson.Result {
 
 func sendRequest(t *testing.T, method, url, body string, headers map[string]string) httpResponse {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	t.Cleanup(cancel)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	timer := time.AfterFunc(testTimeout, func() { cancel(context.DeadlineExceeded) })
+	t.Cleanup(func() { timer.Stop() })
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	testutil.RequireNoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
@@ -84,7 +90,7 @@ func sendRequest(t *testing.T, method, url, body string, headers map[string]stri
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { response.Body.Close() })
-	return httpResponse{response.StatusCode, response.Header, response.Body}
+	return httpResponse{response.StatusCode, response.Header, response.Body, timer}
 }
 
 func postChat(t *testing.T, gateway *devcluster.Gateway, request chatRequest, lastEventID string) httpResponse {
@@ -137,7 +143,7 @@ func (s *stream) attachResponse(response httpResponse) {
 	if response.status != http.StatusOK || id == "" || id != cmp.Or(s.id, id) {
 		s.t.Fatalf("expected status 200 and ID %q, actual status %d, ID %q, body %s", s.id, response.status, id, response.readJSON().Raw)
 	}
-	s.id, s.body, s.lines = id, response.body, bufio.NewReader(response.body)
+	s.id, s.body, s.lines, s.timer = id, response.body, bufio.NewReader(response.body), response.timer
 }
 
 // readUntil reads lines until condition holds, and returns false if the connection ends first.
@@ -146,6 +152,7 @@ func (s *stream) readUntil(condition func() bool) bool {
 	for !condition() {
 		line, err := s.lines.ReadString('\n')
 		if err != nil {
+			s.t.Logf("read the stream of %s after event %d: %v", s.id, s.lastEventID, err)
 			return false
 		}
 		switch name, value, _ := strings.Cut(line, ":"); name {
@@ -175,6 +182,7 @@ func (s *stream) applyEvent(eventID, data string) {
 		s.t.Fatalf("event ID %q: expected an integer above %d", eventID, s.lastEventID)
 	}
 	s.lastEventID = number
+	s.timer.Reset(testTimeout)
 	chunk := gjson.Parse(data)
 	if s.errorObject = chunk.Get("error"); s.errorObject.Exists() {
 		return
@@ -183,7 +191,8 @@ func (s *stream) applyEvent(eventID, data string) {
 	s.textBuilder.WriteString(chunk.Get("choices.0.delta.content").Str)
 	s.text = s.textBuilder.String()
 	for _, choice := range chunk.Get("choices").Array() {
-		s.choiceTexts[choice.Get("index").Int()] += choice.Get("delta.content").Str
+		index := choice.Get("index").Int()
+		s.choiceTexts[index] = append(s.choiceTexts[index], choice.Get("delta.content").Str...)
 	}
 	if chunk.Get("choices.0.delta.role").Exists() {
 		s.roleCount++

@@ -35,7 +35,7 @@ func (s *stream) requireIntactChoices() {
 	}
 	for _, text := range texts {
 		verifier := simtext.NewMessageVerifier(s.request.getReply(), s.request.extraFields == textSchemaField)
-		testutil.RequireNoError(s.t, verifier.AppendBytes(simtext.ChannelContent, []byte(text)))
+		testutil.RequireNoError(s.t, verifier.AppendBytes(simtext.ChannelContent, text))
 		testutil.RequireNoError(s.t, verifier.CheckComplete())
 	}
 }
