@@ -3,8 +3,10 @@
 package overload
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
 	"golang.org/x/sys/unix"
 
 	"lengthwise/internal/testing/testutil"
@@ -106,6 +109,41 @@ func TestSaturatedReplicasRefuseTheExcess(t *testing.T) {
 	if result.CountViolations()+result.UnloggedCount > 0 {
 		t.Error(result)
 	}
+	logSlowestRequest(t, cluster, recorded, attempts)
+}
+
+// logSlowestRequest logs the accepted request with the latest first token as its client, the replicas and the servers
+// recorded it, which shows where it waited.
+func logSlowestRequest(
+	t *testing.T, cluster *devcluster.Cluster, recorded *history.History, attempts []simserver.AttemptRecord,
+) {
+	var id string
+	var acceptanceTime, longestWait int64
+	for _, request := range recorded.Requests {
+		client := request.Clients[0]
+		for _, exchange := range client.Exchanges {
+			wait := cmp.Or(client.FirstTokenTime, client.EndTime) - exchange.ResponseTime
+			if exchange.RequestId != "" && wait > longestWait {
+				id, acceptanceTime, longestWait = exchange.RequestId, recorded.Header.StartUnixNanos+exchange.ResponseTime, wait
+			}
+		}
+	}
+	t.Logf("slowest request %s: ID at Unix time %.3f, first token %s later",
+		id, float64(acceptanceTime)/1e9, time.Duration(longestWait))
+	for _, attempt := range attempts {
+		if attempt.RequestID == id && attempt.Phase == simserver.PhaseEnd {
+			t.Logf("attempt %d reached %s after %s, with outcome %s",
+				attempt.AttemptNumber, attempt.Server, time.Duration(attempt.ArrivalTime-acceptanceTime), attempt.Outcome)
+		}
+	}
+	read, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.Gateways[0].URL+"/v1/requests/"+id, nil)
+	testutil.RequireNoError(t, err)
+	response, err := http.DefaultClient.Do(read)
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	status, err := io.ReadAll(response.Body)
+	testutil.RequireNoError(t, err)
+	t.Logf("stored: %s", gjson.GetBytes(status, "{status,error,attempt_count,preemption_count,timings}"))
 }
 
 func measureCapacity(t *testing.T, cluster *devcluster.Cluster) (capacity float64) {
@@ -161,6 +199,8 @@ type summary struct {
 	completedRate float64
 	// refusalCount counts the responses with 429, and failureCount those with neither 200 nor 429, or with none.
 	refusalCount, failureCount int
+	// failureExample describes one of those failures, or is empty.
+	failureExample string
 	// The waits run from an accepted POST to its first token.
 	medianWait, tailWait time.Duration
 }
@@ -180,6 +220,8 @@ func summarize(recorded *history.History, startOffset, endOffset time.Duration) 
 				result.refusalCount++
 			case exchange.HttpStatus != http.StatusOK:
 				result.failureCount++
+				result.failureExample = fmt.Sprintf(" (such as status %d after %s, with error %q)",
+					exchange.HttpStatus, time.Duration(exchange.EndTime-exchange.SendTime), exchange.Error)
 			case exchange.SendTime < client.FirstTokenTime:
 				waits = append(waits, time.Duration(client.FirstTokenTime-exchange.SendTime))
 			}
@@ -196,7 +238,7 @@ func (result summary) isNormal() bool {
 }
 
 func (result summary) String() string {
-	return fmt.Sprintf("completed %.0f/s, %d refusals, %d failures, first token p50 %s and p99 %s",
-		result.completedRate, result.refusalCount, result.failureCount,
+	return fmt.Sprintf("completed %.0f/s, %d refusals, %d failures%s, first token p50 %s and p99 %s",
+		result.completedRate, result.refusalCount, result.failureCount, result.failureExample,
 		result.medianWait.Round(time.Millisecond), result.tailWait.Round(time.Millisecond))
 }
