@@ -112,7 +112,12 @@ func TestMutantsFailTheirTests(t *testing.T) {
 
 func (r *rule) runTest(t *testing.T, patches []patch) (output string, err error) {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(r.Test), "/", "$/^") + "$"
-	command := exec.CommandContext(t.Context(), "go", "test", "-v", "-count=1", "-vet=off", "-timeout=2m",
+	// A mutant may hang. The unchanged code must pass even with a small share of a core.
+	timeout := "2m"
+	if len(patches) == 0 {
+		timeout = "10m"
+	}
+	command := exec.CommandContext(t.Context(), "go", "test", "-v", "-count=1", "-vet=off", "-timeout="+timeout,
 		"-overlay", writeOverlay(t, patches), "-run", pattern, "./"+r.Package)
 	command.Dir = moduleDirectory
 	combined, err := command.CombinedOutput()
