@@ -52,6 +52,7 @@ func (p proxy) startWithFailingFirstCall(t *testing.T) string {
 	return p.startWithMocks(t, func(writer http.ResponseWriter, _ *http.Request) {
 		if wasCalled.Swap(true) {
 			writer.Header().Set("Retry-After", "7")
+			writer.Header().Set("Retry-After-Ms", "6500")
 			writer.WriteHeader(http.StatusTooManyRequests)
 		} else {
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -77,6 +78,7 @@ func TestProxyPassesOnNo429AfterReplay(t *testing.T) {
 				result := fixture{t: t}.sendRequest(http.MethodPost, url, apiKey, body, headers)
 				testutil.ExpectEqual(t, "status for "+body, status, result.status)
 				testutil.ExpectEqual(t, "Retry-After for "+body, "7", result.header.Get("Retry-After"))
+				testutil.ExpectEqual(t, "Retry-After-Ms for "+body, "6500", result.header.Get("Retry-After-Ms"))
 			}
 		}
 	})
