@@ -12,3 +12,8 @@ delayed until one does not.
 A first version held every reply of a server whose tokens end with their spaces. One such token now ends the rule.
 
 **Test:** `TestMergedChunkThatEndsInSpaceIsNotCommitted`.
+
+The rule now applies to `generic` servers too, because one may be vLLM behind a proxy. It needs their running count.
+Without one, a merged chunk and a token that ends with its space are the same bytes, and holding both was the first
+version, which streamed nothing from the second kind of server. `TestMergedChunkWithoutRunningCountKeepsSpaces` is the
+expected failure.

@@ -11,3 +11,9 @@ left the following call runnable, removed the preceding reasoning, or was missed
 separate events without its call. That chunk loses its logprobs.
 
 **Test:** `TestVLLMReceivesStopStringThatMayBeMarkup` and `TestStopStringEndsReplyInsideMixedChunk`.
+
+**Open.** A `generic` server that removes special tokens still misses such a stop string. Sending it the same strings as
+vLLM was tried on vLLM behind `engine: generic`. Ordinary tags such as `</answer>` are among them, and with those the
+server [withholds tokens](bug-withheld-tokens-use-up-limit.md): without a recount, a paused reply ended after 30 of 46
+characters. OpenAI's format also does not say which string has matched, so a Message would lose its `stop_sequence`.
+`TestGenericServerStopsAtSpecialToken` is the expected failure.

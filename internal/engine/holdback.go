@@ -8,7 +8,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/jsonwrite"
-	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/request"
 )
 
@@ -82,7 +81,7 @@ type outputBuffer struct {
 
 func newOutputBuffer(plan *attemptPlan, stops []string, isChat bool) outputBuffer {
 	buffer := outputBuffer{holdsWhitespace: true, isChat: isChat, delaysRelease: len(stops) > 0 && plan.adapter.CutsTokenAtStop}
-	buffer.keepsWhitespaceHeld = isChat && plan.adapter == adapter.VLLM
+	buffer.keepsWhitespaceHeld = isChat && plan.adapter.MayTrimPrefix
 	for _, stop := range stops {
 		buffer.stops = append(buffer.stops, []byte(stop))
 		buffer.maxStopLength = max(buffer.maxStopLength, len(stop))

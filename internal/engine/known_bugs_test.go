@@ -42,6 +42,35 @@ func TestTokenLimitOfGenericServerCoversAllAttempts(t *testing.T) {
 	expectKnownDifference(t, "text", " a b c", actual)
 }
 
+func TestMergedChunkWithoutRunningCountKeepsSpaces(t *testing.T) {
+	// The chat template does not trim the prefix, so the continuation's first space is a new one.
+	server := startScriptedServer(t, sendAndDisconnect(encodeTokens("10", ", ")), sendStream(encodeTokens(" 9")+ending))
+	pool, state := newTestPool(t, Options{}), newChatRequest(t, "")
+	state.runAttempt(t, pool, server.URL)
+	committedText := state.getText()
+	requireSuccess(t, state.runAttempt(t, pool, server.URL))
+	expectKnownDifference(t, "text", committedText+" 9", state.getText())
+}
+
+func TestGenericServerStopsAtSpecialToken(t *testing.T) {
+	actual := continueFirstToken(t, newChatRequest(t, `,"stop":"<|im_start|>"`), func(body gjson.Result) []string {
+		if body.Get("stop").Exists() {
+			return []string{" b"}
+		}
+		return []string{" b", " c"} // The server has removed the special token between them.
+	})
+	expectKnownDifference(t, "text", " a b", actual)
+}
+
+func TestTokenLimitOnGenericServerIsExactAfterLeaderChange(t *testing.T) {
+	state := newChatRequest(t, `,"max_tokens":3,"stop":"</think>"`)
+	state.TokenCount = 1 // The running count has included a token whose text the server withheld.
+	actual := continueFirstToken(t, state, func(body gjson.Result) []string {
+		return []string{" b", " c", " d"}[:body.Get("max_tokens").Int()]
+	})
+	expectKnownDifference(t, "text", " a b c", actual)
+}
+
 func TestLostUsageWithoutRunningCountIsExact(t *testing.T) {
 	stream := encodeTokens("a") + stopEvent
 	server := startScriptedServer(t, sendStream(stream+encodeEvents(`{"usage":{"completion_tokens":2}}`)), sendAndDisconnect(stream))

@@ -43,9 +43,11 @@ func TestMergedChunkThatEndsInSpaceIsNotCommitted(t *testing.T) {
 		for index := range count {
 			stream += encodeEvents(fmt.Sprintf(`{"choices":[{"delta":{"content":", "}}],"usage":{"completion_tokens":%d}}`, 3+2*index))
 		}
-		state := newChatRequest(t, "")
-		state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), startScriptedServer(t, sendAndDisconnect(stream)).URL)
-		testutil.ExpectEqual(t, "committed text", "1", state.getText())
+		for _, engine := range []*adapter.Adapter{adapter.VLLM, adapter.Generic} {
+			state, server := newChatRequest(t, ""), startScriptedServer(t, sendAndDisconnect(stream))
+			state.runAttempt(t, newTestPool(t, Options{Adapter: engine}), server.URL)
+			testutil.ExpectEqual(t, engine.Name+": committed text", "1", state.getText())
+		}
 	}
 }
 

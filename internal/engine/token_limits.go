@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -40,26 +41,46 @@ func (pool *Pool) resolveTokenLimits(ctx context.Context, attempt *Attempt, plan
 }
 
 // recountPrefix removes from the prefix's count the tokens whose text vLLM has withheld for a stop string. They would
-// use up the token limit twice. A one-token reply gives the size of the continued prompt.
-func (pool *Pool) recountPrefix(ctx context.Context, attempt *Attempt, plan *attemptPlan) error {
-	if attempt.PromptTokenCount == 0 || !pool.records.getCommonAdapter().CountsTokens ||
-		!plan.adapter.SplitsTokens(attempt.Spec, plan.prefix.Markers) {
+// use up the token limit twice. The prefix's true size is the growth of the prompt.
+func (pool *Pool) recountPrefix(ctx context.Context, attempt *Attempt, plan *attemptPlan) (err error) {
+	// Only a running count includes such tokens, and only with one does a cut attempt report its prompt's size.
+	hasRunningCount := plan.adapter.CountsTokens || attempt.PromptTokenCount > 0
+	if !hasRunningCount || !plan.adapter.SplitsTokens(attempt.Spec, plan.prefix.Markers) {
 		return nil
 	}
-	samplePlan := *plan
-	samplePlan.omitsStream, samplePlan.sampleTokenCount = true, 1
-	if samplePlan.prefix.Encoding = plan.adapter.Encodings[0]; pool.prober.getProfile().continuesReasoning() {
-		samplePlan.prefix.Encoding = adapter.Encoding(pool.prober.getProfile().Reasoning)
+	// A new leader lacks the original size, and another engine may have reported another.
+	originalSize := attempt.PromptTokenCount
+	if originalSize == 0 || !pool.records.getCommonAdapter().CountsTokens {
+		probe, emptyPrefix := *attempt, adapter.Prefix{Markers: plan.prefix.Markers}
+		probe.ID, probe.RemainingWait = request.ID{}, 0 // With the ID, the server would log a second generation.
+		if originalSize, err = pool.fetchPromptSize(ctx, &probe, *plan, emptyPrefix); originalSize == 0 {
+			return err
+		}
+		attempt.PromptTokenCount = cmp.Or(attempt.PromptTokenCount, originalSize)
 	}
-	_, response, err := pool.fetchSample(ctx, attempt, &samplePlan)
-	if errors.Is(err, stall.ErrStalled) {
-		return err
+	prefix := plan.prefix
+	if prefix.Encoding = plan.adapter.Encodings[0]; pool.prober.getProfile().continuesReasoning() {
+		prefix.Encoding = adapter.Encoding(pool.prober.getProfile().Reasoning)
 	}
-	if count := int(gjson.GetBytes(response, "usage.prompt_tokens").Int()) - int(attempt.PromptTokenCount); count > 0 {
-		attempt.TokenCount = min(attempt.TokenCount, count)
+	continuedSize, err := pool.fetchPromptSize(ctx, attempt, *plan, prefix)
+	if continuedSize > originalSize {
+		attempt.TokenCount = min(attempt.TokenCount, int(continuedSize-originalSize))
 		plan.prefix.TokenCount = attempt.TokenCount
 	}
-	return nil // The continuation reports any other error.
+	return err
+}
+
+// fetchPromptSize returns the prompt_tokens of a one-token reply after prefix, or 0. Its only error is a stall, because
+// the continuation reports any other.
+func (pool *Pool) fetchPromptSize(
+	ctx context.Context, attempt *Attempt, plan attemptPlan, prefix adapter.Prefix,
+) (uint32, error) {
+	plan.prefix, plan.omitsStream, plan.sampleTokenCount = prefix, true, 1
+	_, response, err := pool.fetchSample(ctx, attempt, &plan)
+	if errors.Is(err, stall.ErrStalled) {
+		return 0, err
+	}
+	return uint32(max(0, min(gjson.GetBytes(response, "usage.prompt_tokens").Int(), maxTokenCount))), nil
 }
 
 func (records *serverRecords) getTokenLimits(server string) (limits adapter.TokenLimits, isKnown bool) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
@@ -97,4 +98,25 @@ func TestUsageExcludesWithheldTokensBeyondPromptSize(t *testing.T) {
 	state.Append(request.Output{}.Append(request.TextEvent, []byte("a b")), 10, false)
 	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
 	testutil.ExpectEqual(t, "completion tokens", 3, result.Usage.CompletionTokenCount)
+}
+
+func TestTokenLimitExcludesWithheldTokensWithoutOriginalPromptSize(t *testing.T) {
+	var server *scriptedServer
+	server = startScriptedServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if body := gjson.Parse(server.getLastBody()); body.Get("stream").Bool() {
+			writeAndFlush(writer, encodeTokens(" c")+ending)
+		} else {
+			fmt.Fprintf(writer, `{"usage":{"prompt_tokens":%d}}`, 30+len(strings.Fields(body.Get("messages.1.content").Str)))
+		}
+	})
+	// A new leader has no PromptTokenCount, and that of a generic server may be another engine's.
+	for engine, promptTokenCount := range map[*adapter.Adapter]uint32{adapter.VLLM: 0, adapter.Generic: 27} {
+		state := newChatRequest(t, `,"max_tokens":10,"stop":"</think>"`)
+		state.PromptTokenCount = promptTokenCount
+		state.Append(request.Output{}.Append(request.TextEvent, []byte("a b")), 8, false)
+		usage := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: engine}), server.URL)).Usage
+		testutil.ExpectEqual(t, engine.Name+": max_tokens", 8, gjson.Get(server.getLastBody(), "max_tokens").Int())
+		testutil.ExpectEqual(t, engine.Name+": prompt tokens", cmp.Or(promptTokenCount, 30), usage.PromptTokenCount)
+		testutil.ExpectEqual(t, engine.Name+": completion tokens", 3, usage.CompletionTokenCount)
+	}
 }

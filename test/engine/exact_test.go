@@ -148,6 +148,16 @@ func TestServerTokenLimitCoversAllAttempts(t *testing.T) {
 	}
 }
 
+func TestTokenLimitIsExactAfterLeaderChange(t *testing.T) {
+	tiny := connectTinyEngine(t, engine.Options{})
+	body := tiny.buildChatBody("text", `,"stream":true,"max_tokens":20,"stop":"<|endoftext|>"`+withoutThinking)
+	cut := newReply(t, tiny.url, body, preemptOnce)
+	cut.Number = 1
+	tiny.pool.Generate(t.Context(), cut.Attempt, cut) // Its PromptTokenCount is lost with the leader.
+	uncut := tiny.generateReply(t, body, keepRunning)
+	expectSameReply(t, uncut, cut.complete(t, tiny.pool, nil))
+}
+
 func expectSameContent(t *testing.T, expected, actual *reply) {
 	t.Helper()
 	expectedText, expectedReasoning := openai.ExtractChannels(expected.Output)
