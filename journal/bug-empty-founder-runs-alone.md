@@ -13,7 +13,8 @@ names it. Lost members cannot stop a forced survivor in this way, nor can anothe
 The cost is 0.7 s at the first start of a single replica.
 
 **Still open.** Until a peer reaches it, such a founder has the same disk, file and messages as a new cluster of one,
-which must serve. Only a complete list in its file prevents that.
+which must serve. A complete list in its file prevents that. So would a flag that permits the founding, but every
+documented first start would then fail, and a flag that stays on the command line protects nothing.
 
 **Tests.** `internal/cluster/replication/lost_founder_test.go`, in which
 `TestUnreachableEmptyFounderFoundsNoSecondCluster` is expected to fail.

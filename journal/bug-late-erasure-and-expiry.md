@@ -15,3 +15,7 @@ they are off for a minute, and their common time source is then a day ahead. Dis
 equal in both, so expiring in the first erases every result and key in the second, and retries generate again. A vote
 among the replicas changes nothing, and the kernel's boot clock ends with the power. Trusting the wall clock would also
 empty a restored backup. `TestResultExpiresWhileAllReplicasAreDown` is expected to fail.
+
+That proof omits the test's own case, in which the processes stop but a machine keeps running. A stored boot ID and boot
+clock would give a safe lower bound of that outage. It was not built: it would also expire a backup that is restored on the
+same machine, and an early expiry loses results, while a late one only keeps them longer.

@@ -18,5 +18,9 @@ requests ended in `start_timeout`. Terms of another cluster ID cannot be compare
 an attempt, in its own term. An attempt that the restored log shows as open is attached to as before. The first version
 released at once, which ended the replies of a second live cluster during its outage. It now waits until a start lacks a slot.
 
+`server drain` does not wait for such an attempt if the restored log lacks it. That is no bug: the drain protects this
+cluster's requests, and none of them can read that output. It does wait for an attempt that the log shows as open, which
+`TestDrainWaitsForPinnedReplyThatSurvivesForcedMembership` checks.
+
 **Tests.** `TestSidecarStopsFailedPinnedAttemptAfterLeaderCrash`, `TestSidecarStopsPinnedAttemptOfLostCluster` and
 `TestLaggingReplicaTakesNoAttemptForClosed`.
