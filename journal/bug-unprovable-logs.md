@@ -19,7 +19,18 @@ copies which start together wait for a further member, or for `--assume-intact-l
 with birth times, and a copy of a directory on which this release has run. `TestTwoCopiedDirectoriesKeepCommittedEntries`,
 `TestCrashedReplicaReliesOnAtMostOneCopy` and `TestMarkerRevealsOnlyCopies` show it.
 
-**Open for snapshots of volumes,** which keep inodes. At time t, D and E are cut off from the others.
+**Fixed for directories from before a restart.** A model's reading of that fix found that a directory which is renamed
+aside and later renamed back keeps its file ID. With two of those, real processes answered 404 as above. Change times would
+not help: a change of owner alters them, and a rename of a parent does not. But the run on the other directory had to meet
+peers to recover. So after each recovery a replica stores a higher *recovery number*, and reports it once it is synced.
+Peers store the highest number of each member and pass it on, and a directory with a lower one counts as a copy. That also
+covers a snapshot from before the replica's last start, on any file system. The report is not awaited, so a replica that
+is cut off just as its recovery ends goes unnoticed. The cost, from cluster version 4 on, is two fields in reports and
+replica records, one log record on every replica per restart, and the same wait as for copies.
+`internal/cluster/replication/recovery_number_test.go` has the tests.
+
+**Open for snapshots of volumes from a replica's last run,** which keep inodes and recovery numbers.
+At time t, D and E are cut off from the others.
 
 1. A, B and C lose power at t. Later B and C start, and A does not. The promise is to serve, as a majority is back.
 2. The volumes of B and C are snapshotted at t. A, B and C commit an entry and lose power. B and C start on the

@@ -41,20 +41,29 @@ func (n *Node) renewMarkerAfterRecovery() {
 			return
 		}
 	}
-	var recoveredSequence uint64
-	for isSynced := false; !isSynced; {
-		err := n.callOnLoop(func() error {
-			recoveredSequence = cmp.Or(recoveredSequence, n.lastSequence)
-			isSynced = n.syncedSequence >= recoveredSequence
-			return nil
-		})
-		if err != nil || !isSynced && !timing.Sleep(n.ctx, tickInterval) {
-			return
-		}
+	if !n.waitUntilSynced() {
+		return
 	}
 	if err := n.writeMarker(); err != nil {
 		n.options.Logger.Warn("cannot write the file that reveals a copied data directory", "error", err)
 	}
+	n.raiseRecoveryNumber()
+}
+
+// waitUntilSynced waits for the records that were queued before the call. It returns false if the node stops first.
+func (n *Node) waitUntilSynced() bool {
+	var sequence uint64
+	for isSynced := false; !isSynced; {
+		err := n.callOnLoop(func() error {
+			sequence = cmp.Or(sequence, n.lastSequence)
+			isSynced = n.syncedSequence >= sequence
+			return nil
+		})
+		if err != nil || !isSynced && !timing.Sleep(n.ctx, tickInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 func (n *Node) writeMarker() error {

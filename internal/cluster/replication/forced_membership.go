@@ -47,6 +47,9 @@ func (n *Node) getForcedRevision() uint64 { return n.identity.GetGeneration() <<
 // restoreIdentity loads the stored identity, and decides whether Options.ForceMembers asks for a new one.
 func (n *Node) restoreIdentity(stored *schema.ReplicaRecord) {
 	n.setIdentity(stored.Identity)
+	n.recoveryNumbers = recoveryNumbers{
+		written: stored.RecoveryNumber, reported: stored.RecoveryNumber, highest: stored.HighestRecoveryNumbers,
+	}
 	forced := n.options.ForceMembers
 	if len(forced) == 0 {
 		n.restart.stored = stored.RestartToken

@@ -52,6 +52,7 @@ func (n *Node) encodeReplicaRecord(token *schema.RestartToken) (header, body []b
 	return []byte{byte(n.clusterVersion.Load()), recordReplica}, transport.MustMarshal(&schema.ReplicaRecord{
 		Name: n.options.Name, ShardCount: uint32(len(n.shards)), Identity: n.identity,
 		ForcedMembers: n.force.appliedMembers, RestartToken: token,
+		RecoveryNumber: n.recoveryNumbers.written, HighestRecoveryNumbers: n.recoveryNumbers.highest,
 	})
 }
 

@@ -35,7 +35,8 @@ type Node struct {
 	writer           recordWriter
 	observer         LeadershipObserver
 	// hasCopiedFiles is true if the files at the start were not those that the previous run had written.
-	hasCopiedFiles bool
+	hasCopiedFiles  bool
+	recoveryNumbers recoveryNumbers
 
 	ctx        context.Context
 	cancel     context.CancelFunc

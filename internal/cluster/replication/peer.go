@@ -63,6 +63,7 @@ func (n *Node) handlePeerState(p *peer, state transport.PeerState) {
 	if p.connected {
 		n.scheduleBatch(p)
 		n.pollPeer(p)
+		n.reportRecoveryNumber(p)
 		return
 	}
 	for _, s := range n.shards {

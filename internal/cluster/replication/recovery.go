@@ -41,6 +41,7 @@ func (n *Node) buildReport() *schema.Report {
 		Identity: n.identity, Membership: cmp.Or(n.newestMembership.Load(), n.configured),
 		HasDiscardedData: n.options.HasDiscardedData, ForcedMembers: n.options.ForceMembers, IsForcePending: n.force.isPending,
 		HasCopiedFiles: n.hasCopiedFiles,
+		RecoveryNumber: n.recoveryNumbers.reported, HighestRecoveryNumbers: n.recoveryNumbers.highest,
 	}
 	for _, s := range n.shards {
 		report.Shards = append(report.Shards, s.buildReport())
@@ -87,6 +88,7 @@ func (n *Node) handleReport(p *peer, body []byte) error {
 		if n.identity == nil {
 			n.adoptIdentity(report.Identity)
 		}
+		n.mergeRecoveryNumbers(p, report)
 	}
 	n.advanceRecovery()
 	return nil

@@ -45,7 +45,8 @@ func (s *shard) areVotersCurrent(voters []uint64, lastIndex uint64) bool {
 	isOwnLogTrusted := n.options.AssumeIntactLog && s.log.initialized && n.now >= partialPollDelay
 	missingCount, initializedCount, witnessCount := 0, 0, 0
 	// A log that is no copy can stand in for that of one peer, because it is among the reports too.
-	mayCountCopy := !n.hasCopiedFiles && !isOwnLogTrusted
+	mayCountCopy := !n.hasCopiedFiles && !isOwnLogTrusted &&
+		!n.hasReplacedDirectory(n.options.Name, n.recoveryNumbers.reported)
 	for _, id := range voters {
 		isInitialized, isWitness := s.log.initialized, isOwnLogTrusted
 		if id != n.id {
@@ -59,7 +60,8 @@ func (s *shard) areVotersCurrent(voters []uint64, lastIndex uint64) bool {
 			report := p.report.Shards[s.number]
 			isInitialized = report.Initialized
 			isWitness = isInitialized && p.reportTime >= partialPollDelay && (s.log.initialized || !report.Recovering)
-			if isWitness && report.Recovering && p.report.HasCopiedFiles {
+			isCopy := p.report.HasCopiedFiles || n.hasReplacedDirectory(p.name, p.report.RecoveryNumber)
+			if isWitness && report.Recovering && isCopy {
 				isWitness, mayCountCopy = mayCountCopy, false
 			}
 		}

@@ -86,6 +86,22 @@
     - file: internal/cluster/replication/recovery_evidence.go
       original: "p.report.HasCopiedFiles"
       replacement: "false"
+- name: replaced-directory-counts-as-copy
+  rule: A data directory counts as a copy if a peer knows that its replica has since run on another.
+  package: internal/cluster/replication
+  test: TestTwoReplacedDirectoriesKeepCommittedEntries
+  mutations:
+    - file: internal/cluster/replication/recovery_number.go
+      original: "return recoveryNumber < n.recoveryNumbers.highest[name]"
+      replacement: "return false"
+- name: recovery-number-is-synced-before-report
+  rule: A replica reports a recovery number only once it is synced.
+  package: internal/cluster/replication
+  test: TestPowerLossAfterRecoveryOutdatesNoDirectory
+  mutations:
+    - file: internal/cluster/replication/recovery_number.go
+      original: "err == nil && n.waitUntilSynced()"
+      replacement: "err == nil"
 - name: sole-founder-awaits-former-peers
   rule: A replica without configured peers founds no cluster before former peers could reach it.
   package: internal/cluster/replication

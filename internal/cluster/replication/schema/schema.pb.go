@@ -263,9 +263,13 @@ type ReplicaRecord struct {
 	// Options.ForceMembers, from the change of the identity until a start without that option.
 	ForcedMembers []string `protobuf:"bytes,4,rep,name=forced_members,json=forcedMembers,proto3" json:"forced_members,omitempty"`
 	// Only in the last record of an orderly stop.
-	RestartToken  *RestartToken `protobuf:"bytes,5,opt,name=restart_token,json=restartToken,proto3" json:"restart_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestartToken *RestartToken `protobuf:"bytes,5,opt,name=restart_token,json=restartToken,proto3" json:"restart_token,omitempty"`
+	// From cluster version 4 on, the owner raises recovery_number after each recovery.
+	RecoveryNumber uint64 `protobuf:"varint,6,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	// The highest recovery_number of each member that the owner has seen in a report.
+	HighestRecoveryNumbers map[string]uint64 `protobuf:"bytes,7,rep,name=highest_recovery_numbers,json=highestRecoveryNumbers,proto3" json:"highest_recovery_numbers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
@@ -329,6 +333,20 @@ func (x *ReplicaRecord) GetForcedMembers() []string {
 func (x *ReplicaRecord) GetRestartToken() *RestartToken {
 	if x != nil {
 		return x.RestartToken
+	}
+	return nil
+}
+
+func (x *ReplicaRecord) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
+func (x *ReplicaRecord) GetHighestRecoveryNumbers() map[string]uint64 {
+	if x != nil {
+		return x.HighestRecoveryNumbers
 	}
 	return nil
 }
@@ -568,8 +586,11 @@ type Report struct {
 	IsForcePending bool     `protobuf:"varint,7,opt,name=is_force_pending,json=isForcePending,proto3" json:"is_force_pending,omitempty"`
 	// True if the sender has started on a copy of its files.
 	HasCopiedFiles bool `protobuf:"varint,8,opt,name=has_copied_files,json=hasCopiedFiles,proto3" json:"has_copied_files,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The fields of the sender's ReplicaRecord. Its recovery_number is synced.
+	RecoveryNumber         uint64            `protobuf:"varint,9,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	HighestRecoveryNumbers map[string]uint64 `protobuf:"bytes,10,rep,name=highest_recovery_numbers,json=highestRecoveryNumbers,proto3" json:"highest_recovery_numbers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -656,6 +677,20 @@ func (x *Report) GetHasCopiedFiles() bool {
 		return x.HasCopiedFiles
 	}
 	return false
+}
+
+func (x *Report) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
+func (x *Report) GetHighestRecoveryNumbers() map[string]uint64 {
+	if x != nil {
+		return x.HighestRecoveryNumbers
+	}
+	return nil
 }
 
 type ShardReport struct {
@@ -985,14 +1020,19 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"generation\x12.\n" +
 	"\x13previous_cluster_id\x18\x04 \x01(\x06R\x11previousClusterId\x12.\n" +
 	"\x13founding_cluster_id\x18\x05 \x01(\x06R\x11foundingClusterId\x12%\n" +
-	"\x0eforced_members\x18\x06 \x03(\tR\rforcedMembers\"\xf4\x01\n" +
+	"\x0eforced_members\x18\x06 \x03(\tR\rforcedMembers\"\xe5\x03\n" +
 	"\rReplicaRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12<\n" +
 	"\bidentity\x18\x03 \x01(\v2 .lengthwise.replication.IdentityR\bidentity\x12%\n" +
 	"\x0eforced_members\x18\x04 \x03(\tR\rforcedMembers\x12I\n" +
-	"\rrestart_token\x18\x05 \x01(\v2$.lengthwise.replication.RestartTokenR\frestartToken\"[\n" +
+	"\rrestart_token\x18\x05 \x01(\v2$.lengthwise.replication.RestartTokenR\frestartToken\x12'\n" +
+	"\x0frecovery_number\x18\x06 \x01(\x04R\x0erecoveryNumber\x12{\n" +
+	"\x18highest_recovery_numbers\x18\a \x03(\v2A.lengthwise.replication.ReplicaRecord.HighestRecoveryNumbersEntryR\x16highestRecoveryNumbers\x1aI\n" +
+	"\x1bHighestRecoveryNumbersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"[\n" +
 	"\fRestartToken\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x06R\x05value\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\x06R\aholders\x12\x1b\n" +
@@ -1010,7 +1050,7 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x120\n" +
 	"\x04base\x18\x05 \x01(\v2\x1c.lengthwise.replication.BaseR\x04base\x12 \n" +
 	"\vinitialized\x18\x06 \x01(\bR\vinitialized\x12)\n" +
-	"\x10discards_entries\x18\a \x01(\bR\x0fdiscardsEntries\"\x95\x03\n" +
+	"\x10discards_entries\x18\a \x01(\bR\x0fdiscardsEntries\"\xff\x04\n" +
 	"\x06Report\x12<\n" +
 	"\bidentity\x18\x01 \x01(\v2 .lengthwise.replication.IdentityR\bidentity\x12B\n" +
 	"\n" +
@@ -1021,7 +1061,13 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"\rrestart_token\x18\x05 \x01(\x06R\frestartToken\x12%\n" +
 	"\x0eforced_members\x18\x06 \x03(\tR\rforcedMembers\x12(\n" +
 	"\x10is_force_pending\x18\a \x01(\bR\x0eisForcePending\x12(\n" +
-	"\x10has_copied_files\x18\b \x01(\bR\x0ehasCopiedFiles\"\xaf\x03\n" +
+	"\x10has_copied_files\x18\b \x01(\bR\x0ehasCopiedFiles\x12'\n" +
+	"\x0frecovery_number\x18\t \x01(\x04R\x0erecoveryNumber\x12t\n" +
+	"\x18highest_recovery_numbers\x18\n" +
+	" \x03(\v2:.lengthwise.replication.Report.HighestRecoveryNumbersEntryR\x16highestRecoveryNumbers\x1aI\n" +
+	"\x1bHighestRecoveryNumbersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x03\n" +
 	"\vShardReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1065,7 +1111,7 @@ func file_internal_cluster_replication_schema_schema_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_replication_schema_schema_proto_rawDescData
 }
 
-var file_internal_cluster_replication_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_cluster_replication_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_cluster_replication_schema_schema_proto_goTypes = []any{
 	(*Member)(nil),           // 0: lengthwise.replication.Member
 	(*Membership)(nil),       // 1: lengthwise.replication.Membership
@@ -1079,26 +1125,30 @@ var file_internal_cluster_replication_schema_schema_proto_goTypes = []any{
 	(*Position)(nil),         // 9: lengthwise.replication.Position
 	(*SnapshotHeader)(nil),   // 10: lengthwise.replication.SnapshotHeader
 	(*MembershipChange)(nil), // 11: lengthwise.replication.MembershipChange
+	nil,                      // 12: lengthwise.replication.ReplicaRecord.HighestRecoveryNumbersEntry
+	nil,                      // 13: lengthwise.replication.Report.HighestRecoveryNumbersEntry
 }
 var file_internal_cluster_replication_schema_schema_proto_depIdxs = []int32{
 	0,  // 0: lengthwise.replication.Membership.members:type_name -> lengthwise.replication.Member
 	1,  // 1: lengthwise.replication.Identity.founders:type_name -> lengthwise.replication.Membership
 	2,  // 2: lengthwise.replication.ReplicaRecord.identity:type_name -> lengthwise.replication.Identity
 	4,  // 3: lengthwise.replication.ReplicaRecord.restart_token:type_name -> lengthwise.replication.RestartToken
-	1,  // 4: lengthwise.replication.Base.membership:type_name -> lengthwise.replication.Membership
-	5,  // 5: lengthwise.replication.ShardRecord.base:type_name -> lengthwise.replication.Base
-	2,  // 6: lengthwise.replication.Report.identity:type_name -> lengthwise.replication.Identity
-	1,  // 7: lengthwise.replication.Report.membership:type_name -> lengthwise.replication.Membership
-	8,  // 8: lengthwise.replication.Report.shards:type_name -> lengthwise.replication.ShardReport
-	9,  // 9: lengthwise.replication.ShardReport.committed:type_name -> lengthwise.replication.Position
-	9,  // 10: lengthwise.replication.ShardReport.term_starts:type_name -> lengthwise.replication.Position
-	5,  // 11: lengthwise.replication.SnapshotHeader.base:type_name -> lengthwise.replication.Base
-	0,  // 12: lengthwise.replication.MembershipChange.member:type_name -> lengthwise.replication.Member
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 4: lengthwise.replication.ReplicaRecord.highest_recovery_numbers:type_name -> lengthwise.replication.ReplicaRecord.HighestRecoveryNumbersEntry
+	1,  // 5: lengthwise.replication.Base.membership:type_name -> lengthwise.replication.Membership
+	5,  // 6: lengthwise.replication.ShardRecord.base:type_name -> lengthwise.replication.Base
+	2,  // 7: lengthwise.replication.Report.identity:type_name -> lengthwise.replication.Identity
+	1,  // 8: lengthwise.replication.Report.membership:type_name -> lengthwise.replication.Membership
+	8,  // 9: lengthwise.replication.Report.shards:type_name -> lengthwise.replication.ShardReport
+	13, // 10: lengthwise.replication.Report.highest_recovery_numbers:type_name -> lengthwise.replication.Report.HighestRecoveryNumbersEntry
+	9,  // 11: lengthwise.replication.ShardReport.committed:type_name -> lengthwise.replication.Position
+	9,  // 12: lengthwise.replication.ShardReport.term_starts:type_name -> lengthwise.replication.Position
+	5,  // 13: lengthwise.replication.SnapshotHeader.base:type_name -> lengthwise.replication.Base
+	0,  // 14: lengthwise.replication.MembershipChange.member:type_name -> lengthwise.replication.Member
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_replication_schema_schema_proto_init() }
@@ -1112,7 +1162,7 @@ func file_internal_cluster_replication_schema_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_replication_schema_schema_proto_rawDesc), len(file_internal_cluster_replication_schema_schema_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
