@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,16 +120,27 @@ func (token sampledToken) encodeChunk(keepsLogprobs bool) []byte {
 	return fmt.Appendf(data, `}],"usage":{"completion_tokens":%d}}`, token.runningCount)
 }
 
-// readSampledTokens returns the first tokens of a response that are known to be text. Logprobs bypass the parsers.
+// readSampledTokens returns the first tokens of a response that are known to be text. Logprobs bypass the parsers, but
+// a server may decode each of their tokens alone, so they are used only as far as the message does not contradict them.
 func readSampledTokens(response []byte) (tokens []sampledToken, hasLogprobs bool) {
 	choice := gjson.GetBytes(response, "choices.0")
-	entries, text := choice.Get("logprobs.content").Array(), ""
+	entries, content, text := choice.Get("logprobs.content").Array(), choice.Get("message.content").Str, ""
+	parsedText := cmp.Or(choice.Get("message.reasoning_content").Str, choice.Get("message.reasoning").Str) + content
+	var joinedTokens []byte
+	for _, entry := range entries {
+		joinedTokens = append(joinedTokens, readTokenBytes(entry)...)
+	}
+	isLossless := bytes.Contains(joinedTokens, []byte(parsedText))
 	for index, entry := range entries {
 		token := sampledToken{text: string(readTokenBytes(entry)), rawLogprobs: entry.Raw}
+		if remainingText, isAligned := strings.CutPrefix(parsedText, text); isAligned && !isLossless {
+			token.text = restoreLeadingSpaces(token.text, remainingText)
+		}
 		text += token.text
 		isFinal := index == len(entries)-1 && choice.Get("finish_reason").Str != "length"
-		isText := strings.TrimSpace(text) == "" || hiddenStartPattern.MatchString(text) ||
-			strings.HasPrefix(choice.Get("message.content").Str, text)
+		isConsistent := isLossless || strings.HasPrefix(strings.TrimSpace(parsedText), strings.TrimSpace(text))
+		isText := strings.TrimSpace(text) == "" || isConsistent && hiddenStartPattern.MatchString(text) ||
+			strings.HasPrefix(content, text)
 		if isFinal || !isText || token.text == "" || strings.ContainsRune(token.text, utf8.RuneError) ||
 			markupPattern.MatchString(token.text) {
 			break
@@ -135,6 +148,15 @@ func readSampledTokens(response []byte) (tokens []sampledToken, hasLogprobs bool
 		tokens = append(tokens, token)
 	}
 	return tokens, len(entries) > 0
+}
+
+// restoreLeadingSpaces returns tokenText with the spaces that precede it at the start of remainingText. A SentencePiece
+// tokenizer removes the first space of whatever it decodes.
+func restoreLeadingSpaces(tokenText, remainingText string) string {
+	if spaces, _, isFound := strings.Cut(remainingText, tokenText); isFound && strings.Trim(spaces, " ") == "" {
+		return spaces + tokenText
+	}
+	return tokenText
 }
 
 // readTokenBytes takes an element of logprobs.content.
