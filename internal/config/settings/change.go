@@ -183,9 +183,15 @@ type serverEditor struct {
 }
 
 func (editor serverEditor) addServer(url string, requestedSlots, defaultSlots int) error {
-	slots := cmp.Or(requestedSlots, editor.overrideByURL[url].Slots, editor.listedSlots[url], defaultSlots)
-	editor.overrideByURL[url] = ServerOverride{State: ServerAdded, Slots: slots, WasUnlisted: editor.listedSlots[url] == 0}
-	if slots == editor.listedSlots[url] {
+	previous, listedSlots := editor.overrideByURL[url], editor.listedSlots[url]
+	slots := cmp.Or(requestedSlots, previous.resolveSlots(listedSlots), defaultSlots)
+	editor.overrideByURL[url] = ServerOverride{
+		State:           ServerAdded,
+		Slots:           slots,
+		WasUnlisted:     listedSlots == 0 && (previous.State == "" || previous.WasUnlisted),
+		HasDefaultSlots: requestedSlots == 0 && (previous.Slots == 0 || previous.HasDefaultSlots),
+	}
+	if slots == listedSlots {
 		delete(editor.overrideByURL, url)
 	}
 	return config.CheckSlotCount(slots)

@@ -63,6 +63,16 @@ type ServerOverride struct {
 	Slots int         `json:"slots,omitempty"`
 	// WasUnlisted is set if no source listed the server when it was added.
 	WasUnlisted bool `json:"was_unlisted,omitempty"`
+	// HasDefaultSlots is set if Slots is the pool's default, which applies only while no source lists the server.
+	HasDefaultSlots bool `json:"has_default_slots,omitempty"`
+}
+
+// resolveSlots returns the server's effective slot count. listedSlots is 0 if no source lists it.
+func (override ServerOverride) resolveSlots(listedSlots int) int {
+	if override.HasDefaultSlots {
+		return cmp.Or(listedSlots, override.Slots)
+	}
+	return cmp.Or(override.Slots, listedSlots)
 }
 
 type document struct {
@@ -126,7 +136,7 @@ func (overrides Overrides) ResolveScheduler(pool Pool) (resolved config.Schedule
 func (overrides Overrides) ResolveServers(pool Pool) []Server {
 	overrideByURL, slotsByURL := overrides[pool.Model].Servers, pool.indexSlots()
 	for url, override := range overrideByURL {
-		slotsByURL[url] = cmp.Or(override.Slots, slotsByURL[url])
+		slotsByURL[url] = override.resolveSlots(slotsByURL[url])
 	}
 	zoneByURL := make(map[string]string, len(pool.Servers))
 	for _, server := range pool.Servers {

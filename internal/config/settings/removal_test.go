@@ -31,3 +31,23 @@ func TestRemovalOfUnlistedServerIsStored(t *testing.T) {
 		}
 	}
 }
+
+func TestServerAddedWhileUnlistedKeepsItsListedSlots(t *testing.T) {
+	unlisted, listed := testPools[0], testPools[0]
+	listed.Servers = append(slices.Clone(listed.Servers), config.Server{URL: extra, Slots: 2})
+	for requestedSlots, expected := range map[int][]int{0: {unlisted.Slots, 2}, 5: {5, 5}} {
+		data, err := BuildUpdate(Change{DrainServers: []string{extra}}, []Pool{listed})(nil)
+		testutil.RequireNoError(t, err)
+		for range 2 {
+			data, err = BuildUpdate(Change{AddServers: []string{extra}, Slots: requestedSlots}, []Pool{unlisted})(data)
+			testutil.RequireNoError(t, err)
+			overrides, err := DecodeOverrides(data)
+			testutil.RequireNoError(t, err)
+			for index, pool := range []Pool{unlisted, listed} {
+				if servers := overrides.ResolveServers(pool); !slices.Contains(servers, Server{URL: extra, Slots: expected[index]}) {
+					t.Errorf("Slots=%d: servers are %+v, expected %s with %d slots", requestedSlots, servers, extra, expected[index])
+				}
+			}
+		}
+	}
+}
