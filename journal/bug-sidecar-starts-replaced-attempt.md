@@ -14,11 +14,16 @@ silence. In a replica it lasts 700 ms from the proposal or read barrier that a m
 silence after which that majority elects another leader. After the expiry, the runner asks again and waits. The wait is
 no stall of the server. A pinned reply does not wait, because it has no successor. No message has changed.
 
+Without any allowance for late attempts, seeds 54094 and 54300 of the next 800 still failed. A leader that hears nobody
+still gets its entries stored, until the followers replace it. If the partition heals just then, their acknowledgements
+are less than 700 ms old. A commit therefore confirms nothing if the leader has lacked connections to a majority since
+its proposal.
+
 **Cost.** A request whose preparation outlasts the confirmation takes one more round trip.
 
 **What no gateway can exclude.** A pause or a partition can hold the bytes after the test. A connection that is reset or
 refused while its process lives ends a confirmation early, and so can a round trip that exceeds its duration. Only the
 server could refuse such a request, and no engine has a field for that.
 
-**Tests.** `TestSidecarStartsNoAttemptAfterItsSuccessor` and `TestDeposedLeaderStartsNoAttemptAfterSlowDial` fail without
-the fix.
+**Tests.** `TestSidecarStartsNoAttemptAfterItsSuccessor`, `TestDeposedLeaderStartsNoAttemptAfterSlowDial` and
+`TestLeaderDispatchesNoReplacedAttemptAfterInboundPartition` fail without the fix.

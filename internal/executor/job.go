@@ -38,8 +38,8 @@ type job struct {
 	// attempt is nil unless this leader follows an attempt whose end has not committed.
 	attempt     atomic.Pointer[followedAttempt]
 	subscribers subscriberState
-	// confirmationExpiry is the time until which no successor can have replaced this leader, or nil.
-	confirmationExpiry atomic.Pointer[time.Time]
+	// confirmation is nil before the first dispatch.
+	confirmation atomic.Pointer[leadershipConfirmation]
 	// isPinned is set once the output rules out a continuation.
 	isPinned atomic.Bool
 	// unloadedByteCount is the size of an inherited request's chunks until the bodyGate admits them.

@@ -92,6 +92,8 @@ type Service struct {
 	liveMemory  overload.Budget
 	outputPacer outputPacer
 	bodyGate    bodyGate
+	// isolationTime is when the connections to a majority were last lost or restored, or nil.
+	isolationTime atomic.Pointer[time.Time]
 	// keyBatchers maps a replica to its *keyBatcher.
 	keyBatchers sync.Map
 	// bulkPermits maps a peer to the *semaphore.Weighted of the large submissions that are forwarded to it.
@@ -125,6 +127,7 @@ func New(options Options) *Service {
 	options.Transport.HandleCall(kindCommand, service.handleCommand)
 	options.Transport.HandleCall(kindFindKeys, service.handleFindKeys)
 	options.Transport.HandleMessage(kindDiskFull, service.disks.handleReport)
+	options.Transport.WatchPeers(service.recordIsolation)
 
 	ctx, stop := context.WithCancel(context.Background())
 	service.ctx, service.stop = ctx, stop

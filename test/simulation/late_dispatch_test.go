@@ -21,3 +21,18 @@ func TestDelayedLeaderDoesNotDispatchAttemptThatItsSuccessorHasReplaced(t *testi
 		testutil.ExpectEqual(t, "attempts that reached a server", 1, len(c.listKeyedAttempts()))
 	})
 }
+
+// The followers store the request just before they replace a leader that does not hear them. Their acknowledgements
+// then reach it, less than 700 ms after its proposal.
+func TestLeaderDispatchesNoReplacedAttemptAfterInboundPartition(t *testing.T) {
+	runScript(t, func(c *cluster, leader, _ *replica) {
+		time.Sleep(time.Second)
+		repair := leader.blockInbound(nil)
+		time.Sleep(600 * time.Millisecond)
+		c.clients.Go(func() { _, _ = c.sendCall(leader.buildKeyedRequest(), callTimeout) }) // The call may get 503.
+		time.Sleep(450 * time.Millisecond)
+		repair()
+		time.Sleep(5 * time.Second)
+		c.expectOnlySuccessorAttempts()
+	})
+}
