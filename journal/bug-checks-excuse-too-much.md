@@ -29,9 +29,18 @@ A model that had not written those checks then read them, and narrowed them furt
 **Stricter checks that failed.** With links of 300 ms in every round and no excuse for them, 7 of 160 seeds missed
 `max_wait`. A failover then leaves no working majority for about 5 s. With only that time excused, 1 of 150 runs missed
 it, after the loss of a replica and a server, which is an [open bug](bug-failover-drops-full-queue.md) that the
-check therefore excuses. Forbidding every late attempt failed 3 of about
-1,300 runs, with attempts that were 46 to 607 ms late. A leader dispatches on a commit that is up to 700 ms old, and a
-dial can follow. Only a lease that relies on clocks could exclude the first.
+check therefore excuses.
+
+A third pass narrowed these.
+
+| Check | Before | Now |
+| --- | --- | --- |
+| `start_timeout` | Any overlap with an outage excused it. | The outage must last until the request's deadline. One function decides that for the checker, the simulation and the fault suite. |
+| Repeated faults in the simulation | A target stayed faulty until the whole cluster had recovered, so successive faults of a minority added up to an outage. | Each target is faulty until its own recovery, and an outage lasts while too many are faulty at once. |
+| Repeated faults in the fault suite | They were an outage throughout. | They are one while no majority is ready. |
+| Late attempts | 2.5 s were allowed, and any lateness for 1.5 s after a fault that holds bytes. | The simulation allows none, and the fault suite 1 s. Such a fault excuses them for 100 ms. This needed [two fixes](bug-sidecar-starts-replaced-attempt.md). |
+
+The first three found no bug. Nor did 24 scripted runs in which a queue, full in half of them, met an outage of 1 to 6 s.
 
 **What remains.** `lengthwise check --faults` only counts late attempts, because it does not know the faults. The
 simulation cannot tell a start that a paused sidecar reads late from one whose bytes the pause held, so only a scripted
@@ -40,4 +49,5 @@ is not in CI: it completed 56% on a machine that became busier during the run, w
 change. That share compares two measurements in real time, so a limit of 90% would fail at random.
 
 **Tests.** `TestFaultsExcuseOnlyDocumentedErrors`, `TestLateAttemptIsCountedAndRequiresFault`,
-`TestOverlappingOutagesShortenAWaitOnce` and `TestOnlyADelayedOrRecentAttemptMayFollowItsSuccessor`.
+`TestOverlappingOutagesShortenAWaitOnce`, `TestSuccessiveMinorityFaultsAreNoOutage` and
+`TestOnlyADelayedOrRecentAttemptMayFollowItsSuccessor`.

@@ -13,6 +13,7 @@ import (
 
 	"lengthwise/internal/config"
 	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/checker"
 	"lengthwise/internal/tools/devcluster"
 	"lengthwise/internal/tools/simserver"
 	"lengthwise/internal/tools/workload"
@@ -37,6 +38,7 @@ type harness struct {
 	disks      []syncInterceptor
 	load       *loadGenerator
 	injections []injection
+	outages    []checker.Interval
 	// dispatchesEarly is set if the old build of an upgrade sends a request to a server before its commit.
 	dispatchesEarly bool
 }
@@ -113,6 +115,7 @@ func (h *harness) createOutputDirectory() string {
 func (h *harness) runFault(kind faultKind) {
 	current := injection{kind: kind, startTime: time.Now()}
 	h.logEvent("fault %d: %s (%d requests accepted so far)", len(h.injections)+1, kind.name, h.load.acceptedCount.Load())
+	stopTracking := h.trackOutage(kind)
 	repair := kind.inject(h)
 	current.injectedTime = time.Now()
 	time.Sleep(*faultDuration)
@@ -123,6 +126,7 @@ func (h *harness) runFault(kind faultKind) {
 		h.waitUntilRecovered()
 		current.recoveryTime = time.Now()
 	}
+	stopTracking()
 	h.injections = append(h.injections, current)
 	time.Sleep(settleDuration)
 }

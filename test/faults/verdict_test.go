@@ -20,7 +20,11 @@ import (
 	"lengthwise/internal/tools/workload"
 )
 
-const maxReportedErrorCount = 10
+const (
+	maxReportedErrorCount = 10
+	// lateAttemptTolerance covers the wait for a CPU between a runner's last check and the server's read.
+	lateAttemptTolerance = time.Second
+)
 
 // kindFigures accumulates what clients observed from each injection of one fault kind until the next fault.
 type kindFigures struct {
@@ -40,7 +44,6 @@ type kindFigures struct {
 type verdict struct {
 	*checker.Checker
 	h            *harness
-	outages      []checker.Interval
 	figures      map[string]*kindFigures
 	runStartTime time.Time
 	// disconnectTimes holds, by nonce, when a gateway or sidecar last closed an attempt that had a slot.
@@ -54,7 +57,7 @@ type verdict struct {
 func (h *harness) checkHistories() {
 	var attempts checker.AttemptIndex
 	v, records := newVerdict(h), h.readAttempts()
-	if err := lateattempt.Check(records, h.couldDelayAttempts); err != nil && *oldBinary == "" {
+	if err := lateattempt.Check(records, lateAttemptTolerance, h.couldDelayAttempts); err != nil && *oldBinary == "" {
 		h.t.Error(err) // The previous releases do not check an attempt's age.
 	}
 	for _, record := range records {
@@ -68,7 +71,7 @@ func (h *harness) checkHistories() {
 	var acceptedCount, continuationCount, retryCount, violationCount int
 	var longestGap checker.Maximum
 	for _, path := range paths {
-		v.Checker = checker.New(&attempts, checker.Options{FaultsInjected: true, Outages: v.outages})
+		v.Checker = checker.New(&attempts, checker.Options{FaultsInjected: true, Outages: v.h.outages})
 		h.requireNoError(history.ReadFiles([]string{path}, v))
 		result := v.BuildResult()
 		if result.CountViolations()+result.UnloggedCount > 0 {
@@ -115,9 +118,6 @@ func newVerdict(h *harness) *verdict {
 		figures := v.figures[kind.name]
 		figures.injectionCount++
 		figures.recovery = max(figures.recovery, injection.recoveryTime.Sub(injection.repairTime))
-		if kind.isOutage() {
-			v.outages = append(v.outages, checker.Interval{Start: injection.startTime, End: injection.recoveryTime})
-		}
 	}
 	return v
 }
@@ -167,7 +167,7 @@ func (v *verdict) countRepeatedPrefill(request *history.Request) {
 	}
 }
 
-// recordError permits an accepted request to end in start_timeout if it was open during an outage.
+// recordError permits an accepted request to end in start_timeout if an outage lasted until its deadline.
 // The outages here leave the servers running, so they excuse no other error.
 func (v *verdict) recordError(request *history.Request) {
 	client, acceptance := request.Clients[0], request.FindAcceptance()
@@ -176,9 +176,8 @@ func (v *verdict) recordError(request *history.Request) {
 	}
 	v.findFigures(client.EndTime).errorCount++
 	startTime, endTime := v.convertOffset(request.ScheduledTime), v.convertOffset(client.EndTime)
-	if client.ErrorCode == "start_timeout" && slices.ContainsFunc(v.outages, func(outage checker.Interval) bool {
-		return outage.Overlaps(startTime, endTime)
-	}) {
+	options := checker.Options{Outages: v.h.outages}
+	if client.ErrorCode == "start_timeout" && options.ExplainsError(client.ErrorCode, startTime, endTime) {
 		return
 	}
 	if v.unexpectedErrorCount++; v.unexpectedErrorCount <= maxReportedErrorCount {

@@ -40,9 +40,9 @@ func (set *deliveryDelaySet) recordFault(servers []*server, startTime time.Time)
 	}
 }
 
-// checkLateAttempts permits an attempt long after its successor only if a fault has held its bytes in transit.
+// checkLateAttempts permits an attempt after its successor only if a fault has held its bytes in transit.
 func (c *cluster) checkLateAttempts(records []simserver.AttemptRecord) error {
-	return lateattempt.Check(c.removeForgottenAttempts(records), func(server string, startTime, endTime time.Time) bool {
+	return lateattempt.Check(c.removeForgottenAttempts(records), 0, func(server string, startTime, endTime time.Time) bool {
 		return overlapsAny(c.deliveryDelays.periods[server], startTime, endTime)
 	})
 }

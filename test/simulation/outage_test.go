@@ -5,34 +5,77 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/checker"
 )
 
 // readinessLag is the time for which a replica stays ready after a shard has lost its majority.
 const readinessLag = 1500 * time.Millisecond
 
-// outageTracker measures the part of a round in which its faults exceed what the promises cover.
-// A target counts as faulty from its injection until the whole cluster has recovered.
+// outageTracker measures the parts of a round in which its faults exceed what the promises cover.
+// A target counts as faulty from its injection until it has recovered from the repair.
 type outageTracker struct {
 	cluster           *cluster
 	mutex             sync.Mutex
 	replicas, servers faultBudget
-	// hasServerPartition is set if a replica was cut off from the servers.
-	hasServerPartition bool
-	recoveryTime       time.Time
 	// slowLinkOutages holds the results of sampleReadiness.
 	slowLinkOutages []checker.Interval
 }
 
 type faultBudget struct {
 	maxTargetCount int
-	targetNames    []string
-	// exceededTime is zero while targetNames has at most maxTargetCount elements.
-	exceededTime time.Time
+	periods        []*faultPeriod
+}
+
+// faultPeriod has a zero End until its target has recovered.
+type faultPeriod struct {
+	checker.Interval
+	kind       *faultKind
+	targetName string
+}
+
+// listExcesses returns the periods in which more than maxTargetCount targets were faulty at once.
+func (budget *faultBudget) listExcesses() (excesses []checker.Interval) {
+	var boundaries []time.Time
+	for _, period := range budget.periods {
+		boundaries = append(boundaries, period.Start, period.End)
+	}
+	slices.SortFunc(boundaries, time.Time.Compare)
+	for index := 1; index < len(boundaries); index++ {
+		segment, targetNames := checker.Interval{Start: boundaries[index-1], End: boundaries[index]}, map[string]bool{}
+		for _, period := range budget.periods {
+			if period.Overlaps(segment.Start, segment.End) {
+				targetNames[period.targetName] = true
+			}
+		}
+		if len(targetNames) > budget.maxTargetCount {
+			excesses = append(excesses, segment)
+		}
+	}
+	return checker.MergeIntervals(excesses)
+}
+
+func TestSuccessiveMinorityFaultsAreNoOutage(t *testing.T) {
+	budget := faultBudget{maxTargetCount: 1}
+	addFault := func(targetName string, startSeconds, endSeconds int64) {
+		interval := checker.Interval{Start: time.Unix(startSeconds, 0), End: time.Unix(endSeconds, 0)}
+		budget.periods = append(budget.periods, &faultPeriod{Interval: interval, targetName: targetName})
+	}
+	addFault("a", 1, 3)
+	addFault("a", 2, 4)
+	addFault("b", 4, 6)
+	addFault("c", 7, 9)
+	testutil.ExpectEqual(t, "outages", 0, len(budget.listExcesses()))
+	addFault("a", 8, 12)
+	expected := []checker.Interval{{Start: time.Unix(8, 0), End: time.Unix(9, 0)}}
+	if actual := budget.listExcesses(); !slices.Equal(expected, actual) {
+		t.Errorf("outages: expected %v, actual %v", expected, actual)
+	}
 }
 
 func (c *cluster) newOutageTracker() *outageTracker {
@@ -43,20 +86,16 @@ func (c *cluster) newOutageTracker() *outageTracker {
 	}
 }
 
-func (tracker *outageTracker) recordFault(kind *faultKind, targetName string) {
+func (tracker *outageTracker) recordFault(kind *faultKind, targetName string) *faultPeriod {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	budget := &tracker.replicas
 	if kind.injectIntoServer != nil {
 		budget = &tracker.servers
 	}
-	tracker.hasServerPartition = tracker.hasServerPartition || kind == serverPartition
-	if slices.Contains(budget.targetNames, targetName) {
-		return
-	}
-	if budget.targetNames = append(budget.targetNames, targetName); len(budget.targetNames) == budget.maxTargetCount+1 {
-		budget.exceededTime = time.Now()
-	}
+	period := &faultPeriod{Interval: checker.Interval{Start: time.Now()}, kind: kind, targetName: targetName}
+	budget.periods = append(budget.periods, period)
+	return period
 }
 
 // watchSlowLinks samples the readiness of the replicas until the returned function is called.
@@ -78,7 +117,7 @@ func (tracker *outageTracker) sampleReadiness() {
 	var checks sync.WaitGroup
 	for _, r := range replicas {
 		checks.Go(func() {
-			if _, err := r.cluster.fetchBody(httpCall{address: r.Listen, path: "/readyz/replica"}, callTimeout); err == nil {
+			if r.hasRecovered() {
 				readyCount.Add(1)
 			}
 		})
@@ -87,53 +126,54 @@ func (tracker *outageTracker) sampleReadiness() {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	lacksMajority := int(readyCount.Load()) <= len(replicas)/2
-	if len(tracker.replicas.targetNames) > 0 && (lacksMajority || len(tracker.servers.targetNames) > 0) {
+	if len(tracker.replicas.periods) > 0 && (lacksMajority || len(tracker.servers.periods) > 0) {
 		period := checker.Interval{Start: sampleTime.Add(-readinessLag), End: sampleTime.Add(pollInterval)}
 		tracker.slowLinkOutages = append(tracker.slowLinkOutages, period)
 	}
 }
 
-// pollRecovery follows the last repair. Unlike checkRecovered, it sends no request to a server.
-func (tracker *outageTracker) pollRecovery(deadline time.Time) {
-	if tracker.replicas.exceededTime.IsZero() && tracker.servers.exceededTime.IsZero() {
-		return
-	}
-	for ; time.Now().Before(deadline); time.Sleep(pollInterval) {
-		cells, err := tracker.cluster.fetchCells()
-		healthyCount := 0
-		for _, hosted := range cells {
-			for _, status := range hosted.Servers {
-				if status.State == cell.ServerHealthy {
-					healthyCount++
+func (r *replica) hasRecovered() bool {
+	_, err := r.cluster.fetchBody(httpCall{address: r.Listen, path: "/readyz/replica"}, callTimeout)
+	return err == nil
+}
+
+// hasRecovered sends no request to the server, unlike checkRecovered.
+func (s *server) hasRecovered() bool {
+	for _, r := range s.cluster.replicas {
+		status, _ := r.fetchStatus() // An unreachable replica has no cells.
+		for _, hosted := range status.Cells {
+			for _, listed := range hosted.Servers {
+				if listed.URL == s.getPoolURL() {
+					return listed.State == cell.ServerHealthy
 				}
 			}
 		}
-		if err == nil && healthyCount == tracker.cluster.ServerCount && tracker.cluster.checkReady() == nil {
-			tracker.recoveryTime = time.Now()
-			return
-		}
 	}
+	return false
 }
 
-// recordOutages adds the outages of the round to those of the cluster, which must have recovered.
+// pollRecovery follows the repair of a fault. ctx ends once the whole cluster has recovered.
+func (period *faultPeriod) pollRecovery(ctx context.Context, hasRecovered func() bool) {
+	for ctx.Err() == nil && !hasRecovered() {
+		timing.Sleep(ctx, pollInterval)
+	}
+	period.End = time.Now()
+}
+
+// recordOutages adds the outages of the round to those of the cluster. Every pollRecovery must have returned.
 func (tracker *outageTracker) recordOutages() {
 	c := tracker.cluster
-	for _, period := range checker.MergeIntervals(tracker.slowLinkOutages) {
-		c.logger.Info("OUTAGE ON SLOW LINKS", "start", formatTime(period.Start), "end", formatTime(period.End))
-		c.outages = append(c.outages, period)
-	}
-	if tracker.recoveryTime.IsZero() {
-		tracker.recoveryTime = time.Now()
-	}
-	for _, budget := range []*faultBudget{&tracker.replicas, &tracker.servers} {
-		if budget.exceededTime.IsZero() {
-			continue
-		}
-		outage := checker.Interval{Start: budget.exceededTime, End: tracker.recoveryTime}
+	replicaOutages, serverOutages := tracker.replicas.listExcesses(), tracker.servers.listExcesses()
+	for _, outage := range checker.MergeIntervals(slices.Concat(replicaOutages, serverOutages, tracker.slowLinkOutages)) {
 		c.logger.Info("OUTAGE", "start", formatTime(outage.Start), "end", formatTime(outage.End))
 		c.outages = append(c.outages, outage)
+	}
+	c.serverOutages = append(c.serverOutages, serverOutages...)
+	for _, outage := range replicaOutages {
 		// Without a majority, a leader that is cut off from the servers cannot transfer its shards.
-		if budget == &tracker.servers || tracker.hasServerPartition {
+		if slices.ContainsFunc(tracker.replicas.periods, func(period *faultPeriod) bool {
+			return period.kind == serverPartition && period.Overlaps(outage.Start, outage.End)
+		}) {
 			c.serverOutages = append(c.serverOutages, outage)
 		}
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -40,22 +41,25 @@ func (c *cluster) runRound(current round) {
 	if current.damagesResults {
 		c.damageResultsEverywhere()
 	}
-	var injectors sync.WaitGroup
+	var injectors, pollers sync.WaitGroup
 	tracker := c.newOutageTracker()
 	defer tracker.recordOutages()
 	if current.linkDelay > maxToleratedLinkDelay {
 		stopWatching := tracker.watchSlowLinks()
 		defer stopWatching()
 	}
+	ctx, stopPolling := context.WithCancel(c.ctx)
+	defer pollers.Wait()
+	defer stopPolling()
 	for _, planned := range current.faults {
-		injectors.Go(func() { c.runFault(planned, current, tracker) })
+		injectors.Go(func() {
+			period, hasRecovered := c.runFault(planned, current, tracker)
+			pollers.Go(func() { period.pollRecovery(ctx, hasRecovered) })
+		})
 	}
 	injectors.Wait()
-	endTime := startTime.Add(roundDuration)
-	injectors.Go(func() { tracker.pollRecovery(endTime) })
-	time.Sleep(time.Until(endTime))
+	time.Sleep(time.Until(startTime.Add(roundDuration)))
 	c.requireNoError(waitUntilSuccess(c.checkRecovered))
-	injectors.Wait()
 	if c.mayLoseGenerations(current) {
 		c.lossPeriods = append(c.lossPeriods, checker.Interval{Start: startTime, End: time.Now()})
 	}
@@ -67,7 +71,10 @@ func (c *cluster) runRound(current round) {
 	}
 }
 
-func (c *cluster) runFault(planned fault, current round, tracker *outageTracker) {
+// runFault returns after the repair, with the test for the target's recovery.
+func (c *cluster) runFault(
+	planned fault, current round, tracker *outageTracker,
+) (period *faultPeriod, hasRecovered func() bool) {
 	time.Sleep(planned.start)
 	c.firstFaultTime.CompareAndSwap(nil, new(time.Now()))
 	var repair repairFunc
@@ -75,7 +82,7 @@ func (c *cluster) runFault(planned fault, current round, tracker *outageTracker)
 	random, logger := newRandom(planned.seed), c.logger.With("kind", planned.kind.name)
 	if planned.kind.injectIntoServer != nil {
 		target := c.claimServer(random)
-		tracker.recordFault(planned.kind, target.name)
+		period, hasRecovered = tracker.recordFault(planned.kind, target.name), target.hasRecovered
 		delayedServers = planned.kind.listDelayedServers([]*server{target})
 		logger, repair = logger.With("target", target.name), planned.kind.injectIntoServer(target, random)
 	} else {
@@ -83,7 +90,7 @@ func (c *cluster) runFault(planned fault, current round, tracker *outageTracker)
 		if current.isRolling {
 			defer target.isTargeted.Store(false)
 		}
-		tracker.recordFault(planned.kind, target.Name)
+		period, hasRecovered = tracker.recordFault(planned.kind, target.Name), target.hasRecovered
 		delayedServers = planned.kind.listDelayedServers(c.servers)
 		logger, repair = logger.With("target", target.Name), planned.kind.injectIntoReplica(target, random)
 	}
@@ -97,6 +104,7 @@ func (c *cluster) runFault(planned fault, current round, tracker *outageTracker)
 	}
 	logger.Info("REPAIRING")
 	repair()
+	return period, hasRecovered
 }
 
 func (c *cluster) claimServer(random *rand.Rand) *server {

@@ -155,8 +155,9 @@ func (c *cluster) checkDrained(recorded *history.History) error {
 }
 
 func (c *cluster) isExplainedByOutage(errorCode string, startTime, endTime time.Time) bool {
-	return errorCode == "start_timeout" && overlapsAny(c.outages, startTime, endTime) ||
-		errorCode == "attempts_exhausted" && overlapsAny(c.serverOutages, startTime, endTime)
+	outages := map[string][]checker.Interval{"start_timeout": c.outages, "attempts_exhausted": c.serverOutages}
+	options := checker.Options{Outages: outages[errorCode]}
+	return options.ExplainsError(errorCode, startTime, endTime)
 }
 
 func overlapsAny(periods []checker.Interval, startTime, endTime time.Time) bool {

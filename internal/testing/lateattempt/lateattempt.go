@@ -1,4 +1,4 @@
-// Package lateattempt finds the attempts that reached a server long after the gateway had replaced them.
+// Package lateattempt finds the attempts that reached a server after the gateway had replaced them.
 package lateattempt
 
 import (
@@ -10,18 +10,14 @@ import (
 	"lengthwise/internal/tools/simserver"
 )
 
-const (
-	// maxEvidenceAge is the greatest age of the commit on which a leader dispatches an attempt, 700 ms, plus that of the
-	// call on which a sidecar does, 300 ms. A successor can overtake the attempt within that time.
-	maxEvidenceAge = time.Second
-	// maxPreparationDuration covers the dial and the probe of the server, which follow the dispatch.
-	maxPreparationDuration = 1500 * time.Millisecond
-)
+// maxDeliveryDuration is the time after a fault's repair in which the bytes that it has held arrive.
+const maxDeliveryDuration = 100 * time.Millisecond
 
-// Check returns an error for each attempt that arrived later after its successor than its dispatch explains.
+// Check returns an error for each attempt that arrived more than tolerance after its successor.
 // wasDelayed reports whether, in a period, a fault could hold the bytes that were on their way to server.
 func Check(
-	records []simserver.AttemptRecord, wasDelayed func(server string, startTime, endTime time.Time) bool,
+	records []simserver.AttemptRecord, tolerance time.Duration,
+	wasDelayed func(server string, startTime, endTime time.Time) bool,
 ) (violations error) {
 	recordsByID := map[string][]simserver.AttemptRecord{}
 	for _, record := range records {
@@ -32,9 +28,9 @@ func Check(
 		arrivalTime, others := time.Unix(0, record.ArrivalTime), recordsByID[record.RequestID]
 		index := slices.IndexFunc(others, func(other simserver.AttemptRecord) bool {
 			return other.AttemptNumber > record.AttemptNumber &&
-				time.Duration(record.ArrivalTime-other.ArrivalTime) > maxEvidenceAge+maxPreparationDuration
+				time.Duration(record.ArrivalTime-other.ArrivalTime) > tolerance
 		})
-		if index >= 0 && !wasDelayed(record.Server, arrivalTime.Add(-maxPreparationDuration), arrivalTime) {
+		if index >= 0 && !wasDelayed(record.Server, arrivalTime.Add(-maxDeliveryDuration), arrivalTime) {
 			violations = errors.Join(violations, fmt.Errorf(
 				"attempt %d of %s reached %s at %s, %s after attempt %d, which no fault explains",
 				record.AttemptNumber, record.RequestID, record.Server, arrivalTime.Format("15:04:05.000"),

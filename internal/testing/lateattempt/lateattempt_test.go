@@ -17,7 +17,7 @@ func TestOnlyADelayedOrRecentAttemptMayFollowItsSuccessor(t *testing.T) {
 			{RequestID: "a", AttemptNumber: 1, ArrivalTime: int64(testCase.lateness)},
 			{RequestID: "b", AttemptNumber: 1, ArrivalTime: int64(time.Hour)},
 		}
-		err := Check(records, func(string, time.Time, time.Time) bool { return testCase.wasDelayed })
+		err := Check(records, 2*time.Second, func(string, time.Time, time.Time) bool { return testCase.wasDelayed })
 		if (err == nil) != testCase.isExpected {
 			t.Errorf("%+v: actual error %v", testCase, err)
 		}

@@ -18,6 +18,7 @@ import (
 const (
 	maxExampleCount          = 5
 	defaultQuantumTokenCount = 256
+	defaultMaxWait           = 10 * time.Second
 )
 
 // Options states the gateway's configuration and the run's faults. Zero values mean the defaults.
@@ -75,7 +76,7 @@ type Checker struct {
 
 // New returns a checker. If attempts is empty, only the clients' observations are checked.
 func New(attempts *AttemptIndex, options Options) *Checker {
-	options.MaxWait = cmp.Or(options.MaxWait, 10*time.Second)
+	options.MaxWait = cmp.Or(options.MaxWait, defaultMaxWait)
 	options.MaxPause = cmp.Or(options.MaxPause, time.Minute)
 	options.Tolerance = cmp.Or(options.Tolerance, 250*time.Millisecond)
 	options.SlotCount = cmp.Or(options.SlotCount, simserver.DefaultSlotCount)

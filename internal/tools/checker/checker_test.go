@@ -96,10 +96,10 @@ func (s *scenario) splitAttempt(index int, tokenCounts [][2]int) {
 	}
 }
 
-// addOutage adds one that ends just after the acceptance, and so does not shorten the measured wait.
+// addOutage adds one at the request's deadline, which is too short to shorten the measured wait.
 func (s *scenario) addOutage() {
 	s.options.FaultsInjected = true
-	s.options.Outages = []Interval{{time.Unix(0, runStart), time.Unix(0, runStart+second+1)}}
+	s.options.Outages = []Interval{{time.Unix(0, runStart+11*second-1), time.Unix(0, runStart+11*second+1)}}
 }
 
 var violationCases = []struct {

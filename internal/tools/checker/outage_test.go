@@ -15,7 +15,8 @@ func TestFaultsExcuseOnlyDocumentedErrors(t *testing.T) {
 		outageStartSeconds int64
 		expectedCount      int
 	}{
-		{"start_timeout", 0, 5, 0},
+		{"start_timeout", 0, 10, 0},
+		{"start_timeout", 0, 5, 1},
 		{"start_timeout", 0, 12, 1},
 		{"start_timeout", 0, -1, 1},
 		{"attempts_exhausted", 0, 5, 0},
@@ -28,7 +29,7 @@ func TestFaultsExcuseOnlyDocumentedErrors(t *testing.T) {
 		edited, startTime := buildScenario(), time.Unix(0, runStart+testCase.outageStartSeconds*second)
 		edited.failWithoutStart(11)
 		edited.client.ErrorCode, edited.client.TokenCount = testCase.code, testCase.tokenCount
-		edited.options = Options{FaultsInjected: true, Outages: []Interval{{startTime, startTime.Add(time.Second)}}}
+		edited.options = Options{FaultsInjected: true, Outages: []Interval{{startTime, startTime.Add(2 * time.Second)}}}
 		if result := edited.checkRun(); result.Verdicts[3].ViolationCount != testCase.expectedCount {
 			t.Errorf("%+v: actual:\n%s", testCase, result)
 		}

@@ -200,7 +200,7 @@ func (request *observedRequest) isAlwaysRefused() bool {
 }
 
 // checkNotDropped permits the loss of a reply that has begun in a run with faults, and
-// the errors for a lack of servers if the request was open during an outage.
+// the errors for a lack of servers that an outage explains.
 func (request *observedRequest) checkNotDropped() error {
 	terminal := request.findTerminalClient()
 	switch code := terminal.GetErrorCode(); {
@@ -209,24 +209,36 @@ func (request *observedRequest) checkNotDropped() error {
 	case !request.options.FaultsInjected:
 		return fmt.Errorf("the request was accepted and ended in error %q without any fault", code)
 	case code == "server_lost" && terminal.TokenCount > 0,
-		(code == "start_timeout" || code == "resume_timeout" || code == "attempts_exhausted") && request.overlapsOutage():
+		request.isExplainedByOutage(code):
 		return nil
 	default:
 		return fmt.Errorf("the request was accepted and ended in error %q, which no outage explains", code)
 	}
 }
 
-// overlapsOutage reports whether an outage falls between the request's arrival and the first terminal result.
-func (request *observedRequest) overlapsOutage() bool {
+// isExplainedByOutage judges the period from the request's arrival to its first terminal result.
+func (request *observedRequest) isExplainedByOutage(errorCode string) bool {
 	endTime, origin := int64(math.MaxInt64), request.header.StartUnixNanos
 	for _, client := range request.Clients {
 		if client.IsTerminal() {
 			endTime = min(endTime, client.EndTime)
 		}
 	}
-	return slices.ContainsFunc(request.options.Outages, func(outage Interval) bool {
-		return outage.Overlaps(time.Unix(0, origin+request.ScheduledTime), time.Unix(0, origin+endTime))
-	})
+	startTime := request.ScheduledTime
+	return request.options.ExplainsError(errorCode, time.Unix(0, origin+startTime), time.Unix(0, origin+endTime))
+}
+
+// ExplainsError reports whether Outages permit errorCode for a request that was open from startTime to endTime.
+// An outage that has ended before the request's deadline does not explain start_timeout.
+func (options *Options) ExplainsError(errorCode string, startTime, endTime time.Time) bool {
+	switch errorCode {
+	case "start_timeout":
+		startTime = startTime.Add(min(cmp.Or(options.MaxWait, defaultMaxWait), endTime.Sub(startTime)))
+	case "resume_timeout", "attempts_exhausted":
+	default:
+		return false
+	}
+	return slices.ContainsFunc(options.Outages, func(outage Interval) bool { return outage.Overlaps(startTime, endTime) })
 }
 
 func (request *observedRequest) checkWait() error {
