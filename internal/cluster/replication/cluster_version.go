@@ -31,16 +31,22 @@ func (e envelope) getSupportedVersion() uint64 {
 }
 
 // GetClusterVersion returns the version whose formats every member knows, which is at least 2.
-// It never falls. Replicas learn of a change at slightly different
+// It falls only if an empty replica joins another cluster. Replicas learn of a change at slightly different
 // times, so it decides what to propose, store and send, never how an entry is applied.
 func (n *Node) GetClusterVersion() int { return int(n.clusterVersion.Load()) }
+
+// setClusterVersion may lower the version only of a replica without entries.
+func (n *Node) setClusterVersion(version uint64) {
+	version = max(version, minClusterVersion)
+	n.clusterVersion.Store(version)
+	n.options.Transport.SetClusterVersion(int(version))
+}
 
 func (n *Node) raiseClusterVersion(version uint64) {
 	if version <= n.clusterVersion.Load() {
 		return
 	}
-	n.clusterVersion.Store(version)
-	n.options.Transport.SetClusterVersion(int(version))
+	n.setClusterVersion(version)
 	if n.identity != nil {
 		n.options.Logger.Info("cluster version raised; older builds can no longer join", "cluster_version", version)
 		n.queueReplicaRecord()
@@ -96,7 +102,9 @@ func (n *Node) exchangeClusterVersion(header envelope) error {
 	if supported, required := header.getSupportedVersion(), n.clusterVersion.Load(); supported < required {
 		return fmt.Errorf("peer supports cluster_version=%d, expected %d: upgrade it", supported, required)
 	}
-	if header.clusterID != 0 {
+	if header.clusterID != 0 && n.identity == nil { // An earlier message can have come from another cluster.
+		n.setClusterVersion(header.clusterVersion)
+	} else if header.clusterID != 0 {
 		n.raiseClusterVersion(header.clusterVersion)
 	}
 	return nil

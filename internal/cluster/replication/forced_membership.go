@@ -192,7 +192,7 @@ func (n *Node) adoptInterruptedIdentity(identity *schema.Identity) {
 // followForcedIdentity handles a message with another cluster ID, and returns true if it has taken that ID.
 // A replica without entries takes the identity of any cluster of the same founding that is adding it. The generation
 // cannot decide, because a repeated restore has the same one, or a lower one if its backup is older.
-func (n *Node) followForcedIdentity(p *peer, kind transport.Kind, body []byte) bool {
+func (n *Node) followForcedIdentity(p *peer, clusterVersion uint64, kind transport.Kind, body []byte) bool {
 	hasData := func(s *shard) bool {
 		return s.log.initialized || s.log.getLastIndex() > 0 || s.installing || s.applier.stateMachine.GetDurableIndex() > 0
 	}
@@ -206,6 +206,12 @@ func (n *Node) followForcedIdentity(p *peer, kind transport.Kind, body []byte) b
 		return false
 	}
 	n.setIdentity(report.Identity)
+	if clusterVersion < n.clusterVersion.Load() {
+		n.retention.limitLifetime(0, n.now) // An older build refuses a log with a record of the higher version.
+	}
+	// The previous cluster's version would finalize this one, and its numbers would mark these directories as replaced.
+	n.setClusterVersion(clusterVersion)
+	n.recoveryNumbers.highest = nil
 	n.queueReplicaRecord()
 	n.newestMembership.Store(report.Membership) // The revisions of two restores are not comparable.
 	for _, other := range n.peers {

@@ -85,16 +85,21 @@ func addAfterRepeatedRestore(t *testing.T, forceCount int, restartsEmptyReplica 
 			startReplicas(added)
 		}
 		survivor.disk = backup
-		c.histories[0].mutex.Lock()
-		c.histories[0].entries = c.histories[0].entries[:entryCount]
-		clear(c.histories[0].leaders)
-		c.histories[0].mutex.Unlock()
-		c.idle.Store(false)
-		c.startForced(getNames(survivor), survivor)
-		c.requireMembers(survivor)
-		testutil.RequireNoError(c.t, survivor.node.AddMember(c.createContext(waitTimeout), added.getMember()))
-		c.requireMembers(c.replicas...)
+		c.restoreAndAdd(survivor, added, entryCount)
 	})
+}
+
+// restoreAndAdd forces survivor, whose disk is a backup with entryCount entries, and adds the empty replica.
+func (c *testCluster) restoreAndAdd(survivor, added *testReplica, entryCount int) {
+	c.histories[0].mutex.Lock()
+	c.histories[0].entries = c.histories[0].entries[:entryCount]
+	clear(c.histories[0].leaders)
+	c.histories[0].mutex.Unlock()
+	c.idle.Store(false)
+	c.startForced(getNames(survivor), survivor)
+	c.requireMembers(survivor)
+	testutil.RequireNoError(c.t, survivor.node.AddMember(c.createContext(waitTimeout), added.getMember()))
+	c.requireMembers(c.replicas...)
 }
 
 // Two restores of one cluster run at once. The empty replica receives only their reports, so it stays without entries.
@@ -144,4 +149,53 @@ func (r *testReplica) deliverReport(recipient *testReplica) {
 		recipient.node.handlePeerMessage(recipient.node.getPeer(r.name), kindReport, payload)
 		return nil
 	}))
+}
+
+// The empty replica has met a restore that was then finalized. The second restore must still be able to roll back.
+func TestEmptyReplicaFinalizesNoRestoreOfOlderBackup(t *testing.T) {
+	runWithStoppedCluster(t, clusterOptions{replicaCount: 2, shardCount: 1}, func(c *testCluster) {
+		survivor, added := c.replicas[0], c.replicas[1]
+		survivor.isOldBuild, added.isOldBuild = true, true
+		startReplicas(c.replicas...)
+		c.requireProgress(c.replicas...)
+		c.pauseClients()
+		crashReplicas(c.replicas...)
+		survivor.isOldBuild, added.isOldBuild = false, false
+		backup, entryCount := survivor.disk.cloneSynced(), c.getHistoryLengths()[0]
+		c.startForced(getNames(survivor), survivor)
+		time.Sleep(2 * firstReportTimeout)
+		c.wipeAndRestart(added)
+		time.Sleep(firstReportTimeout)
+		c.requireError(nil, survivor.node.FinalizeUpgrade(c.createContext(time.Second)))
+		crashReplicas(survivor)
+		startReplicas(survivor) // It reports a recovery number, which the backup lacks.
+		time.Sleep(4 * firstReportTimeout)
+		c.requireClusterVersion(transport.LatestVersion, c.replicas...)
+		crashReplicas(survivor)
+
+		survivor.disk = backup
+		c.restoreAndAdd(survivor, added, entryCount)
+		c.requireClusterVersion(minClusterVersion, c.replicas...)
+		crashReplicas(added)
+		startReplicas(added)
+		time.Sleep(firstReportTimeout)
+		c.requireClusterVersion(minClusterVersion, c.replicas...)
+		c.requireError(nil, survivor.node.callOnLoop(func() error {
+			testutil.ExpectEqual(c.t, "recovery number", 0, survivor.node.recoveryNumbers.highest[survivor.name])
+			return nil
+		}))
+	})
+}
+
+func TestReplicaWithoutIdentityKeepsNoVersionOfAnotherCluster(t *testing.T) {
+	runWithStoppedCluster(t, clusterOptions{replicaCount: 2, shardCount: 1}, func(c *testCluster) {
+		empty := c.replicas[1]
+		startReplicas(empty)
+		for _, version := range []uint64{transport.LatestVersion, ClusterVersion3} {
+			flags := uint64(transport.LatestVersion) << supportedVersionShift
+			header := envelope{clusterVersion: version, clusterID: version, flags: flags}
+			c.requireError(nil, empty.node.callOnLoop(func() error { return empty.node.exchangeClusterVersion(header) }))
+			c.requireClusterVersion(int(version), empty)
+		}
+	})
 }

@@ -93,7 +93,7 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 			return nil
 		}
 		n.detectSecondFounding(p, kind, input.remaining)
-		if !n.followForcedIdentity(p, kind, input.remaining) {
+		if !n.followForcedIdentity(p, header.clusterVersion, kind, input.remaining) {
 			return fmt.Errorf("cluster_id=%016x, expected %016x: a replica of another cluster can join only with an "+
 				"empty data directory", header.clusterID, clusterID)
 		}

@@ -60,13 +60,15 @@ func (r *logReplay) replayRecord(sequence uint64, value []byte) error {
 	r.lastSequence = sequence
 	r.retention.addRecord(sequence, len(value), 0)
 	input := decoder{remaining: value}
-	r.clusterVersion = max(r.clusterVersion, input.readVersion())
+	version := input.readVersion()
+	r.clusterVersion = max(r.clusterVersion, version)
 	switch recordType := input.readInteger(); recordType {
 	case recordEntry:
 		return r.replayEntry(sequence, &input)
 	case recordShard:
 		return r.replayShardRecord(input.remaining)
 	case recordReplica:
+		r.clusterVersion = version // It is lower than before if an empty replica has joined another cluster.
 		r.replica = &schema.ReplicaRecord{}
 		return r.replica.UnmarshalVT(input.remaining)
 	default:
