@@ -32,8 +32,16 @@ func (service *Service) startRetryTracking(ctx context.Context) {
 		tracker:        delivery.NewTracker(service.options.Transport, service.claimDelivery, service.areClaimsBinding),
 		confirmedTerms: make([]atomic.Uint64, len(service.shards)),
 	}
+	for _, shard := range service.shards {
+		if shard.GetAppliedIndex() > 0 {
+			service.retries.tracker.RecordLoad(shard.ListLive())
+		}
+	}
 	service.workers.Go(func() { service.retries.tracker.Run(ctx) })
 }
+
+// OnRestore is the store's Options.OnRestore.
+func (service *Service) OnRestore(live []request.View) { service.retries.tracker.RecordLoad(live) }
 
 // OnProgress is part of the store's Options.OnProgress.
 func (service *Service) OnProgress(progress store.Progress) {
@@ -52,6 +60,12 @@ func (service *Service) AttachRetry(ctx context.Context, spec *request.Spec) (re
 		return request.ID{}, false
 	}
 	view, err := service.readView(ctx, spec.Caller, id)
+	if err == nil && view.IsFinished() { // If a snapshot replaced its end, the index lacks the failure or the expiry.
+		if service.retries.tracker.RecordEnd(view.Summary); !service.retries.tracker.IsCandidate(id) {
+			service.EndDelivery(id, true)
+			return service.AttachRetry(ctx, spec)
+		}
+	}
 	// A replica that has lost a request to a claim still offers it, although the claimant may have delivered it.
 	claimant := view.GetDeliveryClaimant()
 	if isAbsent(err) || claimant != "" && (claimant != service.name || isFromPeer) || err != nil && isFromPeer {

@@ -20,6 +20,7 @@ import (
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
+	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cellservice"
 	"lengthwise/internal/telemetry"
@@ -162,6 +163,7 @@ func (replica *replica) openStore() (err error) {
 	options.GetClusterVersion = func() int { return replica.node.GetClusterVersion() }
 	options.ListCopies, options.LoadPresentation = replica.listCopies, replica.loadPresentation
 	options.FetchDamagedParts = replica.fetchDamagedParts
+	options.OnRestore = func(live []request.View) { replica.executor.OnRestore(live) }
 	options.OnProgress = func(progress store.Progress) {
 		replica.executor.OnProgress(progress)
 		replica.recordMetricsAndUsage(progress)

@@ -129,6 +129,11 @@ func (shard *Shard) activateGeneration(restored shardState) error {
 	})
 	shard.shardState = restored
 	shard.publishLoadedState()
+	if onRestore := shard.store.options.OnRestore; onRestore != nil {
+		var live []request.View
+		shard.visitLive(func(state *requestState) { live = append(live, request.View{Summary: state.view.Summary}) })
+		onRestore(live)
+	}
 	shard.signalApplied()
 	return nil
 }

@@ -87,6 +87,9 @@ type Options struct {
 	OnApply func(shard int, term, sequence uint64)
 	// OnProgress is called during Apply. It must neither block nor call the store.
 	OnProgress func(Progress)
+	// OnRestore receives the live requests of a snapshot, before any reader sees it. The entries that the snapshot
+	// replaces cause no OnProgress. It may be nil, and must neither block nor call the store.
+	OnRestore func(live []request.View)
 }
 
 // Store holds the state of every shard of one replica.

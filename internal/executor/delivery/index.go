@@ -62,7 +62,21 @@ func newIndex() *index {
 func (index *index) addCandidate(id request.ID, key bodyKey, isSilentUntilEnd bool) {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	index.candidates[id] = candidate{key: key, expiryTime: id.Time().Add(maxAge), isSilentUntilEnd: isSilentUntilEnd}
+	index.addLocked(id, candidate{key: key, expiryTime: id.Time().Add(maxAge), isSilentUntilEnd: isSilentUntilEnd})
+}
+
+// addMissingCandidate leaves a candidate from the local log unchanged.
+func (index *index) addMissingCandidate(id request.ID, added candidate) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	if _, exists := index.candidates[id]; !exists {
+		index.addLocked(id, added)
+	}
+}
+
+func (index *index) addLocked(id request.ID, added candidate) {
+	key := added.key
+	index.candidates[id] = added
 	if index.idsByKey[key] == nil {
 		index.idsByKey[key] = map[request.ID]struct{}{}
 	}
@@ -85,6 +99,25 @@ func (index *index) isSilentUntilEnd(id request.ID) bool {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
 	return index.candidates[id].isSilentUntilEnd
+}
+
+func (index *index) isCandidate(id request.ID, now time.Time) bool {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	return now.Before(index.candidates[id].expiryTime)
+}
+
+// listUndelivered returns the keys of the candidates that are held or abandoned.
+func (index *index) listUndelivered() map[request.ID]bodyKey {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	keys := map[request.ID]bodyKey{}
+	for id, state := range index.states {
+		if listed, exists := index.candidates[id]; exists && state != transferred {
+			keys[id] = listed.key
+		}
+	}
+	return keys
 }
 
 func (index *index) getState(id request.ID) state {

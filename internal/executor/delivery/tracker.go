@@ -26,9 +26,10 @@ import (
 
 // Cluster version 2 uses kinds 80 and 81 for another protocol. Each side treats a peer that fails its query as doubt.
 const (
-	kindQuery     transport.Kind = 82 + iota // concatenated IDs; the reply has one state for each
-	kindTake                                 // one ID; the reply is not empty if the request is handed over
-	kindCheckPeer                            // a replica's name; the reply is not empty if that replica is connected
+	kindQuery           transport.Kind = 82 + iota // concatenated IDs; the reply has one state for each
+	kindTake                                       // one ID; the reply is not empty if the request is handed over
+	kindCheckPeer                                  // a replica's name; the reply is not empty if that replica is connected
+	kindListUndelivered                            // empty; the reply has a length-prefixed request.Summary for each held or abandoned request
 )
 
 const (
@@ -42,6 +43,7 @@ const (
 type Tracker struct {
 	transport *transport.Transport
 	index     *index
+	backfill  backfill
 	// claimDelivery commits this replica's claim on an unfinished request. It returns false in doubt.
 	claimDelivery func(ctx context.Context, caller string, id request.ID) bool
 	// areClaimsBinding reports whether every replica applies claims.
@@ -71,6 +73,7 @@ func NewTracker(
 		}
 		return nil, nil
 	})
+	peers.HandleCall(kindListUndelivered, tracker.handleListUndelivered)
 	return tracker
 }
 
@@ -94,6 +97,11 @@ func (tracker *Tracker) RecordEnd(summary *request.Summary) {
 	}
 }
 
+// IsCandidate reports whether the index has the request, and it has not expired.
+func (tracker *Tracker) IsCandidate(id request.ID) bool {
+	return tracker.index.isCandidate(id, time.Now())
+}
+
 // Hold reserves a new request for the local call that is about to submit it.
 func (tracker *Tracker) Hold(id request.ID) { tracker.index.swapState(id, absent, held) }
 
@@ -110,11 +118,15 @@ func (tracker *Tracker) Release(id request.ID, isAbandoned bool) {
 }
 
 // Attach holds and returns an undelivered request with spec's caller and fingerprint. Without a local candidate it
-// sends no message. isFromPeer is set if another replica has handed the request over.
+// sends no message, except once after RecordLoad. isFromPeer is set if another replica has handed the request over.
 func (tracker *Tracker) Attach(ctx context.Context, spec *request.Spec) (id request.ID, isFromPeer, isAttached bool) {
 	for range maxRoundCount {
+		fetchCount := tracker.backfill.fetchCount.Load()
 		available := tracker.selectAvailable(ctx, tracker.index.listCandidates(newBodyKey(spec), time.Now()))
 		if len(available) == 0 {
+			if tracker.fetchCandidates(ctx); tracker.backfill.fetchCount.Load() != fetchCount {
+				continue
+			}
 			break
 		}
 		selected := available[rand.IntN(len(available))]
