@@ -133,6 +133,15 @@ func (call *call) getView() (request.View, error) {
 	return view, call.admitReader(view, call.observation.Stream)
 }
 
+// pollView is getView for a status call.
+func (call *call) pollView() (request.View, error) {
+	view, err := call.getView()
+	if err != nil {
+		return view, err
+	}
+	return view, call.backend.RecordPoll(call.request.Context(), view.Summary)
+}
+
 func (call *call) openSubscription() (request.Subscription, error) {
 	return call.backend.Subscribe(call.request.Context(), call.observation.Caller, call.observation.ID)
 }

@@ -33,6 +33,8 @@ type Backend interface {
 	Subscribe(ctx context.Context, caller string, id request.ID) (request.Subscription, error)
 	// Get is a linearizable read.
 	Get(ctx context.Context, caller string, id request.ID) (request.View, error)
+	// RecordPoll makes a status call count as reading. summary is the result of its Get.
+	RecordPoll(ctx context.Context, summary *request.Summary) error
 	// Cancel ends a request, unless it has already ended.
 	Cancel(ctx context.Context, caller string, id request.ID) error
 	// Delete cancels a request and erases its result.

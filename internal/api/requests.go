@@ -56,7 +56,7 @@ func requireID(next handler) handler {
 }
 
 func getRequest(call *call) error {
-	return call.writeView(call.getView, func(id request.ID,
+	return call.writeView(call.pollView, func(id request.ID,
 		view request.View) []byte {
 		return jsonwrite.Encode(buildRequestStatus(id, view))
 	})

@@ -111,7 +111,7 @@ func requireResponse(next handler) handler {
 
 func (call *call) writeResponseObject() error {
 	return call.writeView(func() (request.View, error) {
-		view, err := call.getView()
+		view, err := call.pollView()
 		if err != nil {
 			return view, err
 		}

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"strings"
 	"time"
@@ -47,7 +48,7 @@ func (s Scheduler) BuildOptions() scheduler.Options {
 		MaxWait:            s.MaxWait,
 		MaxPause:           s.MaxPause,
 		MaxSlowdown:        s.MaxSlowdown,
-		QuantumTokenCount:  s.QuantumTokenCount,
+		QuantumTokenCount:  min(s.QuantumTokenCount, math.MaxInt32), // The scheduler adds token counts to it.
 		HeadroomFraction:   convertOptionalRate(s.HeadroomFraction),
 		ReleaseDelay:       s.ReleaseDelay,
 		DisableAffinity:    s.DisableAffinity,

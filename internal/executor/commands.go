@@ -26,6 +26,8 @@ func (leader *leader) executeCommand(ctx context.Context, sender string, command
 	case *Command_ClaimDelivery:
 		claim := &request.Stop{Serial: operation.ClaimDelivery, DeliveryClaimant: sender}
 		err = leader.commit(ctx, &request.Record{Operation: &request.Record_Stop{Stop: claim}}, sender)
+	case *Command_Poll:
+		err = leader.recordPoll(ctx, sender, operation.Poll)
 	case *Command_Settings:
 		err = leader.commit(ctx, &request.Record{Operation: &request.Record_Settings{Settings: operation.Settings}}, sender)
 	default:

@@ -97,6 +97,7 @@ type Command struct {
 	//	*Command_Settings
 	//	*Command_FindKey
 	//	*Command_ClaimDelivery
+	//	*Command_Poll
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -212,6 +213,15 @@ func (x *Command) GetClaimDelivery() uint64 {
 	return 0
 }
 
+func (x *Command) GetPoll() *Poll {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Poll); ok {
+			return x.Poll
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -238,6 +248,10 @@ type Command_ClaimDelivery struct {
 	ClaimDelivery uint64 `protobuf:"varint,12,opt,name=claim_delivery,json=claimDelivery,proto3,oneof"`
 }
 
+type Command_Poll struct {
+	Poll *Poll `protobuf:"bytes,13,opt,name=poll,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Operation() {}
 
 func (*Command_Cancel) isCommand_Operation() {}
@@ -247,6 +261,62 @@ func (*Command_Settings) isCommand_Operation() {}
 func (*Command_FindKey) isCommand_Operation() {}
 
 func (*Command_ClaimDelivery) isCommand_Operation() {}
+
+func (*Command_Poll) isCommand_Operation() {}
+
+// Poll reports a status call for an abandonable request.
+type Poll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The request's serial if Summary.was_polled has yet to be set, and otherwise 0.
+	Serial        uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Poll) Reset() {
+	*x = Poll{}
+	mi := &file_internal_executor_executor_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Poll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Poll) ProtoMessage() {}
+
+func (x *Poll) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_executor_executor_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Poll.ProtoReflect.Descriptor instead.
+func (*Poll) Descriptor() ([]byte, []int) {
+	return file_internal_executor_executor_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Poll) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Poll) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
 
 // Cancel ends a live request. The sender has verified that the caller owns it.
 type Cancel struct {
@@ -261,7 +331,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_internal_executor_executor_proto_msgTypes[1]
+	mi := &file_internal_executor_executor_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +343,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[1]
+	mi := &file_internal_executor_executor_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +356,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{1}
+	return file_internal_executor_executor_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Cancel) GetId() []byte {
@@ -326,7 +396,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_executor_executor_proto_msgTypes[2]
+	mi := &file_internal_executor_executor_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +408,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[2]
+	mi := &file_internal_executor_executor_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +421,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{2}
+	return file_internal_executor_executor_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reply) GetStatus() ReplyStatus {
@@ -407,7 +477,7 @@ type ReaderReport struct {
 
 func (x *ReaderReport) Reset() {
 	*x = ReaderReport{}
-	mi := &file_internal_executor_executor_proto_msgTypes[3]
+	mi := &file_internal_executor_executor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +489,7 @@ func (x *ReaderReport) String() string {
 func (*ReaderReport) ProtoMessage() {}
 
 func (x *ReaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[3]
+	mi := &file_internal_executor_executor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +502,7 @@ func (x *ReaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderReport.ProtoReflect.Descriptor instead.
 func (*ReaderReport) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{3}
+	return file_internal_executor_executor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReaderReport) GetShard() uint32 {
@@ -453,7 +523,7 @@ var File_internal_executor_executor_proto protoreflect.FileDescriptor
 
 const file_internal_executor_executor_proto_rawDesc = "" +
 	"\n" +
-	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/record.proto\"\xf5\x02\n" +
+	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/record.proto\"\xa6\x03\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -463,8 +533,12 @@ const file_internal_executor_executor_proto_rawDesc = "" +
 	"\x06cancel\x18\x06 \x01(\v2\x1b.lengthwise.executor.CancelH\x00R\x06cancel\x12:\n" +
 	"\bsettings\x18\a \x01(\v2\x1c.lengthwise.request.SettingsH\x00R\bsettings\x12\x1b\n" +
 	"\bfind_key\x18\b \x01(\fH\x00R\afindKey\x12'\n" +
-	"\x0eclaim_delivery\x18\f \x01(\x04H\x00R\rclaimDeliveryB\v\n" +
-	"\toperation\"H\n" +
+	"\x0eclaim_delivery\x18\f \x01(\x04H\x00R\rclaimDelivery\x12/\n" +
+	"\x04poll\x18\r \x01(\v2\x19.lengthwise.executor.PollH\x00R\x04pollB\v\n" +
+	"\toperation\".\n" +
+	"\x04Poll\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"H\n" +
 	"\x06Cancel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06caller\x18\x02 \x01(\tR\x06caller\x12\x16\n" +
@@ -501,26 +575,28 @@ func file_internal_executor_executor_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_executor_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_executor_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_executor_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_executor_executor_proto_goTypes = []any{
 	(ReplyStatus)(0),         // 0: lengthwise.executor.ReplyStatus
 	(*Command)(nil),          // 1: lengthwise.executor.Command
-	(*Cancel)(nil),           // 2: lengthwise.executor.Cancel
-	(*Reply)(nil),            // 3: lengthwise.executor.Reply
-	(*ReaderReport)(nil),     // 4: lengthwise.executor.ReaderReport
-	(*request.Accept)(nil),   // 5: lengthwise.request.Accept
-	(*request.Settings)(nil), // 6: lengthwise.request.Settings
+	(*Poll)(nil),             // 2: lengthwise.executor.Poll
+	(*Cancel)(nil),           // 3: lengthwise.executor.Cancel
+	(*Reply)(nil),            // 4: lengthwise.executor.Reply
+	(*ReaderReport)(nil),     // 5: lengthwise.executor.ReaderReport
+	(*request.Accept)(nil),   // 6: lengthwise.request.Accept
+	(*request.Settings)(nil), // 7: lengthwise.request.Settings
 }
 var file_internal_executor_executor_proto_depIdxs = []int32{
-	5, // 0: lengthwise.executor.Command.submit:type_name -> lengthwise.request.Accept
-	2, // 1: lengthwise.executor.Command.cancel:type_name -> lengthwise.executor.Cancel
-	6, // 2: lengthwise.executor.Command.settings:type_name -> lengthwise.request.Settings
-	0, // 3: lengthwise.executor.Reply.status:type_name -> lengthwise.executor.ReplyStatus
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 0: lengthwise.executor.Command.submit:type_name -> lengthwise.request.Accept
+	3, // 1: lengthwise.executor.Command.cancel:type_name -> lengthwise.executor.Cancel
+	7, // 2: lengthwise.executor.Command.settings:type_name -> lengthwise.request.Settings
+	2, // 3: lengthwise.executor.Command.poll:type_name -> lengthwise.executor.Poll
+	0, // 4: lengthwise.executor.Reply.status:type_name -> lengthwise.executor.ReplyStatus
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_executor_executor_proto_init() }
@@ -534,6 +610,7 @@ func file_internal_executor_executor_proto_init() {
 		(*Command_Settings)(nil),
 		(*Command_FindKey)(nil),
 		(*Command_ClaimDelivery)(nil),
+		(*Command_Poll)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -541,7 +618,7 @@ func file_internal_executor_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_executor_executor_proto_rawDesc), len(file_internal_executor_executor_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

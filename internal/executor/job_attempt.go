@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -46,9 +47,10 @@ func (job *job) startAttempt(remainingWait time.Duration) {
 	}
 	start := &runner.Start{
 		Target: job.buildTarget(view), Spec: spec, Output: view.Output, TokenCount: uint32(view.TokenCount),
-		MaxAttemptCount: uint32(limits.MaxAttemptCount), IsLast: view.CountSuspectFailures()+1 >= limits.MaxAttemptCount,
+		MaxAttemptCount:          uint32(min(limits.MaxAttemptCount, math.MaxInt32)),
+		IsLast:                   view.CountSuspectFailures()+1 >= limits.MaxAttemptCount,
 		RemainingWaitNanoseconds: int64(remainingWait), AlternativeCount: uint32(max(limits.ServerCount-1, 0)),
-		QuantumTokenCount: uint32(pool.QuantumTokenCount), History: job.history,
+		QuantumTokenCount: uint32(min(pool.QuantumTokenCount, math.MaxInt32)), History: job.history,
 		NeedsHealthCheck: view.CountSuspectFailures() > 0,
 	}
 	wasPreempted := len(view.Output) > 0 && len(view.Attempts) > 1 &&

@@ -20,6 +20,7 @@ const kindPollReport transport.Kind = 79
 
 // The leader counts missed reports instead of time, so that its own pause affects no request.
 const (
+	minReportInterval = time.Millisecond
 	maxReportInterval = 500 * time.Millisecond
 	// minReportsPerGracePeriod shortens the interval for a short AbandonAfter.
 	minReportsPerGracePeriod = 30
@@ -121,7 +122,10 @@ func buildReaderReports(ids iter.Seq[request.ID]) map[int]*ReaderReport {
 // subscriberState is what a job's leader knows about its clients. The leader's mutex guards it.
 type subscriberState struct {
 	isAbandonable     bool
-	missedReportCount int32
+	missedReportCount int64
+	// reportCountSincePoll counts the report intervals since the last status call, if hasReceivedPoll is set.
+	reportCountSincePoll int64
+	hasReceivedPoll      bool
 	// isPolled reports that the last client only polled. It may do so as rarely as AbandonAfter allows.
 	isPolled bool
 	// isLost is set while the job has been told that it has no reader.
@@ -129,7 +133,7 @@ type subscriberState struct {
 }
 
 func (subscribers *subscriberState) initialize(summary *request.Summary) {
-	subscribers.isAbandonable = summary.IsAbandonable()
+	subscribers.isAbandonable, subscribers.isPolled = summary.IsAbandonable(), summary.WasPolled
 }
 
 func (service *Service) startReaderTracking(ctx context.Context) {
@@ -139,13 +143,14 @@ func (service *Service) startReaderTracking(ctx context.Context) {
 			service.handleReaderReport(from, payload, kind == kindPollReport)
 		})
 	}
-	interval := min(service.options.AbandonAfter/minReportsPerGracePeriod, maxReportInterval)
+	gracePeriod := max(service.options.AbandonAfter, minReportsPerGracePeriod*minReportInterval)
+	interval := min(gracePeriod/minReportsPerGracePeriod, maxReportInterval)
 	service.workers.Go(func() {
 		timing.RunPeriodically(ctx, interval, func() {
 			polled := service.readers.collectPollReports() // The leader must receive them last.
 			service.sendReaderReports(kindReaderReport, service.readers.collectReports())
 			service.sendReaderReports(kindPollReport, polled)
-			service.checkReaders(int32(service.options.AbandonAfter / interval))
+			service.checkReaders(int64(gracePeriod / interval))
 		})
 	})
 }
@@ -166,7 +171,7 @@ func (service *Service) sendReaderReports(kind transport.Kind, reports map[int]*
 }
 
 // checkReaders makes the abandonable requests that nobody reads yield, then suspends them, and later cancels them.
-func (service *Service) checkReaders(graceReportCount int32) {
+func (service *Service) checkReaders(graceReportCount int64) {
 	for leader := range service.listLeaders {
 		leader.visitJobs(func(job *job) {
 			if job.acknowledgeOutput(); job.subscribers.isAbandonable {
@@ -176,14 +181,16 @@ func (service *Service) checkReaders(graceReportCount int32) {
 	}
 }
 
-func (job *job) checkReaders(graceReportCount int32) {
+func (job *job) checkReaders(graceReportCount int64) {
 	subscribers := &job.subscribers
 	subscribers.missedReportCount++
+	subscribers.reportCountSincePoll++
 	isAbandoned := subscribers.missedReportCount > graceReportCount
 	if isAbandoned {
 		job.post(lifecycle.Aborted{Failure: lifecycle.NewAbandonedFailure(job.leader.service.options.AbandonAfter)})
 	}
-	isReaderless := isAbandoned || subscribers.missedReportCount >= readerlessReportCount && !subscribers.isPolled
+	isPolled := subscribers.isPolled || subscribers.hasReceivedPoll && subscribers.reportCountSincePoll <= graceReportCount
+	isReaderless := isAbandoned || subscribers.missedReportCount >= readerlessReportCount && !isPolled
 	if reservation := job.reservation.Load(); reservation != nil {
 		reservation.SetLowPriority(isReaderless || job.spec.LowPriority)
 	}

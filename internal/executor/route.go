@@ -47,7 +47,7 @@ func (service *Service) runCommand(ctx context.Context, command *Command) (*Repl
 		reply := service.sendCommand(ctx, command)
 		switch reply.Status {
 		case ReplyStatus_OK:
-			if command.GetFindKey() != nil { // It has no effect to wait for.
+			if command.GetFindKey() != nil || command.GetPoll() != nil { // It has no effect to wait for.
 				return reply, nil
 			}
 			return reply, wrapUnavailable(service.shards[shard].WaitUntilApplied(ctx, reply.AppliedIndex))

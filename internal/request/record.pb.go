@@ -572,7 +572,9 @@ type Stop struct {
 	// Attempt.has_server_crashed.
 	HasServerCrashed bool `protobuf:"varint,6,opt,name=has_server_crashed,json=hasServerCrashed,proto3" json:"has_server_crashed,omitempty"`
 	// Attempt.is_readerless.
-	IsReaderless  bool `protobuf:"varint,12,opt,name=is_readerless,json=isReaderless,proto3" json:"is_readerless,omitempty"`
+	IsReaderless bool `protobuf:"varint,12,opt,name=is_readerless,json=isReaderless,proto3" json:"is_readerless,omitempty"`
+	// If set, the record only sets Summary.was_polled. attempt is then 0, so that earlier releases ignore it.
+	WasPolled     bool `protobuf:"varint,13,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +654,13 @@ func (x *Stop) GetHasServerCrashed() bool {
 func (x *Stop) GetIsReaderless() bool {
 	if x != nil {
 		return x.IsReaderless
+	}
+	return false
+}
+
+func (x *Stop) GetWasPolled() bool {
+	if x != nil {
+		return x.WasPolled
 	}
 	return false
 }
@@ -894,7 +903,7 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\vbyte_offset\x18\x03 \x01(\x04R\n" +
 	"byteOffset\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\x8c\x02\n" +
+	"isComplete\"\xab\x02\n" +
 	"\x04Stop\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -902,7 +911,9 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\bunserved\x18\x04 \x01(\bR\bunserved\x12+\n" +
 	"\x11delivery_claimant\x18\x05 \x01(\tR\x10deliveryClaimant\x12,\n" +
 	"\x12has_server_crashed\x18\x06 \x01(\bR\x10hasServerCrashed\x12#\n" +
-	"\ris_readerless\x18\f \x01(\bR\fisReaderless\"\xbe\x01\n" +
+	"\ris_readerless\x18\f \x01(\bR\fisReaderless\x12\x1d\n" +
+	"\n" +
+	"was_polled\x18\r \x01(\bR\twasPolled\"\xbe\x01\n" +
 	"\x06Finish\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x122\n" +

@@ -245,6 +245,7 @@ func (m *Stop) CloneVT() *Stop {
 	r.DeliveryClaimant = m.DeliveryClaimant
 	r.HasServerCrashed = m.HasServerCrashed
 	r.IsReaderless = m.IsReaderless
+	r.WasPolled = m.WasPolled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -850,6 +851,16 @@ func (m *Stop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasPolled {
+		i--
+		if m.WasPolled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsReaderless {
 		i--
 		if m.IsReaderless {
@@ -1322,6 +1333,9 @@ func (m *Stop) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsReaderless {
+		n += 2
+	}
+	if m.WasPolled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2737,6 +2751,26 @@ func (m *Stop) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReaderless = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasPolled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasPolled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4507,6 +4541,26 @@ func (m *Stop) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReaderless = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasPolled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasPolled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -916,8 +916,10 @@ type Summary struct {
 	StagedOutput *OutputRange `protobuf:"bytes,21,opt,name=staged_output,json=stagedOutput,proto3" json:"staged_output,omitempty"`
 	// The staged outputs of attempts that ended early, in order. They stay stored, so that stored output only grows.
 	DiscardedOutputs []*OutputRange `protobuf:"bytes,22,rep,name=discarded_outputs,json=discardedOutputs,proto3" json:"discarded_outputs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by the first status call for an abandonable request, so that a later leader expects the next one.
+	WasPolled     bool `protobuf:"varint,23,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -1104,6 +1106,13 @@ func (x *Summary) GetDiscardedOutputs() []*OutputRange {
 	return nil
 }
 
+func (x *Summary) GetWasPolled() bool {
+	if x != nil {
+		return x.WasPolled
+	}
+	return false
+}
+
 // OutputRange is stored output that readers do not see.
 type OutputRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1242,7 +1251,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\ris_readerless\x18\f \x01(\bR\fisReaderless\"6\n" +
 	"\x06Runner\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb4\a\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd3\a\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x122\n" +
@@ -1271,7 +1280,9 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x16omitted_pause_duration\x18\x13 \x01(\x03R\x14omittedPauseDuration\x12+\n" +
 	"\x11delivery_claimant\x18\x14 \x01(\tR\x10deliveryClaimant\x12D\n" +
 	"\rstaged_output\x18\x15 \x01(\v2\x1f.lengthwise.request.OutputRangeR\fstagedOutput\x12L\n" +
-	"\x11discarded_outputs\x18\x16 \x03(\v2\x1f.lengthwise.request.OutputRangeR\x10discardedOutputs\"n\n" +
+	"\x11discarded_outputs\x18\x16 \x03(\v2\x1f.lengthwise.request.OutputRangeR\x10discardedOutputs\x12\x1d\n" +
+	"\n" +
+	"was_polled\x18\x17 \x01(\bR\twasPolled\"n\n" +
 	"\vOutputRange\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\x04R\n" +
 	"byteOffset\x12\x1d\n" +

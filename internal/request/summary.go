@@ -47,6 +47,7 @@ func (summary *Summary) WithSpec(spec *Spec) *Summary {
 		WaitClock:                  summary.WaitClock,
 		OmittedPauseDuration:       summary.OmittedPauseDuration,
 		DeliveryClaimant:           summary.DeliveryClaimant,
+		WasPolled:                  summary.WasPolled,
 		StagedOutput:               summary.StagedOutput,
 		DiscardedOutputs:           summary.DiscardedOutputs,
 		unknownFields:              summary.unknownFields,

@@ -66,11 +66,16 @@ func (view *View) ApplyFragment(entry *Entry, fragment Fragment) bool {
 	return true
 }
 
-// ApplyStop closes the open attempt and returns the request to the queue, or records a delivery claim.
+// ApplyStop closes the open attempt and returns the request to the queue, or records a delivery claim or a poll.
 func (view *View) ApplyStop(entry *Entry, record *Stop) bool {
 	if record.DeliveryClaimant != "" && !view.IsFinished() {
 		view.Summary = view.WithSpec(view.Spec)
 		view.DeliveryClaimant = record.DeliveryClaimant
+		return true
+	}
+	if record.WasPolled && !view.IsFinished() {
+		view.Summary = view.WithSpec(view.Spec)
+		view.WasPolled = true
 		return true
 	}
 	if !view.isAttemptOpen(record.Attempt) {

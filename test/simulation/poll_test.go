@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lengthwise/internal/testing/testutil"
+)
+
+func TestPollSurvivesCrashOfReplica(t *testing.T) {
+	// The indexes refer to the leader and its two followers.
+	for _, indexes := range []struct{ polled, crashed int }{{1, 1}, {1, 0}, {0, 0}} {
+		t.Run(fmt.Sprintf("%+v", indexes), func(t *testing.T) {
+			runScript(t, func(c *cluster, leader, _ *replica) {
+				replicas := append([]*replica{leader}, c.listFollowers(leader)...)
+				id := c.submitAndDisconnect("a", 3000, "")
+				time.Sleep(20 * time.Second)
+				c.readStatusField(replicas[indexes.polled], id, "status")
+				if indexes.polled != indexes.crashed {
+					time.Sleep(time.Second) // The old leader receives the last report.
+				}
+				replicas[indexes.crashed].killProcess(newRandom(c.Seed))
+				time.Sleep(20 * time.Second)
+				testutil.ExpectEqual(t, "status 20 s after a poll", "running", c.readStatusField(replicas[2], id, "status").Str)
+				time.Sleep(c.config.Streams.AbandonAfter + 2*time.Second)
+				testutil.ExpectEqual(t, "error without a poll", "cancelled", c.readStatusField(replicas[2], id, "error.code").Str)
+			})
+		})
+	}
+}
+
+// A replica reports a closed stream at its next tick, which can follow the poll.
+func TestPollOutlastsReportOfClosedStream(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		id := c.submitAndDisconnect("a", 600, "")
+		stream, err := c.openCall(c.ctx, httpCall{address: follower.Listen, path: requestsPath + id + "/stream"})
+		c.requireNoError(err)
+		c.readStatusField(leader, id, "status")
+		time.Sleep(500 * time.Millisecond)
+		c.requireNoError(stream.Body.Close())
+		time.Sleep(25 * time.Second)
+		c.expectState(id, `["completed",1]`)
+	})
+}
+
+func TestExtremeAbandonAfterCancelsNoRequestWithReader(t *testing.T) {
+	for _, abandonAfter := range []time.Duration{time.Nanosecond, 999999 * time.Hour} {
+		runConfiguredScript(t, 1, func(c *cluster) { c.config.Streams.AbandonAfter = abandonAfter }, func(c *cluster) {
+			c.expectCreation("call", c.replicas[0].sendAsSDK(0, callTimeout), time.Time{}, false)
+		})
+	}
+}
