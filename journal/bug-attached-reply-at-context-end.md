@@ -7,10 +7,13 @@ it was discarded and generated again.
 
 **Cause.** Only a grant told whether a longer context may exist, so a successor assumed one for every attached attempt.
 
-**Fix.** At the end of such an attempt, the leader compares the context lengths that the cells have reported. It still
-starts another attempt if any other server's length is unknown, because a truncated reply would be worse.
+**Fix.** At the end of such an attempt, the leader compares the context lengths that the cells have reported. A first version
+started another attempt if any length was unknown, as it is just after a failover and for a server that has never run. Now
+each cell reports whether it still awaits a length. Until none does, the leader frees the slot and keeps the reply's end
+uncommitted. That also covers a grant in the first minute of a cluster.
 
-**Test.** `TestAttachedReplyThatFillsTheLongestContextRunsOnce`.
+**Cost.** The result comes up to a minute late, as the second attempt did. Without a sidecar only the leader holds that end,
+because a retained attempt would delay its replica's shutdown. A leader change during the wait then costs another attempt.
 
-**Open.** A further model-run test showed that a length is unknown just after a failover, and for a server that has never
-run. `TestAttachedReplyRunsOnceBesideUnknownContextLength` is expected to fail.
+**Tests.** `TestAttachedReplyThatFillsTheLongestContextRunsOnce`, `TestAttachedReplyRunsOnceBesideUnknownContextLength` and
+`TestFilledContextAwaitsUnknownContextLength`.

@@ -12,11 +12,9 @@ A started reply stayed paused for as long as that server was down.
 estimate itself must fit. That applies only to a request that can be continued or has streamed nothing, because it moves to
 the longest context after an overflow. A first version also let pinned streams fall back to another cell, and those could
 end in `length`. They now get 429, and a stream that becomes pinned on a shorter context and fills it ends in `server_lost`.
-A sidecar of an earlier release does not report a full context.
 
-**Open.** Only an engine knows a prompt's size. If the shorter servers reject it, the accepted request needs the longest,
-and ends in `start_timeout` if they stay unavailable. Avoiding that takes the margin, which refuses all such prompts.
+Admission has since regained the margin for the prompt (bug-underestimated-prompt-is-dropped.md).
 
 **Tests.** `TestRefusedRequestFallsBackToCellWithShorterContext`, `TestRequestFallsBackToShorterContextWithinCell`,
 `TestStartedReplyFallsBackToShorterContext`, `TestFallbackToShorterContextTruncatesNoReply` and
-`TestPinnedStreamDoesNotFallBackToShorterContext`. `TestUnderestimatedPromptSurvivesOutageOfLongestContext` is expected to fail.
+`TestPinnedStreamDoesNotFallBackToShorterContext`.

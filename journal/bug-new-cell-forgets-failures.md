@@ -1,4 +1,4 @@
-# A new cell sends a request back to the server that failed it (open)
+# A new cell sent a request back to the server that failed it
 
 **Found by** simulation seed 20203, in 3 of 948 runs.
 
@@ -9,8 +9,7 @@ moved twice in 2 s. With `max_attempts: 2`, one move is enough.
 servers that are down or ejected, but no failure that has not yet led to an ejection. The request's count of failures is
 in the log, and stays.
 
-**Not fixed.** No fix was built. The reservation would have to carry the last failed server and the number of failures
-from the log to the cell, which changes the peer protocol and the placement after every failover.
+**Fix.** A reservation carries the server of its last attempt if that failed, and a new leader reads it from the log. Every
+cell that adopts the request avoids that server, also after a move between cells. A cell of commit 51a94f1 ignores the field.
 
-**Tests.** `TestRetryAvoidsFaultyServerInNewCell` is expected to fail. `TestRetryAvoidsFaultyServerInSameCell` passes the
-same case without the move.
+**Tests.** `TestRetryAvoidsFaultyServerInNewCell`. `TestRetryAvoidsFaultyServerInSameCell` is the same case without the move.

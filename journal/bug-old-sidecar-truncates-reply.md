@@ -1,4 +1,4 @@
-# A reply behind an old sidecar ends at a shorter context (open)
+# A reply behind an old sidecar ended at a shorter context
 
 **Found by** a model's reading of the fallback to shorter contexts (bug-longest-context-cell-takes-all-requests.md).
 
@@ -7,8 +7,8 @@ context of 400, although another server had 4,000. Behind an upgraded sidecar it
 
 **Cause.** The sidecar parses the reply, and that release does not report that the context is full.
 
-**Not fixed.** No fix was built. The replicas would have to exclude such sidecars from the fallback. The upgrade steps say to
-upgrade the sidecars first in a pool with mixed context lengths.
+**Fix.** A runner now states that it has checked the context. Without that statement, the leader applies the same rule to
+the reply's usage and the length that the cell has reported. Excluding such sidecars from the fallback would not have covered
+a prompt that is larger than its estimate. A leader of commit 51a94f1 still takes every `length` for a result.
 
-**Test.** `TestOldSidecarTruncatesNoReplyOnShorterContext` is expected to fail. The CI step `upgrade-sidecars` runs it with
-that release.
+**Test.** `TestOldSidecarTruncatesNoReplyOnShorterContext`, which the CI step `upgrade-sidecars` runs with that release.

@@ -27,5 +27,10 @@ func (stream *stream) hasFilledContext(ctx context.Context, result *request.Resu
 	defer cancel()
 	contextLength, hasFailed := stream.pool.checker.FetchContextLength(ctx, stream.attempt.Server)
 	promptCount := int(stream.getPromptTokenCount())
-	return hasFailed || contextLength > 0 && (promptCount == 0 || promptCount+tokenCount+contextMargin >= contextLength)
+	return hasFailed || contextLength > 0 && ReachesContextEnd(promptCount, tokenCount, contextLength)
+}
+
+// ReachesContextEnd reports whether a reply may have filled contextLength. promptTokenCount is 0 if it is unknown.
+func ReachesContextEnd(promptTokenCount, outputTokenCount, contextLength int) bool {
+	return promptTokenCount == 0 || promptTokenCount+outputTokenCount+contextMargin >= contextLength
 }

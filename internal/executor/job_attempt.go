@@ -165,8 +165,8 @@ func (job *job) endAttempt(end *runner.End) {
 	job.withheldTokenCount.Store(0)
 	job.tokenCount.Add(int64(end.FinalTokenCount))
 	ended := lifecycle.AttemptEnded{End: end, TokenCount: tokenCount, IsPinned: job.isPinned.Load()}
-	if reservation := job.reservation.Load(); reservation != nil && end.IsContextFull {
-		ended.HasLongestContext = reservation.HasLongestContext(job.machine.GetView().GetLastAttempt().Server)
+	if end.Result.GetFinishReason() == "length" {
+		ended.Context = job.compareContext()
 	}
 	job.step(ended)
 }

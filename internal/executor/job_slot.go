@@ -6,6 +6,7 @@ import (
 	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/cellservice"
 )
 
@@ -24,6 +25,8 @@ func (job *job) buildSlotRequest(claim lifecycle.ClaimSlot) cellservice.Job {
 		PreviousServer:     lastAttempt.GetServer(),
 		PreviousStopReason: lastAttempt.GetStopReason(),
 		IsRunning:          claim.IsRunning,
+
+		NeedsLongestContext: job.machine.NeedsLongestContext(),
 	}
 	if !claim.IsRunning {
 		slotRequest.Waited = lifecycle.MeasureWait(view, now)
@@ -32,6 +35,11 @@ func (job *job) buildSlotRequest(claim lifecycle.ClaimSlot) cellservice.Job {
 		}
 	}
 	return slotRequest
+}
+
+// compareContext applies to the server of the last attempt.
+func (job *job) compareContext() cell.ContextComparison {
+	return job.leader.session.CompareContext(job.spec.Model, job.machine.GetView().GetLastAttempt().Server)
 }
 
 // OnGrant implements cellservice.Claimant.

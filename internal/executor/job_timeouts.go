@@ -49,6 +49,8 @@ func (job *job) checkTimeouts() {
 		job.beginRecovery()
 	case now-time.Duration(view.AcceptClock)*time.Microsecond >= pool.GenerationTimeout:
 		job.step(lifecycle.Aborted{Failure: lifecycle.NewGenerationTimeoutFailure(pool.GenerationTimeout)})
+	case job.machine.IsEndDeferred():
+		job.step(lifecycle.ContextCompared{Context: job.compareContext()})
 	case (state == lifecycle.Waiting || state == lifecycle.Loading) && view.FirstTokenTime != 0 &&
 		now-time.Duration(view.WaitClock)*time.Microsecond >= pool.ResumeTimeout:
 		job.step(lifecycle.Aborted{Failure: lifecycle.NewResumeTimeoutFailure(view.Spec.Model, pool.ResumeTimeout)})

@@ -84,7 +84,7 @@ func convertOutcome(outcome *engine.Outcome) *End {
 		Reason: outcome.Reason, Result: outcome.Result,
 		FinalEvents: outcome.FinalOutput, FinalTokenCount: uint32(outcome.FinalTokenCount),
 		IsUnreached: outcome.Unreached, CannotContinue: outcome.CannotContinue, IsInterrupted: outcome.Interrupted,
-		IsContextFull:  outcome.IsContextFull,
+		IsContextFull: outcome.IsContextFull, IsContextChecked: true,
 		IsRelocated:    errors.Is(outcome.Err, stall.ErrRelocated),
 		IsUnresponsive: errors.Is(outcome.Err, stall.ErrUnresponsive),
 	}

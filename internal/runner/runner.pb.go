@@ -539,8 +539,10 @@ type End struct {
 	SupersedingTerm uint64 `protobuf:"varint,17,opt,name=superseding_term,json=supersedingTerm,proto3" json:"superseding_term,omitempty"`
 	// With FINISHED: the server's context has ended the reply. An earlier release ignores this field.
 	IsContextFull bool `protobuf:"varint,70,opt,name=is_context_full,json=isContextFull,proto3" json:"is_context_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The runner has determined is_context_full, which an earlier release does not.
+	IsContextChecked bool `protobuf:"varint,71,opt,name=is_context_checked,json=isContextChecked,proto3" json:"is_context_checked,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
@@ -699,6 +701,13 @@ func (x *End) GetIsContextFull() bool {
 	return false
 }
 
+func (x *End) GetIsContextChecked() bool {
+	if x != nil {
+		return x.IsContextChecked
+	}
+	return false
+}
+
 var File_internal_runner_runner_proto protoreflect.FileDescriptor
 
 const file_internal_runner_runner_proto_rawDesc = "" +
@@ -748,7 +757,7 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\x03end\x18\a \x01(\v2\x16.lengthwise.runner.EndR\x03end\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\b \x01(\bR\tisPartial\x12+\n" +
-	"\x12is_pinned_by_parts\x18\t \x01(\bR\x0fisPinnedByParts\"\xfd\x05\n" +
+	"\x12is_pinned_by_parts\x18\t \x01(\bR\x0fisPinnedByParts\"\xab\x06\n" +
 	"\x03End\x126\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1e.lengthwise.request.StopReasonR\x06reason\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.lengthwise.request.ResultR\x06result\x12!\n" +
@@ -768,7 +777,8 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x01(\v2\x1a.lengthwise.runner.HistoryR\ahistory\x12#\n" +
 	"\ris_unanswered\x18\x10 \x01(\bR\fisUnanswered\x12)\n" +
 	"\x10superseding_term\x18\x11 \x01(\x04R\x0fsupersedingTerm\x12&\n" +
-	"\x0fis_context_full\x18F \x01(\bR\risContextFullB\x1cZ\x1alengthwise/internal/runnerb\x06proto3"
+	"\x0fis_context_full\x18F \x01(\bR\risContextFull\x12,\n" +
+	"\x12is_context_checked\x18G \x01(\bR\x10isContextCheckedB\x1cZ\x1alengthwise/internal/runnerb\x06proto3"
 
 var (
 	file_internal_runner_runner_proto_rawDescOnce sync.Once

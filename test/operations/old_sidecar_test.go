@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -47,9 +46,6 @@ func TestOldSidecarTruncatesNoReplyOnShorterContext(t *testing.T) {
 	f.runCommand("server", "add", longURL)
 	testutil.RequireNoError(t, short.SetFaults(simserver.Faults{}))
 	reply := f.requireStatus(http.StatusOK, <-pending)
-	var violation error
-	if reply.Get("choices.0.finish_reason").Str == "length" {
-		violation = fmt.Errorf("finish_reason=length after %s tokens, expected stop after 600", reply.Get("usage.completion_tokens"))
-	}
-	testutil.ExpectKnownBug(t, violation)
+	actual := reply.Get("[choices.0.finish_reason,usage.completion_tokens]").Raw
+	testutil.ExpectEqual(t, "finish reason and token count", `["stop",600]`, actual)
 }

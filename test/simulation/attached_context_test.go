@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ func TestAttachedReplyThatFillsTheLongestContextRunsOnce(t *testing.T) {
 }
 
 func TestAttachedReplyRunsOnceBesideUnknownContextLength(t *testing.T) {
-	testutil.ExpectKnownBug(t, checkAttachedReplyRunsOnce(t, true))
+	testutil.RequireNoError(t, checkAttachedReplyRunsOnce(t, true))
 }
 
 func checkAttachedReplyRunsOnce(t *testing.T, hasMissingServer bool) (violation error) {
@@ -41,4 +42,64 @@ func checkAttachedReplyRunsOnce(t *testing.T, hasMissingServer bool) (violation 
 		}
 	})
 	return violation
+}
+
+// The replies fill their context while the only other server is down, and no replica knows its context length.
+func TestFilledContextAwaitsUnknownContextLength(t *testing.T) {
+	for name, test := range map[string]struct {
+		// otherLength is 0 if that server stays down.
+		otherLength              int
+		killsLeader, isCancelled bool
+		expected                 string
+	}{
+		"same":          {otherLength: 400, expected: `[1,"length"]`},
+		"longer":        {otherLength: 4096, expected: `[2,"stop"]`},
+		"down":          {expected: `[1,"length"]`},
+		"leader killed": {otherLength: 4096, killsLeader: true, expected: `[2,"stop"]`},
+		"cancelled":     {otherLength: 4096, isCancelled: true, expected: `[1,"length"]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			configure := func(c *cluster) {
+				c.addSidecars(2)
+				c.config = c.buildConfig()
+				setContextLengths(400)(c)
+			}
+			runConfiguredScript(t, 2, configure, func(c *cluster) {
+				other := c.servers[0]
+				other.killProcess()
+				for _, r := range c.replicas {
+					r.process.terminate()
+				}
+				for _, r := range c.replicas {
+					<-r.process.exited
+				}
+				for _, r := range c.replicas {
+					r.startProcess()
+				}
+				c.requireNoError(waitUntilSuccess(c.checkReady))
+				leader := c.findLeader()
+				entry := c.listFollowers(leader)[0]
+				c.useEntryReplica(entry)
+				requestID := c.submitReply("a", "", 600)
+				c.submitReply("b", "", 600)
+				time.Sleep(15 * time.Second)
+				c.expectState(requestID, `["running",1]`)
+				laterID := c.submitReply("c", "", 5) // Both slots must be free again.
+				time.Sleep(time.Second)
+				c.expectState(laterID, `["completed",1]`)
+				if test.killsLeader {
+					leader.killProcess(newRandom(1))
+				}
+				if test.isCancelled {
+					call := httpCall{method: http.MethodPost, address: entry.Listen, path: requestsPath + requestID + "/cancel"}
+					c.requireStatus(call, http.StatusOK)
+				}
+				if other.contextLength = test.otherLength; test.otherLength > 0 {
+					other.startProcess()
+				}
+				actual := c.waitForResult(entry, requestID).Get("[attempt_count,result.choices.0.finish_reason]").Raw
+				testutil.ExpectEqual(c.t, "attempt count and finish reason", test.expected, actual)
+			})
+		})
+	}
 }

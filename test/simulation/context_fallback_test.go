@@ -21,14 +21,16 @@ func (r *replica) buildChatCall(prompt, fields string) httpCall {
 	}
 }
 
-// checkFittingRequestsComplete kills the server with the longest context, and sends requests that fit 1,000 tokens.
+// checkFittingRequestsComplete kills the server with the longest context, and sends requests that fit
+// 1,000 tokens with twice their estimated prompt.
 func (c *cluster) checkFittingRequestsComplete() error {
 	time.Sleep(3 * time.Second)
 	c.servers[0].killProcess()
 	time.Sleep(5 * time.Second)
 	for index, r := range c.replicas {
 		for _, call := range []httpCall{
-			r.buildChatCall(fmt.Sprint(index, strings.Repeat(" abc", 600)), ""),
+			r.buildChatCall(fmt.Sprint(index, strings.Repeat(" abc", 300)), ""),
+			r.buildChatCall(fmt.Sprint(index, strings.Repeat(" abc", 300)), `"response_format":{"type":"json_object"},`),
 			r.buildChatCall(fmt.Sprint("pinned", index), `"response_format":{"type":"json_object"},`),
 		} {
 			reply, err := c.sendCall(call, callTimeout)

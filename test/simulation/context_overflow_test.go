@@ -49,24 +49,103 @@ func TestPinnedStreamDoesNotFallBackToShorterContext(t *testing.T) {
 	testutil.ExpectEqual(t, "status", http.StatusTooManyRequests, statusCode)
 }
 
-// The shorter servers reject a prompt whose estimate fits, as if it had more tokens per byte.
-func TestUnderestimatedPromptSurvivesOutageOfLongestContext(t *testing.T) {
-	configure := func(c *cluster) {
+// setUnderestimatedPrompts makes the shorter servers reject prompts whose estimate fits, as if those had more tokens.
+func setUnderestimatedPrompts(maxInputTokenCount int) func(*cluster) {
+	return func(c *cluster) {
 		setContextLengths(1000)(c)
-		c.servers[1].maxInputTokenCount, c.servers[2].maxInputTokenCount = 500, 500
+		for _, s := range c.servers[1:] {
+			s.maxInputTokenCount = maxInputTokenCount
+		}
 	}
-	runConfiguredScript(t, 3, configure, func(c *cluster) {
-		time.Sleep(3 * time.Second)
-		c.servers[0].killProcess()
-		time.Sleep(5 * time.Second)
-		reply, err := c.sendCall(c.replicas[0].buildChatCall(strings.Repeat(" abc", 600), ""), time.Minute)
+}
+
+func (c *cluster) checkRefusedWithoutLongestContext(promptTokenCount int) error {
+	time.Sleep(3 * time.Second)
+	c.servers[0].killProcess()
+	time.Sleep(5 * time.Second)
+	for _, fields := range []string{"", `"response_format":{"type":"json_object"},`} {
+		reply, err := c.sendCall(c.replicas[0].buildChatCall(strings.Repeat(" abc", promptTokenCount), fields), time.Minute)
 		c.requireNoError(err)
 		testutil.ExpectEqual(c.t, "rejected as too long", false, reply.statusCode == http.StatusBadRequest)
-		var violation error
 		if reply.statusCode != http.StatusTooManyRequests {
-			violation = fmt.Errorf("status=%d body=%s, expected 429", reply.statusCode, reply.body)
+			return fmt.Errorf("status=%d body=%s, expected 429", reply.statusCode, reply.body)
 		}
-		testutil.ExpectKnownBug(c.t, violation)
+	}
+	return nil
+}
+
+func TestUnderestimatedPromptSurvivesOutageOfLongestContext(t *testing.T) {
+	for _, serverCount := range []int{3, twoCellServerCount} {
+		configure := func(c *cluster) {
+			c.SlotCount = 32
+			c.config = c.buildConfig()
+			setUnderestimatedPrompts(500)(c)
+		}
+		runConfiguredScript(t, serverCount, configure, func(c *cluster) {
+			c.checkNoError(c.checkRefusedWithoutLongestContext(600))
+		})
+	}
+}
+
+// The prompt has four times its estimated size, as digits do with a tokenizer that gives each a token.
+func TestPromptOfOverTwiceItsEstimateSurvivesOutageOfLongestContext(t *testing.T) {
+	runConfiguredScript(t, 3, setUnderestimatedPrompts(250), func(c *cluster) {
+		testutil.ExpectKnownBug(c.t, c.checkRefusedWithoutLongestContext(300))
+	})
+}
+
+// sendLongPrompts sends requests whose estimate, but not its double, fits 1,000 tokens. It counts their statuses.
+func (c *cluster) sendLongPrompts(requestCount int, interval time.Duration) map[int]int {
+	statusCodes := make([]int, requestCount)
+	for index := range statusCodes {
+		c.clients.Go(func() {
+			reply, err := c.sendCall(httpCall{
+				method: http.MethodPost, address: c.replicas[0].Listen, path: chatPath,
+				body: fmt.Sprintf(`{"model":"sim","messages":[{"role":"user","content":"%d%s"}],"max_tokens":300,%s}`,
+					index, strings.Repeat(" abc", 600), simtext.Reply{Nonce: 1, TokenCount: 250}.AppendField(nil)),
+			}, 5*time.Minute)
+			c.checkNoError(err)
+			statusCodes[index] = reply.statusCode
+		})
+		time.Sleep(interval)
+	}
+	c.clients.Wait()
+	counts := map[int]int{}
+	for _, statusCode := range statusCodes {
+		counts[statusCode]++
+	}
+	return counts
+}
+
+func TestBurstOfUnderestimatedPromptsIsServedOrRefused(t *testing.T) {
+	configure := func(c *cluster) {
+		c.SlotCount = 16
+		c.config = c.buildConfig()
+		c.config.Pools[0].Servers[0].Slots = 2
+		setUnderestimatedPrompts(500)(c)
+	}
+	runConfiguredScript(t, 12, configure, func(c *cluster) {
+		time.Sleep(3 * time.Second)
+		counts := c.sendLongPrompts(150, time.Millisecond)
+		testutil.ExpectEqual(c.t, "served or refused", 150, counts[http.StatusOK]+counts[http.StatusTooManyRequests])
+		testutil.ExpectEqual(c.t, "the longest context's slots are used", true, counts[http.StatusOK] >= 2)
+	})
+}
+
+// A prompt counts against the longest context only until its first token, which takes about 200 ms.
+func TestLongPromptsFillIdleServersWithShorterContext(t *testing.T) {
+	runConfiguredScript(t, 12, setContextLengths(1000), func(c *cluster) {
+		time.Sleep(3 * time.Second)
+		c.sendLongPrompts(2, 0) // Admission needs a prefill sample to queue for the longest context.
+		c.clients.Go(func() {
+			time.Sleep(5 * time.Second)
+			runningCount := 0
+			for _, s := range c.servers {
+				runningCount += s.process.GetStatus().RunningCount
+			}
+			testutil.ExpectEqual(c.t, "occupied slots", 24, runningCount)
+		})
+		testutil.ExpectEqual(c.t, "served requests", 24, c.sendLongPrompts(24, 150*time.Millisecond)[http.StatusOK])
 	})
 }
 

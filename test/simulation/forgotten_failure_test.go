@@ -52,5 +52,5 @@ func TestRetryAvoidsFaultyServerInSameCell(t *testing.T) {
 }
 
 func TestRetryAvoidsFaultyServerInNewCell(t *testing.T) {
-	testutil.ExpectKnownBug(t, checkRetryAvoidsFaultyServer(t, true))
+	testutil.RequireNoError(t, checkRetryAvoidsFaultyServer(t, true))
 }

@@ -32,6 +32,11 @@ type attemptHistory struct {
 	rejectingServer string
 	// hasServerCrashed is that of the last attempt's End.
 	hasServerCrashed bool
+	// deferredEnd is the end of an attempt that waits, until deferralDeadline, for the pool's context lengths.
+	deferredEnd      *AttemptEnded
+	deferralDeadline time.Duration
+	// needsLongestContext is set once an attempt has exceeded a context that may not be the longest.
+	needsLongestContext bool
 }
 
 // startAttempt follows the commit of an attempt. One that is no longer needed never reaches its server.
@@ -67,8 +72,8 @@ func (event AttemptEnded) applyTo(machine *Machine, now time.Duration) {
 	history.tokenCount, history.lastError = event.TokenCount, cmp.Or(end.Error, "preempted")
 	history.promptTokenCount = cmp.Or(history.promptTokenCount, end.History.GetPromptTokenCount())
 	history.rejection, history.hasServerCrashed = end.Rejection, end.HasServerCrashed
-	if history.isAttached && event.HasLongestContext {
-		machine.slot.mayHaveShortContext = false
+	if machine.deferEnd(now, event) {
+		return
 	}
 	slotEnd := classifyEnd(end)
 	switch {
@@ -76,8 +81,10 @@ func (event AttemptEnded) applyTo(machine *Machine, now time.Duration) {
 		if machine.slot.hasShortContext { // The request may fit the longest context, so the rejection is not its result.
 			history.rejection, history.lastError = nil, "its server has a shorter context than others, and the request exceeds it"
 		}
-		machine.slot = slotState{isClaimed: true}
-		machine.emit(ReturnSlot{End: cell.EndContextExceeded})
+		machine.slot, history.needsLongestContext = slotState{isClaimed: machine.slot.isClaimed}, true
+		if machine.slot.isClaimed {
+			machine.emit(ReturnSlot{End: cell.EndContextExceeded})
+		}
 		machine.commitStop(now, request.StopReason_SERVER_BUSY, end.Rejection != nil)
 	case end.Reason == request.StopReason_FINISHED:
 		machine.commitResult(now, end, slotEnd)
@@ -99,7 +106,7 @@ func (machine *Machine) mayExceedContext(event AttemptEnded) bool {
 	if end.Rejection != nil {
 		return end.Rejection.Code == openai.CodeContextExceeded
 	}
-	return end.IsContextFull && (machine.slot.hasShortContext || !event.IsPinned && !machine.view.Pinned)
+	return machine.hasFilledContext(event) && (machine.slot.hasShortContext || !event.IsPinned && !machine.view.Pinned)
 }
 
 // requeue tells the cell before the commit, so that it stops granting the slots of a failed server.

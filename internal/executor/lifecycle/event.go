@@ -5,6 +5,7 @@ import (
 
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
+	"lengthwise/internal/scheduling/cell"
 )
 
 // Event is an input of Step: a type of this file.
@@ -54,9 +55,12 @@ type AttemptEnded struct {
 	TokenCount int
 	// IsPinned is set if the proposed output cannot be continued.
 	IsPinned bool
-	// HasLongestContext is set with End.IsContextFull if no server of the pool can have a longer context.
-	HasLongestContext bool
+	// Context is that of the attempt's server if the reply has ended with "length".
+	Context cell.ContextComparison
 }
+
+// ContextCompared repeats AttemptEnded.Context while Machine.IsEndDeferred.
+type ContextCompared struct{ Context cell.ContextComparison }
 
 // ReaderLost reports that no client reads a request that has output and nobody can ask for again by key.
 type ReaderLost struct{}

@@ -121,7 +121,11 @@ func (Fenced) applyTo(machine *Machine, _ time.Duration) {
 func (machine *Machine) reconsider(now time.Duration) {
 	switch machine.state {
 	case Running:
-		machine.interruptAttempt()
+		if machine.IsEndDeferred() {
+			machine.history.deferredEnd.applyTo(machine, now)
+		} else {
+			machine.interruptAttempt()
+		}
 	case Waiting, Loading, Suspended:
 		machine.proceed(now)
 	}

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lengthwise/internal/scheduling/capacity"
@@ -10,6 +11,24 @@ import (
 // contextLengthTimeout bounds the time for which a job that needs the longest context waits for the listing of a
 // server that the cell has taken over.
 const contextLengthTimeout = time.Minute
+
+// ContextComparison relates the context length of one server to the longest in its pool.
+type ContextComparison struct {
+	// Length and MaxLength are 0 if they are unknown.
+	Length, MaxLength int
+	// IsPending is set while any server of the pool may be about to report its length.
+	IsPending bool
+}
+
+// IsShort reports whether another server is known to have a longer context.
+func (comparison ContextComparison) IsShort() bool {
+	return comparison.Length > 0 && comparison.Length < comparison.MaxLength
+}
+
+// HasPendingContextLength reports whether any server may be about to report its context length.
+func (cell *Cell) HasPendingContextLength() bool {
+	return slices.ContainsFunc(cell.servers, cell.isContextLengthPending)
+}
 
 func (cell *Cell) isContextLengthPending(server *server) bool {
 	return server.contextLength == 0 && cell.now.Before(server.contextLengthDeadline)

@@ -26,22 +26,25 @@ func (link *cellLink) hasLongerContextThan(server string) bool {
 	return length > 0 && length < link.contextLength
 }
 
-// HasLongestContext reports whether every server of the pool is known to have at most the context length of server.
-func (reservation *SlotReservation) HasLongestContext(server string) bool {
-	pool := reservation.pool
-	pool.session.mutex.Lock()
-	defer pool.session.mutex.Unlock()
-	getLength := func(url string) int {
-		link := pool.findServerLink(url)
-		if link.health != nil && len(link.health.ContextLengths) == 0 { // All servers of that cell have the same.
-			return link.contextLength
-		}
-		return int(link.health.GetContextLengths()[url])
+// CompareContext returns what the cells of model have reported about the context of server.
+func (session *Session) CompareContext(model, server string) cell.ContextComparison {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	pool := session.pools[model]
+	if pool == nil {
+		return cell.ContextComparison{}
 	}
-	layout := pool.session.service.getPools()[pool.model]
-	return layout != nil && !slices.ContainsFunc(layout.Servers, func(other cell.Server) bool {
-		return other.URL != server && (getLength(other.URL) == 0 || getLength(other.URL) > getLength(server))
-	})
+	link := pool.findServerLink(server)
+	comparison := cell.ContextComparison{
+		Length: int(link.health.GetContextLengths()[server]), MaxLength: pool.findLongestContextLink().contextLength,
+		IsPending: slices.ContainsFunc(pool.links, func(link *cellLink) bool {
+			return link.health == nil || link.health.HasPendingContextLength
+		}),
+	}
+	if link.health != nil && len(link.health.ContextLengths) == 0 && !link.health.HasPendingContextLength {
+		comparison.Length = link.contextLength // All servers of that cell have the same.
+	}
+	return comparison
 }
 
 // survivesOverflow reports whether the reply is continued, or generated again, after it has filled a short context.
@@ -50,8 +53,8 @@ func (reservation *SlotReservation) survivesOverflow() bool {
 }
 
 // isContextTooShort reports whether this cell's servers might reject the request or cut its reply,
-// where those of another cell would not. After admission or selectFallbackLink, it applies no safety margin
-// to a request that survives an overflow.
+// where those of another cell would not. A request that survives an overflow needs no safety margin after its
+// admission, and only that of its prompt after selectFallbackLink.
 func (link *cellLink) isContextTooShort(reservation *SlotReservation) bool {
 	if !link.hasShortContext() {
 		return false
@@ -61,20 +64,21 @@ func (link *cellLink) isContextTooShort(reservation *SlotReservation) bool {
 	if reservation.needsLongestContext || int(spec.PromptTokenCount)+outputTokenCount > link.contextLength {
 		return true
 	}
-	if reservation.survivesOverflow() && (reservation.state != stateReserving || reservation.acceptsShortContext) {
+	if reservation.survivesOverflow() && reservation.state != stateReserving {
 		return false
 	}
-	return spec.MaxTokenCount == 0 && !reservation.isContinuable ||
+	return spec.MaxTokenCount == 0 && !reservation.isContinuable && !reservation.acceptsShortContext ||
 		scheduler.MayExceedContext(int(spec.PromptTokenCount), outputTokenCount, link.contextLength)
 }
 
-// selectFallbackLink drops the safety margin of a refused reservation. It returns a cell that only the margin excluded, or nil.
+// selectFallbackLink drops the margin for the reply of a refused reservation.
+// It returns a cell that only the margin excluded, or nil.
 func (reservation *SlotReservation) selectFallbackLink() *cellLink {
 	pool := reservation.pool
 	preferredLinks := slices.DeleteFunc(slices.Clone(pool.links), func(link *cellLink) bool {
 		return link.isContextTooShort(reservation)
 	})
-	if len(preferredLinks) == len(pool.links) {
+	if len(preferredLinks) == len(pool.links) || !reservation.survivesOverflow() {
 		return nil
 	}
 	reservation.acceptsShortContext = true

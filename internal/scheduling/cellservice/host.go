@@ -198,15 +198,19 @@ func (host *host) checkRecovery(now time.Time) {
 	}
 	host.health = &HealthReport{
 		DownServers: start.DownServers, EjectedServers: start.EjectedServers, ContextLengths: start.ContextLengths,
+		HasPendingContextLength: true,
 	}
 }
 
 func (host *host) refreshHealthReport() {
 	down, ejected := host.cell.ListFailedServers()
-	lengths := host.cell.MapContextLengths()
+	lengths, isPending := host.cell.MapContextLengths(), host.cell.HasPendingContextLength()
 	if !host.isRecovering() && (!slices.Equal(down, host.health.DownServers) ||
-		!slices.Equal(ejected, host.health.EjectedServers) || !maps.Equal(lengths, host.health.ContextLengths)) {
-		host.health = &HealthReport{DownServers: down, EjectedServers: ejected, ContextLengths: lengths}
+		!slices.Equal(ejected, host.health.EjectedServers) || !maps.Equal(lengths, host.health.ContextLengths) ||
+		isPending != host.health.HasPendingContextLength) {
+		host.health = &HealthReport{
+			DownServers: down, EjectedServers: ejected, ContextLengths: lengths, HasPendingContextLength: isPending,
+		}
 	}
 }
 

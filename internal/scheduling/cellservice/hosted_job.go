@@ -78,6 +78,7 @@ func (host *host) applyReservationState(link *sessionLink, state *ReservationSta
 	host.addInput(cell.Adopt{Job: job, History: scheduler.History{
 		Age: time.Duration(state.AgeNanoseconds), Waited: time.Duration(state.WaitedNanoseconds), TokenCount: int(state.TokenCount),
 		Started: state.Started, Interrupted: state.Interrupted, RunningOn: state.Server, PreviousServer: state.PreviousServer,
+		FailedServer: state.FailedServer,
 	}})
 }
 

@@ -629,6 +629,8 @@ type ReservationState struct {
 	NeedsLongestContext bool `protobuf:"varint,70,opt,name=needs_longest_context,json=needsLongestContext,proto3" json:"needs_longest_context,omitempty"`
 	// scheduler.Job.SurvivesOverflow. An earlier release ignores this field.
 	SurvivesOverflow bool `protobuf:"varint,71,opt,name=survives_overflow,json=survivesOverflow,proto3" json:"survives_overflow,omitempty"`
+	// scheduler.History.FailedServer. An earlier release ignores this field.
+	FailedServer string `protobuf:"bytes,72,opt,name=failed_server,json=failedServer,proto3" json:"failed_server,omitempty"`
 	// The bound of an admitted request. An earlier release ignores this field.
 	MaxWaitNanoseconds int64 `protobuf:"varint,80,opt,name=max_wait_nanoseconds,json=maxWaitNanoseconds,proto3" json:"max_wait_nanoseconds,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -810,6 +812,13 @@ func (x *ReservationState) GetSurvivesOverflow() bool {
 		return x.SurvivesOverflow
 	}
 	return false
+}
+
+func (x *ReservationState) GetFailedServer() string {
+	if x != nil {
+		return x.FailedServer
+	}
+	return ""
 }
 
 func (x *ReservationState) GetMaxWaitNanoseconds() int64 {
@@ -1223,8 +1232,10 @@ type HealthReport struct {
 	EjectedServers []string `protobuf:"bytes,2,rep,name=ejected_servers,json=ejectedServers,proto3" json:"ejected_servers,omitempty"`
 	// The result of cell.Cell.MapContextLengths. An earlier release ignores this field.
 	ContextLengths map[string]uint32 `protobuf:"bytes,70,rep,name=context_lengths,json=contextLengths,proto3" json:"context_lengths,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The result of cell.Cell.HasPendingContextLength. An earlier release ignores this field.
+	HasPendingContextLength bool `protobuf:"varint,71,opt,name=has_pending_context_length,json=hasPendingContextLength,proto3" json:"has_pending_context_length,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -1276,6 +1287,13 @@ func (x *HealthReport) GetContextLengths() map[string]uint32 {
 		return x.ContextLengths
 	}
 	return nil
+}
+
+func (x *HealthReport) GetHasPendingContextLength() bool {
+	if x != nil {
+		return x.HasPendingContextLength
+	}
+	return false
 }
 
 // Decision is a cell's decision on one reservation.
@@ -1635,7 +1653,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\x04 \x01(\rR\tslotCount\"\xc2\x06\n" +
+	"slot_count\x18\x04 \x01(\rR\tslotCount\"\xe7\x06\n" +
 	"\x10ReservationState\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12'\n" +
 	"\x0fneeds_admission\x18\x02 \x01(\bR\x0eneedsAdmission\x12\x1a\n" +
@@ -1659,7 +1677,8 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\rprefix_hashes\x182 \x03(\x06R\fprefixHashes\x12!\n" +
 	"\fchoice_count\x183 \x01(\rR\vchoiceCount\x122\n" +
 	"\x15needs_longest_context\x18F \x01(\bR\x13needsLongestContext\x12+\n" +
-	"\x11survives_overflow\x18G \x01(\bR\x10survivesOverflow\x120\n" +
+	"\x11survives_overflow\x18G \x01(\bR\x10survivesOverflow\x12#\n" +
+	"\rfailed_server\x18H \x01(\tR\ffailedServer\x120\n" +
 	"\x14max_wait_nanoseconds\x18P \x01(\x03R\x12maxWaitNanosecondsJ\x04\b\x0f\x10\x10\"\xbe\x03\n" +
 	"\x11ReservationUpdate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12J\n" +
@@ -1713,11 +1732,12 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x123\n" +
-	"\x16max_prompt_token_count\x18\x03 \x01(\rR\x13maxPromptTokenCount\"\xf9\x01\n" +
+	"\x16max_prompt_token_count\x18\x03 \x01(\rR\x13maxPromptTokenCount\"\xb6\x02\n" +
 	"\fHealthReport\x12!\n" +
 	"\fdown_servers\x18\x01 \x03(\tR\vdownServers\x12'\n" +
 	"\x0fejected_servers\x18\x02 \x03(\tR\x0eejectedServers\x12Z\n" +
-	"\x0fcontext_lengths\x18F \x03(\v21.lengthwise.cell.HealthReport.ContextLengthsEntryR\x0econtextLengths\x1aA\n" +
+	"\x0fcontext_lengths\x18F \x03(\v21.lengthwise.cell.HealthReport.ContextLengthsEntryR\x0econtextLengths\x12;\n" +
+	"\x1ahas_pending_context_length\x18G \x01(\bR\x17hasPendingContextLength\x1aA\n" +
 	"\x13ContextLengthsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc9\x03\n" +

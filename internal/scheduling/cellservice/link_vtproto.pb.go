@@ -532,6 +532,15 @@ func (m *ReservationState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if len(m.FailedServer) > 0 {
+		i -= len(m.FailedServer)
+		copy(dAtA[i:], m.FailedServer)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailedServer)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.SurvivesOverflow {
 		i--
 		if m.SurvivesOverflow {
@@ -1156,6 +1165,18 @@ func (m *HealthReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPendingContextLength {
+		i--
+		if m.HasPendingContextLength {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.ContextLengths) > 0 {
 		for k := range m.ContextLengths {
 			v := m.ContextLengths[k]
@@ -1733,6 +1754,10 @@ func (m *ReservationState) SizeVT() (n int) {
 	if m.SurvivesOverflow {
 		n += 3
 	}
+	l = len(m.FailedServer)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.MaxWaitNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxWaitNanoseconds))
 	}
@@ -1924,6 +1949,9 @@ func (m *HealthReport) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.HasPendingContextLength {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3891,6 +3919,38 @@ func (m *ReservationState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SurvivesOverflow = bool(v != 0)
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedServer", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedServer = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxWaitNanoseconds", wireType)
@@ -5289,6 +5349,26 @@ func (m *HealthReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContextLengths[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingContextLength", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPendingContextLength = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,6 +30,8 @@ type Job struct {
 	PreviousStopReason request.StopReason
 	// IsRunning is set if the last attempt goes on in this session, and so keeps its slot of PreviousServer.
 	IsRunning bool
+	// NeedsLongestContext is set if an attempt has exceeded the context of its server.
+	NeedsLongestContext bool
 }
 
 // Claimant is the request behind a reservation. Its methods are called under the session's
@@ -100,6 +102,8 @@ type SlotReservation struct {
 	isContinuable, isLowPriority, hasStarted bool
 	// isInterrupted is set if a failure, not a preemption, ended the last attempt.
 	isInterrupted bool
+	// failedServer ran the last attempt if that ended with cell.EndFailed.
+	failedServer string
 	// needsLongestContext is set once an attempt has ended with cell.EndContextExceeded.
 	needsLongestContext bool
 	// acceptsShortContext is set once the cells with the longest context have refused the request.
@@ -111,6 +115,10 @@ func newReservation(pool *sessionPool, job Job, claimant Claimant, state reserva
 	now, stopReason := time.Now(), job.PreviousStopReason
 	// A request that lost its slot to a fault precedes the paused ones, however often its leader changes before it gets another.
 	isInterrupted := job.LostAttempt != nil || stopReason != request.StopReason_NOT_STOPPED && stopReason != request.StopReason_PREEMPTED
+	var failedServer string
+	if stopReason == request.StopReason_SERVER_FAILED {
+		failedServer = job.PreviousServer
+	}
 	if stopReason == request.StopReason_SERVER_FAILED || stopReason == request.StopReason_SERVER_BUSY {
 		job.PreviousServer = "" // The cell would prefer that server.
 	}
@@ -120,9 +128,10 @@ func newReservation(pool *sessionPool, job Job, claimant Claimant, state reserva
 	pool.liveKeys.Add(getAffinityKeys(job.Spec))
 	return &SlotReservation{
 		pool: pool, claimant: claimant, grants: make(chan Grant, 1), answered: make(chan struct{}, 1),
-		spec: job.Spec, state: state, previousServer: job.PreviousServer,
-		maxWait:    time.Duration(job.Spec.MaxWait) * time.Microsecond,
-		acceptTime: now.Add(-job.Age), waitStartTime: now.Add(-job.Waited),
+		spec: job.Spec, state: state, previousServer: job.PreviousServer, failedServer: failedServer,
+		needsLongestContext: job.NeedsLongestContext,
+		maxWait:             time.Duration(job.Spec.MaxWait) * time.Microsecond,
+		acceptTime:          now.Add(-job.Age), waitStartTime: now.Add(-job.Waited),
 		isContinuable: job.Continuable, isLowPriority: job.LowPriority, hasStarted: job.Started, isInterrupted: isInterrupted,
 	}
 }
@@ -220,6 +229,9 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *requ
 	select {
 	case <-reservation.grants:
 	default:
+	}
+	if reservation.failedServer = ""; end == cell.EndFailed {
+		reservation.failedServer = reservation.server
 	}
 	reservation.state, reservation.previousServer, reservation.server = stateWaiting, reservation.server, ""
 	reservation.isServerSuspected.Store(false)
@@ -338,6 +350,7 @@ func (reservation *SlotReservation) encodeState() *ReservationState {
 		Interrupted:       reservation.isInterrupted,
 		Server:            reservation.server,
 		PreviousServer:    reservation.previousServer,
+		FailedServer:      reservation.failedServer,
 
 		NeedsLongestContext: reservation.needsLongestContext,
 		SurvivesOverflow:    reservation.survivesOverflow(),

@@ -45,11 +45,27 @@ func (scheduler *Scheduler) RequireLongestContext(id JobID) {
 // isContextTooShort reports whether server might reject job or cut its reply, where another server would not.
 // The servers with the longest context take any job, because only an engine knows a prompt's exact size.
 func (scheduler *Scheduler) isContextTooShort(job *jobRecord, server *serverRecord) bool {
-	if !job.acceptsShortContext {
+	switch {
+	case !job.acceptsShortContext:
 		return scheduler.exceedsContextMargin(job, server)
+	case scheduler.jobs[job.ID] != job: // Admission must not count on a server that may reject the prompt.
+		return scheduler.mayRejectPrompt(job, server)
+	default:
+		return scheduler.hasShortContext(server) &&
+			job.PromptTokenCount+scheduler.countRequiredOutputTokens(job) > server.ContextLength
 	}
-	outputTokenCount := cmp.Or(job.MaxTokenCount, job.tokenCount+scheduler.options.QuantumTokenCount)
-	return scheduler.hasShortContext(server) && job.PromptTokenCount+outputTokenCount > server.ContextLength
+}
+
+// mayRejectPrompt reports whether job might need a longer context than that of server for its first token.
+func (scheduler *Scheduler) mayRejectPrompt(job *jobRecord, server *serverRecord) bool {
+	return !job.hasStarted && scheduler.hasShortContext(server) &&
+		MayExceedContext(job.PromptTokenCount, scheduler.countRequiredOutputTokens(job), server.ContextLength)
+}
+
+// countRequiredOutputTokens returns the room that a context needs beside the prompt of a job that can move.
+// Engines reject a token limit that exceeds the context. A reply without one moves when it nears the end.
+func (scheduler *Scheduler) countRequiredOutputTokens(job *jobRecord) int {
+	return cmp.Or(job.MaxTokenCount, job.tokenCount+scheduler.options.QuantumTokenCount)
 }
 
 // dropContextMargin lets job use the servers that fit its estimated size. It reports whether that has changed anything.
@@ -67,10 +83,9 @@ func (scheduler *Scheduler) exceedsContextMargin(job *jobRecord, server *serverR
 	if !scheduler.hasShortContext(server) {
 		return false
 	}
-	// Engines reject a token limit that exceeds the context. A reply without one can move when it nears the end.
 	outputTokenCount := job.getTokenLimit()
 	if job.MaxTokenCount == 0 && job.isPreemptible() {
-		outputTokenCount = job.tokenCount + scheduler.options.QuantumTokenCount
+		outputTokenCount = scheduler.countRequiredOutputTokens(job)
 	}
 	return MayExceedContext(job.PromptTokenCount, outputTokenCount, server.ContextLength)
 }

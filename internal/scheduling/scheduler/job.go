@@ -55,6 +55,8 @@ type History struct {
 	RunningOn string
 	// PreviousServer is the server of the last attempt, if any.
 	PreviousServer string
+	// FailedServer is the server of the last attempt if that failed. The job avoids it.
+	FailedServer string
 }
 
 type jobState uint8

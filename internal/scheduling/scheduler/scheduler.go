@@ -175,6 +175,7 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 		scheduler.storeContext(record, server, record.getInputTokenCount()-scheduler.countCachedTokens(record, server))
 	}
 	record.hasStarted = history.Started || history.TokenCount > 0
+	record.failedServer = history.FailedServer
 	record.acceptTime -= history.Age
 	record.waitStartTime -= history.Waited
 	if history.RunningOn == "" && !job.LowPriority {

@@ -17,7 +17,8 @@ func (scheduler *Scheduler) isRestricted(job *jobRecord) bool {
 }
 
 // buildSubsetView returns a read-only copy of the scheduler with the capacity of the servers that can run job. Its
-// demand is that of their jobs, and of the waiting jobs that the largest other server excludes too.
+// demand is that of their jobs, of the waiting jobs that the largest other server excludes too, and of the jobs that
+// the other servers may still reject.
 func (scheduler *Scheduler) buildSubsetView(job *jobRecord) *Scheduler {
 	view := *scheduler
 	view.demand, view.capacity, view.freeCount = demand{}, 0, 0
@@ -28,6 +29,11 @@ func (scheduler *Scheduler) buildSubsetView(job *jobRecord) *Scheduler {
 		case scheduler.isExcluded(job, server):
 			largest.slotCount = max(largest.slotCount, server.slotCount)
 			largest.ContextLength = max(largest.ContextLength, server.ContextLength)
+			for _, running := range server.jobs {
+				if scheduler.mayRejectPrompt(running, server) {
+					view.demand.addScaled(&running.demand, 1)
+				}
+			}
 		default:
 			view.capacity, view.freeCount = view.capacity+server.usableCount, view.freeCount+server.freeCount
 			for _, running := range server.jobs {
@@ -36,7 +42,8 @@ func (scheduler *Scheduler) buildSubsetView(job *jobRecord) *Scheduler {
 		}
 	}
 	for _, waiting := range scheduler.jobs {
-		if waiting.attempt.server == nil && scheduler.isExcluded(waiting, &largest) {
+		if waiting.attempt.server == nil &&
+			(scheduler.isExcluded(waiting, &largest) || scheduler.mayRejectPrompt(waiting, &largest)) {
 			view.demand.addScaled(&waiting.demand, 1)
 		}
 	}
