@@ -82,3 +82,35 @@ func TestRestoredTextKeepsItsLeadingSpace(t *testing.T) {
 	stream := encodeEvents(callEvent) + stopEvent + encodeEvents(`{"sglext":{"output_ids":[[1]]}}`) + doneEvent
 	testutil.ExpectEqual(t, "text", "Check [OK] that.", continueBeforeDroppedText(t, sendStream(stream)))
 }
+
+func TestTextBeforeCallIsRestoredWithoutTokenIDs(t *testing.T) {
+	server := startScriptedServer(t, sendAndDisconnect(encodeTokens("Check")+encodeEvents(callEvent)+stopEvent),
+		sendStream(encodeTokens(" [OK] that.")+encodeEvents(callEvent)+ending))
+	pool, state := newTestPool(t, sglangOptions), newChatRequest(t, `,"tools":[{"type":"function"}]`)
+	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
+	// A complete stream without token IDs is that of a version which sends none.
+	requireSuccess(t, state.runAttempt(t, pool, server.URL))
+	testutil.ExpectEqual(t, "text", "Check [OK] that.", state.getText())
+	testutil.ExpectEqual(t, "calls", 1, strings.Count(state.formatEvents(), "tool_calls"))
+}
+
+func TestTextBeforeCallIsRestoredInEveryChoice(t *testing.T) {
+	const secondCall = `{"choices":[{"index":1,"delta":{"tool_calls":[{"function":{"name":"f","arguments":"{}"}}]}}]}`
+	stream := encodeTokens("One") + encodeEvents(`{"choices":[{"index":1,"delta":{"content":"Two"}}]}`, secondCall) +
+		encodeTokens(" and") + encodeEvents(callEvent) + stopEvent +
+		encodeEvents(`{"choices":[{"index":1,"finish_reason":"stop"}]}`, `{"sglext":{"output_ids":[[1],[2]]}}`) + doneEvent
+	handlers := []http.HandlerFunc{sendStream(stream)}
+	for _, text := range []string{"One and all", "Two more"} {
+		handlers = append(handlers, sendStream(`{"text":"`+text+`<tool_call>"}`), sendStream(`{"tool_call_parser":"qwen"}`),
+			sendStream(`{"normal_text":"`+text+`","calls":[{}]}`))
+	}
+	state := newChatRequest(t, `,"n":2,"tools":[{"type":"function"}]`)
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), startScriptedServer(t, handlers...).URL))
+	secondOutput := ""
+	for event := range state.Output.Events() {
+		choice := gjson.GetBytes(event.Data, "choices.#(index=1)")
+		secondOutput += choice.Get("delta.content").Str + choice.Get("finish_reason").Raw
+	}
+	testutil.ExpectEqual(t, "text of choice 0", "One and all", state.getText())
+	testutil.ExpectEqual(t, "text and finish reason of choice 1", `Two more"tool_calls"`, strings.ReplaceAll(secondOutput, "null", ""))
+}

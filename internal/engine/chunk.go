@@ -66,7 +66,7 @@ type chunkParser struct {
 	usage              gjson.Result
 	// hasFinalUsage is set once usage is not a running count.
 	hasFinalUsage bool
-	// rawOutputIDs is the JSON array of choice 0's token IDs, with which SGLang ends a stream, or "".
+	// rawOutputIDs is the JSON array of each choice's token IDs, with which SGLang ends a stream, or "".
 	rawOutputIDs string
 	// promptDetails is the last prompt_tokens_details, which an engine may send only in its first and last chunks.
 	promptDetails string
@@ -183,7 +183,7 @@ func (parser *chunkParser) extractOutputIDs(extension gjson.Result) string {
 	data := []byte{'{'}
 	for key, value := range extension.ForEach {
 		if key.Str == "output_ids" {
-			parser.rawOutputIDs = value.Get("0").Raw
+			parser.rawOutputIDs = value.Raw
 		} else if key.Type == gjson.String {
 			data = jsonwrite.AppendField(data, key.Raw, value.Raw)
 		}

@@ -80,15 +80,6 @@ func TestLostUsageWithoutRunningCountIsExact(t *testing.T) {
 	expectKnownDifference(t, "completion tokens", countTokens(), countTokens())
 }
 
-func TestMarkerQuotedUnderGrammarSurvivesCut(t *testing.T) {
-	// SGLang has removed the first of the two tokens, which was "<think>".
-	stream := encodeEvents(`{"choices":[{"delta":{"reasoning_content":" b"}}],"usage":{"completion_tokens":2}}`)
-	state := newChatRequest(t, `,"response_format":{"type":"json_object"}`)
-	state.Append(request.Output{}.Append(request.ReasoningContentEvent, []byte("a")), 1, false)
-	requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), startScriptedServer(t, sendStream(stream+ending)).URL))
-	expectKnownDifference(t, "reasoning", "a<think> b", state.getReasoning())
-}
-
 func TestLongBufferedCallWithoutProgressEventsRunsOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, outcome := runBufferedCall(t, adapter.Generic)
@@ -102,11 +93,6 @@ func TestDefaultPenaltyOfGenericServerSurvivesPause(t *testing.T) {
 	requireSuccess(t, state.runAttempt(t, pool, server.URL))
 	isSafe := !pool.CanPreempt(state.Spec) || gjson.Get(server.getLastBody(), "repetition_penalty").Exists()
 	expectKnownDifference(t, "a default penalty is off or prevents preemption", true, isSafe)
-}
-
-func TestTextBeforeCallIsRestoredWithoutTokenIDs(t *testing.T) {
-	actual := continueBeforeDroppedText(t, sendAndDisconnect(encodeEvents(callEvent)+stopEvent))
-	expectKnownDifference(t, "text", "Check [OK] that.", actual)
 }
 
 func TestGenericServerKeepsProbabilityOfCall(t *testing.T) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -36,23 +37,30 @@ func (sink *recordingSink) Append(events request.Output, tokenCount int, pinned 
 }
 
 // needsMarkerStop reports whether a continuation should stop at an opening marker. SGLang's parser removes the first
-// one of each request, and the reply's own is in the prefix. No request can follow a stop inside a grammar, or inside
-// a call that the client has begun to receive.
-func (plan *attemptPlan) needsMarkerStop(spec *request.Spec) bool {
-	streamsCalls := spec.OffersTools && !plan.policy.withholdsToolCalls && !plan.policy.isUnstreamed
-	return plan.adapter == adapter.SGLang && plan.prefix.HasOpeningMarker() && spec.Continuable && !streamsCalls
+// one of each request, and the reply's own is in the prefix.
+func (plan *attemptPlan) needsMarkerStop() bool {
+	return plan.adapter == adapter.SGLang && plan.prefix.HasOpeningMarker()
 }
 
 // continuePastQuotedMarkers is runContinuation with one more request after each stop at an opening marker.
 func (pool *Pool) continuePastQuotedMarkers(ctx context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
-	if plan.stopsAtMarker = plan.needsMarkerStop(attempt.Spec); !plan.stopsAtMarker {
+	if plan.stopsAtMarker = plan.needsMarkerStop(); !plan.stopsAtMarker {
 		return pool.runContinuation(ctx, attempt, plan, sink)
 	}
+	plan.policy.withholdsToolCalls = true // No request can follow a stop inside a call that the client has seen.
 	recorder := &recordingSink{Sink: sink, tokenCount: attempt.TokenCount}
 	for {
 		switch outcome := pool.runContinuation(ctx, attempt, plan, recorder); {
+		case errors.Is(outcome.Err, errMarkerInAnswer) && attempt.Spec.Continuable:
+			plan.stopsAtMarker, plan.prefix.DisablesReasoningParser, plan.prefix.IsReasoningClosed = false, true, true
+		case errors.Is(outcome.Err, errMarkerInAnswer) && recorder.isPinned:
+			return newQuotedMarkerOutcome()
 		case errors.Is(outcome.Err, errMarkerInAnswer):
-			plan.stopsAtMarker, plan.prefix.IsReasoningClosed = false, true
+			// SGLang starts a grammar only after a closing marker that it has generated, so the reasoning stays open.
+			// All output is withheld for separateReasoning.
+			plan.stopsAtMarker, plan.prefix.DisablesReasoningParser, plan.policy.isUnstreamed = false, true, true
+		case plan.prefix.DisablesReasoningParser && !plan.prefix.IsReasoningClosed && outcome.Result.GetFinishReason() != "":
+			return separateReasoning(outcome, plan.prefix.Markers.Closing)
 		case !errors.Is(outcome.Err, errMarkerInReasoning):
 			return outcome
 		}
@@ -67,6 +75,38 @@ func (pool *Pool) continuePastQuotedMarkers(ctx context.Context, attempt Attempt
 			return newLengthOutcome(&attempt)
 		}
 	}
+}
+
+// separateReasoning does the work of SGLang's disabled parser on a finished reply: it relabels the text before
+// closingMarker, and removes the marker. The request fails unless plain text events lead up to it.
+func separateReasoning(outcome Outcome, closingMarker string) Outcome {
+	var text []byte
+	for events := outcome.FinalOutput; len(events) > 0; {
+		event, size := events.DecodeEvent()
+		if event.Kind != request.TextEvent {
+			break
+		}
+		text, events = append(text, event.Data...), events[size:]
+		reasoning, answer, isClosed := bytes.Cut(text, []byte(closingMarker))
+		if !isClosed {
+			continue
+		}
+		var separated request.Output
+		if len(reasoning) > 0 {
+			separated = separated.Append(request.ReasoningContentEvent, reasoning)
+		}
+		if len(answer) > 0 {
+			separated = separated.Append(request.TextEvent, answer)
+		}
+		outcome.FinalOutput = slices.Concat(separated, events)
+		return outcome
+	}
+	return newQuotedMarkerOutcome()
+}
+
+func newQuotedMarkerOutcome() Outcome {
+	return newGatewayErrorOutcome("server_lost",
+		"The generation was interrupted, and its constrained output cannot be continued past a reasoning marker.")
 }
 
 func (stream *stream) hasStoppedAtMarker() bool {

@@ -82,3 +82,57 @@ func TestEmptyBlockQuotedInAnswerSurvivesCut(t *testing.T) {
 	expectSameAfterEveryCut(t, []string{"a", " b"}, []string{"Use", "<think>", " and", "</think>"})
 	expectSameAfterEveryCut(t, []string{"a", " b"}, []string{"Use", "</think>", " after", "<think>"})
 }
+
+// continueUnderGrammar continues "<think>a" with the given tokens.
+func continueUnderGrammar(t *testing.T, isStreamed bool, tokens ...string) (*testRequest, Outcome) {
+	const format = `{"model":"sim","stream":%t,"messages":[{"role":"user","content":"Hi"}],` +
+		`"response_format":{"type":"json_object"}}`
+	state := newRequest(t, request.Endpoint_CHAT, fmt.Sprintf(format, isStreamed))
+	state.Append(request.Output{}.Append(request.ReasoningContentEvent, []byte("a")), 2, false)
+	pool := startVirtualPool(t, sglangOptions, serveLikeSGLang(append([]string{"<think>", "a"}, tokens...)))
+	return state, state.runAttempt(t, pool, virtualServer)
+}
+
+func TestMarkerQuotedUnderGrammarSurvivesCut(t *testing.T) {
+	for isStreamed, answer := range map[bool][]string{true: {"{", "}"}, false: {`{"`, "<think>", "</think>", `":1}`}} {
+		synctest.Test(t, func(t *testing.T) {
+			state, outcome := continueUnderGrammar(t, isStreamed, append([]string{"<think>", " b", "</think>"}, answer...)...)
+			testutil.ExpectEqual(t, "tokens", 5+len(answer), int(requireSuccess(t, outcome).Usage.CompletionTokenCount))
+			testutil.ExpectEqual(t, "reasoning", "a<think> b", state.getReasoning())
+			testutil.ExpectEqual(t, "text", strings.Join(answer, ""), state.getText())
+		})
+	}
+}
+
+func TestMarkerQuotedInPinnedAnswerEndsInError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state, outcome := continueUnderGrammar(t, true, "</think>", `{"`, "<think>", "</think>", `":1}`)
+		testutil.ExpectEqual(t, "error code", "server_lost", outcome.Result.GetFailure().GetCode())
+		testutil.ExpectEqual(t, "text", `{"`, state.getText())
+	})
+}
+
+func TestCallThatQuotesMarkerIsNotStreamedAfterCut(t *testing.T) {
+	const markerStop = `{"choices":[{"finish_reason":"stop","matched_stop":"<think>"}]}`
+	var server *scriptedServer
+	server = startScriptedServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		encodeCall := func(arguments string) string { return encodeEvents(strings.Replace(callEvent, "{}", arguments, 1)) }
+		switch body := gjson.Parse(server.getLastBody()); {
+		case body.Get("stop").Exists():
+			writeAndFlush(writer, encodeCall(`[\"`)+encodeEvents(markerStop)+doneEvent)
+		case body.Get("separate_reasoning").Exists():
+			writeAndFlush(writer, encodeCall(`[\"<think>\"]`)+ending)
+		default:
+			writeAndFlush(writer, encodeCall(`[\"`)+encodeReasoning(`"]`)+ending)
+		}
+	})
+	options, state := sglangOptions, newChatRequest(t, `,"tools":[{"type":"function"}]`)
+	options.StreamsToolCalls = true
+	state.Append(request.Output{}.Append(request.ReasoningContentEvent, []byte("a")), 2, false)
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, options), server.URL))
+	arguments := ""
+	for event := range state.Output.Events() {
+		arguments += gjson.GetBytes(event.Data, "choices.0.delta.tool_calls.0.function.arguments").Str
+	}
+	testutil.ExpectEqual(t, "arguments", `["<think>"]`, arguments)
+}

@@ -84,8 +84,8 @@ type stream struct {
 	// hasLateLogprobs is set if a text's logprobs follow in the next chunk. pending applies only with it.
 	hasLateLogprobs bool
 	pending         pendingText
-	// received is filled only on SGLang, for a request with tools.
-	received receivedOutput
+	// received is indexed by choice. It is filled only on SGLang, for a request with tools.
+	received []*receivedOutput
 	// isInQuotedBlock is set between the markers that restoreQuotedMarker restores.
 	isInQuotedBlock bool
 	// splitsTokens is adapter.Body.SplitsTokens. With it, endsInWord is set after a letter or a digit.
@@ -208,7 +208,7 @@ func (stream *stream) consumePayload(payload *payload) error {
 	}
 	stream.tokenCount += tokenCount
 	if stream.parser.omitsTokenIDs && stream.plan.adapter == adapter.SGLang {
-		stream.received.addPayload(payload)
+		stream.recordReceivedOutput(payload)
 	}
 	if stream.parser.hidesReasoning && len(payload.reasoning) > 0 {
 		// The reasoning is not stored, so nothing after it can be continued.
@@ -371,6 +371,8 @@ func (stream *stream) buildOutcome(err error) Outcome {
 		return stream.endAtMarker()
 	case stream.parser.isFinished() && stream.hasHiddenAllTokens():
 		return newFailedOutcome(errHiddenTokens)
+	case stream.parser.isFinished() && stream.hasLostTokenIDs(err):
+		return newFailedOutcome(errMissingTokenIDs)
 	case stream.parser.isFinished() && (!stream.hasSeveralChoices || errors.Is(err, errDone)):
 		return stream.finishReply()
 	case errors.Is(err, errDone), errors.Is(err, io.EOF):

@@ -80,6 +80,16 @@ func TestTextInChunkWithCallIsRelayed(t *testing.T) {
 			stored := string(actual.Output) + string(actual.result.FinalChunk)
 			testutil.ExpectEqual(t, "the reply has token IDs", false, strings.Contains(stored, `_ids"`))
 		}
+		if tiny.name == "sglang" {
+			body := tiny.buildChatBody("text and tool", withTools+`,"stream":true,"n":2`+variants[0])
+			actual, secondText := tiny.generateReply(t, body, keepRunning), ""
+			for event := range actual.Output.Events() {
+				secondText += gjson.GetBytes(event.Data, "choices.#(index=1).delta.content").Str
+			}
+			for _, text := range []string{actual.getText(), secondText} {
+				testutil.ExpectEqual(t, "text of one of two choices", "Let me check that.", strings.TrimSpace(text))
+			}
+		}
 	}
 }
 
@@ -95,6 +105,31 @@ func TestQuotedMarkerSurvivesCut(t *testing.T) {
 				expectSameReply(t, uncut, tiny.generateReply(t, body, preemptAlways))
 				expectSameReply(t, uncut, tiny.generateReply(t, body, preemptOnce))
 			}
+		})
+	}
+}
+
+// TestQuotedMarkerSurvivesCutBeforePinnedOutput needs the same model.
+func TestQuotedMarkerSurvivesCutBeforePinnedOutput(t *testing.T) {
+	tiny := connectTinyEngine(t, engine.Options{StreamsToolCalls: true})
+	buildSchema := func(value string) string {
+		return `,"response_format":{"type":"json_schema","json_schema":{"name":"tag","schema":{"enum":["` + value + `"]}}}`
+	}
+	for _, testCase := range []struct{ name, replyName, fields string }{
+		{"reasoning before a schema", "marker in reasoning", `,"stream":true` + buildSchema("a")},
+		{"answer under a schema", "quoted block", buildSchema("a<think></think>b")},
+		{"streamed call", "marker in call", `,"stream":true` + withTools},
+		{"forced call", "marker in call", `,"stream":true,"tool_choice":"required"` +
+			strings.ReplaceAll(withTools, cityParameters,
+				`{"type":"object","properties":{"city":{"enum":["Lyon<think>"]}},"required":["city"]},"strict":true`)},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			body := tiny.buildChatBody(testCase.replyName, testCase.fields)
+			uncut := tiny.generateReply(t, body, keepRunning)
+			output := string(uncut.Output) + uncut.getText()
+			testutil.ExpectEqual(t, "the uncut reply has the marker", true, strings.Contains(output, "<think>"))
+			expectSameReply(t, uncut, tiny.generateReply(t, body, preemptAlways))
+			expectSameReply(t, uncut, tiny.generateReply(t, body, preemptOnce))
 		})
 	}
 }

@@ -122,7 +122,7 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 			streamOptions = value
 		case name == "stop" && input.MayBeCut && adapter.omitsStops:
 			stops = value
-		case name == "stop" && input.StopsAtMarker, name == "separate_reasoning" && prefix.IsReasoningClosed:
+		case name == "stop" && input.StopsAtMarker, name == "separate_reasoning" && prefix.DisablesReasoningParser:
 		case name == "cache_salt" && sendsSalt:
 			clientSalt = value
 		case name == "priority" && sendsPriority, name == "cache_prompt" && disablesCache:
@@ -169,7 +169,7 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	if input.StopsAtMarker {
 		data = body.appendStopsWithMarker(data, prefix.Markers.Opening)
 	}
-	if prefix.IsReasoningClosed {
+	if prefix.DisablesReasoningParser {
 		data = append(data, `,"separate_reasoning":false`...)
 	}
 	if !input.MayBeCut {

@@ -20,9 +20,10 @@ type Prefix struct {
 	TokenCount      int
 	// HasEmptyReasoning is set if an empty block of reasoning precedes Text.
 	HasEmptyReasoning bool
-	// IsReasoningClosed is set if the reasoning is known to have ended, even without Text. SGLang's reasoning parser is
-	// then switched off.
+	// IsReasoningClosed is set if the reasoning is known to have ended, even without Text.
 	IsReasoningClosed bool
+	// DisablesReasoningParser makes SGLang send all further output as text, with its markers.
+	DisablesReasoningParser bool
 	// Encoding applies if there is such a block, or Reasoning.
 	Encoding Encoding
 	Markers  Markers
