@@ -17,8 +17,16 @@ reply with an empty block costs one more request for each cut.
 Relabelling lost a marker in the reasoning, and those of an empty block in the answer. A continuation therefore has the
 opening marker as a stop string. After that stop in reasoning, the gateway commits the marker and continues. In the
 answer or a call, it continues with `separate_reasoning: false`. Sending that in every continuation would pass the
-reasoning through the tool parser. No request can follow a stop inside a grammar or a streamed call, so those replies
-are still only relabelled.
+reasoning through the tool parser.
 
-`TestMarkerQuotedInReasoningSurvivesCut`, `TestEmptyBlockQuotedInAnswerSurvivesCut` and, on SGLang,
-`TestQuotedMarkerSurvivesCut` show the fix. `TestMarkerQuotedUnderGrammarSurvivesCut` is the expected failure.
+No request can follow a stop inside a grammar or a streamed call, so those replies were at first only relabelled. On
+SGLang, `Lyon<think>` in a call then became `Lyon`. Such a continuation now withholds its calls, also with
+`stream_tool_calls`. SGLang starts a grammar only after a closing marker that it has generated, so a withheld answer
+under one is generated again from the open reasoning, without the parser, and the gateway separates the channels. If the
+client has seen part of that answer, or it has logprobs, it ends in `server_lost`. Relabelling had completed some of
+those correctly.
+
+`TestMarkerQuotedInReasoningSurvivesCut`, `TestEmptyBlockQuotedInAnswerSurvivesCut`,
+`TestMarkerQuotedUnderGrammarSurvivesCut`, `TestMarkerQuotedInPinnedAnswerEndsInError` and
+`TestCallThatQuotesMarkerIsNotStreamedAfterCut` show the fix. On SGLang, so do `TestQuotedMarkerSurvivesCut` and
+`TestQuotedMarkerSurvivesCutBeforePinnedOutput`.

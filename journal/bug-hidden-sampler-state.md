@@ -22,7 +22,11 @@ default penalty that no probe has found is now switched off on known engines, no
 The limit of a `generic` server stays open. OpenAI's API has no way to ask for it, and servers with and without a limit
 send the same bytes until the surplus token has been relayed.
 
-The same holds for SGLang's `SGLANG_MAX_NEW_TOKENS_LIMIT`, which no endpoint reports.
+The same holds for SGLang's `SGLANG_MAX_NEW_TOKENS_LIMIT`, by a reading of version 1.0.1. `/server_info` lists it only if
+the operator also sets `SGLANG_EXPOSE_OWN_ENV_VARS`, and the gateway does not read it there. The scheduler lowers both
+token limits silently, so no rejection names it as on vLLM. Only a generation of the limit's whole length shows it, and
+on a server without a limit that would fill the context. A chat takes no limit from `--preferred-sampling-params` or
+`generation_config.json`.
 
 Neutral penalties for `generic` servers were undone. TGI adds 2 to `presence_penalty` to get its repetition penalty, so a
 relay with that rule changed every reply. `TestDefaultPenaltyOfGenericServerSurvivesPause` is the expected failure.

@@ -21,3 +21,7 @@ rejected field too, which `TestCutBeforeBracketKeepsTextOnStrictServer` shows.
 
 Sending a seed to `generic` servers was undone, because a strict mock then rejected every continuation.
 `TestGenericServerKeepsProbabilityOfCall` is the expected failure.
+
+Without a seed, the gateway can only keep the first draw or replace it. A real call and text that `llama3_json` has taken
+for one arrive as the same bytes, so keeping it makes quoted JSON runnable. Drawing until the start is again a call or a
+bracket has no bias, but no bound on its requests either.

@@ -24,6 +24,8 @@ type choice struct {
 	reasoning     gjson.Result
 	reasoningKind request.EventKind
 	toolCalls     gjson.Result
+	// tokenIDs is set only if the gateway has asked for them.
+	tokenIDs gjson.Result
 	// hasFunctionCall is set for the deprecated form of a tool call, and isOpaque for any other field of the delta.
 	hasFunctionCall, isOpaque bool
 	// reasoningFields, deltaFields and extraFields are bare lists of the fields of the delta and of the choice.
@@ -37,7 +39,9 @@ func readChoice(object gjson.Result, isUnstreamed, omitsTokenIDs bool) choice {
 	hasInvalidToken := false
 	for key, value := range object.ForEach {
 		switch {
-		case isEmptyValue(value), key.Str == "token_ids" && omitsTokenIDs:
+		case isEmptyValue(value):
+		case key.Str == "token_ids" && omitsTokenIDs:
+			result.tokenIDs = value
 		case key.Str == "index":
 			result.index = value.Int()
 		case key.Str == "finish_reason" && value.Str == "repetition": // vLLM has cut the reply short, and SDKs know only length for that.
@@ -144,4 +148,9 @@ func isEmptyValue(value gjson.Result) bool {
 		return strings.TrimSpace(value.Raw[1:len(value.Raw)-1]) == ""
 	}
 	return value.Type == gjson.Null || value.Raw == `""`
+}
+
+// hasAnswer reports whether the delta has more than reasoning and whitespace.
+func (choice *choice) hasAnswer() bool {
+	return strings.TrimSpace(choice.text.Str) != "" || choice.toolCalls.Exists() || choice.hasFunctionCall || choice.isOpaque
 }

@@ -68,6 +68,12 @@ type chunkParser struct {
 	hasFinalUsage bool
 	// rawOutputIDs is the JSON array of each choice's token IDs, with which SGLang ends a stream, or "".
 	rawOutputIDs string
+	// unanswered has an entry for each choice. It is nil unless the chunks have token IDs and the prefix has no answer.
+	unanswered map[int64]*unansweredChoice
+	// hasFinishedHiddenChoice is set once such a choice has ended in hidden tokens.
+	hasFinishedHiddenChoice bool
+	// hasAnswer is set once a chunk has had more than reasoning, whitespace and metadata.
+	hasAnswer bool
 	// promptDetails is the last prompt_tokens_details, which an engine may send only in its first and last chunks.
 	promptDetails string
 	// timedPromptTokenCount is the prompt size in llama.cpp's timings, or 0.
@@ -101,7 +107,7 @@ func (parser *chunkParser) parseChunk(data []byte, result *payload) error {
 	if text, tokenCount, ok := parser.template.matchChunk(data); ok {
 		parser.reportedTokenCount = max(parser.reportedTokenCount, tokenCount)
 		if kind := parser.template.kind; kind == request.TextEvent {
-			result.text = text
+			result.text, parser.hasAnswer = text, parser.hasAnswer || !isBlank(text)
 		} else {
 			result.reasoning, result.reasoningKind = text, kind
 		}
@@ -227,6 +233,10 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 	case choice.toolCalls.Exists():
 		choice.numberToolCalls(parser.getToolCallIndexer(choice.index))
 	}
+	if parser.unanswered != nil {
+		parser.recordTokenIDs(&choice)
+	}
+	parser.hasAnswer = parser.hasAnswer || choice.hasAnswer()
 	if parser.omitsCallLogprobs && !choice.text.Exists() && parser.toolCallIndexers[choice.index].HasCalls() {
 		choice.extraFields = nil // Such an API shows none of the other fields either.
 	}
@@ -242,6 +252,8 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 		}
 	}
 	switch {
+	case choice.tokenIDs.Exists() && !choice.hasOutput() && len(choice.extraFields) == 0 && choice.role+choice.finishReason == "":
+		return nil
 	case choice.index != 0:
 		hasStarted := parser.unfinished[choice.index] || choice.hasOutput() || choice.role != ""
 		parser.unfinished[choice.index] = hasStarted && choice.finishReason == ""

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -18,51 +19,70 @@ var errMissingTokenIDs = errors.New("the event stream ended between the finish_r
 
 // receivedOutput describes what one request's stream has held for a choice, for a comparison with its token IDs.
 type receivedOutput struct {
-	textBeforeCall                          []byte
-	hasReasoning, hasCall, hasTextAfterCall bool
+	textBeforeCall []byte
+	// hasReasoning covers only what precedes the first call.
+	hasReasoning, hasCall                   bool
+	hasTextAfterCall, hasReasoningAfterCall bool
+	// lastArguments are those of the call with lastCallIndex.
+	lastArguments []byte
+	lastCallIndex int64
+	// stopFields is choice.stopFields, except for choice 0.
+	stopFields []byte
 }
 
-func (received *receivedOutput) mayLackText() bool {
+func (received *receivedOutput) endsInCall() bool {
 	return received.hasCall && !received.hasTextAfterCall
 }
 
+func (received *receivedOutput) addDelta(text []byte, hasReasoning bool, calls gjson.Result) {
+	if received.hasCall {
+		received.hasTextAfterCall = received.hasTextAfterCall || !isBlank(text)
+		received.hasReasoningAfterCall = received.hasReasoningAfterCall || hasReasoning
+	} else {
+		received.textBeforeCall = append(received.textBeforeCall, text...)
+		received.hasReasoning = received.hasReasoning || hasReasoning
+	}
+	for _, call := range calls.Array() {
+		if index := call.Get("index").Int(); index != received.lastCallIndex {
+			received.lastCallIndex, received.lastArguments = index, nil
+		}
+		received.hasCall, received.lastArguments = true, append(received.lastArguments, call.Get("function.arguments").Str...)
+	}
+}
+
 func (stream *stream) recordReceivedOutput(payload *payload) {
-	recordChoice := func(index int64, text []byte, hasReasoning, hasCall bool) {
-		for int64(len(stream.received)) <= index {
+	getReceived := func(choiceIndex int64) *receivedOutput {
+		for int64(len(stream.received)) <= choiceIndex {
 			stream.received = append(stream.received, &receivedOutput{hasReasoning: stream.plan.prefix.Reasoning != ""})
 		}
-		received := stream.received[index]
-		if received.hasCall {
-			received.hasTextAfterCall = received.hasTextAfterCall || !isBlank(text)
-		} else {
-			received.textBeforeCall = append(received.textBeforeCall, text...)
-		}
-		received.hasReasoning, received.hasCall = received.hasReasoning || hasReasoning, received.hasCall || hasCall
+		return stream.received[choiceIndex]
 	}
 	if !payload.isOpaque {
-		recordChoice(0, payload.text, len(payload.reasoning) > 0, payload.hasToolCalls)
+		calls := gjson.GetBytes(payload.chunk, "choices.0.delta.tool_calls")
+		getReceived(0).addDelta(payload.text, len(payload.reasoning) > 0, calls)
 		return
 	}
 	for _, value := range gjson.GetBytes(payload.chunk, "choices").ForEach {
 		choice := readChoice(value, false, false)
-		recordChoice(choice.index, []byte(choice.text.Str), choice.reasoning.Exists() || stream.parser.hidesReasoning,
-			choice.toolCalls.Exists())
+		received := getReceived(choice.index)
+		received.addDelta([]byte(choice.text.Str), choice.reasoning.Exists(), choice.toolCalls)
+		received.stopFields = choice.stopFields
 		// Restored text must precede its choice's finish_reason. SGLang sends all of those at the end of the stream.
 		stream.buffer.holdsAll = stream.buffer.holdsAll || choice.finishReason != ""
 	}
 }
 
-// hasLostTokenIDs reports whether err has cut a finished reply before the IDs that restoreDroppedText needs. They
+// hasLostTokenIDs reports whether err has cut a finished reply before the IDs that repairCalls needs. They
 // precede the usage, if the server sends them at all.
 func (stream *stream) hasLostTokenIDs(err error) bool {
 	return stream.parser.rawOutputIDs == "" && !stream.parser.hasFinalUsage && stream.buffer.matchedStop == nil &&
-		!errors.Is(err, errDone) && slices.ContainsFunc(stream.received, (*receivedOutput).mayLackText)
+		!errors.Is(err, errDone) && slices.ContainsFunc(stream.received, (*receivedOutput).endsInCall)
 }
 
-// restoreDroppedText adds the text that SGLang's streaming tool parsers discard if it shares a chunk with the start of
-// a call. It goes before the withheld calls, or else after the relayed ones.
-func (stream *stream) restoreDroppedText(ctx context.Context, outcome *Outcome) {
-	if outcome.Result.GetFinishReason() == "" || stream.parser.rawOutputIDs == "" {
+// repairCalls corrects SGLang's streaming tool parsers. They complete a truncated call, and discard text that shares a
+// chunk with the start of a call. That text goes before the withheld calls, or else after the relayed ones.
+func (stream *stream) repairCalls(ctx context.Context, outcome *Outcome) {
+	if outcome.Result.GetFinishReason() == "" || len(stream.received) == 0 {
 		return
 	}
 	var err error
@@ -72,18 +92,27 @@ func (stream *stream) restoreDroppedText(ctx context.Context, outcome *Outcome) 
 		}
 		return response, err
 	}
-	for index, tokenIDs := range gjson.Parse(stream.parser.rawOutputIDs).Array() {
-		if index >= len(stream.received) || !stream.received[index].mayLackText() {
-			continue
+	for index, received := range stream.received {
+		var rawTokenIDs string
+		if received.endsInCall() {
+			rawTokenIDs = gjson.Get(stream.parser.rawOutputIDs, strconv.Itoa(index)).Raw
 		}
-		if text := stream.findDroppedText(stream.received[index], tokenIDs.Raw, post); text != "" {
+		answer := stream.detokenizeAnswer(received, rawTokenIDs, post)
+		parsed := adapter.ParseCalls(answer, stream.attempt.Spec.Body, post)
+		switch {
+		case stream.mayHaveLostMarker(received, answer) && stream.replaceWithheldCalls(outcome, parsed.Get("calls").Array()):
+		case received.hasReasoningAfterCall && !received.hasReasoning,
+			received.endsInCall() && stream.endsInsideCall(index, rawTokenIDs, parsed, post):
+			stream.endChoiceWithLength(outcome, index)
+		}
+		if text := stream.findDroppedText(received, answer, parsed); text != "" {
 			outcome.FinalOutput = insertTextBeforeCall(outcome.FinalOutput, int64(index), text)
 		}
 	}
 }
 
-// insertTextBeforeCall inserts text before the choice's first call or finish_reason in events, or else at their end.
-func insertTextBeforeCall(events request.Output, choiceIndex int64, text string) request.Output {
+// findEndOfText returns the offset of the choice's first call or finish_reason in events, or else their length.
+func findEndOfText(events request.Output, choiceIndex int64) int {
 	endsText := func(value gjson.Result) bool {
 		choice := readChoice(value, false, false)
 		return choice.index == choiceIndex && (choice.toolCalls.Exists() || choice.finishReason != "")
@@ -96,6 +125,11 @@ func insertTextBeforeCall(events request.Output, choiceIndex int64, text string)
 		}
 		offset += size
 	}
+	return offset
+}
+
+func insertTextBeforeCall(events request.Output, choiceIndex int64, text string) request.Output {
+	offset := findEndOfText(events, choiceIndex)
 	restored := request.Output{}.Append(request.TextEvent, []byte(text))
 	if choiceIndex != 0 {
 		added := choice{index: choiceIndex, text: gjson.Parse(jsonwrite.Quote(text))}
@@ -104,21 +138,32 @@ func insertTextBeforeCall(events request.Output, choiceIndex int64, text string)
 	return slices.Concat(events[:offset], restored, events[offset:])
 }
 
-// findDroppedText returns "" in doubt, so that neither reasoning nor markup becomes text.
-func (stream *stream) findDroppedText(output *receivedOutput, rawTokenIDs string, post adapter.PostFunc) string {
-	answer := adapter.Detokenize(stream.pool.options.Model, rawTokenIDs, post)
-	received := strings.TrimLeftFunc(string(output.textBeforeCall), unicode.IsSpace)
-	if prefix := &stream.plan.prefix; !prefix.HasAnswer() {
-		if _, remainder, isClosed := strings.Cut(answer, prefix.Markers.Closing); isClosed {
-			answer = remainder
-		} else if output.hasReasoning {
-			return ""
-		}
-	}
-	if answer == "" {
+// detokenizeAnswer returns a choice's raw output after its reasoning, or "" if that is unknown.
+func (stream *stream) detokenizeAnswer(output *receivedOutput, rawTokenIDs string, post adapter.PostFunc) string {
+	if rawTokenIDs == "" || stream.hasSeveralChoices && stream.parser.hidesReasoning {
 		return ""
 	}
-	dropped, isPrefix := strings.CutPrefix(adapter.FindTextBeforeCall(answer, stream.attempt.Spec.Body, post), received)
+	answer, prefix := adapter.Detokenize(stream.pool.options.Model, rawTokenIDs, post), &stream.plan.prefix
+	if prefix.HasAnswer() || prefix.IsReasoningClosed {
+		return answer
+	}
+	return removeReasoning(answer, output.hasReasoning, prefix.Markers)
+}
+
+// removeReasoning returns the answer in a raw output, or "" if its reasoning is open. An empty block is not streamed, so
+// it can exist without hasReasoning.
+func removeReasoning(output string, hasReasoning bool, markers adapter.Markers) string {
+	start := strings.TrimSpace(output)
+	if hasReasoning || strings.HasPrefix(start, markers.Opening) || strings.HasPrefix(start, markers.Closing) {
+		_, output, _ = strings.Cut(output, markers.Closing)
+	}
+	return output
+}
+
+// findDroppedText returns "" in doubt, so that neither reasoning nor markup becomes text.
+func (stream *stream) findDroppedText(output *receivedOutput, answer string, parsed gjson.Result) string {
+	received := strings.TrimLeftFunc(string(output.textBeforeCall), unicode.IsSpace)
+	dropped, isPrefix := strings.CutPrefix(adapter.FindTextBeforeCall(answer, parsed), received)
 	switch {
 	case !isPrefix || dropped == "":
 		return ""

@@ -129,7 +129,11 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 		stream.cancel = func() { cancel(nil) }
 		outcome = stream.run(ctx, pool.buildHTTPRequest(attempt, body.Data))
 		progress.Close(parent.Err() != nil)
-		stream.restoreDroppedText(parent, &outcome)
+		if errors.Is(outcome.Err, errHiddenAnswer) && stream.outputBytes == len(attempt.Output) {
+			plan.omitsStream = true // Nothing is committed, and the server's parser for whole replies hides no answer.
+			return pool.runAttempt(parent, attempt, plan, sink)
+		}
+		stream.repairCalls(parent, &outcome)
 		stream.countPrefixReasoning(parent, outcome.Result)
 		outcome.IsContextFull = stream.hasFilledContext(parent, outcome.Result)
 	}

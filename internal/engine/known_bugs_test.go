@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -69,6 +70,21 @@ func TestTokenLimitOnGenericServerIsExactAfterLeaderChange(t *testing.T) {
 		return []string{" b", " c", " d"}[:body.Get("max_tokens").Int()]
 	})
 	expectKnownDifference(t, "text", " a b c", actual)
+}
+
+func TestUnstreamedCallHasNoDefectOfStreamingParser(t *testing.T) {
+	var server *scriptedServer
+	server = startScriptedServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if gjson.Get(server.getLastBody(), "stream").Bool() { // The model has written the name after the arguments.
+			writeAndFlush(writer, encodeCall(`{}, "name": "f"`)+ending)
+		} else {
+			writeAndFlush(writer, strings.Replace(callEvent, `"delta"`, `"finish_reason":"tool_calls","message"`, 1))
+		}
+	})
+	const body = `{"model":"sim","messages":[{"role":"user","content":"Hi"}],"tools":[{"type":"function"}]}`
+	state := newRequest(t, request.Endpoint_CHAT, body)
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+	expectKnownDifference(t, "arguments", "{}", state.getArguments())
 }
 
 func TestLostUsageWithoutRunningCountIsExact(t *testing.T) {

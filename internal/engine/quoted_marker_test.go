@@ -116,23 +116,18 @@ func TestCallThatQuotesMarkerIsNotStreamedAfterCut(t *testing.T) {
 	const markerStop = `{"choices":[{"finish_reason":"stop","matched_stop":"<think>"}]}`
 	var server *scriptedServer
 	server = startScriptedServer(t, func(writer http.ResponseWriter, _ *http.Request) {
-		encodeCall := func(arguments string) string { return encodeEvents(strings.Replace(callEvent, "{}", arguments, 1)) }
 		switch body := gjson.Parse(server.getLastBody()); {
 		case body.Get("stop").Exists():
-			writeAndFlush(writer, encodeCall(`[\"`)+encodeEvents(markerStop)+doneEvent)
+			writeAndFlush(writer, encodeCall(`["`)+encodeEvents(markerStop)+doneEvent)
 		case body.Get("separate_reasoning").Exists():
-			writeAndFlush(writer, encodeCall(`[\"<think>\"]`)+ending)
+			writeAndFlush(writer, encodeCall(`["<think>"]`)+ending)
 		default:
-			writeAndFlush(writer, encodeCall(`[\"`)+encodeReasoning(`"]`)+ending)
+			writeAndFlush(writer, encodeCall(`["`)+encodeReasoning(`"]`)+ending)
 		}
 	})
 	options, state := sglangOptions, newChatRequest(t, `,"tools":[{"type":"function"}]`)
 	options.StreamsToolCalls = true
 	state.Append(request.Output{}.Append(request.ReasoningContentEvent, []byte("a")), 2, false)
 	requireSuccess(t, state.runAttempt(t, newTestPool(t, options), server.URL))
-	arguments := ""
-	for event := range state.Output.Events() {
-		arguments += gjson.GetBytes(event.Data, "choices.0.delta.tool_calls.0.function.arguments").Str
-	}
-	testutil.ExpectEqual(t, "arguments", `["<think>"]`, arguments)
+	testutil.ExpectEqual(t, "arguments", `["<think>"]`, state.getArguments())
 }

@@ -75,6 +75,8 @@ type stream struct {
 	hasToolCalls            bool
 	// hasPassedStart is set once checkStart no longer applies.
 	hasPassedStart bool
+	// hasRestoredAnswers is set once restoreHiddenAnswers has examined all hidden tokens.
+	hasRestoredAnswers bool
 	// hasSeveralChoices is set if a choice that has not started could be missing from a cut stream.
 	hasSeveralChoices bool
 
@@ -100,13 +102,17 @@ func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body,
 	isChat := attempt.Spec.Endpoint == request.Endpoint_CHAT
 	buffer := newOutputBuffer(&plan, body.Stops, isChat)
 	buffer.isOnlyMatcher = body.OmitsStops
+	var unanswered map[int64]*unansweredChoice
+	if body.AddedEventBytes > 0 && plan.adapter.MayHideFirstTokens && !plan.prefix.HasAnswer() && !attempt.isProbe() {
+		unanswered = map[int64]*unansweredChoice{}
+	}
 	return &stream{
 		pool: pool, attempt: attempt, plan: plan, sink: sink, progress: progress,
 		decoder: sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes + body.AddedEventBytes},
 		parser: chunkParser{
 			isChat: isChat, keepsTimings: body.KeepsTimings, omitsTokenIDs: body.AddedEventBytes > 0,
 			hidesReasoning: body.HidesReasoning, omitsCallLogprobs: openai.HasTrait(attempt.Spec, openai.TraitTextLogprobs),
-			clientBody: attempt.Spec.Body, mayOmitArguments: plan.adapter == adapter.Generic,
+			clientBody: attempt.Spec.Body, mayOmitArguments: plan.adapter == adapter.Generic, unanswered: unanswered,
 		},
 		buffer:       buffer,
 		outputBytes:  len(attempt.Output),
@@ -146,6 +152,7 @@ func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) O
 	} else {
 		defer response.Close()
 	}
+	stream.restoreHiddenAnswers(ctx)
 	outcome := stream.buildOutcome(err)
 	outcome.PromptTokenCount, outcome.hasReasoning = stream.getPromptTokenCount(), stream.hasReasoning
 	outcome.Interrupted = outcome.Result != nil &&
@@ -181,6 +188,8 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 	if err := stream.parser.parseChunk(event.Data, &payload); err != nil {
 		return err
 	}
+	// A restored answer must precede its choice's finish_reason.
+	stream.buffer.holdsAll = stream.buffer.holdsAll || stream.parser.hasFinishedHiddenChoice
 	if stream.hasLateLogprobs {
 		return stream.joinLateLogprobs(&payload)
 	}
@@ -371,6 +380,8 @@ func (stream *stream) buildOutcome(err error) Outcome {
 		return stream.endAtMarker()
 	case stream.parser.isFinished() && stream.hasHiddenAllTokens():
 		return newFailedOutcome(errHiddenTokens)
+	case stream.parser.isFinished() && stream.hasHiddenAnswer():
+		return newFailedOutcome(errHiddenAnswer)
 	case stream.parser.isFinished() && stream.hasLostTokenIDs(err):
 		return newFailedOutcome(errMissingTokenIDs)
 	case stream.parser.isFinished() && (!stream.hasSeveralChoices || errors.Is(err, errDone)):

@@ -64,6 +64,14 @@ func (nesting *jsonNesting) addFragment(fragment string) {
 // HasCalls reports whether any call has begun. indexer may be nil.
 func (indexer *ToolCallIndexer) HasCalls() bool { return indexer != nil && len(indexer.calls) > 0 }
 
+// CountCalls returns the number of calls that have begun. indexer may be nil.
+func (indexer *ToolCallIndexer) CountCalls() int {
+	if indexer == nil {
+		return 0
+	}
+	return len(indexer.calls)
+}
+
 // EndsInsideArguments reports whether a call's arguments have an unclosed bracket or string. indexer may be nil.
 func (indexer *ToolCallIndexer) EndsInsideArguments() bool {
 	isUnclosed := func(call toolCallIdentity) bool { return call.nesting.isOpen() }

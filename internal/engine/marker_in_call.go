@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/request"
+)
+
+// mayHaveLostMarker reports whether SGLang has taken an opening marker in answer for the start of reasoning. It does so
+// with the first one of a reply without reasoning, and then completes the arguments that precede it.
+func (stream *stream) mayHaveLostMarker(received *receivedOutput, answer string) bool {
+	return !received.hasReasoning && strings.Contains(answer, stream.plan.prefix.Markers.Opening)
+}
+
+// replaceWithheldCalls replaces the events from the first call on with the calls of SGLang's parser for whole replies.
+// It returns false if the client has seen a call, or if parsedCalls lacks one.
+func (stream *stream) replaceWithheldCalls(outcome *Outcome, parsedCalls []gjson.Result) bool {
+	streamedCalls := stream.parser.toolCallIndexers[0]
+	if stream.continuity != outputWithheld || stream.hasSeveralChoices || !streamedCalls.HasCalls() ||
+		len(parsedCalls) < streamedCalls.CountCalls() {
+		return false
+	}
+	events := slices.Clone(outcome.FinalOutput[:findEndOfText(outcome.FinalOutput, 0)])
+	for index, call := range parsedCalls {
+		id := fmt.Sprint(streamedCalls.GetID(0), "_", index)
+		if index < streamedCalls.CountCalls() {
+			id = streamedCalls.GetID(index)
+		}
+		replacement := choice{deltaFields: fmt.Appendf(nil,
+			`"tool_calls":[{"index":%d,"id":%s,"type":"function","function":{"name":%s,"arguments":%s}}]`,
+			index, jsonwrite.Quote(id), jsonwrite.Quote(call.Get("name").Str), jsonwrite.Quote(call.Get("parameters").Str))}
+		events = events.Append(request.ChunkEvent, encodeChunk(replacement.appendJSON(nil, true), nil))
+	}
+	outcome.FinalOutput = events
+	return true
+}

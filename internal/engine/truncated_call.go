@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+)
+
+// endsInsideCall reports whether a choice's last call is malformed, or has been ended by a client's stop string or stop
+// token. SGLang's streaming parsers then close the arguments themselves, while its parser for whole replies omits the
+// call. parsed is that parser's response for rawTokenIDs.
+func (stream *stream) endsInsideCall(choiceIndex int, rawTokenIDs string, parsed gjson.Result, post adapter.PostFunc) bool {
+	received, body := stream.received[choiceIndex], gjson.ParseBytes(stream.attempt.Spec.Body)
+	calls, stopFields := stream.parser.toolCallIndexers[int64(choiceIndex)], received.stopFields
+	if choiceIndex == 0 {
+		stopFields = stream.parser.finalStopFields
+	}
+	stop := gjson.Get("{"+string(stopFields)+"}", "matched_stop")
+	toolChoice := body.Get("tool_choice")
+	isMatched := func(tokenID gjson.Result) bool { return tokenID.Raw == stop.Raw }
+	lacksCall := func(parsed gjson.Result) bool {
+		return parsed.Get("calls").IsArray() && len(parsed.Get("calls").Array()) < calls.CountCalls()
+	}
+	switch {
+	case !parsed.Get("calls").IsArray(), toolChoice.IsObject(), toolChoice.Str == "required":
+		// A forced call need not have the parser's format. Without a verdict, a stop token or markup ends a whole call.
+		return stop.Type == gjson.String && !markupPattern.MatchString(stop.Str)
+	case !lacksCall(parsed):
+		return false
+	case stop.Type == gjson.String:
+		return true
+	case !slices.ContainsFunc(body.Get("stop_token_ids").Array(), isMatched) && !stream.lacksRequiredArgument(received, calls):
+		return false
+	}
+	// The final token may close the call, or be no part of it.
+	rawTokenIDs = rawTokenIDs[:max(1, strings.LastIndexByte(rawTokenIDs, ','))] + "]"
+	return lacksCall(adapter.ParseCalls(stream.detokenizeAnswer(received, rawTokenIDs, post), stream.attempt.Spec.Body, post))
+}
+
+func (stream *stream) lacksRequiredArgument(received *receivedOutput, calls *openai.ToolCallIndexer) bool {
+	name, _ := calls.EndsBeforeArguments()
+	arguments := gjson.ParseBytes(received.lastArguments).Map()
+	return slices.ContainsFunc(stream.parser.findParameters(name).Get("required").Array(), func(key gjson.Result) bool {
+		return !arguments[key.Str].Exists()
+	})
+}
+
+// endChoiceWithLength replaces the finish_reason of a choice in a finished outcome.
+func (stream *stream) endChoiceWithLength(outcome *Outcome, choiceIndex int) {
+	if choiceIndex == 0 {
+		stream.parser.finishReason = "length"
+		outcome.Result.FinishReason, outcome.Result.FinalChunk = "length", stream.parser.buildFinalChunk()
+		return
+	}
+	var events request.Output
+	for event := range outcome.FinalOutput.Events() {
+		if event.Kind == request.ChunkEvent {
+			choice := gjson.GetBytes(event.Data, "choices.0")
+			if reason := choice.Get("finish_reason"); int(choice.Get("index").Int()) == choiceIndex && reason.Str != "" {
+				const key = `"finish_reason":`
+				event.Data = bytes.Replace(event.Data, []byte(key+reason.Raw), []byte(key+`"length"`), 1)
+			}
+		}
+		events = events.Append(event.Kind, event.Data)
+	}
+	outcome.FinalOutput = events
+}

@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"lengthwise/internal/testing/testutil"
+)
+
+func TestCallThatSGLangClosesAtStopEndsWithLength(t *testing.T) {
+	for _, testCase := range []struct {
+		// parsedCalls is the result of the parser for whole replies. If it is empty, that endpoint is missing.
+		fields, matchedStop, parsedCalls, expected string
+	}{
+		{`"stop":"France"`, `"France"`, "[]", "length"},
+		{`"stop":"France"`, `"France"`, "[{}]", "tool_calls"},
+		{`"stop":"France"`, `"France"`, "", "length"},
+		{`"stop":"</tool_call>"`, `"</tool_call>"`, "", "tool_calls"},
+		{`"stop_token_ids":[7]`, "7", "[]", "length"},
+		{`"stop_token_ids":[7]`, "7", "[{}]", "tool_calls"},
+		{`"stop_token_ids":[7]`, "7", "", "tool_calls"},
+		{`"stop_token_ids":[7]`, "1", "[]", "tool_calls"},
+		{`"stop_token_ids":[7],"tool_choice":"required"`, "7", "[]", "tool_calls"},
+	} {
+		stream := ""
+		for index := range 2 {
+			stream += encodeEvents(strings.Replace(callEvent, `"delta"`, fmt.Sprintf(`"index":%d,"delta"`, index), 1),
+				fmt.Sprintf(`{"choices":[{"index":%d,"finish_reason":"tool_calls","matched_stop":%s}]}`, index, testCase.matchedStop))
+		}
+		server := startScriptedServer(t, sendStream(stream+encodeEvents(`{"sglext":{"output_ids":[[5,7],[5,7]]}}`)+doneEvent),
+			func(writer http.ResponseWriter, _ *http.Request) {
+				if testCase.parsedCalls == "" {
+					writer.WriteHeader(http.StatusNotFound)
+					return
+				}
+				writeAndFlush(writer, `{"text":"<tool_call>","tool_call_parser":"qwen","calls":`+testCase.parsedCalls+`}`)
+			})
+		state := newChatRequest(t, `,"n":2,"tools":[{"type":"function"}],`+testCase.fields)
+		result := requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
+		testutil.ExpectEqual(t, fmt.Sprint(testCase, ": choice 0"), testCase.expected, result.FinishReason)
+		testutil.ExpectEqual(t, fmt.Sprint(testCase, ": chunks with that reason"), 2,
+			strings.Count(state.formatEvents()+string(result.FinalChunk), `"finish_reason":"`+testCase.expected))
+	}
+}
