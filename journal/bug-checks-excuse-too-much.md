@@ -44,9 +44,20 @@ The first three found no bug. Nor did 24 scripted runs in which a queue, full in
 
 **What remains.** `lengthwise check --faults` only counts late attempts, because it does not know the faults. The
 simulation cannot tell a start that a paused sidecar reads late from one whose bytes the pause held, so only a scripted
-test covers that. The overload test still requires 40% of the measured capacity and not 90%. Its variant without retries
-is not in CI: it completed 56% on a machine that became busier during the run, with no answer but 200 and 429 and no leader
-change. That share compares two measurements in real time, so a limit of 90% would fail at random.
+test covers that. Any overlap with an outage still excuses `attempts_exhausted` and `resume_timeout`, because the
+failures and the pause that lead to them accumulate.
+
+The overload test still requires 40% of the measured capacity and not 90%, and its variant without retries, which has the
+90% limit, is not in CI. On an otherwise idle machine with 32 cores, three alternating runs of that variant
+(`-refusal-retries 0 -duration 15s`) gave these figures, with no answer but 200 and 429.
+
+| Commit | Measured capacity | Completed a second | Share |
+| --- | --- | --- | --- |
+| 51a94f1 | 1,872, 1,872, 2,152 | 1,929, 1,868, 1,866 | 103%, 100%, 87% |
+| 1367318 | 1,872, 1,872, 1,627 | 1,322, 1,723, 1,621 | 71%, 92%, 100% |
+
+The capacity is measured in steps of 15%, and the host withheld more CPU in the first and third runs of 1367318. A limit
+of 90% therefore neither passes nor fails dependably, and can be neither a test nor an expected failure.
 
 **Tests.** `TestFaultsExcuseOnlyDocumentedErrors`, `TestLateAttemptIsCountedAndRequiresFault`,
 `TestOverlappingOutagesShortenAWaitOnce`, `TestSuccessiveMinorityFaultsAreNoOutage` and

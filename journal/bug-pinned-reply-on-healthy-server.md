@@ -20,10 +20,19 @@ until [another replica releases it](bug-sidecar-keeps-failed-pinned-attempt.md).
 aborts that generation. The client has already received text that the engine cannot continue, and a new generation
 would differ from it. Only another process that holds the connection avoids this, and that is what a sidecar is.
 
-That argument covers sampled replies under a grammar, but not every pinned reply. Two narrower mechanisms are possible,
-and neither was built. A reply with `temperature: 0` or a `seed` could be generated again and compared with the committed
-text, which helps only while the engine is deterministic. Several choices without a grammar could each be continued as a
-request of their own.
+A remainder can only come from a continuation or from a new generation with the same start. Withholding the reply until
+it ends would avoid both, but it would no longer be a stream. So no fix exists for a reply that the engine neither
+continues nor reproduces. That left two cases.
+
+- **Generating a reply with `temperature: 0` or a `seed` again** was tried on llama.cpp, with SmolLM2-135M at 8 bits, four
+  slots, no prompt cache, and six prompts with up to 80 tokens. An idle server repeated all 6 greedy and all 6 seeded
+  replies, and none of 6 without a seed. Beside three other requests, it repeated 3 greedy replies and no seeded one,
+  because the logits depend on the batch. A replay thus rescues only some replies on a server in use, at the price of a
+  second generation. vLLM and SGLang were not measured.
+- **Several choices without a grammar** can be fixed in principle, by continuing each choice as a request of its own.
+  This was not built. The prefix, the held-back text, the stop strings, the token limit, the checks of a continuation's
+  start and the usage all exist once for a request, and each would be needed for every choice. A mistake there would turn
+  an explicit error into a wrong answer. The expected-failure test uses this case.
 
 **Tests.** `TestPinnedReplyWaitsForALeaderThroughAnOutage` and `TestDrainingSidecarFinishesLongPinnedReply`.
 `TestPinnedReplyOnPlainServerSurvivesCrashOfItsReplica` is expected to fail.
