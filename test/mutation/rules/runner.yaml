@@ -212,8 +212,24 @@
   test: TestStartThatItsLeaderHasGivenUpNeverReachesTheEngine
   mutations:
     - file: internal/runner/start_confirmation.go
-      original: 'age <= confirmation.maxAge:'
-      replacement: 'age >= 0:'
+      original: 'case call.RunnerClock == 0:'
+      replacement: 'case age >= 0:'
+- name: confirmation-precedes-each-write
+  rule: A runner confirms an attempt's leader again after the dial, directly before it writes the request.
+  package: test/simulation
+  test: TestSidecarStartsNoAttemptAfterItsSuccessor
+  mutations:
+    - file: internal/engine/generate.go
+      original: ' WaitBeforeWrite: attempt.WaitForLeader,'
+      replacement: ''
+- name: isolation-ends-confirmation
+  rule: A commit does not confirm a leader that has lacked connections to a majority since the proposal.
+  package: test/simulation
+  test: TestLeaderDispatchesNoReplacedAttemptAfterInboundPartition
+  mutations:
+    - file: internal/executor/job_confirmation.go
+      original: 'return connectedCount > len(voters)/2'
+      replacement: 'return connectedCount >= 0'
 - name: claimed-request-has-one-deliverer
   rule: A keyless call gets no result once a retry on another replica has claimed its request.
   package: test/simulation
