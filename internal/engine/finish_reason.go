@@ -51,8 +51,13 @@ func (parser *chunkParser) findParameters(name string) gjson.Result {
 func (stream *stream) correctFinishReason() {
 	parser := &stream.parser
 	parser.finishReason = parser.resolveFinishReason(0, parser.finishReason)
-	isLenient := openai.HasTrait(stream.attempt.Spec, openai.TraitLenientLimit)
-	if parser.finishReason == "length" && stream.plan.ignoresTokenLimit && isLenient {
+	if parser.finishReason == "length" && stream.plan.ignoresTokenLimit {
+		stream.markFilledContext()
+	}
+}
+
+func (stream *stream) markFilledContext() {
+	if parser := &stream.parser; openai.HasTrait(stream.attempt.Spec, openai.TraitLenientLimit) {
 		key := jsonwrite.Quote(openai.ContextFilledField)
 		parser.finalChoiceFields = jsonwrite.AppendField(parser.finalChoiceFields, key, "true")
 	}

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/openai"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -18,6 +21,25 @@ func TestServerTokenLimitIsNotFullContext(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			outcome := newChatRequest(t, "").runAttempt(t, startVirtualPool(t, Options{}, router), virtualServer)
 			testutil.ExpectEqual(t, fmt.Sprint("IsContextFull with a context of ", contextLength), expected, outcome.IsContextFull)
+		})
+	}
+}
+
+func TestAcceptedLenientLimitEndsAtContext(t *testing.T) {
+	const finish = `{"choices":[{"finish_reason":"length"}],"usage":{"prompt_tokens":400,"completion_tokens":100}}`
+	for _, testCase := range []struct {
+		contextLength, tokenLimit int
+		expected                  bool
+	}{{500, 200, true}, {500, 100, false}, {4096, 200, false}} {
+		router := http.NewServeMux()
+		router.Handle("POST /", sendStream(encodeTokens("a")+encodeEvents(finish)+doneEvent))
+		router.Handle("GET /", respondWith(http.StatusOK, fmt.Sprintf(`{"data":[{"max_model_len":%d}]}`, testCase.contextLength)))
+		synctest.Test(t, func(t *testing.T) {
+			state := newChatRequest(t, fmt.Sprintf(`,"max_tokens":%d`, testCase.tokenLimit))
+			state.Spec.Traits |= uint32(openai.TraitLenientLimit)
+			result := state.runAttempt(t, startVirtualPool(t, Options{}, router), virtualServer).Result
+			isFilled := gjson.GetBytes(result.FinalChunk, "choices.0."+openai.ContextFilledField).Bool()
+			testutil.ExpectEqual(t, fmt.Sprintf("context filled with %+v", testCase), testCase.expected, isFilled)
 		})
 	}
 }

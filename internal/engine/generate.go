@@ -134,8 +134,14 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 			return pool.runAttempt(parent, attempt, plan, sink)
 		}
 		stream.repairCalls(parent, &outcome)
+		stream.countPromptAfterStop(parent, outcome.Result)
 		stream.countPrefixReasoning(parent, outcome.Result)
 		outcome.IsContextFull = stream.hasFilledContext(parent, outcome.Result)
+		// Only the server's own count shows that the reply has ended below a limit that the server accepted.
+		if outcome.IsContextFull && !plan.ignoresTokenLimit && stream.parser.reportedTokenCount > 0 {
+			stream.markFilledContext()
+			outcome.Result.FinalChunk = stream.parser.buildFinalChunk()
+		}
 	}
 	if !attempt.isProbe() && plan.avoidRejection(attempt.Spec, &outcome) {
 		return pool.runAttempt(parent, attempt, plan, sink)

@@ -51,9 +51,7 @@ func (pool *Pool) recountPrefix(ctx context.Context, attempt *Attempt, plan *att
 	// A new leader lacks the original size, and another engine may have reported another.
 	originalSize := attempt.PromptTokenCount
 	if originalSize == 0 || !pool.records.getCommonAdapter().CountsTokens {
-		probe, emptyPrefix := *attempt, adapter.Prefix{Markers: plan.prefix.Markers}
-		probe.ID, probe.RemainingWait = request.ID{}, 0 // With the ID, the server would log a second generation.
-		if originalSize, err = pool.fetchPromptSize(ctx, &probe, *plan, emptyPrefix); originalSize == 0 {
+		if originalSize, err = pool.fetchOriginalPromptSize(ctx, *attempt, *plan); originalSize == 0 {
 			return err
 		}
 		attempt.PromptTokenCount = cmp.Or(attempt.PromptTokenCount, originalSize)
@@ -68,6 +66,11 @@ func (pool *Pool) recountPrefix(ctx context.Context, attempt *Attempt, plan *att
 		plan.prefix.TokenCount = attempt.TokenCount
 	}
 	return err
+}
+
+func (pool *Pool) fetchOriginalPromptSize(ctx context.Context, attempt Attempt, plan attemptPlan) (uint32, error) {
+	attempt.ID, attempt.RemainingWait = request.ID{}, 0 // With the ID, the server would log a second generation.
+	return pool.fetchPromptSize(ctx, &attempt, plan, adapter.Prefix{Markers: plan.prefix.Markers})
 }
 
 // fetchPromptSize returns the prompt_tokens of a one-token reply after prefix, or 0. Its only error is a stall, because

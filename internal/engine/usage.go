@@ -146,3 +146,20 @@ func (pool *Pool) addMissingReasoningCount(ctx context.Context, attempt *Attempt
 		result.Usage.Details = fmt.Appendf(nil, `{"completion_tokens_details":{"reasoning_tokens":%d}}`, count)
 	}
 }
+
+// countPromptAfterStop measures the prompt if the gateway has closed the connection at a stop string before the server
+// reported any count. The reply is complete, so a failure only leaves the estimate.
+func (stream *stream) countPromptAfterStop(ctx context.Context, result *request.Result) {
+	attempt := stream.attempt
+	if result.GetUsage() == nil || stream.buffer.matchedStop == nil || !stream.buffer.isOnlyMatcher || attempt.isProbe() ||
+		stream.plan.adapter.CountsTokens || attempt.PromptTokenCount > 0 || stream.getPromptTokenCount() > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), usageTimeout)
+	defer cancel()
+	if !stream.pool.waitForSlotRelease(ctx) {
+		return
+	}
+	stream.attempt.PromptTokenCount, _ = stream.pool.fetchOriginalPromptSize(ctx, attempt, stream.plan)
+	result.Usage = stream.buildUsage()
+}

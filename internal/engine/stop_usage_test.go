@@ -1,0 +1,57 @@
+package engine
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/testing/testutil"
+)
+
+func TestPromptIsCountedAfterStopWithoutRunningCount(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusInternalServerError} {
+		handler := http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+			if httpRequest.Header.Get("X-Request-Id") != "" {
+				sendStream(encodeTokens("a", " END", " b"))(writer, httpRequest)
+				return
+			}
+			respondWith(status, `{"choices":[{"message":{"content":"a"}}],"usage":{"prompt_tokens":29}}`)(writer, httpRequest)
+		})
+		synctest.Test(t, func(t *testing.T) {
+			state := newChatRequest(t, `,"stop":["END"]`)
+			result := requireSuccess(t, state.runAttempt(t, startVirtualPool(t, Options{}, handler), virtualServer))
+			expected := state.Spec.PromptTokenCount
+			if status == http.StatusOK {
+				expected = 29
+			}
+			testutil.ExpectEqual(t, "prompt tokens after "+http.StatusText(status), expected, result.Usage.PromptTokenCount)
+		})
+	}
+}
+
+func TestStopStringThatLlamaCppMatchesIsNamed(t *testing.T) {
+	var server *scriptedServer
+	server = startScriptedServer(t, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		if gjson.Get(server.getLastBody(), "stop").Exists() {
+			sendStream(encodeTokens("a")+ending)(writer, httpRequest)
+		} else {
+			sendStream(encodeTokens("a", "[3]", " b")+ending)(writer, httpRequest)
+		}
+	})
+	state := newChatRequest(t, `,"stop":["[3]"],"tools":[{"type":"function","function":{"name":"f"}}]`)
+	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.LlamaCpp}), server.URL))
+	expectKnownDifference(t, "stop_reason", "[3]", gjson.GetBytes(result.FinalChunk, "choices.0.stop_reason").Str)
+}
+
+func TestOutputIsCountedAfterStopWithoutRunningCount(t *testing.T) {
+	// The server generates two markers that its parser removes, and then one token for each chunk.
+	events := encodeTokens("a", " END") + stopEvent + encodeEvents(`{"usage":{"completion_tokens":4}}`) + doneEvent
+	synctest.Test(t, func(t *testing.T) {
+		pool := startVirtualPool(t, Options{}, sendStream(events))
+		result := requireSuccess(t, newChatRequest(t, `,"stop":["END"]`).runAttempt(t, pool, virtualServer))
+		expectKnownDifference(t, "completion tokens", 4, result.Usage.CompletionTokenCount)
+	})
+}
