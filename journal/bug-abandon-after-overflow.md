@@ -9,4 +9,5 @@
 **Fix.** The count has 64 bits, and the period is at least 30 ms. `max_attempts` and `quantum_tokens`, the other unbounded
 settings that are converted to 32 bits, now saturate.
 
-**Test.** `TestExtremeAbandonAfterCancelsNoRequestWithReader`.
+**Tests.** `TestExtremeAbandonAfterCancelsNoRequestWithReader`, `TestLargeMaxAttemptsAllowsAttemptOnEachHungServer`,
+`TestLargeQuantumProtectsReplyFromShutdown` and `TestLargestQuantumPlusTokenCountDoesNotOverflow`.
