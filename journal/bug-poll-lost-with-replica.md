@@ -15,6 +15,7 @@ streams of a crashed leader in their slots for 30 s.
 
 **Cost.** Such a status call takes one more round trip, and the first one a commit, for which it waits at most 1 s. After a
 leader change, an unread request that was ever polled keeps its priority until it is cancelled. A leader of commit 51a94f1
-neither writes nor reads the flag, so the suspension remains until it is upgraded.
+neither writes nor reads the flag, so the suspension remains until it is upgraded, as with commit 1367318. No new replica
+need take part in that failure, so no fix is possible. `TestPolledRequestIsNotSuspendedDuringUpgrade` is expected to fail.
 
 **Tests.** `TestPollSurvivesCrashOfReplica` and `TestPollOutlastsReportOfClosedStream`.

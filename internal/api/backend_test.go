@@ -88,7 +88,7 @@ func (backend *fakeBackend) EndDelivery(id request.ID, isDelivered bool) {
 	backend.requests[id].isAttachable = !isDelivered
 }
 
-func (*fakeBackend) RecordPoll(context.Context, *request.Summary) error { return nil }
+func (*fakeBackend) RecordPoll(context.Context, *request.Summary) {}
 
 func (backend *fakeBackend) GetKeptBody(ctx context.Context, caller string, id request.ID) ([]byte, error) {
 	view, err := backend.Get(ctx, caller, id)

@@ -136,10 +136,10 @@ func (call *call) getView() (request.View, error) {
 // pollView is getView for a status call.
 func (call *call) pollView() (request.View, error) {
 	view, err := call.getView()
-	if err != nil {
-		return view, err
+	if err == nil {
+		call.backend.RecordPoll(call.request.Context(), view.Summary)
 	}
-	return view, call.backend.RecordPoll(call.request.Context(), view.Summary)
+	return view, err
 }
 
 func (call *call) openSubscription() (request.Subscription, error) {

@@ -34,7 +34,7 @@ type Backend interface {
 	// Get is a linearizable read.
 	Get(ctx context.Context, caller string, id request.ID) (request.View, error)
 	// RecordPoll makes a status call count as reading. summary is the result of its Get.
-	RecordPoll(ctx context.Context, summary *request.Summary) error
+	RecordPoll(ctx context.Context, summary *request.Summary)
 	// Cancel ends a request, unless it has already ended.
 	Cancel(ctx context.Context, caller string, id request.ID) error
 	// Delete cancels a request and erases its result.

@@ -59,7 +59,9 @@ func (service *Service) Subscribe(ctx context.Context, caller string, id request
 	if err != nil {
 		return nil, err
 	}
-	subscription.isDelivery = view.Spec.Retriable && service.retries.tracker.IsHeld(id)
+	if view.Spec.Retriable {
+		subscription.claim, subscription.isDelivery = service.retries.tracker.GetClaim(id)
+	}
 	if subscription.isCounted = !view.IsFinished(); subscription.isCounted {
 		service.countReader(id, view.Status)
 	}

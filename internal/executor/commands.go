@@ -22,12 +22,14 @@ func (leader *leader) executeCommand(ctx context.Context, sender string, command
 	case *Command_FindKey:
 		id, err = leader.findKey(ctx, operation.FindKey)
 	case *Command_Cancel:
-		err = leader.cancelRequest(ctx, sender, operation.Cancel)
+		if command.Poll != nil {
+			err = leader.recordPoll(ctx, sender, command.Poll)
+		} else {
+			err = leader.cancelRequest(ctx, sender, operation.Cancel)
+		}
 	case *Command_ClaimDelivery:
-		claim := &request.Stop{Serial: operation.ClaimDelivery, DeliveryClaimant: sender}
+		claim := &request.Stop{Serial: operation.ClaimDelivery, DeliveryClaimant: sender + command.ClaimSuffix}
 		err = leader.commit(ctx, &request.Record{Operation: &request.Record_Stop{Stop: claim}}, sender)
-	case *Command_Poll:
-		err = leader.recordPoll(ctx, sender, operation.Poll)
 	case *Command_Settings:
 		err = leader.commit(ctx, &request.Record{Operation: &request.Record_Settings{Settings: operation.Settings}}, sender)
 	default:

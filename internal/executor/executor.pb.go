@@ -97,8 +97,11 @@ type Command struct {
 	//	*Command_Settings
 	//	*Command_FindKey
 	//	*Command_ClaimDelivery
-	//	*Command_Poll
-	Operation     isCommand_Operation `protobuf_oneof:"operation"`
+	Operation isCommand_Operation `protobuf_oneof:"operation"`
+	// If set, it replaces the cancel operation, which only a leader of an earlier release executes.
+	Poll *Poll `protobuf:"bytes,13,opt,name=poll,proto3" json:"poll,omitempty"`
+	// With claim_delivery, it follows the sender's name in Summary.delivery_claimant, and makes each claim unique.
+	ClaimSuffix   string `protobuf:"bytes,14,opt,name=claim_suffix,json=claimSuffix,proto3" json:"claim_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,11 +218,16 @@ func (x *Command) GetClaimDelivery() uint64 {
 
 func (x *Command) GetPoll() *Poll {
 	if x != nil {
-		if x, ok := x.Operation.(*Command_Poll); ok {
-			return x.Poll
-		}
+		return x.Poll
 	}
 	return nil
+}
+
+func (x *Command) GetClaimSuffix() string {
+	if x != nil {
+		return x.ClaimSuffix
+	}
+	return ""
 }
 
 type isCommand_Operation interface {
@@ -248,10 +256,6 @@ type Command_ClaimDelivery struct {
 	ClaimDelivery uint64 `protobuf:"varint,12,opt,name=claim_delivery,json=claimDelivery,proto3,oneof"`
 }
 
-type Command_Poll struct {
-	Poll *Poll `protobuf:"bytes,13,opt,name=poll,proto3,oneof"`
-}
-
 func (*Command_Submit) isCommand_Operation() {}
 
 func (*Command_Cancel) isCommand_Operation() {}
@@ -261,8 +265,6 @@ func (*Command_Settings) isCommand_Operation() {}
 func (*Command_FindKey) isCommand_Operation() {}
 
 func (*Command_ClaimDelivery) isCommand_Operation() {}
-
-func (*Command_Poll) isCommand_Operation() {}
 
 // Poll reports a status call for an abandonable request.
 type Poll struct {
@@ -523,7 +525,7 @@ var File_internal_executor_executor_proto protoreflect.FileDescriptor
 
 const file_internal_executor_executor_proto_rawDesc = "" +
 	"\n" +
-	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/record.proto\"\xa6\x03\n" +
+	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/record.proto\"\xc7\x03\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -533,8 +535,9 @@ const file_internal_executor_executor_proto_rawDesc = "" +
 	"\x06cancel\x18\x06 \x01(\v2\x1b.lengthwise.executor.CancelH\x00R\x06cancel\x12:\n" +
 	"\bsettings\x18\a \x01(\v2\x1c.lengthwise.request.SettingsH\x00R\bsettings\x12\x1b\n" +
 	"\bfind_key\x18\b \x01(\fH\x00R\afindKey\x12'\n" +
-	"\x0eclaim_delivery\x18\f \x01(\x04H\x00R\rclaimDelivery\x12/\n" +
-	"\x04poll\x18\r \x01(\v2\x19.lengthwise.executor.PollH\x00R\x04pollB\v\n" +
+	"\x0eclaim_delivery\x18\f \x01(\x04H\x00R\rclaimDelivery\x12-\n" +
+	"\x04poll\x18\r \x01(\v2\x19.lengthwise.executor.PollR\x04poll\x12!\n" +
+	"\fclaim_suffix\x18\x0e \x01(\tR\vclaimSuffixB\v\n" +
 	"\toperation\".\n" +
 	"\x04Poll\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
@@ -610,7 +613,6 @@ func file_internal_executor_executor_proto_init() {
 		(*Command_Settings)(nil),
 		(*Command_FindKey)(nil),
 		(*Command_ClaimDelivery)(nil),
-		(*Command_Poll)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

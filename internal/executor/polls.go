@@ -7,35 +7,32 @@ import (
 	"lengthwise/internal/request"
 )
 
-// pollClusterVersion is the first cluster version in which every leader executes a Poll.
-const pollClusterVersion = 4
-
 // maxPollCommitWait keeps status calls available while commits are slow. The record stays proposed afterwards.
 const maxPollCommitWait = time.Second
 
-// RecordPoll returns once the shard's leader counts a status call as reading, so that a crash of this replica
-// cannot shorten the request's AbandonAfter. summary is from a preceding Get.
-func (service *Service) RecordPoll(ctx context.Context, summary *request.Summary) error {
+// RecordPoll waits until the shard's leader counts a status call as reading, so that a crash of this replica
+// cannot shorten the request's AbandonAfter. summary is from a preceding Get, and stays valid if no leader answers.
+func (service *Service) RecordPoll(ctx context.Context, summary *request.Summary) {
 	if !summary.IsAbandonable() {
-		return nil
+		return
 	}
+	command := buildPollCommand(summary)
+	report := &ReaderReport{Shard: command.Shard, Ids: [][]byte{summary.Id}}
+	service.sendReaderReports(kindPollReport, map[int]*ReaderReport{int(command.Shard): report})
+	_, _ = service.runCommand(ctx, command)
+}
+
+// buildPollCommand returns a command that a leader without Command.Poll reads as the cancellation of no request.
+// Its reply then acknowledges the report that precedes the command.
+func buildPollCommand(summary *request.Summary) *Command {
 	poll := &Poll{Id: summary.Id}
 	if !summary.WasPolled {
 		poll.Serial = summary.Serial
 	}
-	command := &Command{Shard: uint32(request.ID(summary.Id).Shard()), Operation: &Command_Poll{Poll: poll}}
-	if service.GetClusterVersion() < pollClusterVersion {
-		// A leader of an earlier release answers NOT_LEADER. It reads the report, which precedes the command.
-		report := &ReaderReport{Shard: command.Shard, Ids: [][]byte{summary.Id}}
-		service.sendReaderReports(kindPollReport, map[int]*ReaderReport{int(command.Shard): report})
-		ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-		defer cancel()
-		if service.sendCommand(ctx, command).Status != ReplyStatus_INDETERMINATE {
-			return nil
-		}
+	var zeroID request.ID
+	return &Command{
+		Shard: uint32(request.ID(summary.Id).Shard()), Poll: poll, Operation: &Command_Cancel{Cancel: &Cancel{Id: zeroID[:]}},
 	}
-	_, err := service.runCommand(ctx, command)
-	return err
 }
 
 func (leader *leader) recordPoll(ctx context.Context, sender string, poll *Poll) error {

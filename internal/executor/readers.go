@@ -37,6 +37,8 @@ type clientSubscription struct {
 	isCounted bool
 	// isDelivery is set for the keyless SDK call that holds the request.
 	isDelivery bool
+	// claim is the Summary.DeliveryClaimant under which that call holds it.
+	claim string
 }
 
 func (subscription *clientSubscription) Read() (request.View, error) {
@@ -44,7 +46,7 @@ func (subscription *clientSubscription) Read() (request.View, error) {
 	if err == nil && !view.IsFinished() && !subscription.service.options.Node.IsCurrent(subscription.id.Shard()) {
 		return request.View{}, errNotCurrent
 	}
-	if claimant := view.GetDeliveryClaimant(); subscription.isDelivery && claimant != "" && claimant != subscription.service.name {
+	if subscription.isDelivery && isClaimRevoked(subscription.claim, view) {
 		return request.View{}, errDeliveryClaimed
 	}
 	return view, err

@@ -3,6 +3,8 @@ package executor
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,30 +69,42 @@ func (service *Service) AttachRetry(ctx context.Context, spec *request.Spec) (re
 		}
 	}
 	// A replica that has lost a request to a claim still offers it, although the claimant may have delivered it.
-	claimant := view.GetDeliveryClaimant()
-	if isAbsent(err) || claimant != "" && (claimant != service.name || isFromPeer) || err != nil && isFromPeer {
+	if claim, _ := service.retries.tracker.GetClaim(id); isClaimRevoked(claim, view) {
+		service.EndDelivery(id, true)
+		return service.AttachRetry(ctx, spec)
+	}
+	if isAbsent(err) || err != nil && isFromPeer {
 		service.EndDelivery(id, true)
 		return request.ID{}, false
 	}
 	return id, true
 }
 
+// isClaimRevoked reports whether view has a claim other than claim, which is empty for a request that was never claimed.
+func isClaimRevoked(claim string, view request.View) bool {
+	return view.GetDeliveryClaimant() != "" && view.GetDeliveryClaimant() != claim
+}
+
 func (service *Service) areClaimsBinding() bool {
 	return service.GetClusterVersion() >= bindingClaimClusterVersion
 }
 
-func (service *Service) claimDelivery(ctx context.Context, caller string, id request.ID) bool {
+func (service *Service) claimDelivery(ctx context.Context, caller string, id request.ID) (claim string, isClaimed bool) {
 	ctx, cancel := context.WithTimeout(ctx, maxRetryCatchUp)
 	defer cancel()
 	view, err := service.readView(ctx, caller, id)
 	if err != nil {
-		return false
+		return "", false
 	}
-	claim := &Command{Shard: uint32(id.Shard()), Operation: &Command_ClaimDelivery{ClaimDelivery: view.Serial}}
-	if _, err = service.runCommand(ctx, claim); err == nil {
+	command := &Command{
+		Shard: uint32(id.Shard()), Operation: &Command_ClaimDelivery{ClaimDelivery: view.Serial},
+		ClaimSuffix: fmt.Sprintf("/%016x", rand.Uint64()),
+	}
+	if _, err = service.runCommand(ctx, command); err == nil {
 		view, err = service.readView(ctx, caller, id)
 	}
-	return err == nil && !view.IsFinished() && view.DeliveryClaimant == service.name
+	claim = view.GetDeliveryClaimant() // A leader of an earlier release omits the suffix.
+	return claim, err == nil && !view.IsFinished() && strings.TrimSuffix(claim, command.ClaimSuffix) == service.name
 }
 
 // EndDelivery follows AttachRetry, or the Submit of a retriable spec.

@@ -910,7 +910,7 @@ type Summary struct {
 	FailureCountAtLastProgress uint32 `protobuf:"varint,18,opt,name=failure_count_at_last_progress,json=failureCountAtLastProgress,proto3" json:"failure_count_at_last_progress,omitempty"`
 	// Microseconds of the pauses after the attempts that attempts no longer holds. It is only displayed.
 	OmittedPauseDuration int64 `protobuf:"varint,19,opt,name=omitted_pause_duration,json=omittedPauseDuration,proto3" json:"omitted_pause_duration,omitempty"`
-	// If set, the only replica that may answer a keyless SDK call with this request. It is final once the request is.
+	// If set, the only claim whose holder may answer a keyless SDK call with this request. It is final once the request is.
 	DeliveryClaimant string `protobuf:"bytes,20,opt,name=delivery_claimant,json=deliveryClaimant,proto3" json:"delivery_claimant,omitempty"`
 	// Set from an opening Stage record until that output is published or discarded.
 	StagedOutput *OutputRange `protobuf:"bytes,21,opt,name=staged_output,json=stagedOutput,proto3" json:"staged_output,omitempty"`

@@ -51,3 +51,14 @@ func TestExtremeAbandonAfterCancelsNoRequestWithReader(t *testing.T) {
 		})
 	}
 }
+
+// The replica is cut off after the read barrier of a status call, and before the leader acknowledges the poll.
+func TestUnacknowledgedPollFailsNoStatusCall(t *testing.T) {
+	runScript(t, func(c *cluster, _, follower *replica) {
+		id := c.submitAndDisconnect("a", 3000, "")
+		follower.setPeerDelay(100 * time.Millisecond)
+		time.Sleep(time.Second)
+		time.AfterFunc(300*time.Millisecond, func() { follower.disconnectFromPeers(nil) })
+		testutil.ExpectEqual(t, "status", "running", c.readStatusField(follower, id, "status").Str)
+	})
+}

@@ -14,7 +14,7 @@ import (
 )
 
 // backfill completes the index after the load of a checkpoint or a snapshot, which lists only the live requests.
-// A finished request can be taken only from the replica that had its call, so each peer is asked once for those.
+// A finished request can be taken only from the replica that had its call, so each peer is asked until it has listed those.
 type backfill struct {
 	lastLoad atomic.Pointer[stateLoad]
 	flights  singleflight.Group
@@ -25,8 +25,8 @@ type backfill struct {
 type stateLoad struct {
 	// expiryTime is the time by which all requests that ended before the load have expired.
 	expiryTime time.Time
-	// askedPeers is used only within backfill.flights.
-	askedPeers map[string]bool
+	// answeredPeers has the names of the peers that have replied as its keys.
+	answeredPeers sync.Map
 }
 
 // RecordLoad indexes the live requests of a checkpoint or a snapshot.
@@ -34,11 +34,10 @@ func (tracker *Tracker) RecordLoad(live []request.View) {
 	for _, view := range live {
 		tracker.RecordAcceptance(view.Summary)
 	}
-	load := &stateLoad{expiryTime: time.Now().Add(finishedRetention), askedPeers: map[string]bool{}}
-	tracker.backfill.lastLoad.Store(load)
+	tracker.backfill.lastLoad.Store(&stateLoad{expiryTime: time.Now().Add(finishedRetention)})
 }
 
-// fetchCandidates asks the connected peers that were not asked since the last load. Concurrent calls share the work.
+// fetchCandidates asks the connected peers that have not answered since the last load. Concurrent calls share the work.
 func (tracker *Tracker) fetchCandidates(ctx context.Context) {
 	load := tracker.backfill.lastLoad.Load()
 	if load == nil || !time.Now().Before(load.expiryTime) {
@@ -47,9 +46,8 @@ func (tracker *Tracker) fetchCandidates(ctx context.Context) {
 	_, _, _ = tracker.backfill.flights.Do("", func() (any, error) {
 		var calls sync.WaitGroup
 		for _, peer := range tracker.transport.GetStatus() {
-			if peer.State == transport.Connected && !load.askedPeers[peer.Name] {
-				load.askedPeers[peer.Name] = true
-				calls.Go(func() { tracker.fetchPeerCandidates(context.WithoutCancel(ctx), peer.Name, load.expiryTime) })
+			if _, hasAnswered := load.answeredPeers.Load(peer.Name); peer.State == transport.Connected && !hasAnswered {
+				calls.Go(func() { tracker.fetchPeerCandidates(context.WithoutCancel(ctx), peer.Name, load) })
 			}
 		}
 		calls.Wait()
@@ -57,11 +55,14 @@ func (tracker *Tracker) fetchCandidates(ctx context.Context) {
 	})
 }
 
-func (tracker *Tracker) fetchPeerCandidates(ctx context.Context, name string, expiryTime time.Time) {
+func (tracker *Tracker) fetchPeerCandidates(ctx context.Context, name string, load *stateLoad) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	reply, err := tracker.transport.CallBulk(ctx, name, kindListUndelivered, nil)
-	if err != nil || len(reply) == 0 {
+	if err != nil {
+		return
+	}
+	if load.answeredPeers.Store(name, true); len(reply) == 0 {
 		return
 	}
 	defer tracker.backfill.fetchCount.Add(1)
@@ -71,7 +72,7 @@ func (tracker *Tracker) fetchPeerCandidates(ctx context.Context, name string, ex
 		if size < 0 || summary.UnmarshalVT(encoded) != nil || len(summary.Id) != len(request.ID{}) || summary.Spec == nil {
 			return
 		}
-		added := candidate{key: newBodyKey(summary.Spec), expiryTime: expiryTime}
+		added := candidate{key: newBodyKey(summary.Spec), expiryTime: load.expiryTime}
 		tracker.index.addMissingCandidate(request.ID(summary.Id), added)
 		reply = reply[size:]
 	}

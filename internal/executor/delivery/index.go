@@ -26,7 +26,8 @@ const (
 	absent state = iota
 	// held means that a call waits for the request.
 	held
-	// abandoned means that the last call ended without a response. At most one replica has this state.
+	// abandoned means that the last call ended without a response. At most one replica has this state
+	// under a claim that is not revoked.
 	abandoned
 	// transferred means that a call on another replica has taken the abandoned request.
 	transferred
@@ -50,12 +51,14 @@ type index struct {
 	candidates map[request.ID]candidate
 	idsByKey   map[bodyKey]map[request.ID]struct{}
 	states     map[request.ID]state
+	// claims has the Summary.DeliveryClaimant under which a state that is not absent was acquired, if any.
+	claims map[request.ID]string
 }
 
 func newIndex() *index {
 	return &index{
 		candidates: map[request.ID]candidate{}, idsByKey: map[bodyKey]map[request.ID]struct{}{},
-		states: map[request.ID]state{},
+		states: map[request.ID]state{}, claims: map[request.ID]string{},
 	}
 }
 
@@ -135,8 +138,33 @@ func (index *index) swapState(id request.ID, expected, next state) bool {
 	}
 	if index.states[id] = next; next == absent {
 		delete(index.states, id)
+		delete(index.claims, id)
 	}
 	return true
+}
+
+// transferAbandoned changes the state of id from abandoned to transferred, and returns its claim.
+func (index *index) transferAbandoned(id request.ID) (claim string, isTransferred bool) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	if index.states[id] != abandoned {
+		return "", false
+	}
+	index.states[id] = transferred
+	return index.claims[id], true
+}
+
+func (index *index) getClaim(id request.ID) (claim string, isHeld bool) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	return index.claims[id], index.states[id] == held
+}
+
+// setClaim is for the call that holds id.
+func (index *index) setClaim(id request.ID, claim string) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.claims[id] = claim
 }
 
 // listCandidates returns the newest requests with key that no local call holds.
@@ -165,6 +193,7 @@ func (index *index) removeExpired(now time.Time) {
 		_, isCandidate := index.candidates[id]
 		if !isCandidate && state != held && now.Sub(id.Time()) > finishedRetention {
 			delete(index.states, id)
+			delete(index.claims, id)
 		}
 	}
 }

@@ -7,10 +7,13 @@
 //   - Every replica either has no call for it or has failed, the request is not streamed, and the retry's claim
 //     precedes its result in the log. A replica that is alive after all applies the claim first, and does not answer.
 //
-// Otherwise the retry becomes a new request. A first try sends no message. See journal/keyless-retries.md.
+// Each claim is unique, and a handover passes it on. So only one call holds the last claim in the log.
+//
+// Without a proof, the retry becomes a new request. A first try sends no message. See journal/keyless-retries.md.
 package delivery
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -27,7 +30,7 @@ import (
 // Cluster version 2 uses kinds 80 and 81 for another protocol. Each side treats a peer that fails its query as doubt.
 const (
 	kindQuery           transport.Kind = 82 + iota // concatenated IDs; the reply has one state for each
-	kindTake                                       // one ID; the reply is not empty if the request is handed over
+	kindTake                                       // one ID; the reply is one byte and the claim if the request is handed over
 	kindCheckPeer                                  // a replica's name; the reply is not empty if that replica is connected
 	kindListUndelivered                            // empty; the reply has a length-prefixed request.Summary for each held or abandoned request
 )
@@ -39,21 +42,22 @@ const (
 	maxBackoff    = 40 * time.Millisecond
 )
 
+// ClaimFunc commits this replica's claim on an unfinished request, and returns the resulting Summary.DeliveryClaimant.
+// isClaimed is false in doubt.
+type ClaimFunc func(ctx context.Context, caller string, id request.ID) (claim string, isClaimed bool)
+
 // Tracker is one replica's part.
 type Tracker struct {
-	transport *transport.Transport
-	index     *index
-	backfill  backfill
-	// claimDelivery commits this replica's claim on an unfinished request. It returns false in doubt.
-	claimDelivery func(ctx context.Context, caller string, id request.ID) bool
+	transport     *transport.Transport
+	index         *index
+	backfill      backfill
+	claimDelivery ClaimFunc
 	// areClaimsBinding reports whether every replica applies claims.
 	areClaimsBinding func() bool
 }
 
 // NewTracker registers the tracker's handlers. The caller must call Run.
-func NewTracker(
-	peers *transport.Transport, claimDelivery func(context.Context, string, request.ID) bool, areClaimsBinding func() bool,
-) *Tracker {
+func NewTracker(peers *transport.Transport, claimDelivery ClaimFunc, areClaimsBinding func() bool) *Tracker {
 	tracker := &Tracker{transport: peers, index: newIndex(), claimDelivery: claimDelivery, areClaimsBinding: areClaimsBinding}
 	peers.HandleCall(kindQuery, func(_ context.Context, _ string, payload []byte) (states []byte, _ error) {
 		for _, id := range decodeIDs(payload) {
@@ -61,12 +65,7 @@ func NewTracker(
 		}
 		return states, nil
 	})
-	peers.HandleCall(kindTake, func(_ context.Context, _ string, payload []byte) ([]byte, error) {
-		if ids := decodeIDs(payload); len(ids) == 1 && tracker.index.swapState(ids[0], abandoned, transferred) {
-			return []byte{byte(transferred)}, nil
-		}
-		return nil, nil
-	})
+	peers.HandleCall(kindTake, tracker.handleTake)
 	peers.HandleCall(kindCheckPeer, func(_ context.Context, _ string, name []byte) ([]byte, error) {
 		if peers.GetPeerState(string(name)) == transport.Connected {
 			return []byte{1}, nil
@@ -75,6 +74,21 @@ func NewTracker(
 	})
 	peers.HandleCall(kindListUndelivered, tracker.handleListUndelivered)
 	return tracker
+}
+
+func (tracker *Tracker) handleTake(_ context.Context, _ string, payload []byte) ([]byte, error) {
+	ids := decodeIDs(payload)
+	if len(ids) != 1 {
+		return nil, nil
+	}
+	claim, isTransferred := tracker.index.transferAbandoned(ids[0])
+	if !isTransferred {
+		return nil, nil
+	}
+	if claim == tracker.transport.GetName() { // Without a suffix, this replica's next claim would not revoke it.
+		claim = ""
+	}
+	return append([]byte{byte(transferred)}, claim...), nil
 }
 
 // Run removes expired requests until ctx ends.
@@ -105,8 +119,10 @@ func (tracker *Tracker) IsCandidate(id request.ID) bool {
 // Hold reserves a new request for the local call that is about to submit it.
 func (tracker *Tracker) Hold(id request.ID) { tracker.index.swapState(id, absent, held) }
 
-// IsHeld reports whether a local call holds the request.
-func (tracker *Tracker) IsHeld(id request.ID) bool { return tracker.index.getState(id) == held }
+// GetClaim reports whether a local call holds the request, and under which Summary.DeliveryClaimant.
+func (tracker *Tracker) GetClaim(id request.ID) (claim string, isHeld bool) {
+	return tracker.index.getClaim(id)
+}
 
 // Release ends Hold or Attach. With isAbandoned, a later retry can take the request. It does not block.
 func (tracker *Tracker) Release(id request.ID, isAbandoned bool) {
@@ -118,7 +134,7 @@ func (tracker *Tracker) Release(id request.ID, isAbandoned bool) {
 }
 
 // Attach holds and returns an undelivered request with spec's caller and fingerprint. Without a local candidate it
-// sends no message, except once after RecordLoad. isFromPeer is set if another replica has handed the request over.
+// sends no message, except for the backfill after RecordLoad. isFromPeer is set if another replica has handed the request over.
 func (tracker *Tracker) Attach(ctx context.Context, spec *request.Spec) (id request.ID, isFromPeer, isAttached bool) {
 	for range maxRoundCount {
 		fetchCount := tracker.backfill.fetchCount.Load()
@@ -156,19 +172,25 @@ func (tracker *Tracker) selectAvailable(ctx context.Context, ids []request.ID) (
 	for position, id := range ids {
 		owner, isOrphan := "", isComplete && tracker.index.isSilentUntilEnd(id)
 		addState := func(name string, reported state) {
-			if isOrphan = isOrphan && reported == absent; reported == abandoned {
+			if isOrphan = isOrphan && tracker.allowsClaim(reported); reported == abandoned {
 				owner = name
 			}
 		}
-		addState(tracker.transport.GetName(), tracker.index.getState(id))
 		for name, states := range statesByPeer {
 			addState(name, state(states[position]))
 		}
+		// The local state takes precedence, because a handover cannot replace an abandoned one.
+		addState(tracker.transport.GetName(), tracker.index.getState(id))
 		if owner != "" || isOrphan {
 			available = append(available, availableRequest{id, owner})
 		}
 	}
 	return available
+}
+
+// allowsClaim includes a transferred request, whose recipient may have failed, only if a claim revokes a handover in flight.
+func (tracker *Tracker) allowsClaim(reported state) bool {
+	return reported == absent || reported == transferred && tracker.areClaimsBinding()
 }
 
 func (tracker *Tracker) takeAbandoned(ctx context.Context, selected availableRequest) bool {
@@ -178,23 +200,31 @@ func (tracker *Tracker) takeAbandoned(ctx context.Context, selected availableReq
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if reply, err := tracker.transport.Call(ctx, selected.owner, kindTake, id[:]); err != nil || len(reply) == 0 {
+	reply, err := tracker.transport.Call(ctx, selected.owner, kindTake, id[:])
+	if err != nil || len(reply) == 0 {
 		return false
 	}
-	return tracker.index.swapState(id, absent, held) || tracker.index.swapState(id, transferred, held)
+	if !tracker.index.swapState(id, absent, held) && !tracker.index.swapState(id, transferred, held) {
+		return false
+	}
+	tracker.index.setClaim(id, string(bytes.TrimPrefix(reply, []byte{byte(transferred)})))
+	return true
 }
 
 // takeOrphan holds id before it asks again, so that two replicas do not both claim it.
 func (tracker *Tracker) takeOrphan(ctx context.Context, caller string, id request.ID) bool {
-	if !tracker.index.swapState(id, absent, held) {
+	if local := tracker.index.getState(id); !tracker.allowsClaim(local) || !tracker.index.swapState(id, local, held) {
 		return false
 	}
 	statesByPeer, isOrphan := tracker.queryPeers(ctx, []request.ID{id})
 	for _, states := range statesByPeer {
-		isOrphan = isOrphan && state(states[0]) == absent
+		isOrphan = isOrphan && tracker.allowsClaim(state(states[0]))
 	}
-	if isOrphan && tracker.claimDelivery(ctx, caller, id) {
-		return true
+	if isOrphan {
+		if claim, isClaimed := tracker.claimDelivery(ctx, caller, id); isClaimed {
+			tracker.index.setClaim(id, claim)
+			return true
+		}
 	}
 	tracker.Release(id, false)
 	return false
