@@ -24,8 +24,8 @@
   test: TestRandomEventOrders
   mutations:
     - file: internal/executor/lifecycle/transition.go
-      original: "case Running:\n\t\tmachine.interruptAttempt()\n\tcase Waiting, Loading, Suspended:"
-      replacement: "case Running, Waiting, Loading, Suspended:"
+      original: "machine.interruptAttempt()\n\t\t}\n\tcase Waiting, Loading, Suspended:"
+      replacement: "machine.proceed(now)\n\t\t}\n\tcase Waiting, Loading, Suspended:"
 - name: pinned-output-is-not-continued
   rule: No attempt follows output that cannot be continued.
   package: internal/executor/lifecycle
