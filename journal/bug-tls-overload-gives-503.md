@@ -16,6 +16,8 @@ the sixth, on a busy machine, 91 connections were closed. Without TLS, three tim
 it (one run).
 
 No order helps once the handshakes or refusals alone need more CPU time than a client waits. That case stays open.
+The run with 6,000 clients is near that limit. On an idle machine, connections were reset in one of six runs of commit
+dbe2da9 and in none of six of 1367318. On a loaded machine that happened in none of three and in two of three runs.
 
 **Test:** `TestHandshakesArePacedBeforeAnySubmission`, `TestBurstOfHandshakesDoesNotDelayHeartbeats` and
 `TestClientsThatRetryAtOnceStarveNobody`. `TestHandshakesBeyondTheCPUEndInTime` is expected to fail.

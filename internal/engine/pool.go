@@ -59,6 +59,8 @@ type Options struct {
 	DefersProbe bool
 	// ShareServerProfile receives each result for the other replicas' SetServerProfile. It must not block.
 	ShareServerProfile func(server string, profile Profile)
+	// ShareProbeResult receives the result of a repeated probe for the replicas' SetProbeResult. It must not block.
+	ShareProbeResult func(ProbeResult)
 	// GetAPIKey returns the bearer token of each request to a server, or "".
 	GetAPIKey func() string
 	// TLS configures connections to https servers.
@@ -89,6 +91,9 @@ func (options *Options) setDefaults() {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.GetAPIKey == nil {
 		options.GetAPIKey = func() string { return "" }
+	}
+	if options.ShareProbeResult == nil {
+		options.ShareProbeResult = func(ProbeResult) {}
 	}
 	if options.ShareServerProfile == nil {
 		options.ShareServerProfile = func(string, Profile) {}

@@ -59,11 +59,12 @@ func (pool *Pool) GetProbeResult() (ProbeResult, bool) {
 	return result, hasResult
 }
 
-// SetProbeResult takes another replica's result, or starts the probe if that is too old.
-func (pool *Pool) SetProbeResult(result ProbeResult, replica string) {
+// SetProbeResult takes the result of another replica or a sidecar, or starts the probe if that is too old.
+func (pool *Pool) SetProbeResult(result ProbeResult, sender string) {
 	result.Reasoning = cmp.Or(result.Reasoning, ContinuationAuto) // Cluster version 1 has no such value.
 	switch prober := pool.prober; {
 	case !pool.IsProbing():
+		prober.enableContinuation(result, sender)
 	case result.Age >= MaxProbeResultAge:
 		prober.start()
 	default:
@@ -71,7 +72,7 @@ func (pool *Pool) SetProbeResult(result ProbeResult, replica string) {
 		prober.samplerProfile.Store(&result.Sampler)
 		pool.stalls.AddPrefillSample(smallPromptTokenCount, result.Prefill)
 		prober.resultTime.CompareAndSwap(nil, new(time.Now().Add(-result.Age)))
-		prober.setPoolProfile(result.Profile, "replica "+replica)
+		prober.setPoolProfile(result.Profile, "replica "+sender)
 	}
 }
 

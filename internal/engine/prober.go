@@ -36,7 +36,7 @@ type prober struct {
 	pool *Pool
 	// configured has ContinuationAuto where a probe decides.
 	configured Profile
-	// profile is the pool's: configured, completed by the first conclusion.
+	// profile is the pool's: configured, completed by the first conclusion or by enableContinuation.
 	profile        atomic.Pointer[Profile]
 	samplerProfile atomic.Pointer[SamplerProfile]
 	serversChanged chan struct{}
@@ -51,7 +51,9 @@ type prober struct {
 	started     chan struct{}
 	start, stop func()
 
-	completionMutex         sync.Mutex
+	completionMutex sync.Mutex
+	// repeatTime is the time before which repeatFailedProbe sends nothing. completionMutex guards it.
+	repeatTime              time.Time
 	failureCount, busyCount atomic.Int64
 	// wasRefused is set if the last failure was an answer, such as 401. Asking again then costs a continuation little.
 	wasRefused atomic.Bool
@@ -194,10 +196,14 @@ func (prober *prober) setPoolProfile(result Profile, source string) {
 	previous := prober.profile.Load()
 	profile := prober.getEarlyProfile().complete(result)
 	if profile != *previous && prober.profile.CompareAndSwap(previous, &profile) {
-		prober.pool.options.Logger.Info("continuation probe concluded", "model", prober.pool.options.Model,
-			"continuation", profile.Continuation, "reasoning_continuation", profile.getMode(true), "source", source)
+		prober.logConclusion(profile, source)
 	}
 	prober.endPending()
+}
+
+func (prober *prober) logConclusion(profile Profile, source string) {
+	prober.pool.options.Logger.Info("continuation probe concluded", "model", prober.pool.options.Model,
+		"continuation", profile.Continuation, "reasoning_continuation", profile.getMode(true), "source", source)
 }
 
 // probeServer verifies the values of known that are unverified, and shares the result.

@@ -80,7 +80,7 @@ func (pool *Pool) GetRemoteSettings() RemoteSettings {
 }
 
 // NewRemotePool returns the Pool of a sidecar, which the replicas know as server. It takes from
-// local what concerns the process: Dial, ShareServerProfile and Logger. It runs no initial probe.
+// local what concerns the process: Dial, Logger and the Share functions. It runs no initial probe.
 func NewRemotePool(server string, settings *RemoteSettings, local Options) *Pool {
 	remote := &settings.Options
 	local.Model, local.DefersProbe = remote.Model, true

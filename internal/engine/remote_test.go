@@ -25,6 +25,7 @@ func newTestRemotePool(t *testing.T, pool *Pool) *Pool {
 func TestEveryPoolOptionReachesASidecar(t *testing.T) {
 	localFields := []string{
 		"DefersProbe", "ShareServerProfile", "TLS", "Dial", "MaxIdleCount", "BuildTraceparent", "Logger", "Polling",
+		"ShareProbeResult",
 		"GetAPIKey", // It is in RemoteState.
 	}
 	options := Options{

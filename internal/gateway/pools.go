@@ -102,6 +102,9 @@ func (replica *replica) openPool(poolConfig *config.Pool, poolCount int) (*pool,
 		ShareServerProfile: func(server string, profile engine.Profile) {
 			replica.shareServerProfile(poolConfig.Model, server, profile)
 		},
+		ShareProbeResult: func(result engine.ProbeResult) {
+			replica.broadcastProbeResult(probeResultMessage{Model: poolConfig.Model, ProbeResult: result})
+		},
 		DefersProbe:       true,
 		GetAPIKey:         func() string { return replica.reloads.credentials.Load().poolKeys[poolConfig.Model] },
 		TLS:               opened.buildTLS(),

@@ -61,7 +61,11 @@ func (replica *replica) sendProbeResult(peer string, model []byte) {
 
 // shareServerProfile may lose messages: a replica without the profile probes the server itself.
 func (replica *replica) shareServerProfile(model, server string, profile engine.Profile) {
-	payload, err := json.Marshal(probeResultMessage{Model: model, Server: server, ProbeResult: engine.ProbeResult{Profile: profile}})
+	replica.broadcastProbeResult(probeResultMessage{Model: model, Server: server, ProbeResult: engine.ProbeResult{Profile: profile}})
+}
+
+func (replica *replica) broadcastProbeResult(message probeResultMessage) {
+	payload, err := json.Marshal(message)
 	if err != nil {
 		return
 	}

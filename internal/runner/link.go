@@ -314,6 +314,10 @@ func (link *link) readReports(connection *linkConnection, reader *messageReader)
 func (link *link) applyProfile(shared *ServerProfile) {
 	if pool := link.directory.options.GetPool(shared.Model); pool != nil && shared.Server == link.name {
 		pool.SetServerProfile(shared.Server, engine.Profile{Continuation: shared.Continuation, Reasoning: shared.Reasoning})
+		var result engine.ProbeResult
+		if json.Unmarshal(shared.ProbeResult, &result) == nil {
+			pool.SetProbeResult(result, shared.Server)
+		}
 	}
 }
 

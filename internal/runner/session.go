@@ -107,11 +107,23 @@ func (runner *Runner) listSessions(yield func(*session) bool) {
 
 // ShareServerProfile passes what a sidecar has learned about its engine to the connected replicas. It does not block.
 func (runner *Runner) ShareServerProfile(model, server string, profile engine.Profile) {
+	runner.sendProfile(model, server, profile, nil)
+}
+
+// ShareProbeResult passes the result of a sidecar's repeated probe to the connected replicas. It does not block.
+func (runner *Runner) ShareProbeResult(model, server string, result engine.ProbeResult) {
+	if encoded, err := json.Marshal(result); err == nil {
+		runner.sendProfile(model, server, result.Profile, encoded)
+	}
+}
+
+func (runner *Runner) sendProfile(model, server string, profile engine.Profile, probeResult []byte) {
 	shared := &ServerProfile{
 		Model:        model,
 		Server:       server,
 		Continuation: profile.Continuation,
 		Reasoning:    profile.Reasoning,
+		ProbeResult:  probeResult,
 	}
 	for session := range runner.listSessions {
 		session.sendReport(&Report{Profile: shared})

@@ -509,11 +509,13 @@ func (x *DetachedAttempt) GetIsSlotNeeded() bool {
 
 // ServerProfile is what a sidecar has learned about its engine: an engine.Profile.
 type ServerProfile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Model         string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
-	Server        string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
-	Continuation  string                 `protobuf:"bytes,3,opt,name=continuation,proto3" json:"continuation,omitempty"`
-	Reasoning     string                 `protobuf:"bytes,4,opt,name=reasoning,proto3" json:"reasoning,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Model        string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
+	Server       string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	Continuation string                 `protobuf:"bytes,3,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	Reasoning    string                 `protobuf:"bytes,4,opt,name=reasoning,proto3" json:"reasoning,omitempty"`
+	// probe_result, if set, is the JSON of an engine.ProbeResult that may replace the pool's negative one.
+	ProbeResult   []byte `protobuf:"bytes,5,opt,name=probe_result,json=probeResult,proto3" json:"probe_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,13 @@ func (x *ServerProfile) GetReasoning() string {
 	return ""
 }
 
+func (x *ServerProfile) GetProbeResult() []byte {
+	if x != nil {
+		return x.ProbeResult
+	}
+	return nil
+}
+
 var File_internal_runner_wire_proto protoreflect.FileDescriptor
 
 const file_internal_runner_wire_proto_rawDesc = "" +
@@ -624,12 +633,13 @@ const file_internal_runner_wire_proto_rawDesc = "" +
 	"\x06target\x18\x02 \x01(\v2\x19.lengthwise.runner.TargetR\x06target\x12\x1d\n" +
 	"\n" +
 	"start_term\x18\x03 \x01(\x04R\tstartTerm\x12$\n" +
-	"\x0eis_slot_needed\x18\x04 \x01(\bR\fisSlotNeeded\"\x7f\n" +
+	"\x0eis_slot_needed\x18\x04 \x01(\bR\fisSlotNeeded\"\xa2\x01\n" +
 	"\rServerProfile\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\"\n" +
 	"\fcontinuation\x18\x03 \x01(\tR\fcontinuation\x12\x1c\n" +
-	"\treasoning\x18\x04 \x01(\tR\treasoningB\x1cZ\x1alengthwise/internal/runnerb\x06proto3"
+	"\treasoning\x18\x04 \x01(\tR\treasoning\x12!\n" +
+	"\fprobe_result\x18\x05 \x01(\fR\vprobeResultB\x1cZ\x1alengthwise/internal/runnerb\x06proto3"
 
 var (
 	file_internal_runner_wire_proto_rawDescOnce sync.Once

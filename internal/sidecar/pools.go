@@ -58,6 +58,7 @@ func (sidecar *Sidecar) openPool(server string, settings *engine.RemoteSettings)
 		ShareServerProfile: func(server string, profile engine.Profile) {
 			sidecar.runner.ShareServerProfile(model, server, profile)
 		},
+		ShareProbeResult: func(result engine.ProbeResult) { sidecar.runner.ShareProbeResult(model, server, result) },
 	})
 	set.pools = append(set.pools, &pool{Pool: opened, server: server, options: settings.Options})
 	return opened

@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"lengthwise/internal/request"
+)
+
+// repeatFailedProbe probes server in the slot of a finished reply whose channel the pool's probe has turned off, unless
+// server has a current negative result. Such a pool has no continuation in which it could notice a repaired server.
+func (prober *prober) repeatFailedProbe(ctx context.Context, server string, outcome *Outcome) {
+	pool := prober.pool
+	isOff := func(profile Profile) bool { return profile.getMode(outcome.hasReasoning) == ContinuationNone }
+	current, known := prober.getProfile(), prober.configured
+	if current.mayContinueText() {
+		known.Continuation = current.Continuation
+	}
+	if !isOff(current) || known.isVerified() || outcome.Result.GetFinishReason() == "" || outcome.Interrupted ||
+		!prober.completionMutex.TryLock() {
+		return
+	}
+	defer prober.completionMutex.Unlock()
+	isNegative := func(profile Profile) bool {
+		return !profile.mayContinueText() || current.mayContinueText() && isOff(profile)
+	}
+	if isNegative(pool.records.getProfile(server)) || time.Now().Before(prober.repeatTime) {
+		return
+	}
+	profile, failure := prober.probeServer(ctx, server, known, maxProbeWait)
+	isConclusive := failure.Reason == request.StopReason_NOT_STOPPED
+	if isConclusive && isNegative(profile) { // The server's record defers its next probe.
+		return
+	}
+	prober.repeatTime = time.Now().Add(reprobeInterval)
+	if !isConclusive {
+		return
+	}
+	result := ProbeResult{Profile: profile, Sampler: *prober.getSamplerProfile()}
+	if !current.mayContinueText() {
+		result.Sampler = *pool.probeSampler(ctx, server)
+	} else if prober.configured.Continuation == ContinuationAuto { // A replica that is starting may adopt the whole result.
+		result.Continuation = current.Continuation
+	}
+	switch {
+	case ctx.Err() != nil:
+	case pool.records.remote.Load() != nil: // A sidecar follows the profile of its replicas.
+		pool.options.ShareProbeResult(result)
+	default:
+		prober.enableContinuation(result, "server "+server)
+	}
+}
+
+// enableContinuation turns on the channels that an earlier probe than result has turned off, and tells the other replicas.
+func (prober *prober) enableContinuation(result ProbeResult, source string) {
+	previous, previousTime, resultTime := prober.profile.Load(), prober.resultTime.Load(), time.Now().Add(-result.Age)
+	profile := prober.configured.complete(result.Profile)
+	enablesText := !previous.mayContinueText()
+	enablesReasoning := !previous.mayContinueAll() && profile.continuesReasoning()
+	if profile.Continuation != ContinuationPrefill || !enablesText && !enablesReasoning ||
+		previousTime != nil && resultTime.Before(*previousTime) {
+		return
+	}
+	if previous.Continuation != ContinuationPrefill { // No reply may be cut before its penalties are known.
+		prober.samplerProfile.Store(&result.Sampler)
+	}
+	if options := &prober.pool.options; prober.profile.CompareAndSwap(previous, &profile) {
+		prober.resultTime.Store(&resultTime)
+		prober.logConclusion(profile, source)
+		options.ShareProbeResult(result)
+	}
+}
