@@ -23,7 +23,9 @@ func TestResultDamagedOnEveryReplicaEndsInExplicitError(t *testing.T) {
 			time.Sleep(delay)
 			for _, r := range c.replicas {
 				// The damaged record names the request's caller, so nobody may delete the request.
-				for _, call := range []httpCall{{method: http.MethodDelete, path: read.path}, read, submission} {
+				deletion := httpCall{method: http.MethodDelete, address: r.Listen, path: read.path}
+				c.requireStatus(deletion, http.StatusServiceUnavailable)
+				for _, call := range []httpCall{read, submission} {
 					call.address = r.Listen
 					body := c.requireStatus(call, http.StatusGone).body
 					testutil.ExpectEqual(c.t, "the code is result_lost", true, bytes.Contains(body, []byte("result_lost")))
