@@ -222,9 +222,15 @@ func (n *Node) followForcedIdentity(p *peer, clusterVersion uint64, kind transpo
 
 // isMemberOfRunningCluster keeps an empty replica from alternating between two clusters that are both adding it.
 func (n *Node) isMemberOfRunningCluster() bool {
+	// After a restart this replica knows only the founders, whom the forced membership has replaced.
+	membership := n.newestMembership.Load()
+	if membership.GetRevision() < n.getForcedRevision() || findMember(membership, n.options.Name) == nil {
+		return false
+	}
 	for _, p := range n.peers {
-		if p.received.clusterID == n.identity.ClusterId && n.now-p.receiveTime <= acknowledgementLifetime {
-			return findMember(n.newestMembership.Load(), n.options.Name) != nil
+		isEmpty := p.report != nil && !slices.ContainsFunc(p.report.Shards, (*schema.ShardReport).GetInitialized)
+		if p.received.clusterID == n.identity.ClusterId && n.now-p.receiveTime <= acknowledgementLifetime && !isEmpty {
+			return true
 		}
 	}
 	return false

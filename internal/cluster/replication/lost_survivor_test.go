@@ -85,12 +85,12 @@ func addAfterRepeatedRestore(t *testing.T, forceCount int, restartsEmptyReplica 
 			startReplicas(added)
 		}
 		survivor.disk = backup
-		c.restoreAndAdd(survivor, added, entryCount)
+		c.restoreAndAdd(survivor, entryCount, added)
 	})
 }
 
-// restoreAndAdd forces survivor, whose disk is a backup with entryCount entries, and adds the empty replica.
-func (c *testCluster) restoreAndAdd(survivor, added *testReplica, entryCount int) {
+// restoreAndAdd forces survivor, whose disk is a backup with entryCount entries, and adds the empty replicas.
+func (c *testCluster) restoreAndAdd(survivor *testReplica, entryCount int, added ...*testReplica) {
 	c.histories[0].mutex.Lock()
 	c.histories[0].entries = c.histories[0].entries[:entryCount]
 	clear(c.histories[0].leaders)
@@ -98,7 +98,9 @@ func (c *testCluster) restoreAndAdd(survivor, added *testReplica, entryCount int
 	c.idle.Store(false)
 	c.startForced(getNames(survivor), survivor)
 	c.requireMembers(survivor)
-	testutil.RequireNoError(c.t, survivor.node.AddMember(c.createContext(waitTimeout), added.getMember()))
+	for _, r := range added {
+		testutil.RequireNoError(c.t, survivor.node.AddMember(c.createContext(waitTimeout), r.getMember()))
+	}
 	c.requireMembers(c.replicas...)
 }
 
@@ -174,7 +176,7 @@ func TestEmptyReplicaFinalizesNoRestoreOfOlderBackup(t *testing.T) {
 		crashReplicas(survivor)
 
 		survivor.disk = backup
-		c.restoreAndAdd(survivor, added, entryCount)
+		c.restoreAndAdd(survivor, entryCount, added)
 		c.requireClusterVersion(minClusterVersion, c.replicas...)
 		crashReplicas(added)
 		startReplicas(added)
@@ -197,5 +199,24 @@ func TestReplicaWithoutIdentityKeepsNoVersionOfAnotherCluster(t *testing.T) {
 			c.requireError(nil, empty.node.callOnLoop(func() error { return empty.node.exchangeClusterVersion(header) }))
 			c.requireClusterVersion(int(version), empty)
 		}
+	})
+}
+
+func TestTwoRestartedEmptyReplicasJoinAfterRepeatedRestore(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 1}, func(c *testCluster) {
+		survivor, added := c.replicas[0], c.replicas[1:]
+		c.pauseClients()
+		crashReplicas(c.replicas...)
+		backup, entryCount := survivor.disk.cloneSynced(), c.getHistoryLengths()[0]
+		c.startForced(getNames(survivor), survivor)
+		time.Sleep(2 * firstReportTimeout)
+		for _, r := range added {
+			c.wipeAndRestart(r)
+		}
+		time.Sleep(firstReportTimeout)
+		crashReplicas(c.replicas...)
+		startReplicas(added...)
+		survivor.disk = backup
+		c.restoreAndAdd(survivor, entryCount, added...)
 	})
 }
