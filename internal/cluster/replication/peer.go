@@ -148,7 +148,11 @@ func (n *Node) recordEnvelope(p *peer, header envelope) {
 	if header.echoIncarnation == n.incarnation {
 		p.recordRoundTrip(header, n.now)
 		p.confirmTime = time.Duration(header.echoTime)
+		wasConfirmed := p.confirmed
 		p.confirmed = n.now-p.confirmTime <= acknowledgementLifetime && p.confirmTime >= p.notice.suspectTime
+		if p.confirmed && !wasConfirmed {
+			n.reportRecoveryNumber(p) // The peer has dropped any report that did not name its incarnation.
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/replication/schema"
 )
 
@@ -53,11 +54,14 @@ func (n *Node) hasReplacedDirectory(name string, recoveryNumber uint64) bool {
 	return recoveryNumber < n.recoveryNumbers.highest[name]
 }
 
-// raiseRecoveryNumber runs outside the event loop, once the entries of the recovery are synced.
+// raiseRecoveryNumber runs outside the event loop, once the entries of the recovery are synced. It waits for the
+// finalization of an upgrade, which thus outdates the directories from before it.
 func (n *Node) raiseRecoveryNumber() {
 	numbers := &n.recoveryNumbers
-	if n.GetClusterVersion() < recoveryNumberClusterVersion {
-		return
+	for n.GetClusterVersion() < recoveryNumberClusterVersion {
+		if !timing.Sleep(n.ctx, heartbeatInterval) {
+			return
+		}
 	}
 	err := n.callOnLoop(func() error {
 		// After a lost disk, the wall clock exceeds the numbers that only an unreachable peer knows.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lengthwise/internal/testing/testutil"
 )
 
 // restoreReplacedDirectories runs replicas 1 and 2 of five on other directories, commits entries on replicas 0 to 2,
@@ -89,4 +91,54 @@ func TestPowerLossAfterRecoveryOutdatesNoDirectory(t *testing.T) {
 			c.requireProgress(c.replicas[1:]...)
 		})
 	}
+}
+
+func TestDirectoriesFromBeforeUpgradeKeepCommittedEntries(t *testing.T) {
+	runWithStoppedCluster(t, clusterOptions{replicaCount: 5, shardCount: 1}, func(c *testCluster) {
+		var oldDisks []testDisk
+		for _, isOldBuild := range []bool{true, false} {
+			for _, r := range c.replicas {
+				r.isOldBuild = isOldBuild
+			}
+			c.startWithFileID("original", c.replicas...)
+			c.requireProgress(c.replicas...)
+			time.Sleep(time.Second)
+			if isOldBuild {
+				crashReplicas(c.replicas...)
+				oldDisks = []testDisk{c.replicas[1].disk.cloneSynced(), c.replicas[2].disk.cloneSynced()}
+			}
+		}
+		c.requireError(nil, c.replicas[0].node.FinalizeUpgrade(c.createContext(time.Second)))
+		time.Sleep(2 * time.Second)
+		c.commitWithoutLastTwo()
+		crashReplicas(c.replicas...)
+		c.replicas[1].disk, c.replicas[2].disk = oldDisks[0], oldDisks[1]
+		c.startWithFileID("original", c.replicas[1:]...)
+		c.requireStillRecovering(c.replicas[1])
+		c.startWithFileID("original", c.replicas[0])
+		c.requireProgress(c.replicas...)
+	})
+}
+
+func TestReplicaThatMissedRestartLearnsRecoveryNumber(t *testing.T) {
+	runWithFileIDs(t, 5, func(c *testCluster) {
+		restarted, isolated := c.replicas[1], c.replicas[4]
+		c.network.Partition(getNames(isolated), getNames(c.replicas[:4]...))
+		crashReplicas(restarted)
+		c.startWithFileID("original", restarted)
+		c.requireProgress(c.replicas[:4]...)
+		time.Sleep(30 * time.Second)
+		crashReplicas(c.replicas[0], c.replicas[2], c.replicas[3]) // They would pass the number on.
+		c.network.Heal()
+		time.Sleep(30 * time.Second)
+		var expected uint64
+		c.requireError(nil, restarted.node.callOnLoop(func() error {
+			expected = restarted.node.recoveryNumbers.reported
+			return nil
+		}))
+		c.requireError(nil, isolated.node.callOnLoop(func() error {
+			testutil.ExpectEqual(c.t, "recovery number", expected, isolated.node.recoveryNumbers.highest[restarted.name])
+			return nil
+		}))
+	})
 }
