@@ -8,34 +8,30 @@ import (
 	"weak"
 )
 
-// ConnectionList holds a replica's connections to sidecars. The zero value is ready for use.
+// ConnectionList holds a replica's TLS connections to sidecars. The zero value is ready for use.
 type ConnectionList struct {
 	mutex sync.Mutex
-	// The pointers are weak because the connections' users close them without telling the Dialer.
-	connections          []weak.Pointer[tls.Conn]
-	plaintextConnections []weak.Pointer[net.TCPConn]
+	// connections are weak because their users close them without telling the Dialer.
+	connections []weak.Pointer[tls.Conn]
 }
 
-func appendWeakPointer[T any](pointers []weak.Pointer[T], value *T) []weak.Pointer[T] {
-	if len(pointers) == cap(pointers) { // Spare capacity amortizes the scan.
-		kept := slices.DeleteFunc(pointers, func(other weak.Pointer[T]) bool { return other.Value() == nil })
-		pointers = slices.Grow(kept, len(kept))
+func (list *ConnectionList) addConnection(connection *tls.Conn) {
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	if len(list.connections) == cap(list.connections) { // Spare capacity amortizes the scan.
+		kept := slices.DeleteFunc(list.connections, func(other weak.Pointer[tls.Conn]) bool { return other.Value() == nil })
+		list.connections = slices.Grow(kept, len(kept))
 	}
-	return append(pointers, weak.Make(value))
+	list.connections = append(list.connections, weak.Make(connection))
 }
 
-// CloseRevoked closes the connections to the sidecars that have not proved a secret which credentials require.
+// CloseRevoked closes the connections to the sidecars whose keys credentials do not accept.
 func (list *ConnectionList) CloseRevoked(credentials Credentials) {
 	list.mutex.Lock()
 	defer list.mutex.Unlock()
 	for _, pointer := range list.connections {
 		if connection := pointer.Value(); connection != nil {
 			credentials.closeIfRevoked(connection)
-		}
-	}
-	for _, pointer := range list.plaintextConnections {
-		if connection := pointer.Value(); connection != nil {
-			credentials.closeIfTLSRequired(connection)
 		}
 	}
 }
@@ -46,26 +42,9 @@ func (credentials Credentials) closeIfRevoked(connection *tls.Conn) {
 	}
 }
 
-func (credentials Credentials) closeIfTLSRequired(connection *net.TCPConn) {
-	if credentials.tlsConfig != nil {
-		_ = connection.Close() // Its user reports the failure.
-	}
-}
-
-// trackConnection checks connection again, because the secrets may have changed during the handshake.
 func (dialer Dialer) trackConnection(connection net.Conn) {
-	list := dialer.Connections
-	if list == nil {
-		return
-	}
-	list.mutex.Lock()
-	defer list.mutex.Unlock()
-	switch connection := connection.(type) {
-	case *tls.Conn:
-		list.connections = appendWeakPointer(list.connections, connection)
-		dialer.GetCredentials().closeIfRevoked(connection)
-	case *net.TCPConn:
-		list.plaintextConnections = appendWeakPointer(list.plaintextConnections, connection)
-		dialer.GetCredentials().closeIfTLSRequired(connection)
+	if secured, ok := connection.(*tls.Conn); ok && dialer.Connections != nil {
+		dialer.Connections.addConnection(secured)
+		dialer.GetCredentials().closeIfRevoked(secured) // The secrets may have changed during the handshake.
 	}
 }

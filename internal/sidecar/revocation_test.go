@@ -1,8 +1,6 @@
 package sidecar
 
 import (
-	"log/slog"
-	"net"
 	"testing"
 	"testing/synctest"
 
@@ -23,22 +21,4 @@ func TestRevocationClosesOnlyConnectionsOfRejectedKey(t *testing.T) {
 			_ = connection.Close()
 		}
 	})
-}
-
-func TestFirstSecretClosesPlaintextConnections(t *testing.T) {
-	listener, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	testutil.RequireNoError(t, err)
-	done := make(chan error, 1)
-	go func() { done <- New(Options{Logger: slog.New(slog.DiscardHandler)}).Serve(t.Context(), listener) }()
-	t.Cleanup(func() { testutil.RequireNoError(t, <-done) })
-	dialer := Dialer{GetCredentials: func() Credentials { return Credentials{} }, Connections: &ConnectionList{}}
-	for _, secret := range []string{"", "first"} {
-		credentials := deriveTestCredentials(t, secret, "")
-		connection, err := dialer.DialRunner(t.Context(), listener.Addr().String())
-		testutil.RequireNoError(t, err)
-		dialer.Connections.CloseRevoked(credentials)
-		_, err = connection.Write([]byte{0})
-		testutil.ExpectEqual(t, "the connection is closed", secret != "", err != nil)
-		_ = connection.Close()
-	}
 }
