@@ -132,6 +132,9 @@ func (machine *Machine) requeue(now time.Duration, end *runner.End, slotEnd cell
 // a second must agree on the content, if one can take the request. Failing that, the request has two chances for every
 // other server.
 func (machine *Machine) confirmRejection(server string, end *runner.End) bool {
+	if end.IsMisconfigured && machine.slot.isUnlisted { // A replica with that server's key will take over the shard.
+		return false
+	}
 	history := &machine.history
 	if !end.IsMisconfigured {
 		history.rejectingServer = cmp.Or(history.rejectingServer, server)

@@ -41,6 +41,8 @@ type Granted struct {
 	MayHaveShortContext, IsOnlyServer bool
 	// HasShortContext is set if another server is known to have a longer context.
 	HasShortContext bool
+	// IsUnlisted is set if this replica's topology, unlike that of the cell's host, lacks Server.
+	IsUnlisted bool
 }
 
 // Preempted asks for the granted slot back.

@@ -101,7 +101,7 @@ type slotState struct {
 	// isRevoked is set if the cell has preempted the grant.
 	isRevoked bool
 	// These are the fields of Granted.
-	mayHaveShortContext, hasShortContext, isOnlyServer bool
+	mayHaveShortContext, hasShortContext, isOnlyServer, isUnlisted bool
 }
 
 // New returns the machine of a new request, whose slot the caller is reserving.

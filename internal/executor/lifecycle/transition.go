@@ -64,7 +64,7 @@ func (event Granted) applyTo(machine *Machine, now time.Duration) {
 		return
 	}
 	machine.slot.mayHaveShortContext, machine.slot.isOnlyServer = event.MayHaveShortContext, event.IsOnlyServer
-	machine.slot.hasShortContext = event.HasShortContext
+	machine.slot.hasShortContext, machine.slot.isUnlisted = event.HasShortContext, event.IsUnlisted
 	if machine.slot.server, machine.slot.isRevoked = event.Server, false; machine.state == Waiting {
 		machine.proceed(now)
 	}

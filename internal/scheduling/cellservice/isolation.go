@@ -24,15 +24,19 @@ type isolationState struct {
 	// peerIndexes maps a model to the index of the peer that is asked about its servers.
 	peerIndexes    sync.Map
 	sampleRequests chan struct{}
+	unlisted       unlistedServerState
 }
 
 // IsIsolated reports whether this replica is cut off from most cells, or from most
 // of a pool's servers that a peer can reach. Servers that are down isolate no replica.
+// The granted servers that only a cell's host lists are judged separately.
 func (service *Service) IsIsolated() bool {
-	return service.isCutOffFromCells() || service.isolation.isCutOffFromPool.Load()
+	return service.isCutOffFromCells() || service.isolation.isCutOffFromPool.Load() ||
+		service.isolation.unlisted.isCutOff.Load()
 }
 
-// IsMostlyIsolated is IsIsolated, except after the loss of only pools with under half of the servers.
+// IsMostlyIsolated is IsIsolated, except after the loss of only pools with under half of the servers,
+// or of only unlisted servers.
 func (service *Service) IsMostlyIsolated() bool {
 	return service.isCutOffFromCells() || service.IsCutOffFromServers()
 }
@@ -97,13 +101,15 @@ func (service *Service) sampleServers() {
 	var serverCount int
 	var cutOffCount atomic.Int64
 	var samples sync.WaitGroup
+	samples.Go(service.sampleUnlistedServers)
+	wasCutOff := service.isolation.isCutOffFromPool.Load()
 	for _, layout := range service.getPools() {
 		if layout.isRemoved {
 			continue
 		}
 		serverCount += len(layout.Servers)
 		samples.Go(func() {
-			if service.isCutOffFrom(drawServerSample(layout)) {
+			if service.isCutOffFrom(drawServerSample(layout), wasCutOff, service.isReachedByPeer) {
 				cutOffCount.Add(int64(len(layout.Servers)))
 			}
 		})
@@ -116,14 +122,15 @@ func (service *Service) sampleServers() {
 }
 
 // isCutOffFrom checks one of targets, after a failure or a late answer all, and asks a peer if most of them fail.
-func (service *Service) isCutOffFrom(targets []*ServerSample_Target) bool {
-	wasCutOff := service.isolation.isCutOffFromPool.Load()
+func (service *Service) isCutOffFrom(
+	targets []*ServerSample_Target, wasCutOff bool, isReachedByPeer func([]*ServerSample_Target, int) bool,
+) bool {
 	if !wasCutOff && len(service.findFailingServers(service.ctx, cell.TickInterval, targets[:min(1, len(targets))])) == 0 {
 		return false
 	}
 	failing := service.findFailingServers(service.ctx, silenceTimeout, targets)
 	reachedCount := len(targets) - len(failing)
-	isCutOff := len(failing) > reachedCount && service.isReachedByPeer(failing, reachedCount)
+	isCutOff := len(failing) > reachedCount && isReachedByPeer(failing, reachedCount)
 	if isCutOff && !wasCutOff {
 		// The servers may have started between the local check and the peer's.
 		isCutOff = 2*len(service.findFailingServers(service.ctx, cell.TickInterval, failing)) > len(failing)
@@ -139,7 +146,7 @@ func drawServerSample(layout *poolLayout) (targets []*ServerSample_Target) {
 	return targets
 }
 
-// findFailingServers checks targets concurrently. A target outside the local topology fails without being contacted.
+// findFailingServers checks targets concurrently.
 func (service *Service) findFailingServers(
 	ctx context.Context, timeout time.Duration, targets []*ServerSample_Target,
 ) []*ServerSample_Target {
@@ -148,10 +155,6 @@ func (service *Service) findFailingServers(
 	failing := slices.Clone(targets)
 	var checks sync.WaitGroup
 	for index, target := range targets {
-		layout := service.getPools()[target.Model]
-		if layout == nil || !slices.ContainsFunc(layout.Servers, func(server cell.Server) bool { return server.URL == target.Url }) {
-			continue
-		}
 		checks.Go(func() {
 			if service.options.IsReachable(ctx, target.Model, target.Url) {
 				failing[index] = nil
@@ -178,24 +181,45 @@ func (service *Service) countServersReachedByPeer(targets []*ServerSample_Target
 	peers := slices.DeleteFunc(service.options.Transport.GetStatus(), func(peer transport.PeerStatus) bool {
 		return peer.State != transport.Connected
 	})
-	payload, err := (&ServerSample{Targets: targets}).MarshalVT()
-	if err != nil || len(peers) == 0 {
+	if len(peers) == 0 {
 		return 0
+	}
+	reachedCount, _ := service.requestServerSample(peers[peerIndex%uint32(len(peers))].Name, targets)
+	return reachedCount
+}
+
+// requestServerSample asks peer to check targets. It returns zero values without an answer.
+func (service *Service) requestServerSample(
+	peer string, targets []*ServerSample_Target,
+) (reachedCount int, isPeerIsolated bool) {
+	payload, err := (&ServerSample{Targets: targets}).MarshalVT()
+	if err != nil || !service.isPeerConnected(peer) {
+		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(service.ctx, 2*silenceTimeout)
 	defer cancel()
 	var failing ServerSample
-	payload, err = service.options.Transport.Call(ctx, peers[peerIndex%uint32(len(peers))].Name, kindServerSample, payload)
+	payload, err = service.options.Transport.Call(ctx, peer, kindServerSample, payload)
 	if err != nil || failing.UnmarshalVT(payload) != nil {
-		return 0
+		return 0, false
 	}
-	return len(targets) - len(failing.Targets)
+	return len(targets) - len(failing.Targets), failing.IsIsolated
 }
 
+// handleServerSample reports a target outside the local topology as failing, without contacting it.
 func (service *Service) handleServerSample(ctx context.Context, _ string, payload []byte) ([]byte, error) {
 	var sample ServerSample
 	if err := sample.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("decode server sample: %w", err)
 	}
-	return (&ServerSample{Targets: service.findFailingServers(ctx, silenceTimeout, sample.Targets)}).MarshalVT()
+	var listed, failing []*ServerSample_Target
+	for _, target := range sample.Targets {
+		if service.isServerListed(target.Model, target.Url) {
+			listed = append(listed, target)
+		} else {
+			failing = append(failing, target)
+		}
+	}
+	failing = append(failing, service.findFailingServers(ctx, silenceTimeout, listed)...)
+	return (&ServerSample{Targets: failing, IsIsolated: service.IsIsolated()}).MarshalVT()
 }

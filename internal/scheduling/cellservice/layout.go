@@ -14,6 +14,8 @@ type poolLayout struct {
 	cellCount int
 	// cellSlotCounts holds the configured slots of each cell.
 	cellSlotCounts []int
+	// serverSlotCounts maps the URL of each server to its slots.
+	serverSlotCounts map[string]int
 	// maxSlotCount is the number of slots of the largest server.
 	maxSlotCount int
 	// isRemoved marks a pool that left the topology. It serves its remaining reservations and admits none.
@@ -24,7 +26,9 @@ func newPoolLayout(pool cell.Pool, serversPerCell int) *poolLayout {
 	pool.Servers = slices.Clone(pool.Servers)
 	layout := &poolLayout{Pool: pool, cellCount: cell.CountCells(len(pool.Servers), serversPerCell)}
 	layout.cellSlotCounts = make([]int, layout.cellCount)
+	layout.serverSlotCounts = make(map[string]int, len(pool.Servers))
 	for _, server := range pool.Servers {
+		layout.serverSlotCounts[server.URL] = server.Slots
 		layout.cellSlotCounts[cell.FindServerCell(server.URL, layout.cellCount)] += server.Slots
 		layout.maxSlotCount = max(layout.maxSlotCount, server.Slots)
 	}

@@ -1463,8 +1463,10 @@ func (x *Announcement) GetTerm() uint64 {
 
 // ServerSample asks a peer to check servers. The reply lists those that failed.
 type ServerSample struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Targets       []*ServerSample_Target `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Targets []*ServerSample_Target `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
+	// In the reply: the peer's own Service.IsIsolated. An earlier release ignores this field.
+	IsIsolated    bool `protobuf:"varint,70,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1506,13 @@ func (x *ServerSample) GetTargets() []*ServerSample_Target {
 		return x.Targets
 	}
 	return nil
+}
+
+func (x *ServerSample) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
 }
 
 // ReadinessQuery asks whether a replica hosts a cell that can grant slots. Only such a replica answers.
@@ -1760,9 +1769,11 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x05DEFER\x10\x04\"8\n" +
 	"\fAnnouncement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x80\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa1\x01\n" +
 	"\fServerSample\x12>\n" +
-	"\atargets\x18\x01 \x03(\v2$.lengthwise.cell.ServerSample.TargetR\atargets\x1a0\n" +
+	"\atargets\x18\x01 \x03(\v2$.lengthwise.cell.ServerSample.TargetR\atargets\x12\x1f\n" +
+	"\vis_isolated\x18F \x01(\bR\n" +
+	"isIsolated\x1a0\n" +
 	"\x06Target\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"-\n" +

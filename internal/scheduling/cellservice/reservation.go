@@ -55,6 +55,8 @@ type Grant struct {
 	MayHaveShortContext, IsOnlyServer bool
 	// HasShortContext is set if another server is known to have a longer context.
 	HasShortContext bool
+	// IsUnlisted is set if this replica's topology, unlike that of the cell's host, lacks Server.
+	IsUnlisted bool
 }
 
 type reservationState uint8
@@ -396,6 +398,7 @@ func (reservation *SlotReservation) applyDecision(decision *Decision, hasCapacit
 }
 
 func (reservation *SlotReservation) grantSlot(grant Grant) {
+	grant.IsUnlisted = reservation.link.recordServerIfUnlisted(grant.Server)
 	reservation.state, reservation.server = stateRunning, grant.Server
 	reservation.grantTokenCount = reservation.claimant.GetTokenCount()
 	reservation.grants <- grant
