@@ -100,6 +100,9 @@ func (call *call) convertError(err error) *openai.Error {
 		return newError(http.StatusNotFound, "request_not_found", "This caller has no request with the given ID.")
 	case errors.Is(err, request.ErrExpired):
 		return newError(http.StatusGone, "result_expired", "The request's result has expired or was deleted. It will not run again.")
+	case call.request.Method == http.MethodDelete && (errors.Is(err, request.ErrLost) || errors.Is(err, request.ErrResultLost)):
+		// Clients and proxies take the 410 of a deletion to mean that the text is gone.
+		return newError(http.StatusServiceUnavailable, "unavailable", "The stored request is unreadable, and was not deleted.")
 	case errors.Is(err, request.ErrLost) && !errors.Is(err, request.ErrUnavailable):
 		return newError(http.StatusGone, "result_lost",
 			"No replica has the stored request's input or parameters. It will not run again; send it with a new key.")

@@ -117,9 +117,6 @@ func (service *Service) Delete(ctx context.Context, caller string, id request.ID
 func (service *Service) sendCancel(ctx context.Context, cancel *Cancel) error {
 	id := request.ID(cancel.Id)
 	view, err := service.readView(ctx, cancel.Caller, id)
-	if cancel.Delete && errors.Is(err, request.ErrResultLost) {
-		return request.ErrUnavailable // Clients and proxies take the 410 of a deletion to mean that the text is gone.
-	}
 	// The command does not need the presentation, which is loaded only for the request's own caller.
 	if !errors.Is(err, request.ErrLost) && (err != nil || view.IsFinished() && !cancel.Delete) {
 		return err

@@ -23,8 +23,9 @@ func TestResultDamagedOnEveryReplicaEndsInExplicitError(t *testing.T) {
 			time.Sleep(delay)
 			for _, r := range c.replicas {
 				// The damaged record names the request's caller, so nobody may delete the request.
-				deletion := httpCall{method: http.MethodDelete, address: r.Listen, path: read.path}
-				c.requireStatus(deletion, http.StatusServiceUnavailable)
+				for _, path := range []string{read.path, "/v1/responses/" + id} {
+					c.requireStatus(httpCall{method: http.MethodDelete, address: r.Listen, path: path}, http.StatusServiceUnavailable)
+				}
 				for _, call := range []httpCall{read, submission} {
 					call.address = r.Listen
 					body := c.requireStatus(call, http.StatusGone).body
