@@ -142,3 +142,27 @@ func TestReplicaThatMissedRestartLearnsRecoveryNumber(t *testing.T) {
 		}))
 	})
 }
+
+func TestRecoveryNumberIsReportedAfterItsSync(t *testing.T) {
+	const syncDelay = 200 * time.Millisecond
+	runWithFileIDs(t, 3, func(c *testCluster) {
+		r := c.replicas[1]
+		readNumbers := func() (numbers recoveryNumbers) {
+			c.requireError(nil, r.node.callOnLoop(func() error {
+				numbers = r.node.recoveryNumbers
+				return nil
+			}))
+			return numbers
+		}
+		previous := readNumbers().reported
+		crashReplicas(r)
+		setSyncDelay(syncDelay, r)
+		startReplicas(r)
+		for deadline := time.Now().Add(waitTimeout); readNumbers().written == previous && time.Now().Before(deadline); {
+			time.Sleep(syncDelay / 10)
+		}
+		time.Sleep(syncDelay / 2)
+		testutil.ExpectEqual(c.t, "reported number during the sync", previous, readNumbers().reported)
+		c.waitUntil("the number is reported", func() bool { return readNumbers().reported > previous })
+	})
+}

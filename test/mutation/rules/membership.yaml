@@ -97,7 +97,7 @@
 - name: recovery-number-is-synced-before-report
   rule: A replica reports a recovery number only once it is synced.
   package: internal/cluster/replication
-  test: TestPowerLossAfterRecoveryOutdatesNoDirectory
+  test: TestRecoveryNumberIsReportedAfterItsSync
   mutations:
     - file: internal/cluster/replication/recovery_number.go
       original: "err == nil && n.waitUntilSynced()"
