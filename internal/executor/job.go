@@ -13,8 +13,8 @@ import (
 	"lengthwise/internal/scheduling/cellservice"
 )
 
-// readerlessStopClusterVersion is the first cluster version in which every replica applies Stop.IsReaderless. Below it,
-// the flag would give the replicas different preemption counts.
+// readerlessStopClusterVersion is the first cluster version in which every replica applies Stop.IsReaderless and
+// Stop.ResetsSuspectFailures. Below it, those flags would give the replicas different counts.
 const readerlessStopClusterVersion = 4
 
 // job connects one live request's lifecycle.Machine to the log, the cell and the runner. It decides nothing itself:
@@ -98,7 +98,7 @@ func (job *job) applyEffect(effect lifecycle.Effect) {
 		job.commitStart(effect)
 	case lifecycle.CommitStop:
 		if job.leader.service.GetClusterVersion() < readerlessStopClusterVersion {
-			effect.Stop.IsReaderless = false
+			effect.Stop.IsReaderless, effect.Stop.ResetsSuspectFailures = false, false
 		}
 		job.commit(effect.IsUrgent, &request.Record{Operation: &request.Record_Stop{Stop: effect.Stop}})
 	case lifecycle.CommitFinish:

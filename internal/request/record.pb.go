@@ -574,9 +574,11 @@ type Stop struct {
 	// Attempt.is_readerless.
 	IsReaderless bool `protobuf:"varint,12,opt,name=is_readerless,json=isReaderless,proto3" json:"is_readerless,omitempty"`
 	// If set, the record only sets Summary.was_polled. attempt is then 0, so that earlier releases ignore it.
-	WasPolled     bool `protobuf:"varint,13,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WasPolled bool `protobuf:"varint,13,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
+	// With SERVER_FAILED, from cluster version 4 on: the attempt's progress separates this failure from the earlier ones.
+	ResetsSuspectFailures bool `protobuf:"varint,20,opt,name=resets_suspect_failures,json=resetsSuspectFailures,proto3" json:"resets_suspect_failures,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Stop) Reset() {
@@ -661,6 +663,13 @@ func (x *Stop) GetIsReaderless() bool {
 func (x *Stop) GetWasPolled() bool {
 	if x != nil {
 		return x.WasPolled
+	}
+	return false
+}
+
+func (x *Stop) GetResetsSuspectFailures() bool {
+	if x != nil {
+		return x.ResetsSuspectFailures
 	}
 	return false
 }
@@ -903,7 +912,7 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\vbyte_offset\x18\x03 \x01(\x04R\n" +
 	"byteOffset\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\xab\x02\n" +
+	"isComplete\"\xe3\x02\n" +
 	"\x04Stop\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -913,7 +922,8 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\x12has_server_crashed\x18\x06 \x01(\bR\x10hasServerCrashed\x12#\n" +
 	"\ris_readerless\x18\f \x01(\bR\fisReaderless\x12\x1d\n" +
 	"\n" +
-	"was_polled\x18\r \x01(\bR\twasPolled\"\xbe\x01\n" +
+	"was_polled\x18\r \x01(\bR\twasPolled\x126\n" +
+	"\x17resets_suspect_failures\x18\x14 \x01(\bR\x15resetsSuspectFailures\"\xbe\x01\n" +
 	"\x06Finish\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x122\n" +

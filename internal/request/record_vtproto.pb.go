@@ -246,6 +246,7 @@ func (m *Stop) CloneVT() *Stop {
 	r.HasServerCrashed = m.HasServerCrashed
 	r.IsReaderless = m.IsReaderless
 	r.WasPolled = m.WasPolled
+	r.ResetsSuspectFailures = m.ResetsSuspectFailures
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -851,6 +852,18 @@ func (m *Stop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResetsSuspectFailures {
+		i--
+		if m.ResetsSuspectFailures {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.WasPolled {
 		i--
 		if m.WasPolled {
@@ -1337,6 +1350,9 @@ func (m *Stop) SizeVT() (n int) {
 	}
 	if m.WasPolled {
 		n += 2
+	}
+	if m.ResetsSuspectFailures {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2771,6 +2787,26 @@ func (m *Stop) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasPolled = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetsSuspectFailures", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResetsSuspectFailures = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4561,6 +4597,26 @@ func (m *Stop) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasPolled = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetsSuspectFailures", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResetsSuspectFailures = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

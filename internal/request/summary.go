@@ -19,7 +19,7 @@ func (summary *Summary) GetLastAttempt() *Attempt {
 }
 
 // CountSuspectFailures returns the number of server failures that the request itself may have caused:
-// those since a server last generated for it without failing.
+// those since a server last generated for it without failing, or for long before failing (Stop.ResetsSuspectFailures).
 func (summary *Summary) CountSuspectFailures() int {
 	return int(summary.FailureCount - summary.FailureCountAtLastProgress)
 }

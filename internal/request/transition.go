@@ -100,6 +100,9 @@ func (view *View) ApplyStop(entry *Entry, record *Stop) bool {
 			view.PreemptionCount++
 		}
 	case StopReason_SERVER_FAILED:
+		if record.ResetsSuspectFailures {
+			view.FailureCountAtLastProgress = view.FailureCount
+		}
 		view.FailureCount++
 	}
 	isHealthy := record.Reason == StopReason_PREEMPTED || record.Reason == StopReason_LEADER_CHANGED

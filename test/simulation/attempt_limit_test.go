@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/simserver"
 )
 
 func TestTwoCrashesDuringPrefillFailRequestOnlyAtItsLimit(t *testing.T) {
@@ -29,6 +30,18 @@ func TestTwoCrashesDuringPrefillFailRequestOnlyAtItsLimit(t *testing.T) {
 			}
 			status := c.waitForResult(c.replicas[0], c.submitReply("key", "", 1))
 			testutil.ExpectEqual(t, "state", testCase.expected, status.Get("[status,error.code]").Raw)
+		})
+	}
+}
+
+func TestOnlyFailuresWithLittleProgressExhaustAttempts(t *testing.T) {
+	for cutTokenCount, expected := range map[int]string{300: `["completed"]`, 30: `["failed","attempts_exhausted"]`} {
+		runConfiguredScript(t, 4, func(*cluster) {}, func(c *cluster) {
+			for _, s := range c.servers {
+				c.requireNoError(s.process.SetFaults(simserver.Faults{CutAfterTokenCount: cutTokenCount}))
+			}
+			status := c.waitForResult(c.replicas[0], c.submitReply("key", "", 2000))
+			testutil.ExpectEqual(t, "state", expected, status.Get("[status,error.code]").Raw)
 		})
 	}
 }

@@ -33,7 +33,25 @@ func TestOnlyReplyOfNewCellLeavesSlowServer(t *testing.T) {
 	runScript(t, func(c *cluster, _, _ *replica) {
 		id := c.submitAndDisconnect("a", 200, "a")
 		time.Sleep(time.Second)
-		testutil.ExpectKnownBug(c.t, c.checkLeavesSlowServer(id))
+		c.checkNoError(c.checkLeavesSlowServer(id))
+	})
+}
+
+// The new cell has seen the reply only at its slow speed.
+func TestReplyLeavesServerThatSlowedDownBeforeFailover(t *testing.T) {
+	configure := func(c *cluster) {
+		c.addSidecars(2)
+		c.config = c.buildConfig()
+	}
+	runConfiguredScript(t, 2, configure, func(c *cluster) {
+		leader := c.findLeader()
+		c.useEntryReplica(c.listFollowers(leader)[0])
+		id := c.submitAndDisconnect("a", 600, "a")
+		time.Sleep(4 * time.Second)
+		c.requireNoError(c.findBusiestServer().process.SetFaults(simserver.Faults{SlowdownFactor: 30}))
+		time.Sleep(time.Second)
+		leader.killProcess(newRandom(1))
+		c.checkNoError(c.checkLeavesSlowServer(id))
 	})
 }
 

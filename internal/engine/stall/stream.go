@@ -157,9 +157,14 @@ func (stream *Stream) countEarlierStalls() int {
 	return stream.attempt.History.decodeStallCount
 }
 
-// isIrreversible reports whether an abort would fail a request that has output.
+// isIrreversible reports whether an abort would fail a request that has output, unless canRelocateOutput.
 func (stream *Stream) isIrreversible() bool {
 	return stream.hasOutput() && (stream.isPinned.Load() || stream.attempt.IsLast)
+}
+
+// canRelocateOutput reports whether an abort moves a request that has output without counting as a failure.
+func (stream *Stream) canRelocateOutput() bool {
+	return !stream.isPrefilling() && !stream.isPinned.Load() && stream.server.isProgressing()
 }
 
 // isTokenDue reports whether a healthy server sends this stream a token at each step.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"lengthwise/internal/scheduling/latency"
@@ -139,7 +140,7 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 	explained := applyBackoff(assessment.baseTimeout, countTrue(assessment.mayBeSlow), assessment.mayBeSlow)
 	limit := max(timeout, applyBackoff(assessment.baseTimeout, 1+countTrue(assessment.mayBeSlow, attempt.MayBuffer), true))
 	switch {
-	case stream.isIrreversible() || stream.isStartingOnOnlyServer():
+	case stream.isIrreversible() && !stream.canRelocateOutput() || stream.isStartingOnOnlyServer():
 		return max(timeout, applyBackoff(assessment.baseTimeout, maxLevel, true))
 	case stream.isTokenDue() && attempt.AlternativeCount > 0: // The engine has suspended it, and another server can continue it now.
 		return explained
@@ -226,7 +227,8 @@ func (stream *Stream) isPoolUnresponsive() bool {
 	attempt := &stream.attempt
 	overdueDuration := stream.idleDuration - attempt.RemainingWait
 	serverLimit := min(attempt.AlternativeCount+1, cmp.Or(attempt.MaxAttemptCount, math.MaxInt))
-	return overdueDuration >= minTimeout*backoffFactor*backoffFactor ||
+	isRepeated := slices.Contains(attempt.History.prefillStallServers, attempt.Server)
+	return isRepeated && overdueDuration >= minTimeout*backoffFactor*backoffFactor ||
 		overdueDuration >= 0 && attempt.History.countOtherServers(attempt.Server)+1 >= serverLimit
 }
 
@@ -234,7 +236,7 @@ func buildStallError(stream *Stream) error {
 	err := fmt.Errorf("%w: no token for %s after %d tokens", ErrStalled, stream.idleDuration, stream.observedTokenCount)
 	switch {
 	case stream.hasOutput():
-		if !stream.isPrefilling() && !stream.isIrreversible() && stream.server.isProgressing() {
+		if stream.canRelocateOutput() {
 			return fmt.Errorf("%w, so %w", err, ErrRelocated)
 		}
 		return err

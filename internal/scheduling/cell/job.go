@@ -30,6 +30,10 @@ type job struct {
 	// slowReportCount counts the attempt's slow reports since any attempt on its server was fast.
 	slowReportCount int
 	slowReportTime  time.Time
+	// minTokenInterval is the lowest ratio of the job's age to its token count, or 0. Late reports cannot lower it.
+	minTokenInterval time.Duration
+	// slowdownReportCount counts the attempt's consecutive reports that were slow compared with minTokenInterval.
+	slowdownReportCount int
 	// noticeTime is the time of the last decision about the silence of the attempt.
 	noticeTime time.Time
 }
@@ -171,7 +175,7 @@ func (cell *Cell) occupySlot(job *job, server *server) {
 		server.prefillEndTime = cell.now
 	}
 	server.prefillEndTime = server.prefillEndTime.Add(cell.computePrefillTimeout(job))
-	job.slowReportCount, server.jobs = 0, append(server.jobs, job)
+	job.slowReportCount, job.slowdownReportCount, server.jobs = 0, 0, append(server.jobs, job)
 	cell.publishServer(server)
 }
 
@@ -202,6 +206,7 @@ func (cell *Cell) recordProgress(job *job, tokenCount int) {
 		return
 	}
 	cell.scheduler.ReportProgress(job.ID, tokenCount, cell.now)
+	cell.checkSlowdown(job, tokenCount)
 	cell.recordServerProgress(job, tokenCount-job.tokenCount)
 	job.tokenCount = tokenCount
 }
