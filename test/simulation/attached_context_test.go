@@ -67,16 +67,7 @@ func TestFilledContextAwaitsUnknownContextLength(t *testing.T) {
 			runConfiguredScript(t, 2, configure, func(c *cluster) {
 				other := c.servers[0]
 				other.killProcess()
-				for _, r := range c.replicas {
-					r.process.terminate()
-				}
-				for _, r := range c.replicas {
-					<-r.process.exited
-				}
-				for _, r := range c.replicas {
-					r.startProcess()
-				}
-				c.requireNoError(waitUntilSuccess(c.checkReady))
+				c.restartReplicasTogether()
 				leader := c.findLeader()
 				entry := c.listFollowers(leader)[0]
 				c.useEntryReplica(entry)
@@ -102,4 +93,41 @@ func TestFilledContextAwaitsUnknownContextLength(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (c *cluster) restartReplicasTogether() {
+	for _, r := range c.replicas {
+		r.process.terminate()
+	}
+	for _, r := range c.replicas {
+		<-r.process.exited
+	}
+	for _, r := range c.replicas {
+		r.startProcess()
+	}
+	c.requireNoError(waitUntilSuccess(c.checkReady))
+}
+
+func TestLeasedReplyAwaitsUnknownContextLength(t *testing.T) {
+	configure := func(c *cluster) {
+		c.SlotCount, c.ShardCount = 32, 3
+		c.config = c.buildConfig()
+		setContextLengths(400)(c)
+	}
+	runConfiguredScript(t, 24, configure, func(c *cluster) {
+		c.servers[0].killProcess()
+		c.restartReplicasTogether()
+		time.Sleep(5 * time.Second)
+		var requestIDs []string
+		for index := range 20 {
+			requestIDs = append(requestIDs, c.submitReply(fmt.Sprint("key", index), "", 450))
+			time.Sleep(50 * time.Millisecond)
+		}
+		time.Sleep(15 * time.Second)
+		c.servers[0].startProcess()
+		for _, requestID := range requestIDs {
+			actual := c.waitForResult(c.replicas[0], requestID).Get("result.choices.0.finish_reason").Str
+			testutil.ExpectEqual(c.t, "finish reason", "stop", actual)
+		}
+	})
 }

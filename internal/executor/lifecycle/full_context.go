@@ -40,7 +40,7 @@ func (machine *Machine) deferEnd(now time.Duration, event AttemptEnded) bool {
 		history.deferredEnd = new(event)
 		return true
 	}
-	slot.mayHaveShortContext = comparison.IsPending || comparison.Length < comparison.MaxLength
+	slot.mayHaveShortContext = comparison.MayBeShort()
 	slot.hasShortContext, history.deferredEnd = comparison.IsShort(), nil
 	return false
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lengthwise/internal/scheduling/capacity"
+	"lengthwise/internal/scheduling/scheduler"
 )
 
 // contextLengthTimeout bounds the time for which a job that needs the longest context waits for the listing of a
@@ -23,6 +24,11 @@ type ContextComparison struct {
 // IsShort reports whether another server is known to have a longer context.
 func (comparison ContextComparison) IsShort() bool {
 	return comparison.Length > 0 && comparison.Length < comparison.MaxLength
+}
+
+// MayBeShort reports whether another server has, or may be about to report, a longer context.
+func (comparison ContextComparison) MayBeShort() bool {
+	return comparison.IsPending || comparison.Length < comparison.MaxLength
 }
 
 // HasPendingContextLength reports whether any server may be about to report its context length.
@@ -72,4 +78,9 @@ func (cell *Cell) inheritContextLengths(lengths map[string]uint32) {
 			cell.publishServer(server)
 		}
 	}
+}
+
+// LacksSuitableServer reports whether servers are in service, but none of them can run the admitted job.
+func (cell *Cell) LacksSuitableServer(id scheduler.JobID) bool {
+	return cell.scheduler.LacksSuitableServer(id)
 }

@@ -171,6 +171,11 @@ func (link *cellLink) applyMessage(message *CellMessage) {
 			reservation.freeSlotTime.Store(new(time.Now()))
 		}
 	}
+	for _, serial := range message.ExcludedSerials {
+		if reservation := link.reservations[serial]; reservation != nil && reservation.state == stateWaiting {
+			reservation.leaveUnsuitableCell()
+		}
+	}
 	if link.isResponsive && link.load.IsOverloaded() {
 		link.rebalanceReservations()
 	}

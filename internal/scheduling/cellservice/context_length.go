@@ -34,6 +34,10 @@ func (session *Session) CompareContext(model, server string) cell.ContextCompari
 	if pool == nil {
 		return cell.ContextComparison{}
 	}
+	return pool.compareContext(server)
+}
+
+func (pool *sessionPool) compareContext(server string) cell.ContextComparison {
 	link := pool.findServerLink(server)
 	comparison := cell.ContextComparison{
 		Length: int(link.health.GetContextLengths()[server]), MaxLength: pool.findLongestContextLink().contextLength,

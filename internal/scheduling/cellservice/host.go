@@ -150,6 +150,7 @@ func (host *host) runStep(now time.Time) time.Time {
 	}
 	if isTickDue {
 		host.refreshHealthReport()
+		host.reportExcludedJobs()
 		host.probeHolders()
 	}
 	host.flushLinks()

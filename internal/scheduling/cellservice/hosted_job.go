@@ -170,3 +170,16 @@ func (host *host) addDecision(decision cell.Decision) {
 		job.link.markUnflushed(urgent)
 	}
 }
+
+// reportExcludedJobs lets the sessions move the jobs that only another cell may be able to run.
+func (host *host) reportExcludedJobs() {
+	if host.layout.cellCount == 1 || host.isRecovering() {
+		return
+	}
+	for _, job := range host.jobs {
+		if job.server == "" && host.cell.LacksSuitableServer(job.id) {
+			message := job.link.markUnflushed(deferred)
+			message.ExcludedSerials = append(message.ExcludedSerials, job.serial)
+		}
+	}
+}

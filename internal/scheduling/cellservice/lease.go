@@ -79,7 +79,10 @@ func (reservation *SlotReservation) takeLease(link *cellLink) bool {
 		}
 		link.leases = slices.Delete(link.leases, index, index+1)
 		reservation.attachTo(link)
-		reservation.grantSlot(Grant{Server: lease.Server})
+		comparison := link.pool.compareContext(lease.Server)
+		reservation.grantSlot(Grant{
+			Server: lease.Server, MayHaveShortContext: comparison.MayBeShort(), HasShortContext: comparison.IsShort(),
+		})
 		state := reservation.encodeState()
 		state.LeaseId = lease.Id
 		link.pool.session.service.leasedStartCount.Add(1)

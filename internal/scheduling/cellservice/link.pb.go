@@ -974,8 +974,10 @@ type CellMessage struct {
 	LongPrefillSerials []uint64 `protobuf:"varint,70,rep,packed,name=long_prefill_serials,json=longPrefillSerials,proto3" json:"long_prefill_serials,omitempty"`
 	// The result of cell.Cell.GetMaxContextLength. An earlier release ignores this field.
 	MaxContextLength uint32 `protobuf:"varint,80,opt,name=max_context_length,json=maxContextLength,proto3" json:"max_context_length,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Waiting reservations that no server in service can run. An earlier release ignores this field.
+	ExcludedSerials []uint64 `protobuf:"varint,85,rep,packed,name=excluded_serials,json=excludedSerials,proto3" json:"excluded_serials,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellMessage) Reset() {
@@ -1160,6 +1162,13 @@ func (x *CellMessage) GetMaxContextLength() uint32 {
 		return x.MaxContextLength
 	}
 	return 0
+}
+
+func (x *CellMessage) GetExcludedSerials() []uint64 {
+	if x != nil {
+		return x.ExcludedSerials
+	}
+	return nil
 }
 
 // Lease is a slot, with its admission, for one future request.
@@ -1709,7 +1718,7 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\n" +
 	"\x06REPORT\x10\x03B\x12\n" +
 	"\x10_cached_fractionJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xf5\a\n" +
+	"\"\xa0\b\n" +
 	"\vCellMessage\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.lengthwise.cell.HeaderR\x06header\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x127\n" +
@@ -1736,7 +1745,8 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x16cache_gain_nanoseconds\x185 \x01(\x03R\x14cacheGainNanoseconds\x12!\n" +
 	"\fawaits_probe\x186 \x01(\bR\vawaitsProbe\x120\n" +
 	"\x14long_prefill_serials\x18F \x03(\x04R\x12longPrefillSerials\x12,\n" +
-	"\x12max_context_length\x18P \x01(\rR\x10maxContextLengthB\x1c\n" +
+	"\x12max_context_length\x18P \x01(\rR\x10maxContextLength\x12)\n" +
+	"\x10excluded_serials\x18U \x03(\x04R\x0fexcludedSerialsB\x1c\n" +
 	"\x1a_affinity_gain_nanoseconds\"d\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +

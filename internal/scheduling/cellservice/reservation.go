@@ -90,6 +90,8 @@ type SlotReservation struct {
 	refusal       *request.RefusedError
 	refusingLinks []*cellLink
 	refusalCount  int
+	// unsuitableLinks lists the cells that the reservation has left for lack of a suitable server.
+	unsuitableLinks []*cellLink
 	// deferredSerial equals serial if the reservation's cell has deferred its admission.
 	deferredSerial uint64
 	// serial changes with the link, so that a decision made before a move matches no reservation.

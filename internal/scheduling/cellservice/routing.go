@@ -165,6 +165,16 @@ func (link *cellLink) rebalanceReservations() {
 	}
 }
 
+// leaveUnsuitableCell tries the other cells in turn, because only a cell knows what its servers can run now.
+func (reservation *SlotReservation) leaveUnsuitableCell() {
+	reservation.unsuitableLinks = append(reservation.unsuitableLinks, reservation.link)
+	if destination := reservation.pool.selectLink(reservation, reservation.unsuitableLinks); destination != nil {
+		reservation.moveTo(destination)
+	} else {
+		reservation.unsuitableLinks = nil
+	}
+}
+
 func (link *cellLink) shouldMove(reservation *SlotReservation, destination *cellLink) bool {
 	isSettled := time.Since(reservation.attachTime) >= 2*link.pool.getAnswerTimeout()
 	switch {

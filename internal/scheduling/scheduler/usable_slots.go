@@ -9,6 +9,14 @@ func (scheduler *Scheduler) isExcludedEverywhere(job *jobRecord) bool {
 	})
 }
 
+// LacksSuitableServer reports whether servers are in service, but none of them can run the job.
+// It is false while the job waits for their context lengths.
+func (scheduler *Scheduler) LacksSuitableServer(id JobID) bool {
+	job := scheduler.jobs[id]
+	return job != nil && scheduler.capacity > 0 && (!job.NeedsLongestContext || !scheduler.hasPendingContextLength) &&
+		scheduler.isExcludedEverywhere(job)
+}
+
 // isRestricted reports whether a server in service excludes job.
 func (scheduler *Scheduler) isRestricted(job *jobRecord) bool {
 	return slices.ContainsFunc(scheduler.serverList, func(server *serverRecord) bool {
