@@ -17,3 +17,6 @@ because a retained attempt would delay its replica's shutdown. A leader change d
 
 **Tests.** `TestAttachedReplyThatFillsTheLongestContextRunsOnce`, `TestAttachedReplyRunsOnceBesideUnknownContextLength` and
 `TestFilledContextAwaitsUnknownContextLength`.
+
+A model-run test found that this truncated replies beside a cell of commit 1367318, which does not report its wait. Every length
+that such a cell lacks now counts as pending (`TestMissingContextLengthOfOlderCellIsPending`).

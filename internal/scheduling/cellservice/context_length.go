@@ -41,11 +41,9 @@ func (pool *sessionPool) compareContext(server string) cell.ContextComparison {
 	link := pool.findServerLink(server)
 	comparison := cell.ContextComparison{
 		Length: int(link.health.GetContextLengths()[server]), MaxLength: pool.findLongestContextLink().contextLength,
-		IsPending: slices.ContainsFunc(pool.links, func(link *cellLink) bool {
-			return link.health == nil || link.health.HasPendingContextLength
-		}),
+		IsPending: slices.ContainsFunc(pool.links, (*cellLink).hasPendingContextLength),
 	}
-	if link.health != nil && len(link.health.ContextLengths) == 0 && !link.health.HasPendingContextLength {
+	if link.health != nil && len(link.health.ContextLengths) == 0 && !link.health.GetHasPendingContextLength() {
 		comparison.Length = link.contextLength // All servers of that cell have the same.
 	}
 	return comparison
@@ -87,4 +85,16 @@ func (reservation *SlotReservation) selectFallbackLink() *cellLink {
 	}
 	reservation.acceptsShortContext = true
 	return pool.selectLink(reservation, append(preferredLinks, reservation.refusingLinks...))
+}
+
+// hasPendingContextLength takes every missing length for pending if the cell, of an earlier build, does not tell.
+func (link *cellLink) hasPendingContextLength() bool {
+	health, pool := link.health, link.pool
+	if health == nil || health.HasPendingContextLength != nil || len(health.ContextLengths) == 0 {
+		return health == nil || health.GetHasPendingContextLength()
+	}
+	layout := pool.session.service.getPools()[pool.model]
+	return layout != nil && slices.ContainsFunc(layout.Servers, func(server cell.Server) bool {
+		return health.ContextLengths[server.URL] == 0 && pool.findServerLink(server.URL) == link
+	})
 }

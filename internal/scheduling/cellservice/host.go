@@ -199,7 +199,7 @@ func (host *host) checkRecovery(now time.Time) {
 	}
 	host.health = &HealthReport{
 		DownServers: start.DownServers, EjectedServers: start.EjectedServers, ContextLengths: start.ContextLengths,
-		HasPendingContextLength: true,
+		HasPendingContextLength: new(true),
 	}
 }
 
@@ -208,9 +208,9 @@ func (host *host) refreshHealthReport() {
 	lengths, isPending := host.cell.MapContextLengths(), host.cell.HasPendingContextLength()
 	if !host.isRecovering() && (!slices.Equal(down, host.health.DownServers) ||
 		!slices.Equal(ejected, host.health.EjectedServers) || !maps.Equal(lengths, host.health.ContextLengths) ||
-		isPending != host.health.HasPendingContextLength) {
+		isPending != host.health.GetHasPendingContextLength()) {
 		host.health = &HealthReport{
-			DownServers: down, EjectedServers: ejected, ContextLengths: lengths, HasPendingContextLength: isPending,
+			DownServers: down, EjectedServers: ejected, ContextLengths: lengths, HasPendingContextLength: new(isPending),
 		}
 	}
 }

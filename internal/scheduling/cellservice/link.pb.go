@@ -1242,7 +1242,7 @@ type HealthReport struct {
 	// The result of cell.Cell.MapContextLengths. An earlier release ignores this field.
 	ContextLengths map[string]uint32 `protobuf:"bytes,70,rep,name=context_lengths,json=contextLengths,proto3" json:"context_lengths,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The result of cell.Cell.HasPendingContextLength. An earlier release ignores this field.
-	HasPendingContextLength bool `protobuf:"varint,71,opt,name=has_pending_context_length,json=hasPendingContextLength,proto3" json:"has_pending_context_length,omitempty"`
+	HasPendingContextLength *bool `protobuf:"varint,71,opt,name=has_pending_context_length,json=hasPendingContextLength,proto3,oneof" json:"has_pending_context_length,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1299,8 +1299,8 @@ func (x *HealthReport) GetContextLengths() map[string]uint32 {
 }
 
 func (x *HealthReport) GetHasPendingContextLength() bool {
-	if x != nil {
-		return x.HasPendingContextLength
+	if x != nil && x.HasPendingContextLength != nil {
+		return *x.HasPendingContextLength
 	}
 	return false
 }
@@ -1751,15 +1751,16 @@ const file_internal_scheduling_cellservice_link_proto_rawDesc = "" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x123\n" +
-	"\x16max_prompt_token_count\x18\x03 \x01(\rR\x13maxPromptTokenCount\"\xb6\x02\n" +
+	"\x16max_prompt_token_count\x18\x03 \x01(\rR\x13maxPromptTokenCount\"\xda\x02\n" +
 	"\fHealthReport\x12!\n" +
 	"\fdown_servers\x18\x01 \x03(\tR\vdownServers\x12'\n" +
 	"\x0fejected_servers\x18\x02 \x03(\tR\x0eejectedServers\x12Z\n" +
-	"\x0fcontext_lengths\x18F \x03(\v21.lengthwise.cell.HealthReport.ContextLengthsEntryR\x0econtextLengths\x12;\n" +
-	"\x1ahas_pending_context_length\x18G \x01(\bR\x17hasPendingContextLength\x1aA\n" +
+	"\x0fcontext_lengths\x18F \x03(\v21.lengthwise.cell.HealthReport.ContextLengthsEntryR\x0econtextLengths\x12@\n" +
+	"\x1ahas_pending_context_length\x18G \x01(\bH\x00R\x17hasPendingContextLength\x88\x01\x01\x1aA\n" +
 	"\x13ContextLengthsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc9\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x1d\n" +
+	"\x1b_has_pending_context_length\"\xc9\x03\n" +
 	"\bDecision\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x128\n" +
 	"\x06action\x18\x02 \x01(\x0e2 .lengthwise.cell.Decision.ActionR\x06action\x12\x16\n" +
@@ -1855,6 +1856,7 @@ func file_internal_scheduling_cellservice_link_proto_init() {
 	}
 	file_internal_scheduling_cellservice_link_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_scheduling_cellservice_link_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_scheduling_cellservice_link_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1187,9 +1187,9 @@ func (m *HealthReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasPendingContextLength {
+	if m.HasPendingContextLength != nil {
 		i--
-		if m.HasPendingContextLength {
+		if *m.HasPendingContextLength {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1991,7 +1991,7 @@ func (m *HealthReport) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
-	if m.HasPendingContextLength {
+	if m.HasPendingContextLength != nil {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5488,7 +5488,8 @@ func (m *HealthReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasPendingContextLength = bool(v != 0)
+			b := bool(v != 0)
+			m.HasPendingContextLength = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
