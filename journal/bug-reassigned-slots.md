@@ -1,4 +1,4 @@
-# A reload gave away slots that running replies still held
+# A reload gave away slots that running replies still held (open)
 
 **Found by:** a model-run test of the operator's tools on real processes.
 
@@ -8,17 +8,17 @@ or took one of two pools off a sidecar. Requests for that engine were then accep
 **Cause:** the replies kept their slots, which the new owner counted as free and could not preempt. A sidecar also
 counted them against the remaining pool's slots.
 
-**Fix:** at each tick, a cell preempts the replies that exceed its pool's slots on a shared engine, provided that one of
+**A fix that was undone:** at each tick, a cell preempts the replies that exceed its pool's slots on a shared engine, provided that one of
 its servers can continue them. An engine counts as shared if another pool lists its URL, or if it was removed and a
 server of the other kind, plain or sidecar, has the same hostname. Other removed servers finish their replies as before.
 
-**Test:** `TestReloadFreesReassignedSlots`.
+It freed the slots in all five cases, but a model-run test of it found a worse bug. A preempted reply cannot return to
+a server that its pool no longer owns. If the remaining servers had a shorter context, it was truncated with status 200,
+and if they could not continue it, it failed. Another attempt must require a verified server with at least that context.
 
-**Cost:** one pause for each such reply, also if the same hostname belongs to another engine.
+**Tests:** `TestReloadFreesReassignedSlots` and `TestRequestSurvivesReassignmentOfPinnedSlots` are expected to fail.
 
-## Still open
-
-`TestRequestSurvivesReassignmentOfPinnedSlots` shows the first of these cases.
+## What preemption cannot fix
 
 - Pinned replies cannot be preempted. The new owner would have to withhold their slots, but it can be another cell on
   another replica, and cells exchange no messages. For a pool that leaves a sidecar, keeping the previous sum of slots

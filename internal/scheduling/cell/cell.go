@@ -44,8 +44,6 @@ type Cell struct {
 	sources      []Source
 	holds        []*hold
 	leases       []*lease
-	// findSharedSlotCount is that of the last Configure.
-	findSharedSlotCount func(url string) (slotCount int, isShared bool)
 	// leaseRequests holds those of the current step.
 	leaseRequests []RequestLease
 	// refusalTime is the last time at which an arrival failed the admission test.
@@ -138,7 +136,6 @@ func (cell *Cell) runTick() {
 		}
 		cell.checkSilentAttempts(server)
 		cell.reportLongPrefill(server)
-		cell.preemptReassignedSlots(server)
 		cell.publishServer(server)
 	}
 	cell.endBackoffsWithoutCapacity()

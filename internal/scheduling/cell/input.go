@@ -14,9 +14,6 @@ type Configure struct {
 	Scheduler scheduler.Options
 	// AssumesHealthy puts added servers in service before their first health check.
 	AssumesHealthy bool
-	// FindSharedSlotCount, if set, returns the pool's slots on a server, and whether another pool or another URL
-	// may also have slots of that server's engine.
-	FindSharedSlotCount func(url string) (slotCount int, isShared bool)
 }
 
 // Start ends the recovery of a new cell, during which it collects the jobs of the previous epoch.

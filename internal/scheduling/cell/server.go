@@ -74,7 +74,6 @@ func (server *server) isActive() bool { return server.isOwned && !server.isDrain
 func (input Configure) applyTo(cell *Cell) {
 	cell.scheduler.SetOptions(input.Scheduler, cell.now)
 	cell.maxWait, cell.configuredSlotCount = cmp.Or(input.Scheduler.MaxWait, scheduler.DefaultMaxWait), 0
-	cell.findSharedSlotCount = input.FindSharedSlotCount
 	isOwned := make(map[string]bool, len(input.Servers))
 	for _, configured := range input.Servers {
 		server := cell.ensureServer(configured.URL)
@@ -90,29 +89,6 @@ func (input Configure) applyTo(cell *Cell) {
 		cell.publishServer(server)
 	}
 	cell.assignHomes()
-}
-
-// preemptReassignedSlots preempts the replies that exceed the pool's slots on a shared engine, if they can continue.
-// The new owner of those slots counts them as free, and cannot preempt these replies itself.
-func (cell *Cell) preemptReassignedSlots(server *server) {
-	if cell.findSharedSlotCount == nil || !cell.hasContinuingServer || len(server.jobs) == 0 {
-		return
-	}
-	occupiedCount := 0
-	for _, job := range server.jobs {
-		occupiedCount += max(1, job.ChoiceCount)
-	}
-	if server.isOwned && occupiedCount <= server.capacity.SlotCount {
-		return
-	}
-	slotCount, isShared := cell.findSharedSlotCount(server.url)
-	for _, job := range server.jobs {
-		// A job without a token could exceed max_wait if it started again.
-		if isShared && occupiedCount > slotCount && job.Continuable && job.tokenCount > job.withheldTokenCount {
-			occupiedCount -= max(1, job.ChoiceCount)
-			cell.addDecision(Decision{Job: job.ID, Action: ActionPreempt})
-		}
-	}
 }
 
 func (cell *Cell) removeUnusedServers() {

@@ -1,12 +1,10 @@
 package cellservice
 
 import (
-	"net/url"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
-	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/scheduling/cell"
 )
 
@@ -18,8 +16,6 @@ type poolLayout struct {
 	cellSlotCounts []int
 	// serverSlotCounts maps the URL of each server to its slots.
 	serverSlotCounts map[string]int
-	// endpoints is the set of the servers' endpoints.
-	endpoints map[endpoint]bool
 	// maxSlotCount is the number of slots of the largest server.
 	maxSlotCount int
 	// isRemoved marks a pool that left the topology. It serves its remaining reservations and admits none.
@@ -30,27 +26,13 @@ func newPoolLayout(pool cell.Pool, serversPerCell int) *poolLayout {
 	pool.Servers = slices.Clone(pool.Servers)
 	layout := &poolLayout{Pool: pool, cellCount: cell.CountCells(len(pool.Servers), serversPerCell)}
 	layout.cellSlotCounts = make([]int, layout.cellCount)
-	layout.serverSlotCounts, layout.endpoints = map[string]int{}, map[endpoint]bool{}
+	layout.serverSlotCounts = make(map[string]int, len(pool.Servers))
 	for _, server := range pool.Servers {
-		layout.serverSlotCounts[server.URL], layout.endpoints[parseEndpoint(server.URL)] = server.Slots, true
+		layout.serverSlotCounts[server.URL] = server.Slots
 		layout.cellSlotCounts[cell.FindServerCell(server.URL, layout.cellCount)] += server.Slots
 		layout.maxSlotCount = max(layout.maxSlotCount, server.Slots)
 	}
 	return layout
-}
-
-// endpoint is the hostname and the kind of a server.
-type endpoint struct {
-	hostname  string
-	isSidecar bool
-}
-
-func parseEndpoint(serverURL string) endpoint {
-	parsed, err := url.Parse(serverURL)
-	if err != nil {
-		return endpoint{hostname: serverURL}
-	}
-	return endpoint{parsed.Hostname(), parsed.Scheme == httpstream.SidecarScheme}
 }
 
 // cellInstance names a cell in one epoch.

@@ -68,7 +68,6 @@ func buildSortedSet[Value cmp.Ordered](values []Value) []Value {
 
 func (host *host) assignServers(assumesHealthy bool) {
 	input := cell.Configure{Scheduler: host.getSchedulerOptions(), AssumesHealthy: assumesHealthy}
-	input.FindSharedSlotCount = host.findSharedSlotCount
 	for _, server := range host.layout.Servers {
 		isAssignedElsewhere := func(cellCount int) bool { return cell.FindServerCell(server.URL, cellCount) != host.index }
 		if len(host.cellCounts) > 0 && !slices.ContainsFunc(host.cellCounts, isAssignedElsewhere) {
@@ -76,21 +75,6 @@ func (host *host) assignServers(assumesHealthy bool) {
 		}
 	}
 	host.addInput(input)
-}
-
-// findSharedSlotCount is cell.Configure.FindSharedSlotCount. URLs do not identify an engine, so a removed server
-// also counts as shared with a server of the other kind, plain or sidecar, that has the same hostname.
-func (host *host) findSharedSlotCount(url string) (slotCount int, isShared bool) {
-	slotCount, isListed := host.layout.serverSlotCounts[url]
-	counterpart := parseEndpoint(url)
-	counterpart.isSidecar = !counterpart.isSidecar
-	for model, layout := range host.service.getPools() {
-		_, hasURL := layout.serverSlotCounts[url]
-		if !layout.isRemoved && (hasURL && model != host.model || !isListed && layout.endpoints[counterpart]) {
-			return slotCount, true
-		}
-	}
-	return slotCount, false
 }
 
 func (host *host) getSchedulerOptions() scheduler.Options {
