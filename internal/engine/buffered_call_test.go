@@ -94,6 +94,19 @@ func TestTextBeforeCallIsRestoredWithoutTokenIDs(t *testing.T) {
 	testutil.ExpectEqual(t, "calls", 1, strings.Count(state.formatEvents(), "tool_calls"))
 }
 
+func TestTextThatBothAttemptsDropIsRestored(t *testing.T) {
+	call := encodeEvents(callEvent) + stopEvent
+	server := startScriptedServer(t, sendAndDisconnect(call),
+		sendStream(call+encodeEvents(`{"sglext":{"output_ids":[[1]]}}`)+doneEvent), sendStream(`{"text":" [OK] that.<tool_call>"}`),
+		sendStream(`{"tool_call_parser":"qwen"}`), sendStream(`{"normal_text":"[OK] that.","calls":[{}]}`))
+	pool, state := newTestPool(t, sglangOptions), newChatRequest(t, `,"tools":[{"type":"function"}]`)
+	state.Append(request.Output{}.Append(request.TextEvent, []byte("Check")), 1, false)
+	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
+	requireSuccess(t, state.runAttempt(t, pool, server.URL))
+	testutil.ExpectEqual(t, "text", "Check [OK] that.", state.getText())
+	testutil.ExpectEqual(t, "calls", 1, strings.Count(state.formatEvents(), "tool_calls"))
+}
+
 func TestTextBeforeCallIsRestoredInEveryChoice(t *testing.T) {
 	const secondCall = `{"choices":[{"index":1,"delta":{"tool_calls":[{"function":{"name":"f","arguments":"{}"}}]}}]}`
 	stream := encodeTokens("One") + encodeEvents(`{"choices":[{"index":1,"delta":{"content":"Two"}}]}`, secondCall) +

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -43,8 +42,6 @@ type stream struct {
 	request chatRequest
 	body    io.ReadCloser
 	lines   *bufio.Reader
-	// timer restarts at each event, so that a stream fails if it stops, and not if it is slow.
-	timer *time.Timer
 
 	id          string
 	lastEventID int
@@ -65,8 +62,6 @@ type httpResponse struct {
 	status int
 	header http.Header
 	body   io.ReadCloser
-	// timer aborts the response after testTimeout.
-	timer *time.Timer
 }
 
 func (r httpResponse) readJSON() gjson.Result {
@@ -76,9 +71,8 @@ func (r httpResponse) readJSON() gjson.Result {
 
 func sendRequest(t *testing.T, method, url, body string, headers map[string]string) httpResponse {
 	t.Helper()
-	ctx, cancel := context.WithCancelCause(t.Context())
-	timer := time.AfterFunc(testTimeout, func() { cancel(context.DeadlineExceeded) })
-	t.Cleanup(func() { timer.Stop() })
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	testutil.RequireNoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
@@ -90,7 +84,7 @@ func sendRequest(t *testing.T, method, url, body string, headers map[string]stri
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { response.Body.Close() })
-	return httpResponse{response.StatusCode, response.Header, response.Body, timer}
+	return httpResponse{response.StatusCode, response.Header, response.Body}
 }
 
 func postChat(t *testing.T, gateway *devcluster.Gateway, request chatRequest, lastEventID string) httpResponse {
@@ -143,7 +137,7 @@ func (s *stream) attachResponse(response httpResponse) {
 	if response.status != http.StatusOK || id == "" || id != cmp.Or(s.id, id) {
 		s.t.Fatalf("expected status 200 and ID %q, actual status %d, ID %q, body %s", s.id, response.status, id, response.readJSON().Raw)
 	}
-	s.id, s.body, s.lines, s.timer = id, response.body, bufio.NewReader(response.body), response.timer
+	s.id, s.body, s.lines = id, response.body, bufio.NewReader(response.body)
 }
 
 // readUntil reads lines until condition holds, and returns false if the connection ends first.
@@ -182,7 +176,6 @@ func (s *stream) applyEvent(eventID, data string) {
 		s.t.Fatalf("event ID %q: expected an integer above %d", eventID, s.lastEventID)
 	}
 	s.lastEventID = number
-	s.timer.Reset(testTimeout)
 	chunk := gjson.Parse(data)
 	if s.errorObject = chunk.Get("error"); s.errorObject.Exists() {
 		return

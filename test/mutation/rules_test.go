@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -98,10 +99,14 @@ func TestMutantsFailTheirTests(t *testing.T) {
 		t.Skip("requires -mutate")
 	}
 	runForEachRule(t, func(t *testing.T, current *rule) {
-		if output, err := current.runTest(t, nil); err != nil || !strings.Contains(output, "--- PASS: "+current.Test) {
+		startTime := time.Now()
+		output, err := current.runTest(t, nil, 10*time.Minute)
+		if err != nil || !strings.Contains(output, "--- PASS: "+current.Test) {
 			t.Fatalf("expected %s to pass without the mutation, actual %v:\n%s", current.Test, err, output)
 		}
-		switch output, err := current.runTest(t, current.listPatches()); {
+		// A mutant that reaches its timeout counts as detected, so the timeout must exceed the unmutated duration.
+		timeout := max(2*time.Minute, 2*time.Since(startTime))
+		switch output, err = current.runTest(t, current.listPatches(), timeout); {
 		case !strings.Contains(output, "=== RUN   "+current.Test):
 			t.Errorf("the mutant did not run %s: %v\n%s", current.Test, err, output)
 		case err == nil:
@@ -110,14 +115,9 @@ func TestMutantsFailTheirTests(t *testing.T) {
 	})
 }
 
-func (r *rule) runTest(t *testing.T, patches []patch) (output string, err error) {
+func (r *rule) runTest(t *testing.T, patches []patch, timeout time.Duration) (output string, err error) {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(r.Test), "/", "$/^") + "$"
-	// A mutant may hang. The unchanged code must pass even with a small share of a core.
-	timeout := "2m"
-	if len(patches) == 0 {
-		timeout = "10m"
-	}
-	command := exec.CommandContext(t.Context(), "go", "test", "-v", "-count=1", "-vet=off", "-timeout="+timeout,
+	command := exec.CommandContext(t.Context(), "go", "test", "-v", "-count=1", "-vet=off", "-timeout="+timeout.String(),
 		"-overlay", writeOverlay(t, patches), "-run", pattern, "./"+r.Package)
 	command.Dir = moduleDirectory
 	combined, err := command.CombinedOutput()

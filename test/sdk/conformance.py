@@ -6,6 +6,7 @@ import os
 import pathlib
 import signal
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import openai
 import pydantic
@@ -108,7 +109,8 @@ class ConformanceTest(unittest.TestCase):
         response_stream = FIRST.responses.create(input="Hi", background=True, stream=True, **LONG)
         chunks, events = list(itertools.islice(chat_stream, 10)), list(itertools.islice(response_stream, 10))
         os.kill(int(os.environ["FIRST_GATEWAY_PID"]), signal.SIGKILL)
-        run_crash_step("restore")
+        # The step waits for the failover, during which the streams must already resume.
+        pending_restore = ThreadPoolExecutor().submit(run_crash_step, "restore")
         for received, stream in ((chunks, chat_stream), (events, response_stream)):
             with self.assertRaises(openai.APIConnectionError):
                 received.extend(stream)
@@ -116,6 +118,7 @@ class ConformanceTest(unittest.TestCase):
         headers = {"Idempotency-Key": chunks[0].id, "Last-Event-ID": str(len(chunks))}
         chunks.extend(SECOND.chat.completions.create(messages=MESSAGES, stream=True, extra_headers=headers, **LONG))
         events.extend(THIRD.responses.retrieve(events[0].response.id, stream=True, starting_after=events[-1].sequence_number))
+        pending_restore.result()
         self.assertEqual(list(range(len(events))), [event.sequence_number for event in events])
         texts = [
             "".join(chunk.choices[0].delta.content or "" for chunk in chunks),
