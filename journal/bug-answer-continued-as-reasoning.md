@@ -24,7 +24,7 @@ SGLang, `Lyon<think>` in a call then became `Lyon`. Such a continuation now with
 `stream_tool_calls`. SGLang starts a grammar only after a closing marker that it has generated, so a withheld answer
 under one is generated again from the open reasoning, without the parser, and the gateway separates the channels. If the
 client has seen part of that answer, or it has logprobs, it ends in `server_lost`. Relabelling had completed some of
-those correctly.
+those correctly. `TestStreamedSchemaAnswerThatQuotesMarkerSurvivesCut` shows that error, and is expected to fail.
 
 `TestMarkerQuotedInReasoningSurvivesCut`, `TestEmptyBlockQuotedInAnswerSurvivesCut`,
 `TestMarkerQuotedUnderGrammarSurvivesCut`, `TestMarkerQuotedInPinnedAnswerEndsInError` and

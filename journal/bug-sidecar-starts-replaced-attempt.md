@@ -27,3 +27,4 @@ server could refuse such a request, and no engine has a field for that.
 
 **Tests.** `TestSidecarStartsNoAttemptAfterItsSuccessor`, `TestDeposedLeaderStartsNoAttemptAfterSlowDial` and
 `TestLeaderDispatchesNoReplacedAttemptAfterInboundPartition` fail without the fix.
+`TestDelayedLinkDeliversNoAttemptAfterItsSuccessor` shows what remains, and is expected to fail.

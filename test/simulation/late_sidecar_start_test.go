@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lengthwise/internal/testing/lateattempt"
+	"lengthwise/internal/testing/testutil"
 )
 
 // occupyOneServer starts a long reply on one of two servers, and returns the other, which gets the next request.
@@ -53,6 +56,19 @@ func TestDeposedLeaderStartsNoAttemptAfterSlowDial(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		reconnectPeers()
 		c.expectOnlySuccessorAttempts()
+	})
+}
+
+// The link becomes slow just before the write, and delivers the attempt after the request has moved.
+func TestDelayedLinkDeliversNoAttemptAfterItsSuccessor(t *testing.T) {
+	runConfiguredScript(t, 2, func(*cluster) {}, func(c *cluster) {
+		leader, target, startTime := c.findLeader(), c.occupyOneServer(), time.Now()
+		c.network.SetLinkDelay(leader.Name, target.name, 5*time.Second)
+		_, err := c.sendCall(leader.buildKeyedRequest(), time.Minute)
+		c.requireNoError(err)
+		time.Sleep(5 * time.Second)
+		c.deliveryDelays.recordFault([]*server{target}, startTime)
+		testutil.ExpectKnownBug(c.t, lateattempt.Check(c.listKeyedAttempts(), 0, func(string, time.Time, time.Time) bool { return false }))
 	})
 }
 
