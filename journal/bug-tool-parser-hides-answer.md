@@ -7,13 +7,20 @@
 **Cause:** The streaming parser takes a leading `{` for a call, and sends nothing if it is none. The gateway streams every
 request, and looked for hidden tokens only after a cut.
 
-**Fix:** `tool_choice: "none"` was tried, and changes nothing without tools. A request with tools, logprobs, a grammar or
-several choices now asks for token IDs, and the server detokenizes a hidden answer. Other requests keep the fast parser
-for chunks, and are sent again without a stream, also on `generic` servers. If their reasoning is already committed, the
-attempt fails first; a `generic` server's counts cannot show that case.
+**Fix:** `tool_choice: "none"` was tried, and changes nothing without tools. Every chat on vLLM now asks for token IDs
+unless it continues an answer, and the server detokenizes a hidden answer. A first version exempted plain chats, which
+were then generated twice or taken for a hang. Without token IDs, the request is sent again without a stream. If its
+reasoning is already committed, the attempt fails first.
 
-**Cost:** Such an answer arrives at once. Without token IDs it is generated twice, and a long one is silent and can be
-taken for a hang. Streams with a schema need the full JSON parser for each chunk on vLLM.
+**Cost:** Such an answer arrives at once. Chats on vLLM need the full JSON parser for each chunk, and their first chunk
+holds the prompt's token IDs.
 
 **Test:** `TestAnswerThatToolParserHidesIsRestored`, `TestHiddenAnswerAfterCommittedReasoningFailsAttempt`,
-`TestEmptyAnswerIsGeneratedOnce`, and `TestParserStateHidesNoAnswer` on the real engines.
+`TestEmptyAnswerIsGeneratedOnce`, `TestHiddenAnswerOfPlainChatIsGeneratedOnce`,
+`TestLongHiddenAnswerOfPlainChatIsNoStall`, and `TestParserStateHidesNoAnswer` on the real engines.
+
+**Open.** OpenAI's API has no token IDs, so on a `generic` server a hidden answer is as silent as a hang, and only a second
+generation recovers it. After reasoning it stays empty. Comparing the final usage with the number of chunks was tried. It
+detects that case, but also fails a correct reply with merged chunks (`TestMergedReasoningIsNoHiddenAnswer`). The expected
+failures are `TestHiddenAnswerAfterReasoningIsNotEmptyOnGenericServer`, `TestLongHiddenAnswerOnGenericServerIsNoStall`
+and `TestHiddenAnswerOnGenericServerIsGeneratedOnce`.

@@ -85,8 +85,6 @@ type Body struct {
 	HidesReasoning bool
 	// AddedEventBytes is positive if the reader must remove token IDs from the reply. It is their size in one event.
 	AddedEventBytes int
-
-	hasLogprobs bool
 }
 
 // BuildBody copies the client's fields, turns streaming and usage on and, after an earlier attempt,
@@ -183,8 +181,8 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	if body.KeepsTimings || input.MayBeCut && adapter.needsTimings {
 		data = append(data, `,"timings_per_token":true`...)
 	}
-	// Token IDs also recover an answer that a tool parser hides. They slow down the parsing of plain text.
-	needsTokenIDs := body.OffersTools || adapter.MayHideFirstTokens && (!input.Spec.Continuable || body.hasLogprobs)
+	// Token IDs also recover an answer that a tool parser hides. A continued answer has a start check instead.
+	needsTokenIDs := body.OffersTools || adapter.MayHideFirstTokens && !input.Prefix.HasAnswer()
 	if name := adapter.tokenIDParameter; name != "" && isChat && needsTokenIDs && !input.OmitsStream && !root.Get(name).Exists() {
 		data, body.AddedEventBytes = jsonwrite.AppendField(data, jsonwrite.Quote(name), "true"), maxTokenIDBytes
 	}
@@ -244,8 +242,6 @@ func (body *Body) recordParameter(name string, value gjson.Result) {
 	case "prompt":
 		second := value.Get("1")
 		body.HasSeveralChoices = body.HasSeveralChoices || value.IsArray() && second.Exists() && second.Type != gjson.Number
-	case "logprobs":
-		body.hasLogprobs = value.Bool()
 	case "timings_per_token":
 		body.KeepsTimings = value.Bool()
 	case "include_reasoning":
