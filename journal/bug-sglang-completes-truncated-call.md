@@ -19,3 +19,8 @@ parser's, without their logprobs, and relayed ones end with `length`.
 **Open.** An unstreamed client still gets the other defects of a streaming parser for a call in an unusual form, such as
 invalid arguments from vLLM's `hermes` if they precede the name. Not streaming such requests would end their preemption
 and stall detection, and was not tried. `TestUnstreamedCallHasNoDefectOfStreamingParser` is the expected failure.
+
+A later model-run test found two more cases, for which no fix has been tried. A forced call counts as truncated only
+after a stop string, and not after a stop token. Calls that quote the marker are not replaced if there are several
+choices. `TestStopTokenInsideForcedCallEndsWithLength` and `TestOpeningMarkerInCallOfSeveralChoicesKeepsItsArguments` are
+the expected failures.

@@ -24,3 +24,7 @@ generation recovers it. After reasoning it stays empty. Comparing the final usag
 detects that case, but also fails a correct reply with merged chunks (`TestMergedReasoningIsNoHiddenAnswer`). The expected
 failures are `TestHiddenAnswerAfterReasoningIsNotEmptyOnGenericServer`, `TestLongHiddenAnswerOnGenericServerIsNoStall`
 and `TestHiddenAnswerOnGenericServerIsGeneratedOnce`.
+
+A later model-run test found the answer empty with `max_tokens: 1`, which the gateway took for a final token. Token IDs
+fix that on vLLM (`TestHiddenAnswerOfOneTokenIsRestored`), and `TestHiddenAnswerOfOneTokenIsRestoredOnGenericServer` is
+expected to fail. It also found both choices of `n: 2` empty on a `generic` server, which has no test yet.
