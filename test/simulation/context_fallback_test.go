@@ -21,16 +21,15 @@ func (r *replica) buildChatCall(prompt, fields string) httpCall {
 	}
 }
 
-// checkFittingRequestsComplete kills the server with the longest context, and sends requests that fit
-// 1,000 tokens with twice their estimated prompt.
-func (c *cluster) checkFittingRequestsComplete() error {
+// checkFittingRequestsComplete kills the server with the longest context, and sends requests that fit 1,000 tokens.
+func (c *cluster) checkFittingRequestsComplete(promptTokenCount int) error {
 	time.Sleep(3 * time.Second)
 	c.servers[0].killProcess()
 	time.Sleep(5 * time.Second)
 	for index, r := range c.replicas {
 		for _, call := range []httpCall{
-			r.buildChatCall(fmt.Sprint(index, strings.Repeat(" abc", 300)), ""),
-			r.buildChatCall(fmt.Sprint(index, strings.Repeat(" abc", 300)), `"response_format":{"type":"json_object"},`),
+			r.buildChatCall(fmt.Sprint(index, strings.Repeat(" abc", promptTokenCount)), ""),
+			r.buildChatCall(fmt.Sprint(index, strings.Repeat(" abc", promptTokenCount)), `"response_format":{"type":"json_object"},`),
 			r.buildChatCall(fmt.Sprint("pinned", index), `"response_format":{"type":"json_object"},`),
 		} {
 			reply, err := c.sendCall(call, callTimeout)
@@ -50,14 +49,27 @@ func TestRefusedRequestFallsBackToCellWithShorterContext(t *testing.T) {
 		setContextLengths(1000)(c)
 	}
 	runConfiguredScript(t, twoCellServerCount, configure, func(c *cluster) {
-		c.checkNoError(c.checkFittingRequestsComplete())
+		c.checkNoError(c.checkFittingRequestsComplete(300))
 	})
 }
 
 func TestRequestFallsBackToShorterContextWithinCell(t *testing.T) {
 	runConfiguredScript(t, 3, setContextLengths(1000), func(c *cluster) {
-		c.checkNoError(c.checkFittingRequestsComplete())
+		c.checkNoError(c.checkFittingRequestsComplete(300))
 	})
+}
+
+func TestPromptOfOverHalfTheShorterContextFallsBack(t *testing.T) {
+	configure := func(c *cluster) {
+		c.SlotCount = 32
+		c.config = c.buildConfig()
+		setContextLengths(1000)(c)
+	}
+	for _, serverCount := range []int{3, twoCellServerCount} {
+		runConfiguredScript(t, serverCount, configure, func(c *cluster) {
+			testutil.ExpectKnownBug(c.t, c.checkFittingRequestsComplete(600))
+		})
+	}
 }
 
 func TestOversizedPromptDoesNotWaitForListingOfDownServer(t *testing.T) {

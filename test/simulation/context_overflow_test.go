@@ -149,6 +149,21 @@ func TestLongPromptsFillIdleServersWithShorterContext(t *testing.T) {
 	})
 }
 
+// Each of the 24 requests has a free slot on a server that fits it.
+func TestBurstOfLongPromptsFillsIdleServersWithShorterContext(t *testing.T) {
+	runConfiguredScript(t, 12, setContextLengths(1000), func(c *cluster) {
+		time.Sleep(3 * time.Second)
+		c.sendLongPrompts(2, 0)
+		counts := c.sendLongPrompts(24, 50*time.Millisecond)
+		testutil.ExpectEqual(c.t, "served or refused", 24, counts[http.StatusOK]+counts[http.StatusTooManyRequests])
+		var violation error
+		if counts[http.StatusOK] < 24 {
+			violation = fmt.Errorf("counts by status are %v, expected 24 with status 200", counts)
+		}
+		testutil.ExpectKnownBug(c.t, violation)
+	})
+}
+
 func TestStartedReplyFallsBackToShorterContext(t *testing.T) {
 	runConfiguredScript(t, 3, setContextLengths(1200), func(c *cluster) {
 		time.Sleep(3 * time.Second)
