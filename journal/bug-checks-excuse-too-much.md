@@ -57,7 +57,10 @@ The overload test still requires 40% of the measured capacity and not 90%, and i
 | 1367318 | 1,872, 1,872, 1,627 | 1,322, 1,723, 1,621 | 71%, 92%, 100% |
 
 The capacity is measured in steps of 15%, and the host withheld more CPU in the first and third runs of 1367318. A limit
-of 90% therefore neither passes nor fails dependably, and can be neither a test nor an expected failure.
+of 90% therefore neither passes nor fails dependably, and can be neither a test nor an expected failure on real processes.
+`TestRetryingClientsLeaveNineTenthsOfTheCapacity` instead puts the real gate before a modelled processor, on which a refusal
+costs a twentieth of a request, as measured. With two retries it completed 66% in each of 20 runs, and is expected to fail.
+It shows the cause, but would not notice a cheaper or dearer refusal. [No refusal over a socket](overload.md) reaches 90%.
 
 **Tests.** `TestFaultsExcuseOnlyDocumentedErrors`, `TestLateAttemptIsCountedAndRequiresFault`,
 `TestOverlappingOutagesShortenAWaitOnce`, `TestSuccessiveMinorityFaultsAreNoOutage` and

@@ -7,6 +7,6 @@
 **Cause.** Both replicas had the first restore's ID and, after their restart, only the founders' membership. Each took the
 other for a running cluster that had it as a member.
 
-**Fix.** Only a peer that reports data counts, and only with the membership in its own report.
+**Fix.** A peer that reports no data does not count, and neither does a membership from before the forced one.
 
 **Test.** `TestTwoRestartedEmptyReplicasJoinAfterRepeatedRestore`.

@@ -3,6 +3,7 @@ package overload
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,42 @@ func TestHandshakesBeyondTheCPUEndInTime(t *testing.T) {
 		var violation error
 		if duration := m.runHandshakes(6000); duration > headerTimeout {
 			violation = fmt.Errorf("last handshake ended after %s, expected at most %s", duration, headerTimeout)
+		}
+		testutil.ExpectKnownBug(m.t, violation)
+	})
+}
+
+// The clients retry a 429 twice, as the official SDKs do. refusalCost has the ratio that journal/overload.md measured.
+func TestRetryingClientsLeaveNineTenthsOfTheCapacity(t *testing.T) {
+	const loadFactor, tryCount, refusalCost = 3, 3, submissionCost / 20
+	const warmUpDuration, measuredDuration = 3 * time.Second, 3 * time.Second
+	runModel(t, func(m *model) {
+		var completedCount atomic.Int64
+		var clients sync.WaitGroup
+		startTime := time.Now().Add(warmUpDuration)
+		for endTime := startTime.Add(measuredDuration); time.Now().Before(endTime); time.Sleep(submissionCost / loadFactor) {
+			clients.Go(func() {
+				for range tryCount {
+					m.gate.WaitForIntake(Screened)
+					if !m.gate.RefuseEarly() && m.gate.Enter(m.t.Context(), Client) == nil {
+						m.useProcessor(submissionCost)
+						m.gate.Leave(Client)
+						if now := time.Now(); now.After(startTime) && now.Before(endTime) {
+							completedCount.Add(1)
+						}
+						return
+					}
+					m.useProcessor(refusalCost)
+					time.Sleep(DrawRetryAfter())
+				}
+			})
+		}
+		clients.Wait()
+		share := float64(completedCount.Load()) * float64(submissionCost) / float64(measuredDuration)
+		testutil.ExpectInRange(m.t, "completed share of the capacity", 0.55, 1, share)
+		var violation error
+		if share < 0.9 {
+			violation = fmt.Errorf("completed %.0f%% of the capacity, expected at least 90%%", 100*share)
 		}
 		testutil.ExpectKnownBug(m.t, violation)
 	})

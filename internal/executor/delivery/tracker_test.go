@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,6 +74,41 @@ func TestClaimWithoutSuffixIsNotHandedOver(t *testing.T) {
 			testutil.ExpectEqual(t, "claim", expected, actual)
 		})
 	}
+}
+
+// The old leader commits a claim without its suffix. The executor delivers a request only under the committed claim.
+func TestRetryTakesRequestThatWasClaimedUnderOldLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, trackers := memnet.New(memnet.Options{}), map[string]*Tracker{}
+		id, spec := request.NewID(0, time.Now()), &request.Spec{Retriable: true, Traits: uint32(openai.TraitUnstreamed)}
+		summary := &request.Summary{Id: id[:], Spec: spec}
+		for _, name := range []string{"local", "silent"} {
+			peers := newTransport(t, network, name)
+			claimDelivery := func(context.Context, string, request.ID) (string, bool) {
+				if summary.IsFinished() {
+					return "", false
+				}
+				summary.DeliveryClaimant = name
+				return name, true
+			}
+			trackers[name] = NewTracker(peers, claimDelivery, func() bool { return true })
+			trackers[name].RecordAcceptance(summary)
+			peers.Start()
+		}
+		time.Sleep(time.Second)
+		testutil.RequireNoError(t, checkAttachment(t, trackers["silent"], spec))
+		trackers["silent"].Release(id, true)
+		summary.Status, summary.FinishTime = request.Status_COMPLETED, time.Now().UnixMicro()
+		for _, tracker := range trackers {
+			tracker.RecordEnd(summary)
+		}
+		testutil.RequireNoError(t, checkAttachment(t, trackers["local"], spec))
+		var violation error
+		if claim, _ := trackers["local"].GetClaim(id); claim != summary.DeliveryClaimant {
+			violation = fmt.Errorf("claim=%q, expected %q", claim, summary.DeliveryClaimant)
+		}
+		testutil.ExpectKnownBug(t, violation)
+	})
 }
 
 func TestBackfillRepeatsFailedCall(t *testing.T) {
