@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -10,6 +11,16 @@ import (
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
+
+func TestVLLMThatRejectsCacheSaltServesCallers(t *testing.T) {
+	const rejection = `{"object":"error","message":"Parameter 'cache_salt' is not supported by engine V0.","code":400}`
+	server := startScriptedServer(t, respondWith(http.StatusBadRequest, rejection), sendStream(encodeTokens("a")+ending))
+	state := newChatRequest(t, "")
+	state.Spec.Caller = "first"
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+	testutil.ExpectEqual(t, "first request has cache_salt", true, gjson.Get(server.getBodies()[0], "cache_salt").Exists())
+	testutil.ExpectEqual(t, "second request has cache_salt", false, gjson.Get(server.getLastBody(), "cache_salt").Exists())
+}
 
 func TestLlamaCppSeparatesCachesOfCallers(t *testing.T) {
 	server := startScriptedServer(t, sendStream(encodeTokens("a")+ending))

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -51,21 +55,76 @@ func TestMergedChunkThatEndsInSpaceIsNotCommitted(t *testing.T) {
 	}
 }
 
+// drawingEngine has a choice between "[" and "x" after "abc". Each draw differs from the last, unless they share a seed.
+type drawingEngine struct {
+	lastSeed  int64
+	drawCount int
+}
+
+func (engine *drawingEngine) serveChat(writer http.ResponseWriter, call *http.Request, body gjson.Result) {
+	if body.Get("messages.1.content").Str == "abc" {
+		if seed := body.Get("seed").Int(); seed == 0 || seed != engine.lastSeed {
+			engine.lastSeed, engine.drawCount = seed, engine.drawCount+1
+		}
+	}
+	tokens := []string{"a", "b", "c", "x", "1", "]", "d"}
+	if engine.drawCount%2 == 1 && engine.drawCount > 1 || strings.Contains(body.Get("messages.1.content").Str, "[") {
+		tokens[3] = "["
+	}
+	parser := parsingEngine{tokens: tokens, hasLogprobs: true, hasMessage: true, mergesFirstTokens: true, selectField: hideLeadingBracket}
+	parser.ServeHTTP(writer, call)
+}
+
+func hideLeadingBracket(_, output string) string {
+	return map[bool]string{false: "content"}[strings.HasPrefix(strings.TrimSpace(output), "[")]
+}
+
+func TestUncheckedContinuationRepeatsItsSampleOnGenericServer(t *testing.T) {
+	for _, rejectsSeed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var engine drawingEngine
+			pool := startVirtualPool(t, Options{}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+				body, _ := io.ReadAll(call.Body)
+				call.Body = io.NopCloser(bytes.NewReader(body))
+				if rejectsSeed { // Such a server can repeat a sample only at temperature 0.
+					engine.drawCount = 0
+				}
+				if rejectsSeed && gjson.GetBytes(body, "seed").Exists() {
+					respondWith(http.StatusBadRequest, `{"error":{"message":"Unknown field"}}`)(writer, call)
+				} else {
+					engine.serveChat(writer, call, gjson.ParseBytes(body))
+				}
+			}))
+			state := newChatRequest(t, "")
+			state.Append(request.Output{}.Append(request.TextEvent, []byte("ab")), 2, false)
+			requireSuccess(t, state.runAttempt(t, pool, virtualServer))
+			testutil.ExpectEqual(t, fmt.Sprintf("rejectsSeed=%t", rejectsSeed), "abcx1]d", state.getText())
+		})
+	}
+}
+
 func TestCutShortlyBeforeBracketKeepsText(t *testing.T) {
-	tokens := []string{"a", "b", "c", "d", "[", "1", "]", "e", "f", "\n\n", "[", "2", "]", "g", "h"}
-	for _, mergesFirstTokens := range []bool{false, true} {
+	tokens := []string{"a", "b", "c", "d", "[", "1", "]", "e", "f", "\n\n", "[", "2", "]", "g", " ", "3", " ", "4", "[", "5", "]", "h", "i"}
+	for _, testCase := range []struct {
+		engine                        *adapter.Adapter
+		mergesFirstTokens, hasMessage bool
+	}{
+		{adapter.VLLM, false, false}, {adapter.VLLM, true, false}, {adapter.VLLM, true, true},
+		{adapter.Generic, false, true}, {adapter.Generic, true, true},
+	} {
 		for cutIndex := 1; cutIndex < len(tokens)-1; cutIndex++ {
-			if tokens[cutIndex-1] == "\n\n" {
+			if isBlank([]byte(tokens[cutIndex-1])) {
 				continue
 			}
 			synctest.Test(t, func(t *testing.T) {
-				engine := parsingEngine{tokens: tokens, hasLogprobs: true, mergesFirstTokens: mergesFirstTokens}
-				engine.selectField = func(_, output string) string {
-					return map[bool]string{false: "content"}[strings.HasPrefix(strings.TrimSpace(output), "[")]
+				engine := parsingEngine{
+					tokens: tokens, selectField: hideLeadingBracket, mergesFirstTokens: testCase.mergesFirstTokens,
+					hasLogprobs: true, hasMessage: testCase.hasMessage,
 				}
-				state, outcome := engine.continueText(t, Options{Adapter: adapter.VLLM}, "", tokens[:cutIndex])
+				state, outcome := engine.continueText(t, Options{Adapter: testCase.engine}, "", tokens[:cutIndex])
 				requireSuccess(t, outcome)
-				label := fmt.Sprintf("mergesFirstTokens=%t, cutIndex=%d", mergesFirstTokens, cutIndex)
+				label := fmt.Sprintf("%s, mergesFirstTokens=%t, hasMessage=%t, cutIndex=%d",
+					testCase.engine.Name, testCase.mergesFirstTokens, testCase.hasMessage, cutIndex)
 				testutil.ExpectEqual(t, label, strings.Join(tokens, ""), state.getText())
 			})
 		}

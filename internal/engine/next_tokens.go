@@ -22,12 +22,8 @@ import (
 	"lengthwise/internal/request"
 )
 
-const (
-	// sampleTokenCount is enough to pass whitespace or the start of a stop string, and reach a position for a cut.
-	sampleTokenCount = 8
-	// maxPlainSampleCount ends the sampling on a server without logprobs that merges the first tokens of each stream.
-	maxPlainSampleCount = 2
-)
+// sampleTokenCount is enough to pass whitespace or the start of a stop string, and reach a position for a cut.
+const sampleTokenCount = 8
 
 var (
 	// hiddenStartPattern matches the output that vLLM's parsers treat specially at the start of an attempt. Tool parsers
@@ -46,8 +42,11 @@ type sampledToken struct {
 
 // commitNextTokens moves a cut past the tokens that a parser removes from the start of an attempt. It commits them as
 // text, adds them to attempt and plan, and returns them. The text is empty if plain text, markup or the reply's end
-// follows the cut. An Outcome with a Reason ends the attempt.
-func (pool *Pool) commitNextTokens(ctx context.Context, attempt *Attempt, plan *attemptPlan, sink Sink) (string, Outcome) {
+// follows the cut. With mayCommitPlainText, it also commits plain text that no seed would repeat. An Outcome with a
+// Reason ends the attempt.
+func (pool *Pool) commitNextTokens(
+	ctx context.Context, attempt *Attempt, plan *attemptPlan, sink Sink, mayCommitPlainText bool,
+) (string, Outcome) {
 	samplePlan := *plan
 	samplePlan.startChecks, samplePlan.omitsStream, samplePlan.sampleTokenCount = startChecks{}, true, sampleTokenCount
 	if limit := plan.adapter.GetTokenLimit(attempt.Spec); limit > 0 {
@@ -79,7 +78,7 @@ func (pool *Pool) commitNextTokens(ctx context.Context, attempt *Attempt, plan *
 			return "", Outcome{}
 		case len(events) == 0:
 			continue
-		case hasLogprobs && samplePlan.seed != 0 && !isBlank([]byte(tokens[0].text)) &&
+		case (!mayCommitPlainText || hasLogprobs && samplePlan.seed != 0) && !isBlank([]byte(tokens[0].text)) &&
 			!hiddenStartPattern.MatchString(openai.ExtractText(events)):
 			return "", Outcome{} // The next request repeats this harmless start. Nothing is known about a later one.
 		case !sink.Append(events, tokenCount, false):

@@ -21,17 +21,20 @@ var streamPattern = regexp.MustCompile(`(?i)\bstream(ing)?\b`)
 func (plan *attemptPlan) avoidRejection(spec *request.Spec, outcome *Outcome) bool {
 	exceedsContext := outcome.Result.GetFailure().GetCode() == openai.CodeContextExceeded
 	message, parameter := outcome.Result.GetFailure().GetMessage(), outcome.Result.GetFailure().GetParam()
-	if rejection, ok := errors.AsType[*openai.Error](outcome.Err); ok && errors.Is(outcome.Err, errContinuationRejected) {
+	isContinuationRejected := errors.Is(outcome.Err, errContinuationRejected)
+	if rejection, ok := errors.AsType[*openai.Error](outcome.Err); ok && isContinuationRejected {
 		message, parameter = rejection.Message, rejection.Param
 	}
+	mayRejectSalt := plan.adapter == adapter.Generic || plan.adapter == adapter.VLLM // vLLM's engine V0 has no salt.
 	switch {
 	case !plan.omitsTemplateArguments && rejectsThinkingSwitch(spec, message):
 		plan.omitsTemplateArguments = true
 	case !plan.ignoresTokenLimit && exceedsContext && openai.HasTrait(spec, openai.TraitLenientLimit):
 		plan.ignoresTokenLimit = true // If the prompt itself is too long, the second rejection says so.
-	case !plan.omitsCacheSalt && plan.adapter == adapter.Generic && strings.Contains(message+parameter, "cache_salt"):
+	case !plan.omitsCacheSalt && mayRejectSalt && strings.Contains(message+parameter, "cache_salt"):
 		plan.omitsCacheSalt = true
-	case plan.seed != 0 && strings.Contains(message+parameter, "seed"):
+	case plan.seed != 0 && strings.Contains(message+parameter, "seed"),
+		plan.seed != 0 && plan.adapter == adapter.Generic && isContinuationRejected: // It may not name the field.
 		plan.seed = 0
 	case !plan.omitsStream && plan.policy.isUnstreamed && outcome.IsRejected && streamPattern.MatchString(message):
 		plan.omitsStream, plan.policy.continuesText, plan.policy.continuesReasoning = true, false, false

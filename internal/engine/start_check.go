@@ -75,8 +75,9 @@ func (stream *stream) hasHiddenAllTokens() bool {
 func (pool *Pool) runCheckedContinuation(ctx context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
 	plan.checksChannel = plan.prefix.HasAnswer()
 	plan.checksTokenCount = plan.prefix.HasAnswer() && plan.adapter.MayHideFirstTokens
-	for plainSampleCount := 0; ; plan.checksPromptSize = false {
-		if plan.checksTokenCount && plan.adapter != adapter.Generic { // That server may reject a seed.
+	for hasCommittedPlainText := false; ; plan.checksPromptSize = false {
+		// A generic server may reject a seed, so it gets one only when an unchecked request may follow.
+		if plan.checksTokenCount && (plan.adapter != adapter.Generic || hasCommittedPlainText) {
 			// The requests that replace a discarded start must repeat its sample. A second draw would make every start
 			// that looks like hidden tokens, such as a tool call, less likely than the model has it. For that reason
 			// a later attempt from the same prefix has the same seed too.
@@ -95,14 +96,12 @@ func (pool *Pool) runCheckedContinuation(ctx context.Context, attempt Attempt, p
 				plan.prefix.Encoding = adapter.EncodingClosingMarker
 			}
 		case cause == errHiddenTokens:
-			text, failure := pool.commitNextTokens(ctx, &attempt, &plan, sink)
+			text, failure := pool.commitNextTokens(ctx, &attempt, &plan, sink, !hasCommittedPlainText)
 			if failure.Reason != request.StopReason_NOT_STOPPED {
 				return failure
 			}
-			if !hiddenStartPattern.MatchString(text) {
-				plainSampleCount++
-			}
-			plan.checksTokenCount = text != "" && plainSampleCount < maxPlainSampleCount
+			hasCommittedPlainText = hasCommittedPlainText || !hiddenStartPattern.MatchString(text)
+			plan.checksTokenCount = text != "" // Nothing is known about the position after committed text.
 		default:
 			return outcome
 		}

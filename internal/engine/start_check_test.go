@@ -24,6 +24,8 @@ type parsingEngine struct {
 	// selectField returns the delta field of the last token of output, or "" to remove that token.
 	selectField func(prefix, output string) string
 	hasLogprobs bool
+	// hasMessage adds the text to an unstreamed reply. Without it, the parser has removed all of that text.
+	hasMessage bool
 	// mergesFirstTokens sends the first two tokens of a stream in one chunk, unless the parser removes one.
 	mergesFirstTokens bool
 }
@@ -57,7 +59,9 @@ func (engine *parsingEngine) ServeHTTP(writer http.ResponseWriter, call *http.Re
 		finish := fmt.Sprintf(`{"choices":[{"finish_reason":%q}],"usage":{"completion_tokens":%d}}`, reason, len(entries))
 		writeAndFlush(writer, encodeEvents(append(events, finish)...)+doneEvent)
 	case engine.hasLogprobs:
-		writeAndFlush(writer, fmt.Sprintf(`{"choices":[{"finish_reason":%q,"logprobs":{"content":[%s]}}]}`, reason, strings.Join(entries, ",")))
+		message := map[bool]string{true: output}[engine.hasMessage]
+		writeAndFlush(writer, fmt.Sprintf(`{"choices":[{"finish_reason":%q,"message":{"content":%q},"logprobs":{"content":[%s]}}]}`,
+			reason, message, strings.Join(entries, ",")))
 	default:
 		writer.WriteHeader(http.StatusBadRequest)
 	}
