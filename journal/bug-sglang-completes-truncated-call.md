@@ -20,7 +20,15 @@ parser's, without their logprobs, and relayed ones end with `length`.
 invalid arguments from vLLM's `hermes` if they precede the name. Not streaming such requests would end their preemption
 and stall detection, and was not tried. `TestUnstreamedCallHasNoDefectOfStreamingParser` is the expected failure.
 
-A later model-run test found two more cases, for which no fix has been tried. A forced call counts as truncated only
-after a stop string, and not after a stop token. Calls that quote the marker are not replaced if there are several
-choices. `TestStopTokenInsideForcedCallEndsWithLength` and `TestOpeningMarkerInCallOfSeveralChoicesKeepsItsArguments` are
-the expected failures.
+**Two more cases,** from a later model-run test, are fixed:
+
+- A forced call counted as truncated only after a stop string that is not markup, so `stop_token_ids` left it runnable.
+  It now gets the parser's verdict too. In SGLang's JSON form, which that parser cannot read, the array must be complete.
+- Calls that cannot be replaced ended with `length` only if reasoning followed them. That missed an empty block, and
+  hidden reasoning of several choices, which was all attributed to the first. The gateway now counts the markers in the
+  raw calls and in the streamed arguments. That costs three short requests for a reply without reasoning that has text
+  after a call. The reported reply, with text between its markers, already ended with `length` on SGLang.
+
+`TestStopTokenInsideForcedCallEndsWithLength`, `TestRelayedCallThatLostMarkerEndsWithLength` and
+`TestCallThatLostMarkerEndsWithLengthAmongSeveralChoices` fail without these fixes. Both need `/detokenize`. Without it, a
+stop token cannot be told from the model's final token, which clients often list in `stop_token_ids`.

@@ -22,6 +22,8 @@ type payload struct {
 	// text and reasoning are the additions to the two channels of choice 0.
 	text, reasoning []byte
 	reasoningKind   request.EventKind
+	// reasoningChoiceIndex is 0 unless reasoning is the hidden reasoning of another choice.
+	reasoningChoiceIndex int64
 	// chunk is the data of a ChunkEvent, or nil if text and reasoning say everything.
 	chunk        []byte
 	hasToolCalls bool
@@ -88,8 +90,9 @@ type chunkParser struct {
 
 // parsedChunk is a chunk's content while it is being parsed.
 type parsedChunk struct {
-	text, reasoning gjson.Result
-	reasoningKind   request.EventKind
+	text, reasoning      gjson.Result
+	reasoningKind        request.EventKind
+	reasoningChoiceIndex int64
 	// counter is the server's running token count, if the chunk has one.
 	counter  gjson.Result
 	hasUsage bool
@@ -209,7 +212,7 @@ func (parser *chunkParser) buildPayload(source string, chunk *parsedChunk) paylo
 	}
 	result := payload{
 		text: []byte(chunk.text.Str), reasoning: []byte(chunk.reasoning.Str), reasoningKind: chunk.reasoningKind,
-		hasToolCalls: chunk.hasToolCalls, isOpaque: chunk.isOpaque,
+		reasoningChoiceIndex: chunk.reasoningChoiceIndex, hasToolCalls: chunk.hasToolCalls, isOpaque: chunk.isOpaque,
 	}
 	switch hasText, hasReasoning := len(result.text) > 0, len(result.reasoning) > 0; {
 	case chunk.isStructured || len(chunk.extraFields) > 0 && (len(chunk.choices) > 0 || !hasReasoning):
@@ -217,7 +220,7 @@ func (parser *chunkParser) buildPayload(source string, chunk *parsedChunk) paylo
 	case parser.finishReason != "" || hasText == hasReasoning:
 	case hasText:
 		parser.template.learnChunk(source, request.TextEvent, chunk.text, chunk)
-	case chunk.reasoningKind != 0:
+	case chunk.reasoningKind != 0 && chunk.reasoningChoiceIndex == 0:
 		parser.template.learnChunk(source, chunk.reasoningKind, chunk.reasoning, chunk)
 	}
 	return result
@@ -244,7 +247,7 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 	// A second choice 0 in one chunk is stored as it is.
 	isOpaque := choice.isOpaque || choice.index != 0 || chunk.text.Exists() || chunk.reasoning.Exists()
 	if choice.reasoning.Exists() && (choice.index == 0 || parser.hidesReasoning) {
-		chunk.reasoning, chunk.reasoningKind = choice.reasoning, choice.reasoningKind
+		chunk.reasoning, chunk.reasoningKind, chunk.reasoningChoiceIndex = choice.reasoning, choice.reasoningKind, choice.index
 	}
 	if choice.reasoning.Exists() && parser.hidesReasoning {
 		if choice.reasoningFields = nil; !choice.hasOutput() && choice.finishReason == "" && choice.role == "" {

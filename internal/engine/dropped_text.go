@@ -23,15 +23,21 @@ type receivedOutput struct {
 	// hasReasoning covers only what precedes the first call.
 	hasReasoning, hasCall                   bool
 	hasTextAfterCall, hasReasoningAfterCall bool
-	// lastArguments are those of the call with lastCallIndex.
-	lastArguments []byte
-	lastCallIndex int64
+	// arguments are those of all calls. The ones of the call with lastCallIndex start at lastCallOffset.
+	arguments      []byte
+	lastCallIndex  int64
+	lastCallOffset int
 	// stopFields is choice.stopFields, except for choice 0.
 	stopFields []byte
 }
 
 func (received *receivedOutput) endsInCall() bool {
 	return received.hasCall && !received.hasTextAfterCall
+}
+
+// needsTokenIDs reports whether only the raw output can show that the calls are intact.
+func (received *receivedOutput) needsTokenIDs() bool {
+	return received.endsInCall() || received.hasCall && !received.hasReasoning
 }
 
 func (received *receivedOutput) addDelta(text []byte, hasReasoning bool, calls gjson.Result) {
@@ -44,9 +50,9 @@ func (received *receivedOutput) addDelta(text []byte, hasReasoning bool, calls g
 	}
 	for _, call := range calls.Array() {
 		if index := call.Get("index").Int(); index != received.lastCallIndex {
-			received.lastCallIndex, received.lastArguments = index, nil
+			received.lastCallIndex, received.lastCallOffset = index, len(received.arguments)
 		}
-		received.hasCall, received.lastArguments = true, append(received.lastArguments, call.Get("function.arguments").Str...)
+		received.hasCall, received.arguments = true, append(received.arguments, call.Get("function.arguments").Str...)
 	}
 }
 
@@ -57,9 +63,11 @@ func (stream *stream) recordReceivedOutput(payload *payload) {
 		}
 		return stream.received[choiceIndex]
 	}
+	if len(payload.reasoning) > 0 { // The chunk lacks hidden reasoning.
+		getReceived(payload.reasoningChoiceIndex).addDelta(nil, true, gjson.Result{})
+	}
 	if !payload.isOpaque {
-		calls := gjson.GetBytes(payload.chunk, "choices.0.delta.tool_calls")
-		getReceived(0).addDelta(payload.text, len(payload.reasoning) > 0, calls)
+		getReceived(0).addDelta(payload.text, false, gjson.GetBytes(payload.chunk, "choices.0.delta.tool_calls"))
 		return
 	}
 	for _, value := range gjson.GetBytes(payload.chunk, "choices").ForEach {
@@ -76,7 +84,7 @@ func (stream *stream) recordReceivedOutput(payload *payload) {
 // precede the usage, if the server sends them at all.
 func (stream *stream) hasLostTokenIDs(err error) bool {
 	return stream.parser.rawOutputIDs == "" && !stream.parser.hasFinalUsage && stream.buffer.matchedStop == nil &&
-		!errors.Is(err, errDone) && slices.ContainsFunc(stream.received, (*receivedOutput).endsInCall)
+		!errors.Is(err, errDone) && slices.ContainsFunc(stream.received, (*receivedOutput).needsTokenIDs)
 }
 
 // repairCalls corrects SGLang's streaming tool parsers. They complete a truncated call, and discard text that shares a
@@ -94,15 +102,15 @@ func (stream *stream) repairCalls(ctx context.Context, outcome *Outcome) {
 	}
 	for index, received := range stream.received {
 		var rawTokenIDs string
-		if received.endsInCall() {
+		if received.needsTokenIDs() {
 			rawTokenIDs = gjson.Get(stream.parser.rawOutputIDs, strconv.Itoa(index)).Raw
 		}
 		answer := stream.detokenizeAnswer(received, rawTokenIDs, post)
 		parsed := adapter.ParseCalls(answer, stream.attempt.Spec.Body, post)
 		switch {
 		case stream.mayHaveLostMarker(received, answer) && stream.replaceWithheldCalls(outcome, parsed.Get("calls").Array()):
-		case received.hasReasoningAfterCall && !received.hasReasoning,
-			received.endsInCall() && stream.endsInsideCall(index, rawTokenIDs, parsed, post):
+		case stream.hasLostMarkerInCall(index, answer, parsed),
+			received.endsInCall() && stream.endsInsideCall(index, rawTokenIDs, answer, parsed, post):
 			stream.endChoiceWithLength(outcome, index)
 		}
 		if text := stream.findDroppedText(received, answer, parsed); text != "" {
@@ -140,7 +148,7 @@ func insertTextBeforeCall(events request.Output, choiceIndex int64, text string)
 
 // detokenizeAnswer returns a choice's raw output after its reasoning, or "" if that is unknown.
 func (stream *stream) detokenizeAnswer(output *receivedOutput, rawTokenIDs string, post adapter.PostFunc) string {
-	if rawTokenIDs == "" || stream.hasSeveralChoices && stream.parser.hidesReasoning {
+	if rawTokenIDs == "" {
 		return ""
 	}
 	answer, prefix := adapter.Detokenize(stream.pool.options.Model, rawTokenIDs, post), &stream.plan.prefix
@@ -165,7 +173,7 @@ func (stream *stream) findDroppedText(output *receivedOutput, answer string, par
 	received := strings.TrimLeftFunc(string(output.textBeforeCall), unicode.IsSpace)
 	dropped, isPrefix := strings.CutPrefix(adapter.FindTextBeforeCall(answer, parsed), received)
 	switch {
-	case !isPrefix || dropped == "":
+	case !isPrefix || dropped == "" || output.hasTextAfterCall:
 		return ""
 	case received != "":
 		return dropped

@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/request"
 )
 
@@ -15,6 +16,18 @@ import (
 // with the first one of a reply without reasoning, and then completes the arguments that precede it.
 func (stream *stream) mayHaveLostMarker(received *receivedOutput, answer string) bool {
 	return !received.hasReasoning && strings.Contains(answer, stream.plan.prefix.Markers.Opening)
+}
+
+// hasLostMarkerInCall reports whether the streamed arguments of a choice lack such a marker. parsed is the response of
+// SGLang's parser for whole replies to answer.
+func (stream *stream) hasLostMarkerInCall(choiceIndex int, answer string, parsed gjson.Result) bool {
+	received, marker := stream.received[choiceIndex], stream.plan.prefix.Markers.Opening
+	if received.hasReasoning {
+		return false
+	}
+	// A marker in the text before the calls damages none of them.
+	rawCalls := strings.TrimPrefix(strings.TrimSpace(answer), adapter.FindTextBeforeCall(answer, parsed))
+	return received.hasReasoningAfterCall || strings.Count(rawCalls, marker) > strings.Count(string(received.arguments), marker)
 }
 
 // replaceWithheldCalls replaces the events from the first call on with the calls of SGLang's parser for whole replies.

@@ -57,3 +57,44 @@ func TestMalformedCallThatSGLangCompletesEndsWithLength(t *testing.T) {
 		testutil.ExpectEqual(t, "finish reason with parsed calls "+parsedCalls, expected, finishReason)
 	}
 }
+
+func TestRelayedCallThatLostMarkerEndsWithLength(t *testing.T) {
+	const arguments = `{"a":"x<think></think>"}`
+	for _, testCase := range []struct{ name, stream, output, textBeforeCall, expected string }{
+		{"empty block", encodeCall(`{"a":"x"}`), arguments, "", "length"},
+		{"text after the call", encodeCall(`{"a":"x"}`) + encodeTokens("Done."), arguments + "Done.", "", "length"},
+		{"second marker", encodeCall(`{"a":"x<think>"}`), `{"a":"x<think></think><think>"}`, "", "length"},
+		{"marker after empty reasoning", encodeCall(arguments), "<think></think>" + arguments, "", "tool_calls"},
+		{"marker before the call", encodeTokens("Use") + encodeCall(arguments), "Use<think></think>" + arguments,
+			"Use<think></think>", "tool_calls"},
+	} {
+		parsedFields := fmt.Sprintf(`"normal_text":%q,"calls":[{}]`, testCase.textBeforeCall)
+		_, _, finishReason := runParsedCall(t, true, testCase.stream, testCase.output, parsedFields)
+		testutil.ExpectEqual(t, testCase.name+": finish reason", testCase.expected, finishReason)
+	}
+}
+
+// Choices 0 and 1 have no reasoning and have lost a marker. Choice 2 starts with reasoning, so its call is intact.
+func TestCallThatLostMarkerEndsWithLengthAmongSeveralChoices(t *testing.T) {
+	const arguments = `{"a":"x<think></think>"}`
+	moveToChoice := func(index int, events string) string {
+		start := fmt.Sprintf(`[{"index":%d,"delta"`, index)
+		return strings.NewReplacer(`[{"delta"`, start, `[{"index":0,"delta"`, start).Replace(events)
+	}
+	stream := moveToChoice(2, encodeReasoning("a")+encodeReasoning(" b")+encodeCall(arguments)) +
+		encodeCall(`{"a":"x"}`) + moveToChoice(1, encodeCall(`{"a":"x"}`)) + stopEvent +
+		encodeEvents(`{"choices":[{"index":1,"finish_reason":"stop"}]}`, `{"choices":[{"index":2,"finish_reason":"stop"}]}`,
+			`{"sglext":{"output_ids":[[1],[1],[2]]}}`) + doneEvent
+	for _, fields := range []string{"", `,"include_reasoning":false`} {
+		server := startScriptedServer(t, sendStream(stream),
+			sendStream(fmt.Sprintf(`{"text":%q,"tool_call_parser":"qwen","calls":[{}]}`, "<tool_call>"+arguments)))
+		state := newChatRequest(t, `,"n":3,"tools":[{"type":"function"}]`+fields)
+		finishReasons := requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL)).FinishReason
+		for event := range state.Output.Events() {
+			if reason := gjson.GetBytes(event.Data, "choices.0.finish_reason").Str; reason != "" {
+				finishReasons += " " + reason
+			}
+		}
+		testutil.ExpectEqual(t, "finish reasons"+fields, "length length tool_calls", finishReasons)
+	}
+}

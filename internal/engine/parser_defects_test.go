@@ -3,7 +3,6 @@ package engine
 import (
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -40,28 +39,6 @@ func TestHiddenAnswerOfOneTokenIsRestored(t *testing.T) {
 
 func TestHiddenAnswerOfOneTokenIsRestoredOnGenericServer(t *testing.T) {
 	expectKnownDifference(t, "text", "{", generateOneHiddenToken(t, adapter.Generic))
-}
-
-func TestStopTokenInsideForcedCallEndsWithLength(t *testing.T) {
-	stream := encodeEvents(`{"choices":[{"delta":{"tool_calls":[{"function":{"name":"f","arguments":"{\"a\":\"Lyon in\"}"}}]}}]}`,
-		`{"choices":[{"finish_reason":"tool_calls","matched_stop":680}]}`, `{"sglext":{"output_ids":[[1,680]]}}`)
-	server := startScriptedServer(t, sendStream(stream+doneEvent),
-		sendStream(`{"text":"[{\"name\":\"f\",\"parameters\":{\"a\":\"Lyon in","tool_call_parser":"qwen","calls":[]}`))
-	state := newChatRequest(t, `,"tools":[{"type":"function"}],"tool_choice":"required","stop_token_ids":[680]`)
-	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
-	expectKnownDifference(t, "finish reason", "length", result.FinishReason)
-}
-
-func TestOpeningMarkerInCallOfSeveralChoicesKeepsItsArguments(t *testing.T) {
-	stream := encodeEvents(`{"choices":[{"delta":{"tool_calls":[{"function":{"name":"f","arguments":"{\"a\":\"a c\"}"}}]}}]}`) +
-		stopEvent + encodeEvents(`{"choices":[{"index":1,"finish_reason":"stop"}]}`, `{"sglext":{"output_ids":[[1],[2]]}}`)
-	const arguments = `{\"a\":\"a<think> b</think> c\"}`
-	server := startScriptedServer(t, sendStream(stream+doneEvent), sendStream(`{"text":"<tool_call>`+arguments+
-		`</tool_call>","tool_call_parser":"qwen","calls":[{"name":"f","parameters":"`+arguments+`"}]}`))
-	state := newChatRequest(t, `,"tools":[{"type":"function"}],"n":2`)
-	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
-	isSafe := result.FinishReason == "length" || strings.Contains(state.formatEvents(), " b")
-	expectKnownDifference(t, "the call is complete or not runnable", true, isSafe)
 }
 
 func TestMarkerQuotedInStreamedJSONSurvivesCut(t *testing.T) {

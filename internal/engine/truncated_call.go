@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -12,25 +14,33 @@ import (
 	"lengthwise/internal/request"
 )
 
+// callArrayPattern matches the start of forced calls in the JSON form that SGLang imposes if a model's own format has no
+// grammar. No parser for whole replies reads that form.
+var callArrayPattern = regexp.MustCompile(`^\s*\[\s*\{`)
+
 // endsInsideCall reports whether a choice's last call is malformed, or has been ended by a client's stop string or stop
 // token. SGLang's streaming parsers then close the arguments themselves, while its parser for whole replies omits the
-// call. parsed is that parser's response for rawTokenIDs.
-func (stream *stream) endsInsideCall(choiceIndex int, rawTokenIDs string, parsed gjson.Result, post adapter.PostFunc) bool {
+// call. answer is the text of rawTokenIDs, and parsed is that parser's response to it.
+func (stream *stream) endsInsideCall(choiceIndex int, rawTokenIDs, answer string, parsed gjson.Result, post adapter.PostFunc) bool {
 	received, body := stream.received[choiceIndex], gjson.ParseBytes(stream.attempt.Spec.Body)
 	calls, stopFields := stream.parser.toolCallIndexers[int64(choiceIndex)], received.stopFields
 	if choiceIndex == 0 {
 		stopFields = stream.parser.finalStopFields
 	}
 	stop := gjson.Get("{"+string(stopFields)+"}", "matched_stop")
-	toolChoice := body.Get("tool_choice")
+	isForced := body.Get("tool_choice").IsObject() || body.Get("tool_choice").Str == "required"
 	isMatched := func(tokenID gjson.Result) bool { return tokenID.Raw == stop.Raw }
 	lacksCall := func(parsed gjson.Result) bool {
 		return parsed.Get("calls").IsArray() && len(parsed.Get("calls").Array()) < calls.CountCalls()
 	}
+	isTextStop := stop.Type == gjson.String && !markupPattern.MatchString(stop.Str)
 	switch {
-	case !parsed.Get("calls").IsArray(), toolChoice.IsObject(), toolChoice.Str == "required":
-		// A forced call need not have the parser's format. Without a verdict, a stop token or markup ends a whole call.
-		return stop.Type == gjson.String && !markupPattern.MatchString(stop.Str)
+	case isForced && isTextStop:
+		return true
+	case isForced && callArrayPattern.MatchString(answer): // The decoder ignores a final token after the array.
+		return json.NewDecoder(strings.NewReader(answer)).Decode(new(json.RawMessage)) != nil
+	case !parsed.Get("calls").IsArray(): // Without a verdict, a stop token or markup ends a whole call.
+		return isTextStop
 	case !lacksCall(parsed):
 		return false
 	case stop.Type == gjson.String:
@@ -45,7 +55,7 @@ func (stream *stream) endsInsideCall(choiceIndex int, rawTokenIDs string, parsed
 
 func (stream *stream) lacksRequiredArgument(received *receivedOutput, calls *openai.ToolCallIndexer) bool {
 	name, _ := calls.EndsBeforeArguments()
-	arguments := gjson.ParseBytes(received.lastArguments).Map()
+	arguments := gjson.ParseBytes(received.arguments[received.lastCallOffset:]).Map()
 	return slices.ContainsFunc(stream.parser.findParameters(name).Get("required").Array(), func(key gjson.Result) bool {
 		return !arguments[key.Str].Exists()
 	})

@@ -22,7 +22,11 @@ func TestCallThatSGLangClosesAtStopEndsWithLength(t *testing.T) {
 		{`"stop_token_ids":[7]`, "7", "[{}]", "tool_calls"},
 		{`"stop_token_ids":[7]`, "7", "", "tool_calls"},
 		{`"stop_token_ids":[7]`, "1", "[]", "tool_calls"},
-		{`"stop_token_ids":[7],"tool_choice":"required"`, "7", "[]", "tool_calls"},
+		{`"stop_token_ids":[7],"tool_choice":"required"`, "7", "[]", "length"},
+		{`"stop_token_ids":[7],"tool_choice":"required"`, "7", "[{}]", "tool_calls"},
+		{`"stop_token_ids":[7],"tool_choice":"required"`, "1", "[]", "tool_calls"},
+		{`"stop":"<br>","tool_choice":{"type":"function"}`, `"<br>"`, "[]", "length"},
+		{`"stop":"</tool_call>","tool_choice":{"type":"function"}`, `"</tool_call>"`, "[{}]", "tool_calls"},
 	} {
 		stream := ""
 		for index := range 2 {
@@ -42,5 +46,20 @@ func TestCallThatSGLangClosesAtStopEndsWithLength(t *testing.T) {
 		testutil.ExpectEqual(t, fmt.Sprint(testCase, ": choice 0"), testCase.expected, result.FinishReason)
 		testutil.ExpectEqual(t, fmt.Sprint(testCase, ": chunks with that reason"), 2,
 			strings.Count(state.formatEvents()+string(result.FinalChunk), `"finish_reason":"`+testCase.expected))
+	}
+}
+
+func TestStopTokenInsideForcedCallEndsWithLength(t *testing.T) {
+	const truncatedOutput = `[{"name":"f","parameters":{"a":"Lyon in`
+	stream := encodeCall(`{"a":"Lyon in"}`) +
+		encodeEvents(`{"choices":[{"finish_reason":"tool_calls","matched_stop":680}]}`, `{"sglext":{"output_ids":[[1,680]]}}`)
+	for output, expected := range map[string]string{
+		truncatedOutput + " France": "length", "\n" + truncatedOutput + `"}}]<|im_end|>`: "tool_calls",
+	} {
+		server := startScriptedServer(t, sendStream(stream+doneEvent),
+			sendStream(fmt.Sprintf(`{"text":%q,"tool_call_parser":"llama3","calls":[]}`, output)))
+		state := newChatRequest(t, `,"tools":[{"type":"function"}],"tool_choice":"required","stop_token_ids":[680]`)
+		result := requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
+		testutil.ExpectEqual(t, "finish reason of "+output, expected, result.FinishReason)
 	}
 }
