@@ -22,11 +22,10 @@ reasoning through the tool parser.
 No request can follow a stop inside a grammar or a streamed call, so those replies were at first only relabelled. On
 SGLang, `Lyon<think>` in a call then became `Lyon`. Such a continuation now withholds its calls, also with
 `stream_tool_calls`. SGLang starts a grammar only after a closing marker that it has generated, so a withheld answer
-under one is generated again from the open reasoning, without the parser, and the gateway separates the channels. If the
-client has seen part of that answer, or it has logprobs, it ends in `server_lost`. Relabelling had completed some of
-those correctly. `TestStreamedSchemaAnswerThatQuotesMarkerSurvivesCut` shows that error, and is expected to fail.
+under one is generated again from the open reasoning, without the parser, and the gateway separates the channels. A
+[later fix](bug-quoted-marker-fails-json-answer.md) extends that to streams and logprobs.
 
 `TestMarkerQuotedInReasoningSurvivesCut`, `TestEmptyBlockQuotedInAnswerSurvivesCut`,
-`TestMarkerQuotedUnderGrammarSurvivesCut`, `TestMarkerQuotedInPinnedAnswerEndsInError` and
+`TestMarkerQuotedUnderGrammarSurvivesCut` and
 `TestCallThatQuotesMarkerIsNotStreamedAfterCut` show the fix. On SGLang, so do `TestQuotedMarkerSurvivesCut` and
 `TestQuotedMarkerSurvivesCutBeforePinnedOutput`.

@@ -123,10 +123,3 @@ func TestLlamaCppBehindGenericServerSeparatesCaches(t *testing.T) {
 	requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
 	expectKnownDifference(t, "cache_prompt", "false", gjson.Get(server.getLastBody(), "cache_prompt").Raw)
 }
-
-func TestStreamedSchemaAnswerThatQuotesMarkerSurvivesCut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		state, _ := continueUnderGrammar(t, true, "</think>", `{"`, "<think>", "</think>", `":1}`)
-		expectKnownDifference(t, "text", `{"<think></think>":1}`, state.getText())
-	})
-}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
-	"testing/synctest"
 
 	"github.com/tidwall/gjson"
 
@@ -39,11 +38,4 @@ func TestHiddenAnswerOfOneTokenIsRestored(t *testing.T) {
 
 func TestHiddenAnswerOfOneTokenIsRestoredOnGenericServer(t *testing.T) {
 	expectKnownDifference(t, "text", "{", generateOneHiddenToken(t, adapter.Generic))
-}
-
-func TestMarkerQuotedInStreamedJSONSurvivesCut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		state, _ := continueUnderGrammar(t, true, "</think>", `{"`, "<think>", "</think>", `":1}`)
-		expectKnownDifference(t, "text", `{"<think></think>":1}`, state.getText())
-	})
 }

@@ -15,6 +15,8 @@ type cutPolicy struct {
 	// isUnstreamed means that all other output can be withheld.
 	isUnstreamed       bool
 	withholdsToolCalls bool
+	// neverPins withholds all other output even from a stream.
+	neverPins bool
 	// refusesMarkedText rules out the continuation of text with the opening marker of reasoning, and
 	// refusesClosingMarker that of any output with the closing one.
 	refusesMarkedText, refusesClosingMarker bool

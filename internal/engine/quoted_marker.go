@@ -1,13 +1,14 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -47,18 +48,17 @@ func (pool *Pool) continuePastQuotedMarkers(ctx context.Context, attempt Attempt
 	if plan.stopsAtMarker = plan.needsMarkerStop(); !plan.stopsAtMarker {
 		return pool.runContinuation(ctx, attempt, plan, sink)
 	}
-	plan.policy.withholdsToolCalls = true // No request can follow a stop inside a call that the client has seen.
+	// No request can follow a stop inside a call, or an answer under a grammar, that the client has seen.
+	plan.policy.withholdsToolCalls, plan.policy.neverPins = true, !attempt.Spec.Continuable
 	recorder := &recordingSink{Sink: sink, tokenCount: attempt.TokenCount}
 	for {
 		switch outcome := pool.runContinuation(ctx, attempt, plan, recorder); {
 		case errors.Is(outcome.Err, errMarkerInAnswer) && attempt.Spec.Continuable:
 			plan.stopsAtMarker, plan.prefix.DisablesReasoningParser, plan.prefix.IsReasoningClosed = false, true, true
-		case errors.Is(outcome.Err, errMarkerInAnswer) && recorder.isPinned:
-			return newQuotedMarkerOutcome()
 		case errors.Is(outcome.Err, errMarkerInAnswer):
 			// SGLang starts a grammar only after a closing marker that it has generated, so the reasoning stays open.
-			// All output is withheld for separateReasoning.
-			plan.stopsAtMarker, plan.prefix.DisablesReasoningParser, plan.policy.isUnstreamed = false, true, true
+			// All output is text, and so is withheld for separateReasoning.
+			plan.stopsAtMarker, plan.prefix.DisablesReasoningParser = false, true
 		case plan.prefix.DisablesReasoningParser && !plan.prefix.IsReasoningClosed && outcome.Result.GetFinishReason() != "":
 			return separateReasoning(outcome, plan.prefix.Markers.Closing)
 		case !errors.Is(outcome.Err, errMarkerInReasoning):
@@ -78,35 +78,47 @@ func (pool *Pool) continuePastQuotedMarkers(ctx context.Context, attempt Attempt
 }
 
 // separateReasoning does the work of SGLang's disabled parser on a finished reply: it relabels the text before
-// closingMarker, and removes the marker. The request fails unless plain text events lead up to it.
+// closingMarker, and removes the marker. The request fails unless the marker precedes all calls.
 func separateReasoning(outcome Outcome, closingMarker string) Outcome {
-	var text []byte
-	for events := outcome.FinalOutput; len(events) > 0; {
-		event, size := events.DecodeEvent()
-		if event.Kind != request.TextEvent {
-			break
-		}
-		text, events = append(text, event.Data...), events[size:]
-		reasoning, answer, isClosed := bytes.Cut(text, []byte(closingMarker))
-		if !isClosed {
-			continue
-		}
-		var separated request.Output
-		if len(reasoning) > 0 {
-			separated = separated.Append(request.ReasoningContentEvent, reasoning)
-		}
-		if len(answer) > 0 {
-			separated = separated.Append(request.TextEvent, answer)
-		}
-		outcome.FinalOutput = slices.Concat(separated, events)
-		return outcome
+	events := outcome.FinalOutput
+	text, _ := openai.ExtractChannels(events[:findEndOfText(events, 0)])
+	// Both positions are relative to the text of the next event.
+	reasoningEnd := strings.Index(text, closingMarker)
+	if reasoningEnd < 0 {
+		return newGatewayErrorOutcome("server_lost",
+			"The generation was interrupted, and its constrained output cannot be continued past a reasoning marker.")
 	}
-	return newQuotedMarkerOutcome()
+	var separated request.Output
+	for answerStart := reasoningEnd + len(closingMarker); answerStart > 0; {
+		event, size := events.DecodeEvent()
+		text, _ = openai.ExtractChannels(events[:size])
+		reasoning, answer := text[:min(max(0, reasoningEnd), len(text))], text[min(answerStart, len(text)):]
+		separated, events = appendRelabeledEvent(separated, event, reasoning, answer), events[size:]
+		reasoningEnd, answerStart = reasoningEnd-len(text), answerStart-len(text)
+	}
+	outcome.FinalOutput = slices.Concat(separated, events)
+	return outcome
 }
 
-func newQuotedMarkerOutcome() Outcome {
-	return newGatewayErrorOutcome("server_lost",
-		"The generation was interrupted, and its constrained output cannot be continued past a reasoning marker.")
+// appendRelabeledEvent appends event with reasoning and answer instead of its text. A chunk keeps its logprobs.
+func appendRelabeledEvent(events request.Output, event request.Event, reasoning, answer string) request.Output {
+	if event.Kind == request.ChunkEvent {
+		choice := readChoice(gjson.GetBytes(event.Data, "choices.0"), false, false)
+		if choice.text = (gjson.Result{}); answer != "" {
+			choice.text = gjson.Parse(jsonwrite.Quote(answer))
+		}
+		if reasoning != "" {
+			choice.reasoningFields = jsonwrite.AppendField(nil, `"reasoning_content"`, jsonwrite.Quote(reasoning))
+		}
+		return events.Append(event.Kind, encodeChunk(choice.appendJSON(nil, true), nil))
+	}
+	if reasoning != "" {
+		events = events.Append(request.ReasoningContentEvent, []byte(reasoning))
+	}
+	if answer != "" {
+		events = events.Append(request.TextEvent, []byte(answer))
+	}
+	return events
 }
 
 func (stream *stream) hasStoppedAtMarker() bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -37,15 +38,19 @@ func serveLikeSGLang(tokens []string) http.HandlerFunc {
 				ending += fmt.Sprintf(`,"matched_stop":%q`, token)
 				break
 			}
+			logprobs := ""
+			if body.Get("logprobs").Bool() {
+				logprobs = fmt.Sprintf(`,"logprobs":{"content":[{"token":%q}]}`, token)
+			}
 			switch {
 			case token == "<think>" && removesMarker:
 				isReasoning, removesMarker = true, false
 			case token == "</think>" && isReasoning:
 				isReasoning = false
 			case isReasoning:
-				writeChoice(fmt.Sprintf(`"delta":{"reasoning_content":%q}`, token))
+				writeChoice(fmt.Sprintf(`"delta":{"reasoning_content":%q}`, token) + logprobs)
 			default:
-				writeChoice(fmt.Sprintf(`"delta":{"content":%q}`, token))
+				writeChoice(fmt.Sprintf(`"delta":{"content":%q}`, token) + logprobs)
 			}
 		}
 		writeChoice(ending)
@@ -84,32 +89,54 @@ func TestEmptyBlockQuotedInAnswerSurvivesCut(t *testing.T) {
 }
 
 // continueUnderGrammar continues "<think>a" with the given tokens.
-func continueUnderGrammar(t *testing.T, isStreamed bool, tokens ...string) (*testRequest, Outcome) {
-	const format = `{"model":"sim","stream":%t,"messages":[{"role":"user","content":"Hi"}],` +
+func continueUnderGrammar(t *testing.T, fields string, tokens ...string) (*testRequest, Outcome) {
+	const format = `{"model":"sim",%s,"messages":[{"role":"user","content":"Hi"}],` +
 		`"response_format":{"type":"json_object"}}`
-	state := newRequest(t, request.Endpoint_CHAT, fmt.Sprintf(format, isStreamed))
+	state := newRequest(t, request.Endpoint_CHAT, fmt.Sprintf(format, fields))
 	state.Append(request.Output{}.Append(request.ReasoningContentEvent, []byte("a")), 2, false)
 	pool := startVirtualPool(t, sglangOptions, serveLikeSGLang(append([]string{"<think>", "a"}, tokens...)))
 	return state, state.runAttempt(t, pool, virtualServer)
 }
 
 func TestMarkerQuotedUnderGrammarSurvivesCut(t *testing.T) {
-	for isStreamed, answer := range map[bool][]string{true: {"{", "}"}, false: {`{"`, "<think>", "</think>", `":1}`}} {
+	for _, fields := range []string{`"stream":true`, `"stream":false`} {
+		for _, answer := range [][]string{{"{", "}"}, {`{"`, "<think>", "</think>", `":1}`}} {
+			synctest.Test(t, func(t *testing.T) {
+				state, outcome := continueUnderGrammar(t, fields, append([]string{"<think>", " b", "</think>"}, answer...)...)
+				testutil.ExpectEqual(t, fields+": tokens", 5+len(answer), int(requireSuccess(t, outcome).Usage.CompletionTokenCount))
+				testutil.ExpectEqual(t, fields+": reasoning", "a<think> b", state.getReasoning())
+				testutil.ExpectEqual(t, fields+": text", strings.Join(answer, ""), state.getText())
+			})
+		}
+	}
+}
+
+func TestMarkerQuotedUnderGrammarKeepsLogprobs(t *testing.T) {
+	tokens := []string{" b", "\n", "</think>", `{"`, "<think>", "</think>", `":1}`}
+	for _, fields := range []string{`"logprobs":true`, `"logprobs":true,"stream":true`} {
 		synctest.Test(t, func(t *testing.T) {
-			state, outcome := continueUnderGrammar(t, isStreamed, append([]string{"<think>", " b", "</think>"}, answer...)...)
-			testutil.ExpectEqual(t, "tokens", 5+len(answer), int(requireSuccess(t, outcome).Usage.CompletionTokenCount))
-			testutil.ExpectEqual(t, "reasoning", "a<think> b", state.getReasoning())
-			testutil.ExpectEqual(t, "text", strings.Join(answer, ""), state.getText())
+			state, outcome := continueUnderGrammar(t, fields, tokens...)
+			requireSuccess(t, outcome)
+			testutil.ExpectEqual(t, fields+": reasoning", "a b\n", state.getReasoning())
+			testutil.ExpectEqual(t, fields+": text", `{"<think></think>":1}`, state.getText())
+			logprobTokens := ""
+			for event := range state.Output.Events() {
+				logprobTokens += gjson.GetBytes(event.Data, "choices.0.logprobs.content.0.token").Str
+			}
+			testutil.ExpectEqual(t, fields+": tokens with logprobs", strings.Join(tokens, ""), logprobTokens)
 		})
 	}
 }
 
-func TestMarkerQuotedInPinnedAnswerEndsInError(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		state, outcome := continueUnderGrammar(t, true, "</think>", `{"`, "<think>", "</think>", `":1}`)
-		testutil.ExpectEqual(t, "error code", "server_lost", outcome.Result.GetFailure().GetCode())
-		testutil.ExpectEqual(t, "text", `{"`, state.getText())
-	})
+func TestSeparatedReasoningEndsAtMarkerThatSpansEvents(t *testing.T) {
+	var outcome Outcome
+	for _, text := range []string{"a", " b</", "thi", "nk>{", "</think>}"} {
+		outcome.FinalOutput = outcome.FinalOutput.Append(request.TextEvent, []byte(text))
+	}
+	text, reasoning := openai.ExtractChannels(separateReasoning(outcome, "</think>").FinalOutput)
+	testutil.ExpectEqual(t, "reasoning", "a b", reasoning)
+	testutil.ExpectEqual(t, "text", "{</think>}", text)
+	testutil.ExpectEqual(t, "error without the marker", "server_lost", separateReasoning(outcome, "[END]").Result.GetFailure().GetCode())
 }
 
 func TestCallThatQuotesMarkerIsNotStreamedAfterCut(t *testing.T) {

@@ -284,7 +284,7 @@ func (stream *stream) acceptsCutAfter(payload *payload) bool {
 func (stream *stream) endContinuity(payload *payload) {
 	policy := &stream.plan.policy
 	stream.hasPassedStart = true
-	if policy.isUnstreamed || payload.hasToolCalls && policy.withholdsToolCalls && !stream.hasSeveralChoices {
+	if policy.isUnstreamed || policy.neverPins || payload.hasToolCalls && policy.withholdsToolCalls && !stream.hasSeveralChoices {
 		stream.continuity, stream.buffer.holdsAll = outputWithheld, true
 		return
 	}

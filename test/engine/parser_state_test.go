@@ -118,6 +118,7 @@ func TestQuotedMarkerSurvivesCutBeforePinnedOutput(t *testing.T) {
 	for _, testCase := range []struct{ name, replyName, fields string }{
 		{"reasoning before a schema", "marker in reasoning", `,"stream":true` + buildSchema("a")},
 		{"answer under a schema", "quoted block", buildSchema("a<think></think>b")},
+		{"streamed answer under a schema", "quoted block", `,"stream":true,"logprobs":true` + buildSchema("a<think></think>b")},
 		{"streamed call", "marker in call", `,"stream":true` + withTools},
 		{"forced call", "marker in call", `,"stream":true,"tool_choice":"required"` +
 			strings.ReplaceAll(withTools, cityParameters,
