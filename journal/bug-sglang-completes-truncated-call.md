@@ -31,4 +31,5 @@ and stall detection, and was not tried. `TestUnstreamedCallHasNoDefectOfStreamin
 
 `TestStopTokenInsideForcedCallEndsWithLength`, `TestRelayedCallThatLostMarkerEndsWithLength` and
 `TestCallThatLostMarkerEndsWithLengthAmongSeveralChoices` fail without these fixes. Both need `/detokenize`. Without it, a
-stop token cannot be told from the model's final token, which clients often list in `stop_token_ids`.
+stop token cannot be told from the model's final token, which clients often list in `stop_token_ids`. Giving `length`
+there would fail all of their calls, so `TestStopTokenInsideCallEndsWithLengthWithoutDetokenize` is expected to fail.

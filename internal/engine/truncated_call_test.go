@@ -63,3 +63,12 @@ func TestStopTokenInsideForcedCallEndsWithLength(t *testing.T) {
 		testutil.ExpectEqual(t, "finish reason of "+output, expected, result.FinishReason)
 	}
 }
+
+func TestStopTokenInsideCallEndsWithLengthWithoutDetokenize(t *testing.T) {
+	stream := encodeCall(`{"a":"Lyon in"}`) +
+		encodeEvents(`{"choices":[{"finish_reason":"tool_calls","matched_stop":680}]}`, `{"sglext":{"output_ids":[[1,680]]}}`)
+	server := startScriptedServer(t, sendStream(stream+doneEvent), http.NotFound)
+	state := newChatRequest(t, `,"tools":[{"type":"function"}],"stop_token_ids":[680]`)
+	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
+	expectKnownDifference(t, "finish reason", "length", result.FinishReason)
+}
