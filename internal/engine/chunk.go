@@ -81,6 +81,8 @@ type chunkParser struct {
 	// timedPromptTokenCount is the prompt size in llama.cpp's timings, or 0.
 	timedPromptTokenCount int64
 	finishReason          string
+	// hasOtherChoiceAtLength is set once a choice other than 0 has finished with "length".
+	hasOtherChoiceAtLength bool
 	// unfinished marks the choices other than 0 that have started and not finished.
 	unfinished        [openai.MaxChoiceCount]bool
 	finalChoiceFields []byte
@@ -260,6 +262,7 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 	case choice.index != 0:
 		hasStarted := parser.unfinished[choice.index] || choice.hasOutput() || choice.role != ""
 		parser.unfinished[choice.index] = hasStarted && choice.finishReason == ""
+		parser.hasOtherChoiceAtLength = parser.hasOtherChoiceAtLength || choice.finishReason == "length"
 		choice.finishReason = parser.resolveFinishReason(choice.index, choice.finishReason)
 	case !parser.separateFinish(&choice):
 		return nil

@@ -12,13 +12,17 @@ const contextMargin = 32
 // hasFilledContext tells the end of the server's context from a token limit, which the server may have by default.
 // It is true in doubt, so that no reply is truncated.
 func (stream *stream) hasFilledContext(ctx context.Context, result *request.Result) bool {
-	if result.GetFinishReason() != "length" || stream.attempt.isProbe() {
+	reason := result.GetFinishReason()
+	if reason == "" || reason != "length" && !stream.parser.hasOtherChoiceAtLength || stream.attempt.isProbe() {
 		return false
 	}
+	// The count is that of all choices, so it bounds the longest.
 	tokenCount := stream.attempt.TokenCount + max(stream.tokenCount, stream.parser.reportedTokenCount)
-	tokenCount /= max(1, int(stream.attempt.Spec.ChoiceCount))
-	if limit := stream.plan.adapter.GetTokenLimit(stream.attempt.Spec); limit > 0 && tokenCount >= limit {
-		return false
+	if limit := stream.plan.adapter.GetTokenLimit(stream.attempt.Spec); limit > 0 {
+		if tokenCount/max(1, int(stream.attempt.Spec.ChoiceCount)) >= limit {
+			return false
+		}
+		tokenCount = min(tokenCount, limit)
 	}
 	if stream.plan.ignoresTokenLimit { // The server has rejected that limit for its context.
 		return true

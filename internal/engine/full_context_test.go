@@ -25,6 +25,29 @@ func TestServerTokenLimitIsNotFullContext(t *testing.T) {
 	}
 }
 
+func TestAnyChoiceCanFillContext(t *testing.T) {
+	for _, testCase := range []struct {
+		fields, firstReason, secondReason string
+		expected                          bool
+	}{
+		{"", "stop", "length", true},
+		{"", "length", "stop", true},
+		{"", "stop", "stop", false},
+		{`,"max_tokens":900`, "stop", "length", true},
+		{`,"max_tokens":550`, "stop", "length", false},
+	} {
+		finish := fmt.Sprintf(`{"choices":[{"index":0,"finish_reason":%q},{"index":1,"finish_reason":%q}],`+
+			`"usage":{"prompt_tokens":400,"completion_tokens":650}}`, testCase.firstReason, testCase.secondReason)
+		router := http.NewServeMux()
+		router.Handle("POST /", sendStream(encodeTokens("a")+encodeEvents(finish)+doneEvent))
+		router.Handle("GET /", respondWith(http.StatusOK, `{"data":[{"max_model_len":1000}]}`))
+		synctest.Test(t, func(t *testing.T) {
+			outcome := newChatRequest(t, `,"n":2`+testCase.fields).runAttempt(t, startVirtualPool(t, Options{}, router), virtualServer)
+			testutil.ExpectEqual(t, fmt.Sprintf("IsContextFull with %+v", testCase), testCase.expected, outcome.IsContextFull)
+		})
+	}
+}
+
 func TestAcceptedLenientLimitEndsAtContext(t *testing.T) {
 	const finish = `{"choices":[{"finish_reason":"length"}],"usage":{"prompt_tokens":400,"completion_tokens":100}}`
 	for _, testCase := range []struct {

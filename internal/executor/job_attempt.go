@@ -165,7 +165,7 @@ func (job *job) endAttempt(end *runner.End) {
 	job.withheldTokenCount.Store(0)
 	job.tokenCount.Add(int64(end.FinalTokenCount))
 	ended := lifecycle.AttemptEnded{End: end, TokenCount: tokenCount, IsPinned: job.isPinned.Load()}
-	if end.Result.GetFinishReason() == "length" {
+	if end.IsContextFull || end.Result.GetFinishReason() == "length" {
 		ended.Context = job.compareContext()
 	}
 	job.step(ended)

@@ -49,6 +49,11 @@ func TestPinnedStreamDoesNotFallBackToShorterContext(t *testing.T) {
 	testutil.ExpectEqual(t, "status", http.StatusTooManyRequests, statusCode)
 }
 
+func TestSeveralChoicesDoNotFallBackToShorterContext(t *testing.T) {
+	statusCode, _ := sendOverflowingReply(t, `"n":2,`)
+	testutil.ExpectEqual(t, "status", http.StatusTooManyRequests, statusCode)
+}
+
 // setUnderestimatedPrompts makes the shorter servers reject prompts whose estimate fits, as if those had more tokens.
 func setUnderestimatedPrompts(maxInputTokenCount int) func(*cluster) {
 	return func(c *cluster) {

@@ -50,8 +50,10 @@ func (pool *sessionPool) compareContext(server string) cell.ContextComparison {
 }
 
 // survivesOverflow reports whether the reply is continued, or generated again, after it has filled a short context.
+// The result of several choices has only the finish reason of the first, so a leader cannot always tell that.
 func (reservation *SlotReservation) survivesOverflow() bool {
-	return reservation.isContinuable || openai.HasTrait(reservation.spec, openai.TraitUnstreamed|openai.TraitUnstreamedBackground)
+	return reservation.isContinuable || reservation.spec.ChoiceCount <= 1 &&
+		openai.HasTrait(reservation.spec, openai.TraitUnstreamed|openai.TraitUnstreamedBackground)
 }
 
 // isContextTooShort reports whether this cell's servers might reject the request or cut its reply,
