@@ -187,6 +187,7 @@ func (pool *Pool) resampleLastEvent(ctx context.Context, attempt Attempt, plan a
 	attempt.TokenCount = max(0, attempt.TokenCount-eventCount)
 	plan.startChecks, plan.prefix.TokenCount, plan.sampleTokenCount = startChecks{}, attempt.TokenCount, probeTokenCount
 	plan.seed = 0 // It reproduces nothing after another prefix, and the server may reject it.
+	plan.ignoresTokenLimit = false
 	sample := &probeSample{}
 	attempt.ID = request.ID{} // A probe reports each position for a cut.
 	pool.runAttempt(ctx, attempt, plan, sample)

@@ -79,6 +79,7 @@ func (pool *Pool) fetchPromptSize(
 	ctx context.Context, attempt *Attempt, plan attemptPlan, prefix adapter.Prefix,
 ) (uint32, error) {
 	plan.prefix, plan.omitsStream, plan.sampleTokenCount = prefix, true, 1
+	plan.ignoresTokenLimit = false // The server has rejected the client's limit, and not this one.
 	_, response, err := pool.fetchSample(ctx, attempt, &plan)
 	if errors.Is(err, stall.ErrStalled) {
 		return 0, err
