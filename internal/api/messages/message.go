@@ -1,7 +1,6 @@
 package messages
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"math"
@@ -15,9 +14,6 @@ import (
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
-
-// invalidInputField wraps tool arguments that are not a JSON object, so that the client sees them instead of an empty input.
-const invalidInputField = "INVALID_JSON"
 
 var errorTypesByStatus = map[int]string{
 	http.StatusUnauthorized:          "authentication_error",
@@ -129,19 +125,8 @@ func (block *block) buildObject(text []byte, signature string) blockObject {
 	case translation.Reasoning:
 		return blockObject{Type: "thinking", Thinking: new(string(text)), Signature: &signature}
 	case translation.ToolArguments:
-		return blockObject{Type: "tool_use", ID: block.callID, Name: &block.call.Name, Input: convertArguments(text)}
+		return blockObject{Type: "tool_use", ID: block.callID, Name: &block.call.Name, Input: translation.ConvertArguments(text)}
 	default:
 		return blockObject{Type: "text", Text: new(string(text))}
-	}
-}
-
-func convertArguments(arguments []byte) json.RawMessage {
-	switch trimmed := bytes.TrimSpace(arguments); {
-	case len(trimmed) == 0:
-		return json.RawMessage("{}")
-	case trimmed[0] == '{' && json.Valid(trimmed):
-		return trimmed
-	default:
-		return jsonwrite.Encode(map[string]string{invalidInputField: string(arguments)})
 	}
 }

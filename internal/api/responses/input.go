@@ -51,7 +51,7 @@ func (translator *translator) translateItem(item openai.Field) {
 		}
 	case "function_call":
 		translator.AddToolCall(translator.RequireRawString(item.GetMember("call_id")), translator.readFunctionName(item),
-			translator.RequireRawString(item.GetMember("arguments")))
+			translator.readArguments(item.GetMember("arguments")))
 	case "custom_tool_call":
 		translator.AddToolCall(translator.RequireRawString(item.GetMember("call_id")), translator.readFunctionName(item),
 			jsonwrite.QuoteCompact(`{"`+customInputField+`":`+translator.RequireRawString(item.GetMember("input"))+"}"))
@@ -66,6 +66,15 @@ func (translator *translator) translateItem(item openai.Field) {
 		translator.RejectUnsupported(itemType,
 			"Expected a message, reasoning, item_reference, additional_tools, or a tool's call or output.")
 	}
+}
+
+// readArguments returns a JSON string with an object, because engines reject a history with any other arguments.
+func (translator *translator) readArguments(arguments openai.Field) string {
+	raw := translator.RequireRawString(arguments)
+	if object := string(translation.ConvertArguments([]byte(arguments.Str))); object != arguments.Str {
+		return jsonwrite.QuoteCompact(object)
+	}
+	return raw
 }
 
 func (translator *translator) translateMessage(message openai.Field) {

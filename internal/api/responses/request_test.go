@@ -25,7 +25,12 @@ var translationTestCases = []struct{ fields, path, expected string }{
 		{"type":"function_call_output","call_id":"1","output":"ok"}]`,
 		"messages",
 		`[{"role":"assistant","content":"c","reasoning_content":"r","tool_calls":[{"id":"1","type":"function","function":{"name":"f","arguments":"{}"}},` +
-			`{"id":"2","type":"function","function":{"name":"g","arguments":""}}]},{"role":"tool","tool_call_id":"1","content":"ok"}]`,
+			`{"id":"2","type":"function","function":{"name":"g","arguments":"{}"}}]},{"role":"tool","tool_call_id":"1","content":"ok"}]`,
+	},
+	{
+		`"input":[{"type":"function_call","call_id":"1","name":"f","arguments":"{\"a\": \"b"},
+		{"type":"function_call","call_id":"2","name":"f","arguments":"{\"a\": 1}"},{"role":"user","content":"u"}]`,
+		"messages.0.tool_calls.#.function.arguments", `["{\"INVALID_JSON\":\"{\\\"a\\\": \\\"b\"}","{\"a\": 1}"]`,
 	},
 	{`"input":"a","tools":[{"type":"function","name":"f","parameters":{},"strict":true}]`, "tools", `[{"type":"function","function":{"name":"f","parameters":{},"strict":true}}]`},
 	{`"input":"a","tools":[],"tool_choice":"auto","store":false,"previous_response_id":null,"truncation":"disabled"`, "@keys", `["model","messages"]`},
