@@ -34,7 +34,7 @@ type repairSchedule struct {
 	delay       time.Duration
 	// isReportedAgain is set by a report since the last attempt began.
 	isReportedAgain bool
-	// lostParts are damaged on every voter.
+	// lostParts were damaged on every voter at the last query.
 	lostParts RequestParts
 }
 

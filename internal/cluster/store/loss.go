@@ -6,19 +6,23 @@ import (
 	"io"
 	"net"
 	"syscall"
+	"time"
 
+	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/cluster/packfile"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
 )
 
-// A read of a finished request fails for good once every voter has reported that the same read finds damage.
+// A read of a finished request fails for good if every voter reports that the same read finds damage.
 // Nothing is stored or erased, and the repair continues. See journal/bug-damaged-result-answers-503.md.
 
 const (
 	// kindDamagedParts is a stream: a request ID, and in return one byte of RequestParts.
 	kindDamagedParts           transport.Kind = 178
 	damagedPartsClusterVersion int            = 4
+	// lossConfirmationTimeout bounds a read's wait for a silent voter.
+	lossConfirmationTimeout = 2 * time.Second
 )
 
 // RequestParts is a set of the parts of a finished request that clients read separately.
@@ -87,11 +91,31 @@ func (shard *Shard) getLostParts(id request.ID) RequestParts {
 }
 
 // convertLoss returns request.ErrResultLost instead of readErr if part is damaged on every voter.
+// It asks them again, because a file may have been restored since the last repair.
 func (shard *Shard) convertLoss(id request.ID, part RequestParts, readErr error) error {
-	if errors.Is(readErr, packfile.ErrDamaged) && shard.getLostParts(id)&part != 0 {
+	if !errors.Is(readErr, packfile.ErrDamaged) || shard.getLostParts(id)&part == 0 {
+		return readErr
+	}
+	ctx, cancel := context.WithTimeout(shard.store.failure, lossConfirmationTimeout)
+	defer cancel()
+	if shard.store.options.FetchDamagedParts(ctx, id)&part != 0 {
 		return request.ErrResultLost
 	}
+	shard.revokeLoss(id, part)
 	return readErr
+}
+
+// revokeLoss also restarts the repair's backoff, since a peer may now have a copy.
+func (shard *Shard) revokeLoss(id request.ID, part RequestParts) {
+	list := &shard.store.damage
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	if schedule, isPending := list.pending[damagedRequest{shard.index, id}]; isPending {
+		schedule.lostParts &^= part
+		schedule.attemptTime, schedule.delay = time.Now(), minRepairDelay
+		list.pending[damagedRequest{shard.index, id}] = schedule
+		wakeup.Send(list.added)
+	}
 }
 
 func (store *Store) sendDamagedParts(_ string, socket net.Conn) {

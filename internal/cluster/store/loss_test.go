@@ -40,3 +40,31 @@ func TestOnlyPartDamagedOnEveryVoterIsLost(t *testing.T) {
 		replica.expectError(id, request.ErrResultLost)
 	})
 }
+
+func TestResultIsNotLostOncePeerIsRestored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log testLog
+		replica, damagedPeer, restoredPeer := newTestReplica(t), newTestReplica(t), newTestReplica(t)
+		replica.clusterVersion = damagedPartsClusterVersion
+		replica.store.options.FetchDamagedParts = func(_ context.Context, id request.ID) RequestParts {
+			return (*replica.peers.Load())[0].findDamagedParts(id)
+		}
+		id := log.addEditedAccept("", func(*request.Accept) {})
+		log.addText("reply", 1)
+		log.addFinish(1)
+		for _, r := range []*testReplica{replica, damagedPeer, restoredPeer} {
+			r.applyAndCheckpoint(&log)
+		}
+		replica.damageText("reply")
+		damagedPeer.damageText("reply")
+		replica.setPeers(damagedPeer)
+		replica.expectError(id, request.ErrUnavailable)
+		time.Sleep(2 * maxRepairDelay)
+		replica.expectError(id, request.ErrResultLost)
+
+		replica.setPeers(restoredPeer)
+		replica.expectError(id, request.ErrUnavailable)
+		time.Sleep(minRepairDelay)
+		replica.expectError(id, nil)
+	})
+}

@@ -26,7 +26,7 @@ func (shard *Shard) ReadCopy(id request.ID) (*Segment, error) {
 	if isDeleted {
 		return &Segment{Summary: summary, Deleted: true}, nil
 	}
-	subscription, err := shard.Subscribe(summary.Spec.Caller, id)
+	subscription, err := shard.subscribe(summary.Spec.Caller, id, true)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ func (shard *Shard) ReadCopy(id request.ID) (*Segment, error) {
 	}
 	spec := view.Spec
 	if view.IsFinished() && spec.KeepsBody {
-		kept, err := shard.ReadKeptBody(spec.Caller, id)
+		kept, err := shard.loadKeptBody(spec.Caller, id)
 		if err != nil {
 			return nil, err
 		}
