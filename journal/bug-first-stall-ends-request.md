@@ -10,7 +10,6 @@ server, but the limit of a single attempt can reach it.
 
 **Fix.** The rule applies only if the request has stalled on that server before.
 
-**Unchanged.** A runner that has seen only tiny prompts extrapolates their prefill time, so it finds such a hang later. It has no
-evidence that a shorter limit would spare a healthy prefill.
+A runner that had seen only tiny prompts found such a hang much later; see bug-hung-prefill-after-tiny-prompts.md.
 
 **Tests.** The two cases of `TestHangIsDetected` from "first stall of a large prompt".

@@ -51,6 +51,8 @@ type scenario struct {
 	options Options
 	// samplePrefill is the duration of the 64 earlier prefills, which had the request's size. The default is fastPrefill.
 	samplePrefill time.Duration
+	// sampleTokenCount, if positive, is their size instead.
+	sampleTokenCount int
 	// outlierPrefill, if positive, is the duration of one more.
 	outlierPrefill time.Duration
 	// sampleInterval, if positive, is the token interval of earlier replies.
@@ -212,7 +214,8 @@ func (scenario scenario) run(t *testing.T) {
 	run.detector = NewDetector(run.options)
 	run.detector.hasClientSample = !scenario.isCold && !scenario.hasOnlyProbeSamples
 	for index := 0; index < 64 && !scenario.isCold; index++ {
-		run.detector.AddPrefillSample(scenario.attempt.PromptTokenCount, cmp.Or(scenario.samplePrefill, fastPrefill))
+		sampleTokenCount := cmp.Or(scenario.sampleTokenCount, scenario.attempt.PromptTokenCount)
+		run.detector.AddPrefillSample(sampleTokenCount, cmp.Or(scenario.samplePrefill, fastPrefill))
 		if scenario.sampleInterval > 0 {
 			run.detector.model.AddTokenSample(nil, scenario.sampleInterval, 1)
 		}

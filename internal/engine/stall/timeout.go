@@ -138,7 +138,8 @@ func (detector *Detector) computeTimeout(stream *Stream, assessment *assessment)
 func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Duration) time.Duration {
 	attempt := &stream.attempt
 	explained := applyBackoff(assessment.baseTimeout, countTrue(assessment.mayBeSlow), assessment.mayBeSlow)
-	limit := max(timeout, applyBackoff(assessment.baseTimeout, 1+countTrue(assessment.mayBeSlow, attempt.MayBuffer), true))
+	limit := max(timeout, applyBackoff(assessment.baseTimeout, 1+countTrue(assessment.mayBeSlow, attempt.MayBuffer), false),
+		stream.computeSlowLimit(assessment))
 	switch {
 	case stream.isIrreversible() && !stream.canRelocateOutput() || stream.isStartingOnOnlyServer():
 		return max(timeout, applyBackoff(assessment.baseTimeout, maxLevel, true))
@@ -150,6 +151,17 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 		limit = applyBackoff(assessment.baseTimeout, 1, false) - minTimeout
 	}
 	return min(limit, cmp.Or(assessment.moveTime, limit))
+}
+
+// computeSlowLimit returns the allowance for an engine that is backoffFactor times slower than predicted. Before a first
+// move, it omits a prefill's extrapolation, which has already multiplied the fixed cost of the smaller prompts.
+func (stream *Stream) computeSlowLimit(assessment *assessment) time.Duration {
+	timeout := assessment.baseTimeout
+	if stream.isPrefilling() && !assessment.mayBeSlow && stream.attempt.AlternativeCount > 0 {
+		measured := stream.detector.model.EstimateMeasuredPrefill(stream.attempt.PromptTokenCount)
+		timeout = min(timeout, stream.computePrefillTimeout(measured))
+	}
+	return timeout * backoffFactor
 }
 
 // shouldMoveEarly reports whether a stream that may be buffered moves before the limit for buffered output. On a

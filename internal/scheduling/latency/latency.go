@@ -86,6 +86,15 @@ func (model *Model) EstimatePrefill(promptTokenCount int) Estimate {
 	return model.prefill.computeEstimate(max(1, promptTokenCount))
 }
 
+// EstimateMeasuredPrefill returns the upper bound of EstimatePrefill without the extrapolation from smaller prompts.
+func (model *Model) EstimateMeasuredPrefill(promptTokenCount int) time.Duration {
+	if !model.HasPrefillSample() {
+		return model.EstimatePrefill(promptTokenCount).Upper
+	}
+	measured, _ := model.prefill.computePeak(max(1, promptTokenCount))
+	return time.Duration(float64(measured) * model.prefill.getPeakFactor())
+}
+
 // EstimateTypicalPrefill returns EstimatePrefill for the mean prompt size.
 func (model *Model) EstimateTypicalPrefill() Estimate {
 	return model.EstimatePrefill(int(model.prefill.size.value))

@@ -57,21 +57,26 @@ func (estimator *prefillEstimator) computeEstimate(promptTokenCount int) Estimat
 	slope := max(0, (estimator.product.value-meanSize*meanDuration)/variance)
 	mean := meanDuration + slope*(size-meanSize)
 
-	upper := estimator.computePeak(promptTokenCount) * (1 + deviationCount/sampleCount)
+	measured, extrapolated := estimator.computePeak(promptTokenCount)
+	upper := max(float64(measured), extrapolated) * estimator.getPeakFactor()
 	upper = min(max(1, upper), float64(24*time.Hour)) // The conversion and callers' multiples must not overflow.
 	return Estimate{Mean: time.Duration(min(max(1, mean), upper)), Upper: time.Duration(upper)}
 }
 
-// computePeak returns the longest prefill, in nanoseconds, of the size classes up to that of promptTokenCount, or of
-// the next larger class if those are empty. The nearest class is extrapolated in proportion to the size.
-func (estimator *prefillEstimator) computePeak(promptTokenCount int) float64 {
+// getPeakFactor returns the margin on a peak, which shrinks with the number of samples.
+func (estimator *prefillEstimator) getPeakFactor() float64 {
+	return 1 + deviationCount/float64(estimator.duration.sampleCount)
+}
+
+// computePeak returns the longest prefill of the size classes up to that of promptTokenCount, or of the next larger class
+// if those are empty, and the nearest class's extrapolation in proportion to the size, in nanoseconds. It needs a sample.
+func (estimator *prefillEstimator) computePeak(promptTokenCount int) (longest time.Duration, extrapolated float64) {
 	var nearest prefillPeak
-	var longest time.Duration
 	lastClass := getSizeClass(promptTokenCount)
 	for class := 0; class <= lastClass || nearest.size == 0; class++ {
 		if peak := selectLongerPeak(estimator.currentPeaks[class], estimator.previousPeaks[class]); peak.size > 0 {
 			nearest, longest = peak, max(longest, peak.duration)
 		}
 	}
-	return max(float64(longest), float64(nearest.duration)*float64(promptTokenCount)/float64(nearest.size))
+	return longest, float64(nearest.duration) * float64(promptTokenCount) / float64(nearest.size)
 }

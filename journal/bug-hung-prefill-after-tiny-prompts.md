@@ -1,0 +1,22 @@
+# A hung large prompt waited for 19 minutes after only tiny ones
+
+**Found by** a model-run test on real processes.
+
+**Symptom.** A prompt of 22,000 tokens hung on one of four working servers, and had no token after 400 s. After earlier
+prompts of the same size, it moved after 225 s.
+
+**Cause.** Two margins multiplied. The latency model scales the longest prefill of 20 tokens, which is mostly fixed cost,
+in proportion to the size. The limit of a single silent stream was ten times that extrapolation.
+
+**Fix.** Before a first move, the factor of ten applies only to measured prefills and to the allowance for a cache miss.
+The extrapolation itself remains a lower bound, because an engine on a CPU can really be that slow. A request on a pool's only
+server, or one that has stalled on another, keeps the former limit.
+
+**Cost.** On a busy server, a healthy prefill is repeated once if it exceeds the extrapolation, 10 ms per token, and ten times
+the longest measured prefill. On an otherwise idle server, the extrapolation was already the limit.
+
+**Not changed: distant stalls between tokens add up.** After two of them, a reply's timeout is 20 s instead of 2 s, however
+far apart they were, and it grows no further. Resetting the count on progress is unsafe: an aborted tool call is generated
+again, so a call that is buffered after many tokens would reset the count and be aborted each time.
+
+**Tests.** The cases "large prompt after only tiny ones" and "distant stalls back off only once" of `TestHangIsDetected`.
