@@ -19,6 +19,8 @@ const (
 	maxBodyBytes   = 64 << 10
 	// drainTimeout bounds the wait for the end of a body whose content is complete.
 	drainTimeout = 20 * time.Millisecond
+	// maxUnusedDuration is the age up to which a new connection counts as open. Engines close an idle one after about 5 s.
+	maxUnusedDuration = time.Second
 )
 
 var (
@@ -77,12 +79,7 @@ func (pool *connectionPool) sendRequest(ctx context.Context, server string, requ
 		}
 		reuseError = err
 	}
-	connection, err := pool.dialServer(ctx, server)
-	if err == nil {
-		if err = request.waitBeforeWrite(ctx); err != nil {
-			connection.close()
-		}
-	}
+	connection, err := pool.dialForRequest(ctx, server, &request)
 	switch {
 	case err == nil:
 		return pool.exchangeHeaders(ctx, connection, request)
@@ -90,6 +87,25 @@ func (pool *connectionPool) sendRequest(ctx context.Context, server string, requ
 		return nil, reuseError // The request may have crashed the server.
 	default:
 		return nil, fmt.Errorf("%w: %w", ErrUnreached, err)
+	}
+}
+
+// dialForRequest returns a new connection after request.WaitBeforeWrite. It dials again after a wait in which the server may
+// have closed the connection as idle. socket.isStale cannot tell, because a TLS session ticket may precede the first request.
+// The limit doubles, so that a wait that is always long cannot repeat for ever.
+func (pool *connectionPool) dialForRequest(ctx context.Context, server string, request *Request) (*connection, error) {
+	for maxWait := maxUnusedDuration; ; maxWait *= 2 {
+		connection, err := pool.dialServer(ctx, server)
+		if err != nil {
+			return nil, err
+		}
+		dialTime := time.Now()
+		if err = request.waitBeforeWrite(ctx); err == nil && time.Since(dialTime) <= maxWait {
+			return connection, nil
+		}
+		if connection.close(); err != nil {
+			return nil, err
+		}
 	}
 }
 
