@@ -19,4 +19,4 @@ sidecars. The existing stop message would fail a reply whose call has just been 
 generate a long call twice.
 
 **Test:** `TestOnlyReplyOfNewCellLeavesSlowServer` and `TestReplyLeavesServerThatSlowedDownBeforeFailover`.
-`TestLongToolCallLeavesSlowServer` is expected to fail.
+`TestLongToolCallLeavesSlowServer` and `TestReplyThatIsSlowFromItsStartLeavesServer` are expected to fail.

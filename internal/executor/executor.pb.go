@@ -270,7 +270,7 @@ func (*Command_ClaimDelivery) isCommand_Operation() {}
 type Poll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The request's serial if Summary.was_polled has yet to be set, and otherwise 0.
+	// The request's serial if Summary.was_polled has yet to be set or poll_clock renewed, and otherwise 0.
 	Serial        uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -16,7 +16,7 @@ func TestLeaderThatIgnoresPollFieldAcknowledgesCommand(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer opened.Close()
 	id := request.NewID(0, time.Now())
-	command := buildPollCommand(&request.Summary{Id: id[:], Serial: 1})
+	command := buildPollCommand(&request.Summary{Id: id[:], Serial: 1}, true)
 	command.Poll = nil
 	testutil.ExpectEqual(t, "cancelled ID", request.ID{}, request.ID(command.GetCancel().GetId()))
 	shardLeader := &leader{ctx: t.Context(), service: &Service{name: "local"}, state: opened.GetShards()[0]}

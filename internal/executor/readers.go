@@ -130,12 +130,15 @@ type subscriberState struct {
 	hasReceivedPoll      bool
 	// isPolled reports that the last client only polled. It may do so as rarely as AbandonAfter allows.
 	isPolled bool
+	// inheritedPollClock is Summary.PollClock until this leader receives a report.
+	inheritedPollClock int64
 	// isLost is set while the job has been told that it has no reader.
 	isLost bool
 }
 
 func (subscribers *subscriberState) initialize(summary *request.Summary) {
 	subscribers.isAbandonable, subscribers.isPolled = summary.IsAbandonable(), summary.WasPolled
+	subscribers.inheritedPollClock = summary.PollClock
 }
 
 func (service *Service) startReaderTracking(ctx context.Context) {
@@ -187,6 +190,7 @@ func (job *job) checkReaders(graceReportCount int64) {
 	subscribers := &job.subscribers
 	subscribers.missedReportCount++
 	subscribers.reportCountSincePoll++
+	job.expireInheritedPoll()
 	isAbandoned := subscribers.missedReportCount > graceReportCount
 	if isAbandoned {
 		job.post(lifecycle.Aborted{Failure: lifecycle.NewAbandonedFailure(job.leader.service.options.AbandonAfter)})
@@ -228,6 +232,7 @@ func (job *job) recordReader(replica string, isPoll bool) {
 		job.post(lifecycle.ReaderReturned{})
 	}
 	subscribers.missedReportCount, subscribers.isPolled, subscribers.isLost = 0, isPoll, false
+	subscribers.inheritedPollClock = 0
 	if !isPoll && job.getReader() != replica {
 		job.reader.Store(&replica)
 	}

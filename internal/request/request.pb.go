@@ -917,7 +917,9 @@ type Summary struct {
 	// The staged outputs of attempts that ended early, in order. They stay stored, so that stored output only grows.
 	DiscardedOutputs []*OutputRange `protobuf:"bytes,22,rep,name=discarded_outputs,json=discardedOutputs,proto3" json:"discarded_outputs,omitempty"`
 	// Set by the first status call for an abandonable request, so that a later leader expects the next one.
-	WasPolled     bool `protobuf:"varint,23,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
+	WasPolled bool `protobuf:"varint,23,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
+	// Shard clock of the last committed status call, or 0 if an earlier release applied it.
+	PollClock     int64 `protobuf:"varint,24,opt,name=poll_clock,json=pollClock,proto3" json:"poll_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,6 +1115,13 @@ func (x *Summary) GetWasPolled() bool {
 	return false
 }
 
+func (x *Summary) GetPollClock() int64 {
+	if x != nil {
+		return x.PollClock
+	}
+	return 0
+}
+
 // OutputRange is stored output that readers do not see.
 type OutputRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1251,7 +1260,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\ris_readerless\x18\f \x01(\bR\fisReaderless\"6\n" +
 	"\x06Runner\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd3\a\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf2\a\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x122\n" +
@@ -1282,7 +1291,9 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\rstaged_output\x18\x15 \x01(\v2\x1f.lengthwise.request.OutputRangeR\fstagedOutput\x12L\n" +
 	"\x11discarded_outputs\x18\x16 \x03(\v2\x1f.lengthwise.request.OutputRangeR\x10discardedOutputs\x12\x1d\n" +
 	"\n" +
-	"was_polled\x18\x17 \x01(\bR\twasPolled\"n\n" +
+	"was_polled\x18\x17 \x01(\bR\twasPolled\x12\x1d\n" +
+	"\n" +
+	"poll_clock\x18\x18 \x01(\x03R\tpollClock\"n\n" +
 	"\vOutputRange\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\x04R\n" +
 	"byteOffset\x12\x1d\n" +

@@ -232,6 +232,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.DeliveryClaimant = m.DeliveryClaimant
 	r.StagedOutput = m.StagedOutput.CloneVT()
 	r.WasPolled = m.WasPolled
+	r.PollClock = m.PollClock
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -935,6 +936,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PollClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PollClock))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.WasPolled {
 		i--
 		if m.WasPolled {
@@ -1494,6 +1502,9 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.WasPolled {
 		n += 3
+	}
+	if m.PollClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PollClock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3839,6 +3850,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasPolled = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PollClock", wireType)
+			}
+			m.PollClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PollClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6323,6 +6353,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasPolled = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PollClock", wireType)
+			}
+			m.PollClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PollClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

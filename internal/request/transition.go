@@ -75,7 +75,7 @@ func (view *View) ApplyStop(entry *Entry, record *Stop) bool {
 	}
 	if record.WasPolled && !view.IsFinished() {
 		view.Summary = view.WithSpec(view.Spec)
-		view.WasPolled = true
+		view.WasPolled, view.PollClock = true, entry.Clock
 		return true
 	}
 	if !view.isAttemptOpen(record.Attempt) {

@@ -62,3 +62,52 @@ func TestUnacknowledgedPollFailsNoStatusCall(t *testing.T) {
 		testutil.ExpectEqual(t, "status", "running", c.readStatusField(follower, id, "status").Str)
 	})
 }
+
+// restartLeaders changes the leader every 20 s for 80 s, and calls afterRestart 10 s after each change.
+func (c *cluster) restartLeaders(afterRestart func()) {
+	for range 4 {
+		c.findLeader().terminateProcess(nil)()
+		time.Sleep(10 * time.Second)
+		afterRestart()
+		time.Sleep(10 * time.Second)
+	}
+}
+
+func (c *cluster) countRunningGenerations() (runningCount int) {
+	for _, s := range c.servers {
+		runningCount += s.process.GetStatus().RunningCount
+	}
+	return runningCount
+}
+
+func TestPollExpiresAcrossLeaderChanges(t *testing.T) {
+	runScript(t, func(c *cluster, leader, _ *replica) {
+		id := c.submitAndDisconnect("a", 8000, "")
+		c.readStatusField(leader, id, "status")
+		c.restartLeaders(func() {})
+		testutil.ExpectEqual(t, "generations 80 s after the only poll", 0, c.countRunningGenerations())
+	})
+}
+
+func TestPolledRequestKeepsRunningAcrossLeaderChanges(t *testing.T) {
+	runScript(t, func(c *cluster, leader, _ *replica) {
+		id := c.submitAndDisconnect("a", 8000, "")
+		c.readStatusField(leader, id, "status")
+		c.restartLeaders(func() {
+			testutil.ExpectEqual(t, "generations 20 s after a poll", 1, c.countRunningGenerations())
+			testutil.ExpectEqual(t, "status", "running", c.readStatusField(leader, id, "status").Str)
+		})
+	})
+}
+
+func TestUnreadRequestIsCancelledAcrossLeaderChanges(t *testing.T) {
+	runScript(t, func(c *cluster, leader, _ *replica) {
+		id := c.submitAndDisconnect("a", 8000, "")
+		c.restartLeaders(func() {})
+		var violation error
+		if status := c.readStatusField(leader, id, "status").Str; status != "failed" {
+			violation = fmt.Errorf("status=%s after 80 s without a reader, expected failed", status)
+		}
+		testutil.ExpectKnownBug(t, violation)
+	})
+}

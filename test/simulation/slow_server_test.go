@@ -55,6 +55,22 @@ func TestReplyLeavesServerThatSlowedDownBeforeFailover(t *testing.T) {
 	})
 }
 
+func TestReplyThatIsSlowFromItsStartLeavesServer(t *testing.T) {
+	runScript(t, func(c *cluster, _, _ *replica) {
+		for _, s := range c.servers { // The request's server is not known before it starts.
+			c.requireNoError(s.process.SetFaults(simserver.Faults{SlowdownFactor: 30}))
+		}
+		id := c.submitAndDisconnect("a", 200, "a")
+		for _, s := range c.servers {
+			if s.process.GetStatus().RunningCount == 0 {
+				c.requireNoError(s.process.SetFaults(simserver.Faults{}))
+			}
+		}
+		testutil.ExpectEqual(t, "running generations", 1, c.countRunningGenerations())
+		testutil.ExpectKnownBug(t, c.checkLeavesSlowServer(id))
+	})
+}
+
 func TestLongToolCallLeavesSlowServer(t *testing.T) {
 	runScript(t, func(c *cluster, leader, _ *replica) {
 		c.startBurst(16, 100)
