@@ -17,8 +17,11 @@ parser's, without their logprobs, and relayed ones end with `length`.
 `TestMalformedCallThatSGLangCompletesEndsWithLength`, and `TestStopStringInsideCallLeavesItNotRunnable` on the real engines.
 
 **Open.** An unstreamed client still gets the other defects of a streaming parser for a call in an unusual form, such as
-invalid arguments from vLLM's `hermes` if they precede the name. Not streaming such requests would end their preemption
-and stall detection, and was not tried. `TestUnstreamedCallHasNoDefectOfStreamingParser` is the expected failure.
+invalid arguments from vLLM's `hermes` if they precede the name. `TestUnstreamedCallHasNoDefectOfStreamingParser` is the expected
+failure. It passed with a three-line trial that sends unstreamed requests with tools without a stream, but the trial was
+not kept. Such an attempt shows no progress, so a preemption would discard all of its tokens, and a hung server would
+hold it for 2,000 s. That would affect every agent, for a defect of rare replies. Repeating only a reply with invalid
+arguments was not tried, because that detects neither markup in the text nor arguments that the parser has closed.
 
 **Two more cases,** from a later model-run test, are fixed:
 

@@ -117,7 +117,10 @@ func TestCutAtEveryEventGivesExactReply(t *testing.T) {
 			t.Logf("%d attempts, %v", cut.Number, cut.result.Usage)
 			testutil.ExpectEqual(t, "at least the expected number of attempts", true, cut.Number >= testCase.minAttemptCount)
 			expectSameReply(t, uncut, cut)
-			testutil.ExpectEqual(t, "pinned", testCase.name == "streamed schema" && tiny.name != "llamacpp", cut.isPinned)
+			isPinned := testCase.name == "streamed schema" && tiny.name != "llamacpp"
+			testutil.ExpectEqual(t, "the uncut reply is pinned", isPinned, uncut.isPinned)
+			// On SGLang, a continuation of the reasoning withholds the answer instead.
+			testutil.ExpectEqual(t, "the cut reply is pinned", isPinned && tiny.name != "sglang", cut.isPinned)
 			uncutText, uncutReasoning := openai.ExtractChannels(uncut.Output)
 			for expected, actual := range map[string]string{testCase.expectedText: uncutText, testCase.expectedReasoning: uncutReasoning} {
 				if expected != "" { // Engines differ in the line feeds beside the markers.
