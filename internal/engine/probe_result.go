@@ -41,6 +41,12 @@ func (pool *Pool) IsProbingReasoning() bool {
 	return pool.IsProbing() && pool.prober.getEarlyProfile().getMode(true) == ContinuationAuto
 }
 
+// HasFailedProbe reports whether a probe has turned a channel off, which a newer result could turn on.
+func (pool *Pool) HasFailedProbe() bool {
+	configured, profile := pool.prober.configured, pool.prober.getProfile()
+	return configured.mayContinueText() && !profile.mayContinueText() || configured.mayContinueAll() && !profile.mayContinueAll()
+}
+
 // StartProbe starts the initial probe of a pool with Options.DefersProbe, unless it has a result.
 func (pool *Pool) StartProbe() { pool.prober.start() }
 
@@ -63,10 +69,10 @@ func (pool *Pool) GetProbeResult() (ProbeResult, bool) {
 func (pool *Pool) SetProbeResult(result ProbeResult, sender string) {
 	result.Reasoning = cmp.Or(result.Reasoning, ContinuationAuto) // Cluster version 1 has no such value.
 	switch prober := pool.prober; {
-	case !pool.IsProbing():
-		prober.enableContinuation(result, sender)
 	case result.Age >= MaxProbeResultAge:
 		prober.start()
+	case !pool.IsProbing():
+		prober.enableContinuation(result, sender)
 	default:
 		prober.stop()
 		prober.samplerProfile.Store(&result.Sampler)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"time"
 
 	"lengthwise/internal/base/timing"
@@ -10,7 +11,8 @@ import (
 )
 
 const (
-	probeResultInterval = 50 * time.Millisecond
+	probeResultInterval  = 50 * time.Millisecond
+	probeRefreshInterval = time.Second
 	// probingShard's leader runs the initial continuation probes for the whole cluster.
 	probingShard = 0
 )
@@ -35,7 +37,9 @@ func (replica *replica) startProbeResultExchange() {
 func (replica *replica) startProbeResultRequests(pool *pool) {
 	replica.startWorker(func(ctx context.Context) {
 		for start := time.Now(); pool.enginePool.IsProbing(); {
-			if leaderName, _ := replica.node.GetLeader(probingShard); leaderName == replica.addresses.Name {
+			leaderName, _ := replica.node.GetLeader(probingShard)
+			if leaderName == replica.addresses.Name && replica.node.IsCurrent(probingShard) {
+				replica.updateTopology(replica.loadSettings) // That shard's log names the drained servers.
 				pool.enginePool.StartProbe()
 			}
 			for _, member := range replica.node.GetMembers() {
@@ -45,7 +49,22 @@ func (replica *replica) startProbeResultRequests(pool *pool) {
 				return
 			}
 		}
+		timing.RunPeriodically(ctx, probeRefreshInterval, func() { replica.requestNewerProbeResult(pool) })
 	})
+}
+
+// requestNewerProbeResult asks one peer, in case this replica has missed the broadcast of a repeated probe.
+func (replica *replica) requestNewerProbeResult(pool *pool) {
+	if !pool.isServing.Load() || !pool.enginePool.HasFailedProbe() {
+		return
+	}
+	members := replica.node.GetMembers()
+	for _, index := range rand.Perm(len(members)) {
+		peer := members[index].Name
+		if peer != replica.addresses.Name && replica.transport.Send(peer, kindProbeResultRequest, []byte(pool.model)) {
+			return
+		}
+	}
 }
 
 func (replica *replica) sendProbeResult(peer string, model []byte) {

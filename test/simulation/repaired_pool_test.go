@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
+
+	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simserver"
@@ -72,4 +75,32 @@ func checkRepairedPool(c *cluster) {
 	c.findBusiestServer().killProcess()
 	time.Sleep(15 * time.Second)
 	c.expectState(id, `["completed",2]`)
+}
+
+func TestReplicaThatMissedRepeatedProbeContinuesReplies(t *testing.T) {
+	runConfiguredScript(t, 2, func(c *cluster) {
+		c.quirks = simserver.Quirks{Continuation: simserver.ContinuationIgnore}
+		enableProbe(c)
+	}, func(c *cluster) {
+		leader := c.findLeader()
+		follower := c.listFollowers(leader)[0]
+		c.quirks = simserver.Quirks{}
+		for _, s := range c.servers {
+			s.killProcess()
+		}
+		time.Sleep(10 * time.Second)
+		for _, s := range c.servers {
+			s.startProcess()
+		}
+		c.network.SetRejected(follower.Name, follower.listPeerNames(), true) // No retransmission delivers the result.
+		time.Sleep(10 * time.Second)
+		c.requireStatus(leader.buildShortRequest(), http.StatusOK)
+		time.Sleep(5 * time.Second)
+		c.network.SetRejected(follower.Name, follower.listPeerNames(), false)
+		time.Sleep(15 * time.Second)
+		for _, r := range c.replicas {
+			body := c.requireStatus(httpCall{address: r.Admin, path: "/admin/v1/status"}, http.StatusOK).body
+			testutil.ExpectEqual(t, "continuation of "+r.Name, "prefill", gjson.GetBytes(body, "pools.0.continuation").Str)
+		}
+	})
 }
