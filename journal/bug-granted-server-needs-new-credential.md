@@ -22,3 +22,6 @@ Four runs on real processes then completed all of 968 requests.
 **Test:** `TestRollingRestartOntoServersWithNewCredentialFailsNoRequest`.
 
 **Cost:** during such a rollout one replica may lead all shards, and the first requests of a leader wait for the transfer.
+
+The rejections of an unlisted server do not count toward `maxRejectionCount`. If no leader has its key, the backoff and
+`max_wait` bound them: a request ends with that rejection after 7 attempts (`TestKeyRejectionsOfUnlistedServerEndByMaxWait`).

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"lengthwise/internal/config"
+	"lengthwise/internal/scheduling/scheduler"
+	"lengthwise/internal/testing/testutil"
 )
 
 // setServersOfAllPools replaces the configuration of later starts and reloads.
@@ -91,4 +93,43 @@ func TestRollingRestartOntoServersWithNewCredentialFailsNoRequest(t *testing.T) 
 			})
 		})
 	}
+}
+
+// Only the cell's host lists the server, which rejects the key of every replica. So no other leader could do better.
+func TestKeyRejectionsOfUnlistedServerEndByMaxWait(t *testing.T) {
+	var servers []config.Server
+	runConfiguredScript(t, 2, func(c *cluster) {
+		c.ShardCount, c.SlotCount = 3, 8
+		c.config = c.buildConfig()
+		servers = c.config.Pools[0].Servers
+		c.setServersOfAllPools(servers[:1])
+	}, func(c *cluster) {
+		time.Sleep(10 * time.Second)
+		host := c.findTarget(cellHost, newRandom(1))
+		c.setServersOfAllPools(servers[1:])
+		for _, r := range c.listFollowers(host) {
+			r.stopInOrder()
+			r.startProcess()
+			c.requireNoError(waitUntilSuccess(c.checkReady))
+		}
+		time.Sleep(15 * time.Second)
+		defer c.serveWithErrors(func(request *http.Request) int {
+			if request.URL.Path == chatPath {
+				return http.StatusUnauthorized
+			}
+			return 0
+		})()
+		var calls sync.WaitGroup
+		for index := range 6 {
+			calls.Go(func() {
+				call := c.replicas[0].buildShortRequest()
+				call.idempotencyKey = fmt.Sprint(index)
+				if reply, err := c.sendCall(call, scheduler.DefaultMaxWait+time.Second); c.checkNoError(err) {
+					testutil.ExpectEqual(t, "the error names the key: "+string(reply.body), true,
+						strings.Contains(string(reply.body), "upstream_authentication_failed"))
+				}
+			})
+		}
+		calls.Wait()
+	})
 }
