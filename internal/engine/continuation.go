@@ -122,8 +122,7 @@ func (pool *Pool) requeueContinuation(server string, hasReasoning bool) Outcome 
 }
 
 func newUnsupportedOutcome() Outcome {
-	return newGatewayErrorOutcome("continuation_unsupported",
-		"The generation was interrupted, and no server can continue it.")
+	return newFinishedOutcome(&request.Result{Failure: openai.NewContinuationUnsupportedFailure()})
 }
 
 func newLengthOutcome(attempt *Attempt) Outcome {

@@ -15,7 +15,7 @@ const (
 
 // CountPromptTokens asks one server for the size of a chat request's prompt. It returns false without an answer.
 func (pool *Pool) CountPromptTokens(ctx context.Context, chatBody []byte) (tokenCount int, isKnown bool) {
-	servers := *pool.servers.Load()
+	servers := pool.listActiveServers()
 	if len(servers) == 0 {
 		return 0, false
 	}

@@ -10,7 +10,7 @@ func (pool *Pool) FindPinCause(spec *request.Spec) string {
 	switch {
 	case pool.CanPreempt(spec):
 		return ""
-	case !pool.CanContinue(), pool.isProbeInconclusive():
+	case !pool.HasContinuingServer(), pool.isProbeInconclusive():
 		return request.PinCauseContinuation
 	case pool.getCutPolicy(spec, false).continuesText && openai.HasTrait(spec, openai.HistoryTraits):
 		return request.PinCauseSampling

@@ -59,17 +59,25 @@ func (pool *Pool) CanContinue() bool {
 // CanContinueOn reports whether a reply with output may be placed on server. If no
 // server is left for such a reply, it is true for all, so that the reply ends in an error.
 func (pool *Pool) CanContinueOn(server string) bool {
-	isEligible := Profile.mayContinueText
-	if pool.prober.getProfile().continuesReasoning() && pool.records.hasServer(Profile.mayContinueAll) {
-		isEligible = Profile.mayContinueAll
-	}
+	isEligible := pool.selectEligibilityTest()
 	return isEligible(pool.records.getProfile(server)) || !pool.records.hasServer(isEligible)
 }
 
-// CanPreempt reports whether a pause leaves the reply's text and the distribution of its remainder unchanged.
-func (pool *Pool) CanPreempt(spec *request.Spec) bool { return pool.CanPreemptAfter(spec, 0) }
+// selectEligibilityTest returns the test that the profile of a server must pass for a continuation.
+func (pool *Pool) selectEligibilityTest() func(Profile) bool {
+	if pool.prober.getProfile().continuesReasoning() && pool.records.hasServer(Profile.mayContinueAll) {
+		return Profile.mayContinueAll
+	}
+	return Profile.mayContinueText
+}
 
-// CanPreemptAfter is CanPreempt for a reply of tokenCount tokens. A long one can outgrow the engine's logit_bias.
+// CanPreempt reports whether a pause leaves the reply's text and the distribution of its remainder unchanged.
+func (pool *Pool) CanPreempt(spec *request.Spec) bool {
+	return pool.CanPreemptAfter(spec, 0) && pool.HasContinuingServer()
+}
+
+// CanPreemptAfter is CanPreempt for a reply of tokenCount tokens, whichever servers are in service. A long reply can
+// outgrow the engine's logit_bias.
 func (pool *Pool) CanPreemptAfter(spec *request.Spec, tokenCount int) bool {
 	return pool.getCutPolicy(spec, false).continuesText && !pool.losesSamplerState(spec, tokenCount) &&
 		!pool.isProbeInconclusive()
@@ -104,7 +112,7 @@ func (pool *Pool) getMaxRestorableTokenCount(spec *request.Spec) int {
 // CanRecover reports whether the request survives the loss of its attempt at any time, unless its output pins it.
 func (pool *Pool) CanRecover(spec *request.Spec) bool {
 	policy := pool.getCutPolicy(spec, false)
-	return policy.continuesText && !pool.losesSamplerState(spec, 0) || policy.isUnstreamed
+	return policy.continuesText && !pool.losesSamplerState(spec, 0) && pool.HasContinuingServer() || policy.isUnstreamed
 }
 
 // CanResume reports whether another attempt can follow output that has not pinned the request.

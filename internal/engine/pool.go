@@ -127,6 +127,7 @@ type Pool struct {
 	startTime time.Time
 
 	servers            atomic.Pointer[[]string]
+	availability       availabilityState
 	coalescingInterval atomic.Int64
 	// countPermits holds one value for each running CountPromptTokens.
 	countPermits chan struct{}

@@ -108,7 +108,7 @@ func (prober *prober) runInitialProbe(ctx context.Context) {
 	}
 	retryDelay, remainingWait := minProbeRetryDelay, initialProbeWait
 	for serverIndex := 0; ctx.Err() == nil && prober.pool.IsProbing(); {
-		if servers := *prober.pool.servers.Load(); len(servers) > 0 {
+		if servers := prober.pool.listActiveServers(); len(servers) > 0 {
 			if len(servers) == 1 {
 				remainingWait = maxProbeWait
 			}

@@ -112,7 +112,11 @@ func (job *job) applyEffect(effect lifecycle.Effect) {
 	case lifecycle.AttachAttempt:
 		job.attachAttempt()
 	case lifecycle.PreemptAttempt:
-		job.attempt.Load().handle.Preempt()
+		if job.tokenCount.Load() > 0 && !job.HasContinuingServer() { // A sidecar does not know which servers are in service.
+			job.post(lifecycle.Pinned{})
+		} else {
+			job.attempt.Load().handle.Preempt()
+		}
 	case lifecycle.StopAttempt:
 		job.attempt.Load().isStopping.Store(true)
 		job.attempt.Load().handle.Stop()

@@ -44,6 +44,12 @@ func (job *job) CanPreempt(spec *request.Spec) bool {
 	return pool != nil && pool.EnginePool.CanPreempt(spec)
 }
 
+// HasContinuingServer implements lifecycle.Pool.
+func (job *job) HasContinuingServer() bool {
+	pool := job.getPool()
+	return pool == nil || pool.EnginePool.HasContinuingServer()
+}
+
 // CanResume implements lifecycle.Pool.
 func (job *job) CanResume(spec *request.Spec, output request.Output) bool {
 	pool := job.getPool()

@@ -74,7 +74,16 @@ func (replica *replica) startTopologyMonitors() {
 	replica.startWorker(func(ctx context.Context) {
 		timing.RunNowAndPeriodically(ctx, settingsInterval, func() { replica.updateTopology(replica.loadSettings) })
 	})
+	replica.startWorker(func(ctx context.Context) {
+		timing.RunPeriodically(ctx, cell.TickInterval, replica.refreshFailedServers)
+	})
 	replica.startDiscovery()
+}
+
+func (replica *replica) refreshFailedServers() {
+	for _, pool := range replica.pools.listPools() {
+		pool.enginePool.SetFailedServers(replica.cells.ListFailedServers(pool.model))
+	}
 }
 
 // startDiscovery starts a worker for each pool that needs one and has none.
@@ -154,9 +163,13 @@ func (replica *replica) configurePool(state *topologyState, source settings.Pool
 	}
 	pool, servers := replica.pools.findPool(source.Model), state.overrides.ResolveServers(source)
 	urls, cellServers := make([]string, len(servers)), make([]cell.Server, len(servers))
+	var drainingURLs []string
 	for index, server := range servers {
-		urls[index], cellServers[index] = server.URL, cell.Server(server)
+		if urls[index], cellServers[index] = server.URL, cell.Server(server); server.Draining {
+			drainingURLs = append(drainingURLs, server.URL)
+		}
 	}
+	pool.enginePool.SetDrainingServers(drainingURLs)
 	pool.enginePool.SetServers(urls)
 	replica.configureRunners(source.Model, servers)
 	maxWait := scheduler.MaxWait

@@ -163,7 +163,8 @@ func (attempt *attempt) tryPreemptLocked() bool {
 }
 
 func (attempt *attempt) drainLocked() {
-	if attempt.end == nil && attempt.output.getEnd().tokenCount >= attempt.job.start.QuantumTokenCount {
+	if attempt.end == nil && attempt.output.getEnd().tokenCount >= attempt.job.start.QuantumTokenCount &&
+		attempt.job.pool.HasContinuingServer() {
 		attempt.tryPreemptLocked()
 	}
 }

@@ -21,6 +21,8 @@ type server struct {
 	contextLength int
 	// maxInputTokenCount is simserver.Options.MaxInputTokenCount.
 	maxInputTokenCount int
+	// ignoresContinuation selects simserver.ContinuationIgnore.
+	ignoresContinuation bool
 }
 
 var serverFaultKinds = []*faultKind{
@@ -92,9 +94,12 @@ func (s *server) startProcess() {
 }
 
 func (s *server) listenAndServe() error {
-	c := s.cluster
+	c, quirks := s.cluster, s.cluster.quirks
+	if s.ignoresContinuation {
+		quirks.Continuation = simserver.ContinuationIgnore
+	}
 	started, err := simserver.New(simserver.Options{
-		Name: s.name, SlotCount: c.SlotCount, RefuseWhenFull: c.RefuseWhenFull, TimeScale: c.TimeScale, Quirks: c.quirks, Log: c.attemptLog,
+		Name: s.name, SlotCount: c.SlotCount, RefuseWhenFull: c.RefuseWhenFull, TimeScale: c.TimeScale, Quirks: quirks, Log: c.attemptLog,
 		ContextLength: s.contextLength, MaxInputTokenCount: s.maxInputTokenCount,
 	})
 	if err != nil {

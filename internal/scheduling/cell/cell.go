@@ -52,8 +52,9 @@ type Cell struct {
 	usableSlotCount, configuredSlotCount int
 	// criticalStartCount and slotShortage are those of the last scheduler.Decisions.
 	criticalStartCount, slotShortage int
-	// hasContinuingServer tells that a server with usable slots continues replies.
+	// hasContinuingServer tells that a server continues replies, and is in service or was so within maxPause.
 	hasContinuingServer bool
+	maxPause            time.Duration
 	// medianTokenInterval is that of the servers in service, or 0.
 	medianTokenInterval time.Duration
 	// probeDispatchDelay is the time, beyond its prefill, from the grant to the first token of the last job that was

@@ -40,6 +40,8 @@ type server struct {
 	prefillEndTime time.Time
 	// continuationTime is the time before which the server gets no continuation.
 	continuationTime time.Time
+	// recoveryDeadline is the time until which continuations wait for the server if it is down or ejected.
+	recoveryDeadline time.Time
 	// tokenBudget is the number of KV tokens that the cell's jobs may use, or 0 if unknown.
 	tokenBudget int
 	// tokenCapacity is the reported size of the KV cache.
@@ -74,6 +76,7 @@ func (server *server) isActive() bool { return server.isOwned && !server.isDrain
 func (input Configure) applyTo(cell *Cell) {
 	cell.scheduler.SetOptions(input.Scheduler, cell.now)
 	cell.maxWait, cell.configuredSlotCount = cmp.Or(input.Scheduler.MaxWait, scheduler.DefaultMaxWait), 0
+	cell.maxPause = cmp.Or(input.Scheduler.MaxPause, scheduler.DefaultMaxPause)
 	isOwned := make(map[string]bool, len(input.Servers))
 	for _, configured := range input.Servers {
 		server := cell.ensureServer(configured.URL)
@@ -106,11 +109,15 @@ func (cell *Cell) refreshPoolSummary() {
 	intervals := make([]time.Duration, 0, len(cell.servers))
 	cell.hasContinuingServer, cell.medianTokenInterval = false, 0
 	for _, server := range cell.servers {
-		if !server.isActive() || server.state != capacity.StateClosed {
+		if !server.isActive() {
 			continue
 		}
-		cell.hasContinuingServer = cell.hasContinuingServer || !cell.now.Before(server.continuationTime)
-		if interval := cell.scheduler.GetServerTokenInterval(server.url); interval > 0 {
+		isClosed, canContinue := server.state == capacity.StateClosed, !cell.now.Before(server.continuationTime)
+		if isClosed && canContinue {
+			server.recoveryDeadline = cell.now.Add(cell.maxPause)
+		}
+		cell.hasContinuingServer = cell.hasContinuingServer || canContinue && cell.now.Before(server.recoveryDeadline)
+		if interval := cell.scheduler.GetServerTokenInterval(server.url); isClosed && interval > 0 {
 			intervals = append(intervals, interval)
 		}
 	}

@@ -257,6 +257,8 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *requ
 	if reservation.link.isContextTooShort(reservation) {
 		pool := reservation.pool
 		reservation.moveTo(cmp.Or(pool.selectLink(reservation, nil), pool.findLongestContextLink()))
+	} else if end == cell.EndCannotContinue { // A cell without a continuing server would grant the same slot again.
+		reservation.leaveUnsuitableCell()
 	}
 }
 

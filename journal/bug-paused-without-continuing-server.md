@@ -1,0 +1,25 @@
+# Replies stayed paused without a server that could continue them
+
+**Found by** a model-run test of an earlier fix, on real processes.
+
+**Symptom.** One of two servers could continue replies, and it was drained. Short requests still preempted the replies on
+the other server, and 11 of 16 stayed paused. That server had no free slot, because it was granted to them again and again.
+A dead or ejected server had the same effect, and so had a cell without such a server beside one with it.
+
+**Cause.** The cell counted the servers in service, and granted any of them when none could continue, so that the executor
+would end the reply. The executor counted the listed servers, and so requeued it.
+
+**Fix.**
+
+- The engine pool learns which servers are draining, and which their cells report as down or ejected. While each of the
+  others has failed the probe, a new request is pinned, and so is a running reply that its cell wants to preempt. The
+  executor decides that, because a sidecar does not know the other servers.
+- In that state, a reply ends in `continuation_unsupported` when the same server fails to continue it a second time.
+- A cell keeps replies from such servers for `max_pause` after a continuing one has failed, so a restart loses no reply.
+- A reply that a server could not continue moves to another cell, if there is one.
+
+**Tests.** `TestNoReplyStaysPausedWithoutContinuingServer`, `TestNoReplyIsPreemptedWithoutContinuingServer`,
+`TestReplyWaitsForRestartOfOnlyContinuingServer` and `TestReplyLeavesCellWithoutContinuingServer`.
+
+**Cost.** A paused reply no longer outlasts a drain, or an outage above `max_pause`, of the last continuing server. A
+server without a current probe result still counts as continuing, so a reply can be paused before its probe fails.

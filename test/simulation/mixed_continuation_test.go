@@ -1,0 +1,152 @@
+package simulation
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/simserver"
+)
+
+// changeServer applies a live setting such as drain_servers to s.
+func (c *cluster) changeServer(key string, s *server) {
+	body := fmt.Sprintf(`{%q:[%q]}`, key, s.getPoolURL())
+	call := httpCall{method: http.MethodPost, address: c.replicas[0].Admin, path: "/admin/v1/settings", body: body}
+	c.requireStatus(call, http.StatusOK)
+}
+
+// runWithOneContinuingServer passes the only server of two that continues replies. The probe has tried both.
+func runWithOneContinuingServer(t *testing.T, sidecarCount int, script func(c *cluster, continuing *server)) {
+	configure := func(c *cluster) {
+		c.addSidecars(sidecarCount)
+		c.config = c.buildConfig()
+		c.servers[0].ignoresContinuation = true
+		enableProbe(c)
+	}
+	runConfiguredScript(t, 2, configure, func(c *cluster) {
+		time.Sleep(5 * time.Second)
+		script(c, c.servers[1])
+	})
+}
+
+func listContinuingServerFaults() map[string]func(c *cluster, s *server) {
+	return map[string]func(c *cluster, s *server){
+		"drained": func(c *cluster, s *server) { c.changeServer("drain_servers", s) },
+		"removed": func(c *cluster, s *server) { c.changeServer("remove_servers", s) },
+		"dead":    func(_ *cluster, s *server) { s.killProcess() },
+		"ejected": func(c *cluster, s *server) {
+			c.requireNoError(s.process.SetFaults(simserver.Faults{CutAfterTokenCount: 1, ErrorStatus: http.StatusInternalServerError}))
+		},
+	}
+}
+
+func TestNoReplyStaysPausedWithoutContinuingServer(t *testing.T) {
+	for name, injectFault := range listContinuingServerFaults() {
+		for _, sidecarCount := range []int{0, 2} {
+			t.Run(fmt.Sprintf("%s with %d sidecars", name, sidecarCount), func(t *testing.T) {
+				runWithOneContinuingServer(t, sidecarCount, func(c *cluster, continuing *server) {
+					var ids []string
+					for index := range 5 { // The pool has 4 slots, so the last of these replies pauses another.
+						ids = append(ids, c.submitReply(fmt.Sprint("long", index), "", 1500))
+						time.Sleep(time.Second)
+					}
+					time.Sleep(6 * time.Second)
+					injectFault(c, continuing)
+					for range 40 { // An ejection needs requests that succeed elsewhere.
+						_, _ = c.sendCall(c.replicas[0].buildShortRequest(), time.Second)
+						time.Sleep(3 * time.Second)
+					}
+					for _, id := range ids {
+						status := c.waitForResult(c.replicas[0], id)
+						expected := []string{"", "continuation_unsupported", "server_lost"}
+						if name == "ejected" { // Each trial of that server fails a reply's attempt.
+							expected = append(expected, "attempts_exhausted")
+						}
+						if code := status.Get("error.code").Str; !slices.Contains(expected, code) {
+							t.Errorf("error code: expected one of %q, actual %q", expected, code)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestNoReplyIsPreemptedWithoutContinuingServer(t *testing.T) {
+	for _, name := range []string{"drained", "removed", "dead"} {
+		for _, sidecarCount := range []int{0, 2} {
+			t.Run(fmt.Sprintf("%s with %d sidecars", name, sidecarCount), func(t *testing.T) {
+				runWithOneContinuingServer(t, sidecarCount, func(c *cluster, continuing *server) {
+					var ids []string
+					for index := range 4 {
+						id := c.submitReply(fmt.Sprint("long", index), "", 1000)
+						time.Sleep(time.Second)
+						if c.servers[0].process.GetStatus().RunningCount > len(ids) {
+							ids = append(ids, id)
+						}
+					}
+					testutil.ExpectEqual(t, "replies on the other server", 2, len(ids))
+					listContinuingServerFaults()[name](c, continuing)
+					for range 5 {
+						time.Sleep(3 * time.Second)
+						_, _ = c.sendCall(c.replicas[0].buildShortRequest(), time.Second) // It may be refused.
+					}
+					time.Sleep(30 * time.Second)
+					for _, id := range ids {
+						c.expectState(id, `["completed",1]`)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestReplyWaitsForRestartOfOnlyContinuingServer(t *testing.T) {
+	runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
+		ids := []string{c.submitReply("a", "", 300), c.submitReply("b", "", 300)}
+		time.Sleep(2 * time.Second)
+		testutil.ExpectEqual(t, "replies on the continuing server", 1, continuing.process.GetStatus().RunningCount)
+		continuing.killProcess()
+		for range 10 {
+			time.Sleep(3 * time.Second)
+			c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
+		}
+		continuing.startProcess()
+		time.Sleep(20 * time.Second)
+		for _, id := range ids {
+			c.expectState(id, `["completed",1]`, `["completed",2]`, `["completed",3]`)
+		}
+	})
+}
+
+func TestReplyLeavesCellWithoutContinuingServer(t *testing.T) {
+	configure := func(c *cluster) {
+		enableProbe(c)
+		for _, s := range c.servers {
+			s.ignoresContinuation = cell.FindServerCell(s.getPoolURL(), 2) != cell.FindServerCell(c.servers[0].getPoolURL(), 2)
+		}
+	}
+	runConfiguredScript(t, twoCellServerCount, configure, func(c *cluster) {
+		var ids []string
+		for index := range 8 {
+			ids = append(ids, c.submitReply(fmt.Sprint("key", index), "", 100))
+		}
+		time.Sleep(time.Second)
+		for _, s := range c.servers {
+			if s.process.GetStatus().RunningCount > 0 {
+				s.killProcess()
+			}
+		}
+		time.Sleep(10 * time.Second)
+		for _, id := range ids {
+			status := gjson.ParseBytes(c.requireStatus(httpCall{address: c.replicas[0].Listen, path: requestsPath + id}, http.StatusOK).body)
+			testutil.ExpectEqual(t, "status", "completed", status.Get("status").Str)
+		}
+	})
+}
