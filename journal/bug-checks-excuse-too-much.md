@@ -42,10 +42,14 @@ A third pass narrowed these.
 
 The first three found no bug. Nor did 24 scripted runs in which a queue, full in half of them, met an outage of 1 to 6 s.
 
+A fourth pass narrowed `attempts_exhausted` and `resume_timeout`, which any overlap with an outage had still excused. The
+outage must now last until the last attempt for the first, because a stall is detected later, and until the error for the
+second. Seeds 61400 to 61599 passed with that. Of 130 further seeds, none ended a request in `attempts_exhausted`.
+
 **What remains.** `lengthwise check --faults` only counts late attempts, because it does not know the faults. The
 simulation cannot tell a start that a paused sidecar reads late from one whose bytes the pause held, so only a scripted
-test covers that. Any overlap with an outage still excuses `attempts_exhausted` and `resume_timeout`, because the
-failures and the pause that lead to them accumulate.
+test covers that. `--outage` does not say whether replicas or servers were missing, so `lengthwise check` lets either excuse
+`attempts_exhausted`. Nor does it know the pool's `resume_timeout`.
 
 The overload test still requires 40% of the measured capacity and not 90%, and its variant without retries, which has the
 90% limit, is not in CI. On an otherwise idle machine with 32 cores, three alternating runs of that variant
@@ -63,5 +67,6 @@ costs a twentieth of a request, as measured. With two retries it completed 66% i
 It shows the cause, but would not notice a cheaper or dearer refusal. [No refusal over a socket](overload.md) reaches 90%.
 
 **Tests.** `TestFaultsExcuseOnlyDocumentedErrors`, `TestLateAttemptIsCountedAndRequiresFault`,
+`TestOutageExcusesErrorOnlyUntilItEnds`, `TestOutageThatEndsBeforeLastAttemptExcusesNoError`,
 `TestOverlappingOutagesShortenAWaitOnce`, `TestSuccessiveMinorityFaultsAreNoOutage` and
 `TestOnlyADelayedOrRecentAttemptMayFollowItsSuccessor`.

@@ -44,7 +44,7 @@ func newCheckCommand() *cobra.Command {
 		"faults were injected: permit server_lost after a token and late attempts, and report each minute")
 	flags.StringSliceVar(&values.outages, "outage", nil,
 		"START-END in Unix seconds: a period without a majority or enough servers, which does not count toward "+
-			"max_wait, and with --faults permits resume_timeout, attempts_exhausted, and start_timeout at a deadline in it")
+			"max_wait, and with --faults permits start_timeout, resume_timeout and attempts_exhausted while it lasts")
 	flags.DurationVar(&options.MeasureFrom, "measure-from", 0, "offset at which the figures start (default: the end of the warm-up)")
 	flags.DurationVar(&options.MeasureUntil, "measure-until", 0, "offset at which the figures end (default: the end of the run)")
 	flags.BoolVar(&values.requireGuards, "require-guards", false, "also exit with status 1 if a guard fails")

@@ -218,7 +218,7 @@ func (c *cluster) checkStream(stream *apiStream) error {
 	lastEvent, wordCount := first.events[len(first.events)-1], len(strings.Fields(first.text.String()))
 	isCompleted := strings.Contains(lastEvent, stream.api.finalEvent)
 	if isCompleted && wordCount != stream.tokenCount ||
-		!isCompleted && !c.isExplainedByOutage(first.errorCode, stream.startTime, first.endTime) {
+		!isCompleted && !c.isExplainedByOutage(first.requestID, first.errorCode, stream.startTime, first.endTime) {
 		return fmt.Errorf("%s: %s has %d tokens and ends in %q, expected %d tokens and %s",
 			stream.api.path, first.requestID, wordCount, lastEvent, stream.tokenCount, stream.api.finalEvent)
 	}

@@ -12,6 +12,7 @@ import (
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/checker"
+	"lengthwise/internal/tools/simserver"
 )
 
 // readinessLag is the time for which a replica stays ready after a shard has lost its majority.
@@ -76,6 +77,24 @@ func TestSuccessiveMinorityFaultsAreNoOutage(t *testing.T) {
 	if actual := budget.listExcesses(); !slices.Equal(expected, actual) {
 		t.Errorf("outages: expected %v, actual %v", expected, actual)
 	}
+}
+
+func TestOutageThatEndsBeforeLastAttemptExcusesNoError(t *testing.T) {
+	runConfiguredScript(t, 4, func(*cluster) {}, func(c *cluster) {
+		for _, s := range c.servers {
+			c.requireNoError(s.process.SetFaults(simserver.Faults{CutAfterTokenCount: 30}))
+		}
+		startTime := time.Now()
+		requestID := c.submitReply("key", "", 2000)
+		errorCode := c.waitForResult(c.replicas[0], requestID).Get("error.code").Str
+		endTime := time.Now()
+		time.Sleep(time.Second)
+		for outageEndTime, expected := range map[time.Time]bool{startTime.Add(time.Second): false, endTime: true} {
+			c.serverOutages = []checker.Interval{{Start: startTime, End: outageEndTime}}
+			actual := c.isExplainedByOutage(requestID, errorCode, startTime, endTime)
+			testutil.ExpectEqual(t, "excused by an outage until "+formatTime(outageEndTime), expected, actual)
+		}
+	})
 }
 
 func (c *cluster) newOutageTracker() *outageTracker {

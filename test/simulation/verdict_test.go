@@ -123,7 +123,7 @@ func (c *cluster) checkResult(header *history.Header, request *history.Request) 
 	for _, client := range request.Clients {
 		startTime, endTime := time.Unix(0, header.StartUnixNanos+request.ScheduledTime), time.Unix(0, header.StartUnixNanos+client.EndTime)
 		isLostReply := request.IsLostSchemaReply(client) && c.Engine != simserver.EngineLlamaCpp
-		isExcused := c.isExplainedByOutage(client.ErrorCode, startTime, endTime) ||
+		isExcused := c.isExplainedByOutage(acceptance.RequestId, client.ErrorCode, startTime, endTime) ||
 			isLostReply && overlapsAny(c.lossPeriods, startTime, endTime)
 		if client.Ending == history.Ending_EXPLICIT_ERROR && !isExcused {
 			return fmt.Errorf("request failed with code=%s, which no outage explains: %s", client.ErrorCode, result)
@@ -154,9 +154,18 @@ func (c *cluster) checkDrained(recorded *history.History) error {
 	return nil
 }
 
-func (c *cluster) isExplainedByOutage(errorCode string, startTime, endTime time.Time) bool {
+// isExplainedByOutage requires that the outage lasted until the request's deadline or its last attempt.
+func (c *cluster) isExplainedByOutage(requestID, errorCode string, startTime, endTime time.Time) bool {
 	outages := map[string][]checker.Interval{"start_timeout": c.outages, "attempts_exhausted": c.serverOutages}
 	options := checker.Options{Outages: outages[errorCode]}
+	if errorCode == "attempts_exhausted" {
+		var last simserver.AttemptRecord
+		for _, record := range c.readAttempts() {
+			if record.RequestID == requestID && record.AttemptNumber > last.AttemptNumber {
+				last, startTime = record, time.Unix(0, record.ArrivalTime)
+			}
+		}
+	}
 	return options.ExplainsError(errorCode, startTime, endTime)
 }
 

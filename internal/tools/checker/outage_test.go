@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/history"
 )
 
 // The request is open from 1 s to 11 s.
@@ -19,8 +20,12 @@ func TestFaultsExcuseOnlyDocumentedErrors(t *testing.T) {
 		{"start_timeout", 0, 5, 1},
 		{"start_timeout", 0, 12, 1},
 		{"start_timeout", 0, -1, 1},
-		{"attempts_exhausted", 0, 5, 0},
+		{"attempts_exhausted", 0, 10, 0},
+		{"attempts_exhausted", 0, 5, 1},
 		{"attempts_exhausted", 0, 12, 1},
+		{"resume_timeout", 1, 10, 0},
+		{"resume_timeout", 1, 5, 1},
+		{"resume_timeout", 1, 12, 1},
 		{"server_lost", 1, 12, 0},
 		{"server_lost", 0, 5, 1},
 		{"prompt_lost", 0, 5, 1},
@@ -30,6 +35,38 @@ func TestFaultsExcuseOnlyDocumentedErrors(t *testing.T) {
 		edited.failWithoutStart(11)
 		edited.client.ErrorCode, edited.client.TokenCount = testCase.code, testCase.tokenCount
 		edited.options = Options{FaultsInjected: true, Outages: []Interval{{startTime, startTime.Add(2 * time.Second)}}}
+		if result := edited.checkRun(); result.Verdicts[3].ViolationCount != testCase.expectedCount {
+			t.Errorf("%+v: actual:\n%s", testCase, result)
+		}
+	}
+}
+
+// The attempts arrive at 2 s and 8 s, and the client receives the error at 30 s.
+func TestOutageExcusesErrorOnlyUntilItEnds(t *testing.T) {
+	for _, testCase := range []struct {
+		code             string
+		isReplay         bool
+		outageEndSeconds int64
+		expectedCount    int
+	}{
+		{"attempts_exhausted", false, 7, 1},
+		{"attempts_exhausted", false, 8, 0},
+		{"attempts_exhausted", true, 7, 1},
+		{"attempts_exhausted", true, 8, 0},
+		{"resume_timeout", false, 29, 1},
+		{"resume_timeout", false, 30, 0},
+		{"resume_timeout", true, 7, 1},
+		{"resume_timeout", true, 9, 0},
+	} {
+		edited := buildScenario()
+		attempts := edited.attempts
+		edited.failWithoutStart(30)
+		edited.attempts, edited.client.ErrorCode = attempts, testCase.code
+		if testCase.isReplay {
+			edited.client.Exchanges = []*history.Exchange{buildExchange(1, 2, 0), buildExchange(30, 30, 0)}
+		}
+		outage := Interval{time.Unix(0, runStart), time.Unix(0, runStart+testCase.outageEndSeconds*second)}
+		edited.options = Options{FaultsInjected: true, Outages: []Interval{outage}}
 		if result := edited.checkRun(); result.Verdicts[3].ViolationCount != testCase.expectedCount {
 			t.Errorf("%+v: actual:\n%s", testCase, result)
 		}

@@ -216,20 +216,43 @@ func (request *observedRequest) checkNotDropped() error {
 	}
 }
 
-// isExplainedByOutage judges the period from the request's arrival to its first terminal result.
+// isExplainedByOutage judges the period that ends with the request's first terminal result.
 func (request *observedRequest) isExplainedByOutage(errorCode string) bool {
-	endTime, origin := int64(math.MaxInt64), request.header.StartUnixNanos
+	first, origin := request.findTerminalClient(), request.header.StartUnixNanos
 	for _, client := range request.Clients {
-		if client.IsTerminal() {
-			endTime = min(endTime, client.EndTime)
+		if client.IsTerminal() && client.EndTime < first.EndTime {
+			first = client
 		}
 	}
 	startTime := request.ScheduledTime
-	return request.options.ExplainsError(errorCode, time.Unix(0, origin+startTime), time.Unix(0, origin+endTime))
+	if errorCode != "start_timeout" {
+		startTime = request.findEarliestFailureTime(first) - int64(request.options.Tolerance)
+	}
+	return request.options.ExplainsError(errorCode, time.Unix(0, origin+startTime), time.Unix(0, origin+first.EndTime))
 }
 
-// ExplainsError reports whether Outages permit errorCode for a request that was open from startTime to endTime.
-// An outage that has ended before the request's deadline does not explain start_timeout.
+// findEarliestFailureTime returns a lower bound for the time of the failure whose error client has received.
+// The server failure behind attempts_exhausted can precede its detection by a stall timeout, and a replay has no time.
+func (request *observedRequest) findEarliestFailureTime(client *history.Client) int64 {
+	failureTime := request.ScheduledTime
+	for _, attempt := range request.attempts {
+		if !attempt.isLate {
+			failureTime = min(attempt.arrivalTime, client.EndTime)
+		}
+	}
+	if client.ErrorCode == "attempts_exhausted" && len(request.attempts) > 0 || len(client.Exchanges) == 0 {
+		return failureTime
+	}
+	lastExchange := client.Exchanges[len(client.Exchanges)-1]
+	if !client.StoppedReading && client.EndTime-lastExchange.ResponseTime > int64(request.options.Tolerance) {
+		return client.EndTime
+	}
+	return failureTime
+}
+
+// ExplainsError reports whether Outages permit errorCode, which a client received at endTime. For start_timeout,
+// startTime is the request's arrival, and an outage must last until its deadline. For the other errors, it is a lower
+// bound for the time of the failure, and an outage must last until then.
 func (options *Options) ExplainsError(errorCode string, startTime, endTime time.Time) bool {
 	switch errorCode {
 	case "start_timeout":
