@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lengthwise/internal/base/descriptor"
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/httpstream"
 )
 
@@ -111,23 +112,42 @@ func (checker *Checker) CheckHealth(ctx context.Context, server string, source L
 
 // IsReachable reports whether the server answers, with any status, a request that does not involve its model.
 func (checker *Checker) IsReachable(ctx context.Context, server string) bool {
-	_, isAnswered := checker.fetchListingStatus(ctx, server)
+	_, _, isAnswered := checker.fetchStatus(ctx, server, "/v1/models")
 	return isAnswered
 }
 
-// IsAccessible reports whether the server is reachable and does not reject this process's API key.
+// IsAccessible reports whether the server is reachable and rejects neither this process's API key nor its certificate.
 func (checker *Checker) IsAccessible(ctx context.Context, server string) bool {
-	status, isAnswered := checker.fetchListingStatus(ctx, server)
-	return isAnswered && status != http.StatusUnauthorized && status != http.StatusForbidden
+	status, listing, isAnswered := checker.fetchStatus(ctx, server, "/v1/models")
+	switch {
+	case !isAnswered || isKeyRejection(status):
+		return false
+	case isClientRejection(status): // The server may lack this path, or a proxy may reject all, as nginx does for a certificate.
+		status, _, _ = checker.fetchStatus(ctx, server, "/health")
+		return !isClientRejection(status)
+	case adapter.Identify(listing) == adapter.LlamaCpp: // It lists its models without a key.
+		status, _, _ = checker.fetchStatus(ctx, server, "/props")
+		return !isKeyRejection(status)
+	default:
+		return true
+	}
 }
 
-func (checker *Checker) fetchListingStatus(ctx context.Context, server string) (status int, isAnswered bool) {
+func isKeyRejection(status int) bool {
+	return status == http.StatusUnauthorized || status == http.StatusForbidden
+}
+
+func isClientRejection(status int) bool {
+	return status/100 == 4 && status != http.StatusTooManyRequests
+}
+
+func (checker *Checker) fetchStatus(ctx context.Context, server, path string) (status int, body []byte, isAnswered bool) {
 	if checker.reachabilityChecks.Acquire(ctx, 1) != nil {
-		return 0, false
+		return 0, nil, false
 	}
 	defer checker.reachabilityChecks.Release(1)
-	status, _, err := checker.fetchPath(ctx, server, "/v1/models")
-	return status, err == nil || descriptor.IsExhaustionError(err)
+	status, body, err := checker.fetchPath(ctx, server, path)
+	return status, body, err == nil || descriptor.IsExhaustionError(err)
 }
 
 // fetchPath follows no redirect, and truncates the body at maxBodyBytes.

@@ -1,11 +1,14 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -142,5 +145,32 @@ func TestFetchContextLength(t *testing.T) {
 			testutil.ExpectEqual(t, body, expected, actual)
 			testutil.ExpectEqual(t, body+": hasFailed", body == unavailableBody, hasFailed)
 		})
+	}
+}
+
+func TestIsAccessible(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		owner string
+		// statuses has the status by path, which is 200 for any other.
+		statuses map[string]int
+		expected bool
+	}{
+		"rejected key":              {"vllm", map[string]int{"/v1/models": 401}, false},
+		"llama.cpp, accepted key":   {"llamacpp", nil, true},
+		"llama.cpp, rejected key":   {"llamacpp", map[string]int{"/props": 401}, false},
+		"llama.cpp without /props":  {"llamacpp", map[string]int{"/props": 404}, true},
+		"rejected certificate":      {"", map[string]int{"/v1/models": 400, "/health": 400}, false},
+		"server without a listing":  {"", map[string]int{"/v1/models": 404}, true},
+		"engine down behind proxy":  {"", map[string]int{"/v1/models": 502, "/health": 502}, true},
+		"proxy with a request rate": {"", map[string]int{"/v1/models": 429, "/health": 429}, true},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.WriteHeader(cmp.Or(testCase.statuses[request.URL.Path], http.StatusOK))
+			_, _ = fmt.Fprintf(writer, `{"data":[{"owned_by":%q}]}`, testCase.owner)
+		}))
+		checker := NewChecker(Options{})
+		testutil.ExpectEqual(t, name, testCase.expected, checker.IsAccessible(t.Context(), server.URL))
+		checker.Close()
+		server.Close()
 	}
 }
