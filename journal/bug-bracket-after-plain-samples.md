@@ -11,8 +11,12 @@ the same loss with `engine: vllm`, after two samples that each start with a toke
 
 **Fix:** The check no longer ends after a number of samples. It ends only at a position whose sample was harmless and was
 not committed. A `generic` server gets a seed for that sample and the unchecked request, and any rejection drops it.
-Above temperature 0, a server that ignores or rejects `seed` can still draw a bracket in that request.
 
 **Cost:** While a server merges first tokens, each sample that starts with a token of whitespace takes two more requests.
 
 **Test:** `TestCutShortlyBeforeBracketKeepsText` and `TestUncheckedContinuationRepeatsItsSampleOnGenericServer`.
+
+**Open.** Above temperature 0, a server that ignores or rejects `seed` can still draw a bracket in the unchecked request.
+A merged first chunk and one after hidden tokens look alike, so no check of that stream can tell them apart. Accepting
+only a start that equals the sample would favor likely tokens, and never ending the check would take two requests for
+each token. `TestUncheckedContinuationWithoutSeedKeepsText` is the expected failure.

@@ -19,12 +19,17 @@ holds the prompt's token IDs.
 `TestEmptyAnswerIsGeneratedOnce`, `TestHiddenAnswerOfPlainChatIsGeneratedOnce`,
 `TestLongHiddenAnswerOfPlainChatIsNoStall`, and `TestParserStateHidesNoAnswer` on the real engines.
 
-**Open.** OpenAI's API has no token IDs, so on a `generic` server a hidden answer is as silent as a hang, and only a second
-generation recovers it. After reasoning it stays empty. Comparing the final usage with the number of chunks was tried. It
-detects that case, but also fails a correct reply with merged chunks (`TestMergedReasoningIsNoHiddenAnswer`). The expected
-failures are `TestHiddenAnswerAfterReasoningIsNotEmptyOnGenericServer`, `TestLongHiddenAnswerOnGenericServerIsNoStall`
-and `TestHiddenAnswerOnGenericServerIsGeneratedOnce`.
+A later model-run test found the answer empty with `max_tokens: 1`, which the gateway took for a final token. On a
+`generic` server it was also empty after reasoning, and in both choices of `n: 2`. Comparing the final usage with the
+number of chunks was tried, but fails a correct reply with merged chunks (`TestMergedReasoningIsNoHiddenAnswer`). The
+gateway now compares it with the running count, for which it asks whenever the pool continues replies. With several
+choices, it looks for one without any output. `TestHiddenAnswerIsNotEmptyOnGenericServer` and
+`TestHiddenAnswerOfOneTokenIsRestoredOnGenericServer` show this. As a cost, a `generic` server's one-token reply without
+output is requested twice, and a truly empty answer after more than three tokens of markup counts as hidden.
 
-A later model-run test found the answer empty with `max_tokens: 1`, which the gateway took for a final token. Token IDs
-fix that on vLLM (`TestHiddenAnswerOfOneTokenIsRestored`), and `TestHiddenAnswerOfOneTokenIsRestoredOnGenericServer` is
-expected to fail. It also found both choices of `n: 2` empty on a `generic` server, which has no test yet.
+**Open.** OpenAI's API has no token IDs, so on a `generic` server a hidden answer is as silent as a hang, and only a second
+generation recovers it. A pinned stream cannot have one, and ends in an error. The counts do not show an answer after
+reasoning without a running count or with several choices, nor one that is as short as the markup around it. The expected
+failures are `TestHiddenAnswerAfterReasoningIsNotEmptyWithoutRunningCount`,
+`TestHiddenAnswersAfterReasoningOfSeveralChoicesAreNotEmpty`, `TestHiddenAnswerOfPinnedStreamOnGenericServerCompletes`,
+`TestLongHiddenAnswerOnGenericServerIsNoStall` and `TestHiddenAnswerOnGenericServerIsGeneratedOnce`.

@@ -70,7 +70,7 @@ type chunkParser struct {
 	hasFinalUsage bool
 	// rawOutputIDs is the JSON array of each choice's token IDs, with which SGLang ends a stream, or "".
 	rawOutputIDs string
-	// unanswered has an entry for each choice. It is nil unless the chunks have token IDs and the prefix has no answer.
+	// unanswered has an entry for each choice. It is nil unless a parser may hide the answer of this stream.
 	unanswered map[int64]*unansweredChoice
 	// hasFinishedHiddenChoice is set once such a choice has ended in hidden tokens.
 	hasFinishedHiddenChoice bool

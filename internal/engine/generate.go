@@ -171,6 +171,8 @@ func (pool *Pool) buildBody(ctx context.Context, attempt *Attempt, plan *attempt
 	input := adapter.Request{
 		Spec: attempt.Spec, Prefix: plan.prefix, IgnoresTokenLimit: plan.ignoresTokenLimit,
 		MayBeCut: plan.policy.continuesText || plan.policy.continuesReasoning,
+		// Without token IDs, only that count shows a hidden answer. Such a pool gets the option in its other requests too.
+		NeedsRunningCount: plan.adapter == adapter.Generic && pool.CanContinue(),
 
 		OmitsTemplateArguments: plan.omitsTemplateArguments,
 		OmitsStream:            plan.omitsStream, SampleTokenCount: plan.sampleTokenCount,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,7 @@ import (
 )
 
 // startHidingServer streams no answer, as vLLM's llama3_json parser does. reasoning is one token, or empty.
+// The request's user field selects a variation.
 func startHidingServer(t *testing.T, reasoning string) (server *scriptedServer) {
 	tokens := []string{`{"a"`, `:1`, `}`, "<|eot_id|>"}
 	if reasoning != "" {
@@ -37,21 +39,35 @@ func startHidingServer(t *testing.T, reasoning string) (server *scriptedServer) 
 				`"usage":{"completion_tokens":4}}`)
 			return
 		}
-		choiceCount := max(1, int(body.Get("n").Int()))
-		for count := range choiceCount * len(tokens) {
-			tokenID := count % len(tokens)
-			fields := fmt.Sprintf(`"index":%d`, count/len(tokens))
-			if body.Get("return_token_ids").Bool() {
+		choiceCount, tokenCount, reason := max(1, int(body.Get("n").Int())), len(tokens), "stop"
+		if limit := int(body.Get("max_tokens").Int()); limit > 0 {
+			tokenCount, reason = limit, "length"
+		}
+		for count := range choiceCount * tokenCount {
+			tokenID, usage := count%tokenCount, ""
+			fields := fmt.Sprintf(`"index":%d`, count/tokenCount)
+			if body.Get("return_token_ids").Bool() && body.Get("user").Str != "no token IDs" {
 				fields += fmt.Sprintf(`,"token_ids":[%d]`, tokenID)
 			}
-			if tokens[tokenID] == reasoning {
-				fields += fmt.Sprintf(`,"delta":{"reasoning":%q}`, reasoning)
-			} else if tokenID == len(tokens)-1 {
-				fields += `,"finish_reason":"stop"`
+			if body.Get("logprobs").Bool() {
+				fields += fmt.Sprintf(`,"logprobs":{"content":[{"token":%q}]}`, tokens[tokenID])
 			}
-			stream += encodeEvents(fmt.Sprintf(`{"choices":[{%s}],"usage":{"completion_tokens":%d}}`, fields, count+1))
+			switch {
+			case tokens[tokenID] == reasoning:
+				fields += fmt.Sprintf(`,"delta":{"reasoning":%q}`, reasoning)
+			case tokenID == tokenCount-1:
+				fields += fmt.Sprintf(`,"finish_reason":%q`, reason)
+			case count == 0 && body.Get("user").Str == "visible first choice":
+				fields += `,"delta":{"content":"Hi"}`
+			case !strings.Contains(fields, ","):
+				continue
+			}
+			if body.Get("stream_options.continuous_usage_stats").Bool() && body.Get("user").Str != "no running count" {
+				usage = fmt.Sprintf(`,"usage":{"completion_tokens":%d}`, count+1)
+			}
+			stream += encodeEvents(fmt.Sprintf(`{"choices":[{%s}]%s}`, fields, usage))
 		}
-		writeAndFlush(writer, stream+doneEvent)
+		writeAndFlush(writer, stream+encodeEvents(fmt.Sprintf(`{"usage":{"completion_tokens":%d}}`, choiceCount*tokenCount))+doneEvent)
 	})
 	return server
 }
@@ -66,6 +82,7 @@ func TestAnswerThatToolParserHidesIsRestored(t *testing.T) {
 		{adapter.VLLM, "", "", `{"a":1}`, true},
 		{adapter.VLLM, "Hm", "", `Hm|{"a":1}`, true},
 		{adapter.VLLM, "", `,"stop":":"`, `{"a"`, true},
+		{adapter.VLLM, "", `,"user":"no token IDs"`, `{"a":1}`, false},
 		{adapter.Generic, "", withSchema, `{"a":1}`, false},
 		{adapter.VLLM, "", withSchema, `{"a":1}`, true},
 		{adapter.VLLM, "[Hm", withSchema, `[Hm|{"a":1}`, true},
@@ -77,7 +94,8 @@ func TestAnswerThatToolParserHidesIsRestored(t *testing.T) {
 		requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: testCase.engine}), server.URL))
 		label := testCase.engine.Name + testCase.fields
 		testutil.ExpectEqual(t, label+": events", testCase.expected, state.formatEvents())
-		testutil.ExpectEqual(t, label+": requests", 1+max(1, int(state.Spec.ChoiceCount)), len(server.getBodies()))
+		searchCount := 2 * strings.Count(testCase.fields, `"stop"`) // These requests locate the stop string's token.
+		testutil.ExpectEqual(t, label+": requests", 1+max(1, int(state.Spec.ChoiceCount))+searchCount, len(server.getBodies()))
 		testutil.ExpectEqual(t, label+": detokenized", testCase.usesTokenIDs, gjson.Get(server.getLastBody(), "tokens").Exists())
 	}
 }
@@ -103,14 +121,91 @@ func TestEmptyAnswerIsGeneratedOnce(t *testing.T) {
 	}
 }
 
-func TestHiddenAnswerAfterReasoningIsNotEmptyOnGenericServer(t *testing.T) {
-	state := newChatRequest(t, "")
-	outcome := state.runAttempt(t, newTestPool(t, Options{}), startHidingServer(t, "Hm").URL)
-	var violation error
+// findEmptyAnswer returns an error if a streamed request succeeds although the generic server has hidden an answer.
+func findEmptyAnswer(t *testing.T, reasoning, fields string) error {
+	state := newChatRequest(t, fields)
+	outcome := state.runAttempt(t, newTestPool(t, Options{}), startHidingServer(t, reasoning).URL)
 	if outcome.Result.GetFinishReason() != "" && state.getText() != `{"a":1}` {
-		violation = fmt.Errorf("expected the answer or a failed attempt, actual text %q", state.getText())
+		return fmt.Errorf("fields %s: expected the answer or a failed attempt, actual text %q", fields, state.getText())
 	}
-	testutil.ExpectKnownBug(t, violation)
+	return nil
+}
+
+func TestHiddenAnswerIsNotEmptyOnGenericServer(t *testing.T) {
+	for fields, reasoning := range map[string]string{
+		"": "Hm", `,"response_format":{"type":"json_object"}`: "Hm", `,"n":2`: "", `,"n":2,"user":"visible first choice"`: "",
+	} {
+		if err := findEmptyAnswer(t, reasoning, fields); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestHiddenAnswerAfterReasoningIsNotEmptyWithoutRunningCount(t *testing.T) {
+	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "Hm", `,"user":"no running count"`))
+}
+
+func TestHiddenAnswersAfterReasoningOfSeveralChoicesAreNotEmpty(t *testing.T) {
+	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "Hm", `,"n":2`))
+}
+
+func TestHiddenAnswerOfPinnedStreamOnGenericServerCompletes(t *testing.T) {
+	outcome := newChatRequest(t, `,"n":2`).runAttempt(t, newTestPool(t, Options{}), startHidingServer(t, "").URL)
+	testutil.ExpectKnownBug(t, outcome.Err)
+}
+
+func TestRestoredAnswerEndsAtStopString(t *testing.T) {
+	for reasoning, reasoningTokenCount := range map[string]int{"": 0, "Hm": 2} {
+		for stop, tokenCount := range map[string]int{"a": 1, ":": 2, `":1`: 2, "}": 3} {
+			for _, limit := range []string{"", fmt.Sprintf(`,"max_tokens":%d`, reasoningTokenCount+3)} {
+				fields := fmt.Sprintf(`,"logprobs":true,"stop":%q%s`, stop, limit)
+				state, label := newChatRequest(t, fields), reasoning+fields+": "
+				pool := newTestPool(t, Options{Adapter: adapter.VLLM})
+				result := requireSuccess(t, state.runAttempt(t, pool, startHidingServer(t, reasoning).URL))
+				text, _, _ := strings.Cut(`{"a":1}`, stop)
+				testutil.ExpectEqual(t, label+"text and finish reason", text+"/stop", state.getText()+"/"+result.FinishReason)
+				testutil.ExpectEqual(t, label+"tokens", reasoningTokenCount+tokenCount, int(result.Usage.CompletionTokenCount))
+				logprobCount := strings.Count(state.formatEvents()+string(result.FinalChunk), `"token":`)
+				testutil.ExpectEqual(t, label+"logprobs", reasoningTokenCount+tokenCount, logprobCount)
+			}
+		}
+	}
+}
+
+func TestUnstreamedRepetitionHasStopStrings(t *testing.T) {
+	server := startHidingServer(t, "")
+	requireSuccess(t, newChatRequest(t, `,"stop":"b"`).runAttempt(t, newTestPool(t, Options{}), server.URL))
+	body := gjson.Parse(server.getLastBody())
+	testutil.ExpectEqual(t, "stream and stop", "b", body.Get("stream").Raw+body.Get("stop").Str)
+}
+
+func TestHiddenAnswerIsRestoredWithClientsTokenIDParameter(t *testing.T) {
+	for value, expectedIDCount := range map[string]int{"true": 6, "false": 0, "null": 0} {
+		state, server := newChatRequest(t, `,"return_token_ids":`+value), startHidingServer(t, "Hm")
+		result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+		testutil.ExpectEqual(t, value+": text", `{"a":1}`, state.getText())
+		idCount := strings.Count(state.formatEvents()+string(result.FinalChunk), "token_ids")
+		testutil.ExpectEqual(t, value+": token IDs", expectedIDCount, idCount)
+		testutil.ExpectEqual(t, value+": parameters", 1, strings.Count(server.getBodies()[0], "return_token_ids"))
+	}
+}
+
+func TestHiddenMarkupOfPlainChatIsNoEmptyAnswer(t *testing.T) {
+	stream := encodeEvents(`{"choices":[{"token_ids":[1,2,3],"finish_reason":"stop"}],"usage":{"completion_tokens":3}}`)
+	server := startScriptedServer(t, sendStream(stream+doneEvent), sendStream(`{"prompt":"<tool_call>a"}`),
+		sendStream(`{"choices":[{"message":{"content":"<tool_call>a"},"finish_reason":"stop"}]}`))
+	state := newChatRequest(t, "")
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+	testutil.ExpectEqual(t, "text", "<tool_call>a", state.getText())
+}
+
+func TestMergedReasoningOfSeveralChoicesIsNoHiddenAnswer(t *testing.T) {
+	const format = `{"choices":[{"index":%d,"delta":{"reasoning":"a b c d"},"token_ids":[1,2,3,4],"finish_reason":"length"}]}`
+	stream := encodeEvents(fmt.Sprintf(format, 0), fmt.Sprintf(format, 1), `{"usage":{"completion_tokens":8}}`)
+	server := startScriptedServer(t, sendStream(stream+doneEvent))
+	for _, engine := range []*adapter.Adapter{adapter.VLLM, adapter.Generic} {
+		requireSuccess(t, newChatRequest(t, `,"n":2`).runAttempt(t, newTestPool(t, Options{Adapter: engine}), server.URL))
+	}
 }
 
 func TestMergedReasoningIsNoHiddenAnswer(t *testing.T) {

@@ -30,7 +30,7 @@ type outputEvent struct {
 	// text is what the event adds to its channel.
 	text       []byte
 	tokenCount int
-	// isIncomplete is set if the next event comes from the same chunk, so that no cut may separate them.
+	// isIncomplete holds the event until the next one, which comes from the same chunk or may make it obsolete.
 	isIncomplete bool
 	// mayEndInsideToken is set if the event's text may lack the end of its last token.
 	mayEndInsideToken bool

@@ -79,28 +79,37 @@ func hideLeadingBracket(_, output string) string {
 	return map[bool]string{false: "content"}[strings.HasPrefix(strings.TrimSpace(output), "[")]
 }
 
+// continueBeforeDraw returns the text of a continuation on a generic drawingEngine. One that rejects a seed can repeat
+// its draw only with isGreedy.
+func continueBeforeDraw(t *testing.T, rejectsSeed, isGreedy bool) (text string) {
+	synctest.Test(t, func(t *testing.T) {
+		var engine drawingEngine
+		pool := startVirtualPool(t, Options{}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+			body, _ := io.ReadAll(call.Body)
+			if call.Body = io.NopCloser(bytes.NewReader(body)); isGreedy {
+				engine.drawCount = 0
+			}
+			if rejectsSeed && gjson.GetBytes(body, "seed").Exists() {
+				respondWith(http.StatusBadRequest, `{"error":{"message":"Unknown field"}}`)(writer, call)
+			} else {
+				engine.serveChat(writer, call, gjson.ParseBytes(body))
+			}
+		}))
+		state := newChatRequest(t, "")
+		state.Append(request.Output{}.Append(request.TextEvent, []byte("ab")), 2, false)
+		requireSuccess(t, state.runAttempt(t, pool, virtualServer))
+		text = state.getText()
+	})
+	return text
+}
+
 func TestUncheckedContinuationRepeatsItsSampleOnGenericServer(t *testing.T) {
-	for _, rejectsSeed := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			var engine drawingEngine
-			pool := startVirtualPool(t, Options{}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
-				body, _ := io.ReadAll(call.Body)
-				call.Body = io.NopCloser(bytes.NewReader(body))
-				if rejectsSeed { // Such a server can repeat a sample only at temperature 0.
-					engine.drawCount = 0
-				}
-				if rejectsSeed && gjson.GetBytes(body, "seed").Exists() {
-					respondWith(http.StatusBadRequest, `{"error":{"message":"Unknown field"}}`)(writer, call)
-				} else {
-					engine.serveChat(writer, call, gjson.ParseBytes(body))
-				}
-			}))
-			state := newChatRequest(t, "")
-			state.Append(request.Output{}.Append(request.TextEvent, []byte("ab")), 2, false)
-			requireSuccess(t, state.runAttempt(t, pool, virtualServer))
-			testutil.ExpectEqual(t, fmt.Sprintf("rejectsSeed=%t", rejectsSeed), "abcx1]d", state.getText())
-		})
-	}
+	testutil.ExpectEqual(t, "text with a seed", "abcx1]d", continueBeforeDraw(t, false, false))
+	testutil.ExpectEqual(t, "text at temperature 0", "abcx1]d", continueBeforeDraw(t, true, true))
+}
+
+func TestUncheckedContinuationWithoutSeedKeepsText(t *testing.T) {
+	expectKnownDifference(t, "the text is complete", true, strings.HasSuffix(continueBeforeDraw(t, true, false), "1]d"))
 }
 
 func TestCutShortlyBeforeBracketKeepsText(t *testing.T) {

@@ -37,5 +37,5 @@ func TestHiddenAnswerOfOneTokenIsRestored(t *testing.T) {
 }
 
 func TestHiddenAnswerOfOneTokenIsRestoredOnGenericServer(t *testing.T) {
-	expectKnownDifference(t, "text", "{", generateOneHiddenToken(t, adapter.Generic))
+	testutil.ExpectEqual(t, "text", "{", generateOneHiddenToken(t, adapter.Generic))
 }

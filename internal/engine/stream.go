@@ -102,10 +102,7 @@ func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body,
 	isChat := attempt.Spec.Endpoint == request.Endpoint_CHAT
 	buffer := newOutputBuffer(&plan, body.Stops, isChat)
 	buffer.isOnlyMatcher = body.OmitsStops
-	var unanswered map[int64]*unansweredChoice
-	if body.AddedEventBytes > 0 && plan.adapter.MayHideFirstTokens && !plan.prefix.HasAnswer() && !attempt.isProbe() {
-		unanswered = map[int64]*unansweredChoice{}
-	}
+	unanswered := newUnansweredChoices(&attempt, &plan)
 	return &stream{
 		pool: pool, attempt: attempt, plan: plan, sink: sink, progress: progress,
 		decoder: sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes + body.AddedEventBytes},
@@ -313,6 +310,7 @@ func (stream *stream) addPayload(payload *payload, tokenCount int) {
 	if payload.chunk != nil {
 		event.Event = request.Event{Kind: request.ChunkEvent, Data: payload.chunk}
 		event.mayEndInsideToken = event.mayEndInsideToken || stream.continuity == outputContinuable && payload.hasUnsentToken()
+		event.isIncomplete = stream.mayFollowHiddenStop(payload)
 	} else if stream.splitsTokens && stream.continuity == outputContinuable {
 		stream.addUnalignedEvent(event)
 		return

@@ -38,6 +38,8 @@ type Request struct {
 	Prefix Prefix
 	// MayBeCut is set if a later attempt may continue from this one's output.
 	MayBeCut bool
+	// NeedsRunningCount asks for a running token count of a single choice also without MayBeCut.
+	NeedsRunningCount bool
 	// IgnoresTokenLimit lets the reply run to the end of the context, for a limit that does not fit into it.
 	IgnoresTokenLimit bool
 	// StreamInterval and Priority are sent unless they are 0.
@@ -109,7 +111,8 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	sendsPriority := input.Priority != 0 && adapter.preemptsByPriority
 	sendsSalt := input.CacheOwner != "" && !adapter.ignoresCacheSalt
 	disablesCache := input.CacheOwner != "" && adapter.ignoresCacheSalt
-	var streamOptions, stops, clientSalt gjson.Result
+	isWholeReply := input.OmitsStream && input.SampleTokenCount == 0 // Only the server can end it at a stop string.
+	var streamOptions, stops, clientSalt, tokenIDSwitch gjson.Result
 	data := append(make([]byte, 0, len(root.Raw)+(len(prefix.Text)+2*len(prefix.Reasoning))*9/8+addedFieldBytes), '{')
 	for key, value := range root.ForEach {
 		body.recordParameter(key.Str, value)
@@ -118,9 +121,11 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 		case name == "chat_template_kwargs" && input.OmitsTemplateArguments:
 		case value.Type == gjson.Null && (name == "logit_bias" || input.isNeutralized(name)):
 		case input.SampleTokenCount > 0 && (isTokenLimit(name) || name == "logprobs" && input.NeedsLogprobs):
+		case name == adapter.tokenIDParameter && name != "":
+			tokenIDSwitch = value
 		case name == "stream_options":
 			streamOptions = value
-		case name == "stop" && input.MayBeCut && adapter.omitsStops:
+		case name == "stop" && input.MayBeCut && adapter.omitsStops && !isWholeReply:
 			stops = value
 		case name == "stop" && input.StopsAtMarker, name == "separate_reasoning" && prefix.DisablesReasoningParser:
 		case name == "cache_salt" && sendsSalt:
@@ -183,9 +188,13 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	}
 	// Token IDs also recover an answer that a tool parser hides. A continued answer has a start check instead.
 	needsTokenIDs := body.OffersTools || adapter.MayHideFirstTokens && !input.Prefix.HasAnswer()
-	if name := adapter.tokenIDParameter; name != "" && isChat && needsTokenIDs && !input.OmitsStream && !root.Get(name).Exists() {
+	isSwitchOff := tokenIDSwitch.Type == gjson.Null || tokenIDSwitch.Type == gjson.False
+	if name := adapter.tokenIDParameter; name != "" && isChat && needsTokenIDs && !input.OmitsStream && isSwitchOff {
 		data, body.AddedEventBytes = jsonwrite.AppendField(data, jsonwrite.Quote(name), "true"), maxTokenIDBytes
+	} else if tokenIDSwitch.Exists() {
+		data = jsonwrite.AppendField(data, jsonwrite.Quote(name), tokenIDSwitch.Raw)
 	}
+	input.NeedsRunningCount = input.NeedsRunningCount && isChat && !body.HasSeveralChoices
 	body.Data = append(input.appendStreamFields(data, streamOptions), '}')
 	return body
 }
@@ -282,7 +291,7 @@ func (input *Request) appendStreamFields(data []byte, clientOptions gjson.Result
 		data = appendInteger(data, `"stream_interval"`, input.StreamInterval)
 	}
 	data = append(data, `,"stream":true,"stream_options":{"include_usage":true`...)
-	if input.MayBeCut || input.StreamInterval > 1 {
+	if input.MayBeCut || input.NeedsRunningCount || input.StreamInterval > 1 {
 		data = append(data, `,"continuous_usage_stats":true`...)
 	}
 	for key, value := range clientOptions.ForEach {
