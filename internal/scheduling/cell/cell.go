@@ -52,6 +52,8 @@ type Cell struct {
 	usableSlotCount, configuredSlotCount int
 	// criticalStartCount and slotShortage are those of the last scheduler.Decisions.
 	criticalStartCount, slotShortage int
+	// maxUsableContextLength is the longest known context of a server in service.
+	maxUsableContextLength int
 	// hasContinuingServer tells that a server continues replies, and is in service or was so within maxPause.
 	hasContinuingServer bool
 	maxPause            time.Duration

@@ -50,6 +50,17 @@ func (server *server) recordContextLength(result *CheckResult) {
 	}
 }
 
+// mustFinishJobs reports whether a preempted job could not return to server, and might exceed the context of all others.
+func (cell *Cell) mustFinishJobs(server *server) bool {
+	if server.isActive() {
+		return false
+	}
+	if server.contextLength == 0 { // A new cell does not ask a removed server.
+		return cell.maxUsableContextLength > 0
+	}
+	return server.contextLength > cell.maxUsableContextLength
+}
+
 // GetMaxContextLength returns the longest known context of any server, or 0.
 func (cell *Cell) GetMaxContextLength() int { return cell.scheduler.GetMaxContextLength() }
 

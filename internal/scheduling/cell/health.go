@@ -252,7 +252,8 @@ func (cell *Cell) evictJobs(server *server) {
 
 // evictJob preempts job if it can continue on another server, and reports whether it did.
 func (cell *Cell) evictJob(job *job) bool {
-	if !job.Continuable || job.isEvictionPending || cell.usableSlotCount <= job.server.limit {
+	if !job.Continuable || job.isEvictionPending || cell.usableSlotCount <= job.server.limit ||
+		cell.mustFinishJobs(job.server) {
 		return false
 	}
 	job.isEvicted, job.isEvictionPending = true, true

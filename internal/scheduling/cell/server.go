@@ -89,6 +89,9 @@ func (input Configure) applyTo(cell *Cell) {
 	}
 	for _, server := range cell.servers {
 		server.isOwned = isOwned[server.url]
+	}
+	cell.refreshPoolSummary()
+	for _, server := range cell.servers {
 		cell.publishServer(server)
 	}
 	cell.assignHomes()
@@ -107,12 +110,15 @@ func (cell *Cell) removeUnusedServers() {
 // refreshPoolSummary computes the values with which single servers are compared.
 func (cell *Cell) refreshPoolSummary() {
 	intervals := make([]time.Duration, 0, len(cell.servers))
-	cell.hasContinuingServer, cell.medianTokenInterval = false, 0
+	cell.hasContinuingServer, cell.medianTokenInterval, cell.maxUsableContextLength = false, 0, 0
 	for _, server := range cell.servers {
 		if !server.isActive() {
 			continue
 		}
 		isClosed, canContinue := server.state == capacity.StateClosed, !cell.now.Before(server.continuationTime)
+		if isClosed {
+			cell.maxUsableContextLength = max(cell.maxUsableContextLength, server.contextLength)
+		}
 		if isClosed && canContinue {
 			server.recoveryDeadline = cell.now.Add(cell.maxPause)
 		}
@@ -136,6 +142,7 @@ func (cell *Cell) publishServer(server *server) {
 	if server.isActive() && server.generation.allowsAttempts() {
 		limit = max(0, server.capacity.GetLimit()-server.leasedCount)
 	}
+	cell.scheduler.SetPinsJobs(server.url, cell.mustFinishJobs(server))
 	cell.usableSlotCount += limit - server.limit
 	wasListed, previousLimit := server.isListed, server.limit
 	server.isListed, server.limit = server.isOwned, limit

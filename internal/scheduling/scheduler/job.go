@@ -226,7 +226,8 @@ func (job *jobRecord) getTokenLimit() int {
 }
 
 func (job *jobRecord) isPreemptible() bool {
-	return job.Continuable && job.wasPolicyPreemptive && !job.attempt.isUnresponsive
+	server := job.attempt.server
+	return job.Continuable && job.wasPolicyPreemptive && !job.attempt.isUnresponsive && (server == nil || !server.pinsJobs)
 }
 
 func (job *jobRecord) isLateAndDue() bool { return job.state == stateDue && job.isLate }

@@ -18,6 +18,8 @@ type serverRecord struct {
 	usableCount, releasingCount, freeCount int
 	vacantCount                            int
 	isListed                               bool
+	// pinsJobs is set by SetPinsJobs.
+	pinsJobs bool
 	// jobs holds the jobs that occupy a slot, in grant order. reservedCount counts those of stateReserved.
 	jobs          []*jobRecord
 	reservedCount int
@@ -75,6 +77,16 @@ func (scheduler *Scheduler) RemoveServer(name string) {
 		scheduler.refreshSurplus(server)
 		scheduler.indexServer(server)
 		scheduler.refreshMaxContextLength()
+	}
+}
+
+// SetPinsJobs keeps the jobs of a server from being preempted while they run there. Unlike Pin, it can be undone.
+func (scheduler *Scheduler) SetPinsJobs(name string, pinsJobs bool) {
+	if server := scheduler.servers[name]; server != nil && server.pinsJobs != pinsJobs {
+		server.pinsJobs = pinsJobs
+		for _, job := range server.jobs {
+			scheduler.updateJob(job)
+		}
 	}
 }
 
