@@ -53,6 +53,9 @@ func (job *job) startAttempt(remainingWait time.Duration) {
 		QuantumTokenCount: uint32(min(pool.QuantumTokenCount, math.MaxInt32)), History: job.history,
 		NeedsHealthCheck: view.CountSuspectFailures() > 0,
 	}
+	if limits.MaxAttemptCount > 1 && job.leader.service.GetClusterVersion() >= readerlessStopClusterVersion {
+		start.FailureResetTokenCount = lifecycle.FailureResetTokenCount
+	}
 	wasPreempted := len(view.Output) > 0 && len(view.Attempts) > 1 &&
 		view.Attempts[len(view.Attempts)-2].StopReason == request.StopReason_PREEMPTED
 	job.followAttempt(view, urgency(!wasPreempted), func(observer runner.Observer) runner.Handle {

@@ -9,6 +9,7 @@ import (
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
 )
 
@@ -34,6 +35,8 @@ type attempt struct {
 	job          job
 	cancel       context.CancelFunc
 	confirmation startConfirmation
+	// stalls is set before the generation begins.
+	stalls *stall.History
 	// source is the Observer of the follower, or nil. It and isRetentionFull are read without mutex.
 	source          atomic.Pointer[Observer]
 	isRetentionFull atomic.Bool
@@ -114,6 +117,10 @@ func (attempt *attempt) Append(events request.Output, tokenCount int, pinned boo
 	}
 	attempt.output.appendEvents(events, tokenCount)
 	attempt.isolatedTickCount = 0
+	if start := attempt.job.start; start.GetFailureResetTokenCount() > 0 &&
+		attempt.output.getEnd().tokenCount-start.TokenCount >= start.FailureResetTokenCount {
+		attempt.stalls.RecordFailureReset()
+	}
 	if pinned {
 		attempt.state.pinReply(isContinuable)
 	}

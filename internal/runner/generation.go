@@ -23,6 +23,7 @@ func (attempt *attempt) generate(ctx context.Context) *End {
 	history := start.History
 	stalls := stall.NewHistory(
 		int(history.GetPrefillStallCount()), history.GetPrefillStallServers(), int(history.GetDecodeStallCount()))
+	attempt.stalls = stalls
 	outcome := attempt.runGeneration(ctx, stalls)
 	end := convertOutcome(&outcome)
 	prefillStallCount, prefillStallServers, decodeStallCount := stalls.GetStalls()

@@ -124,8 +124,10 @@ type Start struct {
 	History *History `protobuf:"bytes,10,opt,name=history,proto3" json:"history,omitempty"`
 	// The request has met a server failure, so the runner sends it only if the server does not fail a health check.
 	NeedsHealthCheck bool `protobuf:"varint,11,opt,name=needs_health_check,json=needsHealthCheck,proto3" json:"needs_health_check,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If positive, is_last no longer holds once the attempt has released this many tokens.
+	FailureResetTokenCount uint32 `protobuf:"varint,12,opt,name=failure_reset_token_count,json=failureResetTokenCount,proto3" json:"failure_reset_token_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
@@ -233,6 +235,13 @@ func (x *Start) GetNeedsHealthCheck() bool {
 		return x.NeedsHealthCheck
 	}
 	return false
+}
+
+func (x *Start) GetFailureResetTokenCount() uint32 {
+	if x != nil {
+		return x.FailureResetTokenCount
+	}
+	return 0
 }
 
 // History is what a request's attempts pass on to the next one. A leader does not interpret it.
@@ -718,7 +727,7 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\x0eattempt_number\x18\x02 \x01(\rR\rattemptNumber\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05model\x18\x04 \x01(\tR\x05model\x12\x16\n" +
-	"\x06server\x18\x05 \x01(\tR\x06server\"\xe5\x03\n" +
+	"\x06server\x18\x05 \x01(\tR\x06server\"\xa0\x04\n" +
 	"\x05Start\x121\n" +
 	"\x06target\x18\x01 \x01(\v2\x19.lengthwise.runner.TargetR\x06target\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x12\x16\n" +
@@ -732,7 +741,8 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\x13quantum_token_count\x18\t \x01(\rR\x11quantumTokenCount\x124\n" +
 	"\ahistory\x18\n" +
 	" \x01(\v2\x1a.lengthwise.runner.HistoryR\ahistory\x12,\n" +
-	"\x12needs_health_check\x18\v \x01(\bR\x10needsHealthCheck\"\xfb\x01\n" +
+	"\x12needs_health_check\x18\v \x01(\bR\x10needsHealthCheck\x129\n" +
+	"\x19failure_reset_token_count\x18\f \x01(\rR\x16failureResetTokenCount\"\xfb\x01\n" +
 	"\aHistory\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x120\n" +
 	"\x14has_discarded_output\x18\x02 \x01(\bR\x12hasDiscardedOutput\x12.\n" +

@@ -115,6 +115,11 @@ func (m *Start) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailureResetTokenCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureResetTokenCount))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.NeedsHealthCheck {
 		i--
 		if m.NeedsHealthCheck {
@@ -759,6 +764,9 @@ func (m *Start) SizeVT() (n int) {
 	}
 	if m.NeedsHealthCheck {
 		n += 2
+	}
+	if m.FailureResetTokenCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailureResetTokenCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1440,6 +1448,25 @@ func (m *Start) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsHealthCheck = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureResetTokenCount", wireType)
+			}
+			m.FailureResetTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureResetTokenCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3059,6 +3086,25 @@ func (m *Start) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsHealthCheck = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureResetTokenCount", wireType)
+			}
+			m.FailureResetTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureResetTokenCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

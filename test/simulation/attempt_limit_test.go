@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -42,6 +43,45 @@ func TestOnlyFailuresWithLittleProgressExhaustAttempts(t *testing.T) {
 			}
 			status := c.waitForResult(c.replicas[0], c.submitReply("key", "", 2000))
 			testutil.ExpectEqual(t, "state", expected, status.Get("[status,error.code]").Raw)
+		})
+	}
+}
+
+// The server hangs for a minute. Only an abort that cannot fail the request may precede its recovery.
+func TestLastAttemptLeavesHungServerOnlyAfterFailureReset(t *testing.T) {
+	for _, testCase := range []struct {
+		name                                      string
+		maxAttempts, tokenCount, expectedAttempts int
+	}{
+		{"after the reset", 2, 400, 3},
+		{"before the reset", 2, 150, 2},
+		{"only attempt", 1, 400, 1},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			configure := func(c *cluster) {
+				c.addSidecars(4)
+				c.config = c.buildConfig()
+				c.config.Pools[0].MaxAttempts = testCase.maxAttempts
+			}
+			runConfiguredScript(t, 4, configure, func(c *cluster) {
+				id := c.submitReply("key", "", 1000)
+				waitForTokens := func(tokenCount int) {
+					for c.readStatusField(c.replicas[0], id, "output_tokens").Int() < int64(tokenCount) {
+						time.Sleep(100 * time.Millisecond)
+					}
+				}
+				// The earlier attempt's tokens do not count toward the reset.
+				if waitForTokens(150); testCase.maxAttempts > 1 {
+					c.network.Crash(c.findBusiestServer().name)
+				}
+				waitForTokens(150 + testCase.tokenCount)
+				hungServer := c.findBusiestServer().process
+				c.requireNoError(hungServer.SetFaults(simserver.Faults{Hang: true}))
+				time.Sleep(time.Minute)
+				c.requireNoError(hungServer.SetFaults(simserver.Faults{}))
+				c.waitForResult(c.replicas[0], id)
+				c.expectState(id, fmt.Sprintf(`["completed",%d]`, testCase.expectedAttempts))
+			})
 		})
 	}
 }

@@ -13,3 +13,7 @@ func NewHistory(prefillCount int, prefillServers []string, decodeCount int) *His
 func (history *History) GetStalls() (prefillCount int, prefillServers []string, decodeCount int) {
 	return history.prefillStallCount, history.prefillStallServers, history.decodeStallCount
 }
+
+// RecordFailureReset records that the running attempt's failure would start a new count, and so not end the request.
+// It is safe for concurrent use.
+func (history *History) RecordFailureReset() { history.hasResetFailures.Store(true) }

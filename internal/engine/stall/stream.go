@@ -28,6 +28,8 @@ type History struct {
 	// prefillStallServers lists those attempts' distinct servers.
 	prefillStallServers []string
 	decodeStallCount    int
+	// hasResetFailures overrides Attempt.IsLast.
+	hasResetFailures atomic.Bool
 }
 
 // countOtherServers returns the number of prefillStallServers other than server.
@@ -159,7 +161,8 @@ func (stream *Stream) countEarlierStalls() int {
 
 // isIrreversible reports whether an abort would fail a request that has output, unless canRelocateOutput.
 func (stream *Stream) isIrreversible() bool {
-	return stream.hasOutput() && (stream.isPinned.Load() || stream.attempt.IsLast)
+	isLast := stream.attempt.IsLast && !stream.attempt.History.hasResetFailures.Load()
+	return stream.hasOutput() && (stream.isPinned.Load() || isLast)
 }
 
 // canRelocateOutput reports whether an abort moves a request that has output without counting as a failure.

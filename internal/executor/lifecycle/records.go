@@ -12,9 +12,9 @@ import (
 // deferrableAge is the age at which a deferred commit adds at most 2% to a request's duration.
 const deferrableAge = 3 * time.Second
 
-// failureResetTokenCount is the output of one attempt after which its failure is not consecutive with earlier ones.
+// FailureResetTokenCount is the output of one attempt after which its failure is not consecutive with earlier ones.
 // If one token sufficed, a request that crashes servers just after its prefill would go through the whole pool.
-const failureResetTokenCount = 256
+const FailureResetTokenCount = 256
 
 func (machine *Machine) commitStart(now time.Duration) {
 	view := machine.view
@@ -30,7 +30,7 @@ func (machine *Machine) commitStop(now time.Duration, reason request.StopReason,
 	stop.HasServerCrashed = machine.history.hasServerCrashed
 	stop.IsReaderless = machine.isReaderless && reason == request.StopReason_PREEMPTED && !isUnserved
 	stop.ResetsSuspectFailures = reason == request.StopReason_SERVER_FAILED &&
-		machine.countTokens()-int(view.GetLastAttempt().GetPrefixTokenCount()) >= failureResetTokenCount
+		machine.countTokens()-int(view.GetLastAttempt().GetPrefixTokenCount()) >= FailureResetTokenCount
 	machine.state = Stopping
 	machine.emit(CommitStop{Stop: stop, IsUrgent: machine.isUrgent(now, reason == request.StopReason_PREEMPTED)})
 }
