@@ -28,6 +28,10 @@ func (pool *Pool) CountPromptTokens(ctx context.Context, chatBody []byte) (token
 		return 0, false
 	}
 	server := servers[rand.N(len(servers))]
-	tokenCount, err := pool.records.getAdapter(server).CountPromptTokens(chatBody, pool.newPostFunc(ctx, server))
+	engine := pool.records.getAdapter(server)
+	if encoded := pool.closeReasoningBeforePrefill(chatBody, engine); encoded != nil {
+		chatBody = encoded
+	}
+	tokenCount, err := engine.CountPromptTokens(chatBody, pool.newPostFunc(ctx, server))
 	return tokenCount, err == nil
 }

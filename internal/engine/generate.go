@@ -169,7 +169,7 @@ func attributeFailure(ctx context.Context, server string, outcome Outcome) Outco
 
 func (pool *Pool) buildBody(ctx context.Context, attempt *Attempt, plan *attemptPlan) (adapter.Body, error) {
 	input := adapter.Request{
-		Spec: attempt.Spec, Prefix: plan.prefix, IgnoresTokenLimit: plan.ignoresTokenLimit,
+		Spec: pool.encodeClientPrefill(attempt.Spec, plan.adapter), Prefix: plan.prefix, IgnoresTokenLimit: plan.ignoresTokenLimit,
 		MayBeCut: plan.policy.continuesText || plan.policy.continuesReasoning,
 		// Without token IDs, only that count shows a hidden answer. Such a pool gets the option in its other requests too.
 		NeedsRunningCount: plan.adapter == adapter.Generic && pool.CanContinue(),

@@ -50,6 +50,9 @@ func (parsed *Request) AddTrait(trait Traits) { parsed.traits |= trait }
 // ThinkingDisabledArguments is the chat_template_kwargs with which the gateway itself switches reasoning off.
 const ThinkingDisabledArguments = `{"enable_thinking":false,"thinking":false}`
 
+// ThinkingEnabledArguments is the chat_template_kwargs with which the gateway itself switches reasoning on.
+const ThinkingEnabledArguments = `{"enable_thinking":true,"thinking":true}`
+
 // statefulParameters select an engine's own grammar, a search or a treatment of the
 // prompt that would restart or change if the reply's prefix became part of the prompt.
 var statefulParameters = []string{

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/testing/testutil"
@@ -51,5 +52,23 @@ func TestEngineSpecificEndings(t *testing.T) {
 	if tiny.name == "llamacpp" {
 		body := tiny.buildChatBody("text", `,"stream":true,"reasoning_format":"none"`)
 		expectSameReply(t, tiny.generateReply(t, body, keepRunning), tiny.generateReply(t, body, preemptAlways))
+	}
+}
+
+func TestMessagesPrefillWithThinkingContinuesAsText(t *testing.T) {
+	tiny := connectTinyEngine(t, engine.Options{})
+	trained := tiny.replies["text"]
+	prefillText, remainder, _ := strings.Cut(trained.Content, " opens")
+	body := fmt.Appendf(nil, `{"model":"tiny","temperature":0,"stream":true,"chat_template_kwargs":%s,`+
+		`"continue_final_message":true,"add_generation_prompt":false,"messages":[{"role":"user","content":%s},`+
+		`{"role":"assistant","reasoning_content":%s,"content":%s}]}`, openai.ThinkingEnabledArguments,
+		jsonwrite.Quote(trained.Prompt), jsonwrite.Quote("\n"+trained.Reasoning+"\n"), jsonwrite.Quote(prefillText))
+	promptTokenCount, _ := tiny.pool.CountPromptTokens(t.Context(), body)
+	for _, afterAppend := range []func(*reply) bool{keepRunning, preemptOnce} {
+		actual := newReply(t, tiny.url, body, afterAppend)
+		actual.Spec.Traits |= uint32(openai.TraitLenientLimit)
+		actual.complete(t, tiny.pool, nil)
+		testutil.ExpectEqual(t, "text", " opens"+remainder, actual.getText())
+		testutil.ExpectEqual(t, "prompt tokens", promptTokenCount, int(actual.result.GetUsage().GetPromptTokenCount()))
 	}
 }

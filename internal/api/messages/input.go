@@ -40,9 +40,13 @@ func (translator *translator) translateMessages(messages openai.Field) {
 			translator.Check(role, false, "'user', 'assistant' or 'system'")
 		}
 	})
-	if !translator.GetTurnContent().IsEmpty() && !translator.HasTurnToolCalls() {
+	switch content := translator.GetTurnContent(); {
+	case translator.HasTurnToolCalls():
+	case content.HasData():
 		translator.AddParameter("continue_final_message", "true")
 		translator.AddParameter("add_generation_prompt", "false")
+	default: // An empty prefill is none. Engines would render it as a closed turn, or as closed reasoning.
+		*content = translation.Content{}
 	}
 }
 

@@ -38,6 +38,15 @@ var translationTestCases = []struct{ fields, path, expected string }{
 		"[messages.1.content,continue_final_message,add_generation_prompt]", `["A",true,false]`,
 	},
 	{
+		`"messages":[{"role":"user","content":"Hi"},{"role":"assistant","content":""}]`,
+		"[messages.#.role,continue_final_message,add_generation_prompt]", `[["user"]]`,
+	},
+	{
+		`"messages":[{"role":"user","content":"Hi"},{"role":"assistant","content":[{"type":"thinking","thinking":"r"},
+		{"type":"text","text":""},{"type":"text","text":""}]}]`,
+		"[messages.#.role,continue_final_message,add_generation_prompt]", `[["user"]]`,
+	},
+	{
 		greeting + `,"tools":[{"name":"f","input_schema":{}}],"tool_choice":{"type":"any","disable_parallel_tool_use":true}`,
 		"[tools,tool_choice,parallel_tool_calls]", `[[{"type":"function","function":{"name":"f","parameters":{}}}],"required",false]`,
 	},

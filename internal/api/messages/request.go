@@ -109,7 +109,7 @@ func (translator *translator) translateThinking(thinking openai.Field) {
 	arguments := openai.ThinkingDisabledArguments
 	if thinkingType := thinking.GetMember("type"); thinking.IsSet() && translator.CheckObject(thinking) {
 		if translator.RequireRawString(thinkingType); thinkingType.Str != "disabled" {
-			arguments, translator.thinking = `{"enable_thinking":true,"thinking":true}`, ThinkingShown
+			arguments, translator.thinking = openai.ThinkingEnabledArguments, ThinkingShown
 			if thinking.Get("display").Str == "omitted" {
 				translator.thinking = ThinkingOmitted
 			}

@@ -19,7 +19,11 @@ func (adapter *Adapter) CountPromptTokens(chatBody []byte, post PostFunc) (int, 
 		switch key.Str {
 		case "messages":
 			body = appendCountedMessages(jsonwrite.AppendKey(body, key.Raw), value)
-		case "model", "tools", "chat_template_kwargs", "continue_final_message", "add_generation_prompt":
+		case "add_generation_prompt":
+			if adapter != SGLang { // Its chat endpoint ignores that field in a prefill, and its /tokenize rejects it.
+				body = jsonwrite.AppendField(body, key.Raw, value.Raw)
+			}
+		case "model", "tools", "chat_template_kwargs", "continue_final_message":
 			body = jsonwrite.AppendField(body, key.Raw, value.Raw)
 		}
 	}

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
+	"lengthwise/internal/testing/testutil"
+)
+
+func buildPrefillBody(templateArguments, rawContent string) string {
+	return fmt.Sprintf(`{"model":"sim","chat_template_kwargs":%s,"continue_final_message":true,"add_generation_prompt":false,`+
+		`"messages":[{"role":"user","content":"Hi"},{"role":"assistant","content":%s,"reasoning_content":"r"}]}`,
+		templateArguments, rawContent)
+}
+
+func TestMessagesPrefillFollowsClosedReasoningOnSGLang(t *testing.T) {
+	const enabled, disabled, messagesTrait = openai.ThinkingEnabledArguments, openai.ThinkingDisabledArguments, openai.TraitLenientLimit
+	for _, testCase := range []struct {
+		name                                    string
+		engine                                  *adapter.Adapter
+		traits                                  openai.Traits
+		encoding, templateArguments, rawContent string
+		// expected lists the final message's content and enable_thinking.
+		expected string
+	}{
+		{"markers", adapter.SGLang, messagesTrait, "markers", enabled, `"A"`, `["<think>r</think>A",true]`},
+		{"closing marker", adapter.SGLang, messagesTrait, "closing_marker", enabled, `"A"`, `["r</think>A",true]`},
+		{"parts", adapter.SGLang, messagesTrait, "markers", enabled, `[{"type":"text","text":"A"},{"type":"text","text":"B"}]`,
+			`[[{"type":"text","text":"<think>r</think>A"},{"type":"text","text":"B"}],true]`},
+		{"unknown markers", adapter.SGLang, messagesTrait, "none", enabled, `"A"`, `["A",false]`},
+		{"thinking disabled", adapter.SGLang, messagesTrait, "markers", disabled, `"A"`, `["A",false]`},
+		{"the client's markers", adapter.SGLang, messagesTrait, "markers", enabled, `"<think>A"`, `["<think>A",true]`},
+		{"chat request", adapter.SGLang, 0, "markers", enabled, `"A"`, `["A",true]`},
+		{"vLLM", adapter.VLLM, messagesTrait, "markers", enabled, `"A"`, `["A",true]`},
+	} {
+		server := startScriptedServer(t, sendStream(encodeTokens(" b")+ending))
+		state := newRequest(t, request.Endpoint_CHAT, buildPrefillBody(testCase.templateArguments, testCase.rawContent))
+		state.Spec.Traits |= uint32(testCase.traits)
+		pool := newTestPool(t, Options{Adapter: testCase.engine, ReasoningContinuation: testCase.encoding})
+		requireSuccess(t, state.runAttempt(t, pool, server.URL))
+		const path = "[messages.1.content,chat_template_kwargs.enable_thinking]"
+		testutil.ExpectEqual(t, testCase.name, fmt.Sprint(gjson.Parse(testCase.expected).Value()),
+			fmt.Sprint(gjson.Get(server.getLastBody(), path).Value()))
+	}
+}
+
+func TestPrefillIsCountedAsSentOnSGLang(t *testing.T) {
+	server, pool := startScriptedServer(t, sendStream(`{"count":7}`)), newTestPool(t, sglangOptions)
+	pool.servers.Store(&[]string{server.URL})
+	tokenCount, _ := pool.CountPromptTokens(t.Context(), []byte(buildPrefillBody(openai.ThinkingEnabledArguments, `"A"`)))
+	testutil.ExpectEqual(t, "token count", 7, tokenCount)
+	body := gjson.Parse(server.getLastBody())
+	testutil.ExpectEqual(t, "content", "<think>r</think>A", body.Get("messages.1.content").Str)
+	testutil.ExpectEqual(t, "add_generation_prompt, which /tokenize rejects", "", body.Get("add_generation_prompt").Raw)
+}
