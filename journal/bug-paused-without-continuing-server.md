@@ -12,14 +12,19 @@ would end the reply. The executor counted the listed servers, and so requeued it
 **Fix.**
 
 - The engine pool learns which servers are draining, and which their cells report as down or ejected. While each of the
-  others has failed the probe, a new request is pinned, and so is a running reply that its cell wants to preempt. The
+  others has failed its last probe, a new request is pinned, and so is a running reply that its cell wants to preempt. The
   executor decides that, because a sidecar does not know the other servers.
 - In that state, a reply ends in `continuation_unsupported` when the same server fails to continue it a second time.
 - A cell keeps replies from such servers for `max_pause` after a continuing one has failed, so a restart loses no reply.
 - A reply that a server could not continue moves to another cell, if there is one.
 
 **Tests.** `TestNoReplyStaysPausedWithoutContinuingServer`, `TestNoReplyIsPreemptedWithoutContinuingServer`,
-`TestReplyWaitsForRestartOfOnlyContinuingServer` and `TestReplyLeavesCellWithoutContinuingServer`.
+`TestNoReplyIsPreemptedAfterNegativeResultExpires`, `TestReplyWaitsForRestartOfOnlyContinuingServer` and
+`TestReplyLeavesCellWithoutContinuingServer`.
 
-**Cost.** A paused reply no longer outlasts a drain, or an outage above `max_pause`, of the last continuing server. A
-server without a current probe result still counts as continuing, so a reply can be paused before its probe fails.
+**Cost.** A paused reply no longer outlasts a drain, or an outage above `max_pause`, of the last continuing server.
+
+**Open.** A server that was never probed counts as continuing, so a reply can be paused and then fail with that server's
+probe (`TestNoReplyIsPreemptedBesideUnprobedServer`). So does one whose negative result has expired, if no listed server is
+out of service. Counting only verified servers cannot work while a server is probed only in the slot of a continuation:
+after a drain of the probed server, a sound pool would preempt nothing, and so never verify another.

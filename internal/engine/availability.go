@@ -40,8 +40,8 @@ func (pool *Pool) listActiveServers() []string {
 	return slices.DeleteFunc(servers, func(server string) bool { return containsSorted(state.draining, server) })
 }
 
-// HasContinuingServer is false if the pool continues no reply, or if servers are in service but each has failed the
-// probe. It is true during an outage of the whole pool, which replies wait out.
+// HasContinuingServer is false if the pool continues no reply, or if servers are in service but each has failed its
+// last probe. It is true during an outage of the whole pool, which replies wait out.
 func (pool *Pool) HasContinuingServer() bool {
 	if !pool.CanContinue() {
 		return false
@@ -54,7 +54,7 @@ func (pool *Pool) HasContinuingServer() bool {
 	}
 	for _, server := range *pool.servers.Load() {
 		if !containsSorted(state.draining, server) && !containsSorted(state.failed, server) {
-			if hasAvailableServer = true; isEligible(pool.records.getProfile(server)) {
+			if hasAvailableServer = true; isEligible(pool.records.getLastProfile(server)) {
 				return true
 			}
 		}

@@ -125,6 +125,13 @@ func (records *serverRecords) getProfile(server string) Profile {
 	return unverifiedProfile
 }
 
+// getLastProfile is getProfile without the expiry.
+func (records *serverRecords) getLastProfile(server string) Profile {
+	records.mutex.RLock()
+	defer records.mutex.RUnlock()
+	return cmp.Or(records.profiles[server].value, unverifiedProfile)
+}
+
 // addProfile keeps a negative result only briefly: the server gets no continuation that would correct it.
 func (records *serverRecords) addProfile(server string, profile Profile) {
 	profile, maxAge := profile.complete(records.getProfile(server)), MaxProbeResultAge

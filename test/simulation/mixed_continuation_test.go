@@ -150,3 +150,39 @@ func TestReplyLeavesCellWithoutContinuingServer(t *testing.T) {
 		}
 	})
 }
+
+// checkRepliesSurviveDrain fills both servers, drains one, and sends a short request, which may be refused.
+func (c *cluster) checkRepliesSurviveDrain(drained *server) error {
+	var ids []string
+	for index := range 4 {
+		ids = append(ids, c.submitReply(fmt.Sprint("long", index), "", 1000))
+	}
+	c.changeServer("drain_servers", drained)
+	time.Sleep(10 * time.Second)
+	_, _ = c.sendCall(c.replicas[0].buildShortRequest(), time.Second)
+	for _, id := range ids {
+		if code := c.waitForResult(c.replicas[0], id).Get("error.code").Str; code != "" {
+			return fmt.Errorf("error code: expected none, actual %s", code)
+		}
+	}
+	return nil
+}
+
+func TestNoReplyIsPreemptedAfterNegativeResultExpires(t *testing.T) {
+	runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
+		time.Sleep(6 * time.Minute)
+		c.checkNoError(c.checkRepliesSurviveDrain(continuing))
+	})
+}
+
+// The initial probe passes on the first server, and does not try the second.
+func TestNoReplyIsPreemptedBesideUnprobedServer(t *testing.T) {
+	configure := func(c *cluster) {
+		c.servers[1].ignoresContinuation = true
+		enableProbe(c)
+	}
+	runConfiguredScript(t, 2, configure, func(c *cluster) {
+		time.Sleep(5 * time.Second)
+		testutil.ExpectKnownBug(t, c.checkRepliesSurviveDrain(c.servers[0]))
+	})
+}
