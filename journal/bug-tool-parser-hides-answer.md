@@ -23,7 +23,7 @@ A later model-run test found the answer empty with `max_tokens: 1`, which the ga
 `generic` server it was also empty after reasoning, and in both choices of `n: 2`. Comparing the final usage with the
 number of chunks was tried, but fails a correct reply with merged chunks (`TestMergedReasoningIsNoHiddenAnswer`). The
 gateway now compares it with the running count, for which it asks whenever the pool continues replies. With several
-choices, it looks for one without any output. `TestHiddenAnswerIsNotEmptyOnGenericServer` and
+choices, it acts only if none has output. `TestHiddenAnswerIsNotEmptyOnGenericServer` and
 `TestHiddenAnswerOfOneTokenIsRestoredOnGenericServer` show this. As a cost, a `generic` server's one-token reply without
 output is requested twice, and a truly empty answer after more than three tokens of markup counts as hidden.
 

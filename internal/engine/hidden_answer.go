@@ -90,7 +90,8 @@ func (stream *stream) restoreHiddenAnswers(ctx context.Context) {
 		}
 		switch text := stream.extractHiddenAnswer(state, output); {
 		case text == "": // Without tools, the server's parser for whole replies may take markup for text.
-			isComplete = isComplete && (strings.TrimSpace(output) == "" || stream.attempt.Spec.OffersTools)
+			isEmpty := state.matchedStop != "" || strings.TrimSpace(strings.TrimRight(output, "\uFFFD")) == ""
+			isComplete = isComplete && (isEmpty || stream.attempt.Spec.OffersTools)
 		case index == 0:
 			tokenCount := stream.parser.reportedTokenCount - stream.tokenCount
 			if stream.containsStop(text) {
@@ -180,34 +181,44 @@ func (stream *stream) extractHiddenAnswer(state *unansweredChoice, output string
 	return output
 }
 
-// hasHiddenAnswer reports whether a choice of a finished chat lacks an answer, although it has more tokens than its
-// reasoning and its final token.
+// hasHiddenAnswer reports whether a finished chat lacks an answer, although it has more tokens than its reasoning and
+// its final token.
 func (stream *stream) hasHiddenAnswer() bool {
 	parser := &stream.parser
-	var hasTokenIDs, hasSilentChoice, hasRunningCount bool
+	var hasTokenIDs, hasOutput, hasRunningCount bool
 	for _, state := range parser.unanswered {
 		hasTokenIDs = hasTokenIDs || len(state.rawTokenIDs) > 0
-		hasSilentChoice = hasSilentChoice || !state.hasAnswer && !state.hasReasoning && !state.hasWhitespace
+		hasOutput = hasOutput || state.hasReasoning || state.hasWhitespace
 		hasRunningCount = state.hasRunningCount && !stream.hasSeveralChoices
 	}
 	reasoningCount := int(parser.usage.Get("completion_tokens_details.reasoning_tokens").Int())
-	hasUnsentTokens := parser.reportedTokenCount-stream.tokenCount > reasoningEndTokenCount+1
 	switch {
-	case parser.unanswered == nil, stream.hasRestoredAnswers, stream.buffer.matchedStop != nil:
+	case parser.unanswered == nil, parser.hasAnswer, stream.hasRestoredAnswers, stream.buffer.matchedStop != nil:
 		return false
 	case hasTokenIDs && !parser.hasFinishedHiddenChoice, parser.finishReason != "stop" && parser.finishReason != "length":
 		return false
 	case parser.finishReason == "length" && stream.attempt.Spec.OffersTools: // The tokens may be a truncated call.
 		return false
-	case stream.hasSeveralChoices && hasSilentChoice && reasoningCount == 0 && hasUnsentTokens:
-		return true
-	case parser.hasAnswer:
-		return false
 	case stream.tokenCount > 0: // Without a running count, merged chunks would look like hidden tokens.
-		return (stream.plan.adapter.CountsTokens || hasRunningCount) && hasUnsentTokens
+		isCountExact := stream.plan.adapter.CountsTokens || hasRunningCount || !hasOutput && reasoningCount == 0
+		return isCountExact && stream.hasUnexplainedTokens(stream.tokenCount)
+	case stream.outputBytes > len(stream.attempt.Output): // After committed logprobs, a wrong guess fails the attempt.
+		return stream.hasUnexplainedTokens(reasoningCount)
 	case parser.finishReason == "length":
 		return parser.reportedTokenCount > reasoningCount
 	default:
 		return parser.reportedTokenCount > reasoningCount+1
 	}
+}
+
+// hasUnexplainedTokens reports whether the server has counted more tokens after the first knownCount than empty answers
+// can have: for each choice, its markup, its final token and one for each byte of a stop string that the server matches.
+func (stream *stream) hasUnexplainedTokens(knownCount int) bool {
+	maxStopLength := 0
+	if !stream.buffer.isOnlyMatcher {
+		for _, stop := range gjson.GetBytes(stream.attempt.Spec.Body, "stop").ForEach {
+			maxStopLength = max(maxStopLength, len(stop.Str))
+		}
+	}
+	return stream.parser.reportedTokenCount-knownCount > len(stream.parser.unanswered)*(reasoningEndTokenCount+1+maxStopLength)
 }

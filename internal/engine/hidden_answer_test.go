@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -121,6 +122,45 @@ func TestEmptyAnswerIsGeneratedOnce(t *testing.T) {
 	}
 }
 
+func TestEmptyChoiceIsNoHiddenAnswer(t *testing.T) {
+	const stop, stopped = `,"stop":"a b c d e f"`, `"finish_reason":"stop","stop_reason":"a b c d e f"`
+	const withIDs, finished = `"token_ids":[1,2,3,4,5,6],` + stopped, `"finish_reason":"stop"`
+	const reasoning = `{"choices":[{"delta":{"reasoning":"Hm"}}],"usage":{"completion_tokens":1}}`
+	const logprobs = `{"choices":[{"logprobs":{"content":[{"token":"a"}]}}]}`
+	for name, testCase := range map[string]struct {
+		fields, firstEvent, rawOutput string
+		choices                       []string
+		tokenCount                    int
+	}{
+		"stop with token IDs":       {stop + `,"n":2`, "", "a b c d e f", []string{withIDs, withIDs}, 12},
+		"stop in all choices":       {stop + `,"n":2`, "", "", []string{stopped, stopped}, 12},
+		"unnamed stop":              {stop + `,"n":2`, "", "", []string{finished, finished}, 12},
+		"stop after reasoning":      {stop + `,"min_tokens":1`, reasoning, "", []string{stopped}, 8},
+		"stop after logprobs":       {stop + `,"min_tokens":1,"logprobs":true`, logprobs, "", []string{stopped}, 6},
+		"only final tokens":         {`,"n":4`, "", "", []string{finished, finished, finished, finished}, 8},
+		"beside merged chunks":      {`,"n":2`, "", "", []string{finished, `"delta":{"content":"Hi all"},` + finished}, 20},
+		"incomplete character":      {"", "", "\uFFFD", []string{`"token_ids":[1],"finish_reason":"length"`}, 1},
+		"IDs, stop after reasoning": {stop + `,"min_tokens":1`, reasoning, "Hm</think>a b c d e f", []string{withIDs}, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			events := encodeEvents(cmp.Or(testCase.firstEvent, "{}"))
+			for index, fields := range testCase.choices {
+				events += encodeEvents(fmt.Sprintf(`{"choices":[{"index":%d,%s}]}`, index, fields))
+			}
+			events += encodeEvents(fmt.Sprintf(`{"usage":{"completion_tokens":%d}}`, testCase.tokenCount)) + doneEvent
+			for _, engine := range []*adapter.Adapter{adapter.VLLM, adapter.Generic} {
+				if engine == adapter.Generic && testCase.rawOutput != "" {
+					continue
+				}
+				server := startScriptedServer(t, sendStream(events), sendStream(fmt.Sprintf(`{"prompt":%q}`, testCase.rawOutput)))
+				pool := newTestPool(t, Options{Adapter: engine})
+				requireSuccess(t, newChatRequest(t, testCase.fields).runAttempt(t, pool, server.URL))
+				testutil.ExpectEqual(t, engine.Name+": generations", 1, strings.Count(strings.Join(server.getBodies(), ""), `"messages"`))
+			}
+		})
+	}
+}
+
 // findEmptyAnswer returns an error if a streamed request succeeds although the generic server has hidden an answer.
 func findEmptyAnswer(t *testing.T, reasoning, fields string) error {
 	state := newChatRequest(t, fields)
@@ -133,7 +173,7 @@ func findEmptyAnswer(t *testing.T, reasoning, fields string) error {
 
 func TestHiddenAnswerIsNotEmptyOnGenericServer(t *testing.T) {
 	for fields, reasoning := range map[string]string{
-		"": "Hm", `,"response_format":{"type":"json_object"}`: "Hm", `,"n":2`: "", `,"n":2,"user":"visible first choice"`: "",
+		"": "Hm", `,"response_format":{"type":"json_object"}`: "Hm", `,"n":2`: "",
 	} {
 		if err := findEmptyAnswer(t, reasoning, fields); err != nil {
 			t.Error(err)
@@ -147,6 +187,10 @@ func TestHiddenAnswerAfterReasoningIsNotEmptyWithoutRunningCount(t *testing.T) {
 
 func TestHiddenAnswersAfterReasoningOfSeveralChoicesAreNotEmpty(t *testing.T) {
 	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "Hm", `,"n":2`))
+}
+
+func TestHiddenAnswerBesideVisibleChoiceIsNotEmpty(t *testing.T) {
+	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "", `,"n":2,"user":"visible first choice"`))
 }
 
 func TestHiddenAnswerOfPinnedStreamOnGenericServerCompletes(t *testing.T) {
@@ -277,6 +321,16 @@ func TestLongHiddenAnswerOnGenericServerIsNoStall(t *testing.T) {
 func TestHiddenAnswerOnGenericServerIsGeneratedOnce(t *testing.T) {
 	server := startHidingServer(t, "")
 	requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
+	var violation error
+	if requestCount := len(server.getBodies()); requestCount != 1 {
+		violation = fmt.Errorf("expected 1 request, actual %d", requestCount)
+	}
+	testutil.ExpectKnownBug(t, violation)
+}
+
+func TestAnswerThatStopStringEmptiesOnGenericServerIsGeneratedOnce(t *testing.T) {
+	server := startScriptedServer(t, sendStream(stopEvent+encodeEvents(`{"usage":{"completion_tokens":3}}`)+doneEvent))
+	newChatRequest(t, `,"stop":"a b c","min_tokens":1`).runAttempt(t, newTestPool(t, Options{}), server.URL)
 	var violation error
 	if requestCount := len(server.getBodies()); requestCount != 1 {
 		violation = fmt.Errorf("expected 1 request, actual %d", requestCount)
