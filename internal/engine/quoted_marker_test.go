@@ -158,3 +158,26 @@ func TestCallThatQuotesMarkerIsNotStreamedAfterCut(t *testing.T) {
 	requireSuccess(t, state.runAttempt(t, newTestPool(t, options), server.URL))
 	testutil.ExpectEqual(t, "arguments", `["<think>"]`, state.getArguments())
 }
+
+func TestReasoningWithLogprobsSurvivesCutUnderGrammar(t *testing.T) {
+	var events []string
+	for _, token := range []string{"<think>", "a", " b", "</think>"} {
+		delta := ""
+		if token[0] != '<' {
+			delta = fmt.Sprintf(`"reasoning_content":%q`, token)
+		}
+		events = append(events, fmt.Sprintf(`{"choices":[{"delta":{%s},"logprobs":{"content":[{"token":%q}]}}]}`, delta, token))
+	}
+	for eventCount, expected := range []string{"", "", "<think>a", "<think>a b", "<think>a b"} {
+		synctest.Test(t, func(t *testing.T) {
+			state := newChatRequest(t, `,"logprobs":true,"response_format":{"type":"json_object"}`)
+			state.runAttempt(t, startVirtualPool(t, sglangOptions, sendStream(encodeEvents(events[:eventCount]...))), virtualServer)
+			label, logprobTokens := fmt.Sprint("eventCount=", eventCount), ""
+			for event := range state.Output.Events() {
+				logprobTokens += gjson.GetBytes(event.Data, "choices.0.logprobs.content.0.token").Str
+			}
+			testutil.ExpectEqual(t, label+": committed logprobs", expected, logprobTokens)
+			testutil.ExpectEqual(t, label+": pinned", false, state.pinned)
+		})
+	}
+}

@@ -272,8 +272,11 @@ func (stream *stream) acceptsCutAfter(payload *payload) bool {
 		stream.closingMatcher.addText(payload.reasoning) || stream.closingMatcher.addText(payload.text) {
 		return false
 	}
-	if stream.hasAnswer = stream.hasAnswer || !isBlank(payload.text); stream.hasAnswer || payload.isMetadata() {
+	if stream.hasAnswer = stream.hasAnswer || !isBlank(payload.text); stream.hasAnswer {
 		return policy.continuesText
+	}
+	if payload.isMetadata() { // The buffer holds a marker's logprobs, so they need not pin a stream before its answer.
+		return policy.continuesText || policy.continuesReasoning && !policy.isUnstreamed && payload.hasUnsentToken()
 	}
 	return true // The buffer holds leading whitespace until the next event decides.
 }
