@@ -575,7 +575,7 @@ type Stop struct {
 	IsReaderless bool `protobuf:"varint,12,opt,name=is_readerless,json=isReaderless,proto3" json:"is_readerless,omitempty"`
 	// If set, the record only sets Summary.was_polled. attempt is then 0, so that earlier releases ignore it.
 	WasPolled bool `protobuf:"varint,13,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
-	// With SERVER_FAILED, from cluster version 4 on: the attempt's progress separates this failure from the earlier ones.
+	// From cluster version 4 on: the attempt's progress separates its own and later failures from the earlier ones.
 	ResetsSuspectFailures bool `protobuf:"varint,20,opt,name=resets_suspect_failures,json=resetsSuspectFailures,proto3" json:"resets_suspect_failures,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache

@@ -94,15 +94,15 @@ func (view *View) ApplyStop(entry *Entry, record *Stop) bool {
 		return true
 	}
 	view.WaitClock = entry.Clock
+	if record.ResetsSuspectFailures {
+		view.FailureCountAtLastProgress = view.FailureCount
+	}
 	switch record.Reason {
 	case StopReason_PREEMPTED:
 		if !record.IsReaderless {
 			view.PreemptionCount++
 		}
 	case StopReason_SERVER_FAILED:
-		if record.ResetsSuspectFailures {
-			view.FailureCountAtLastProgress = view.FailureCount
-		}
 		view.FailureCount++
 	}
 	isHealthy := record.Reason == StopReason_PREEMPTED || record.Reason == StopReason_LEADER_CHANGED

@@ -3,10 +3,12 @@ package simulation
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simserver"
 )
@@ -84,4 +86,24 @@ func TestLastAttemptLeavesHungServerOnlyAfterFailureReset(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each of two cells has one server with enough context. The one that gets the request first cuts every stream.
+func TestRequestLeavesCellWhoseOnlySuitableServerFails(t *testing.T) {
+	configure := func(c *cluster) {
+		hasSuitableServer := map[int]bool{}
+		for index, s := range c.servers {
+			s.contextLength = 400
+			if cellIndex := cell.FindServerCell(c.config.Pools[0].Servers[index].URL, 2); !hasSuitableServer[cellIndex] {
+				hasSuitableServer[cellIndex], s.contextLength = true, 4096
+			}
+		}
+	}
+	runConfiguredScript(t, twoCellServerCount, configure, func(c *cluster) {
+		time.Sleep(3 * time.Second)
+		id := c.submitAndDisconnect(strings.Repeat(" abc", 600), 200, "a")
+		time.Sleep(time.Second)
+		c.requireNoError(c.findBusiestServer().process.SetFaults(simserver.Faults{CutAfterTokenCount: 1}))
+		testutil.ExpectEqual(t, "state", `["completed"]`, c.waitForResult(c.replicas[0], id).Get("[status,error.code]").Raw)
+	})
 }

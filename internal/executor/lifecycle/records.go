@@ -29,7 +29,7 @@ func (machine *Machine) commitStop(now time.Duration, reason request.StopReason,
 	stop := &request.Stop{Serial: view.Serial, Attempt: view.AttemptCount, Reason: reason, Unserved: isUnserved}
 	stop.HasServerCrashed = machine.history.hasServerCrashed
 	stop.IsReaderless = machine.isReaderless && reason == request.StopReason_PREEMPTED && !isUnserved
-	stop.ResetsSuspectFailures = reason == request.StopReason_SERVER_FAILED &&
+	stop.ResetsSuspectFailures = (reason == request.StopReason_SERVER_FAILED || reason == request.StopReason_SERVER_BUSY) &&
 		machine.countTokens()-int(view.GetLastAttempt().GetPrefixTokenCount()) >= FailureResetTokenCount
 	machine.state = Stopping
 	machine.emit(CommitStop{Stop: stop, IsUrgent: machine.isUrgent(now, reason == request.StopReason_PREEMPTED)})

@@ -157,3 +157,18 @@ func TestMeasureWaitRunsFromLastToken(t *testing.T) {
 	runCommands("grant b; commit; advance 1s; preempt; end preempted; commit; advance 9s")
 	expectWait("paused again without a token", 30*time.Second)
 }
+
+func TestRelocationAfterLongOutputSeparatesFailures(t *testing.T) {
+	for tokenCount, expected := range map[int]int{FailureResetTokenCount - 1: 1, FailureResetTokenCount: 0} {
+		world := newWorld(t, &testPool{serverCount: 3, isContinuable: true}, false)
+		script := "grant a; admit; commit; token; end failed; commit; grant b; commit; " +
+			strings.Repeat("token; ", tokenCount) + "end relocated; commit"
+		for command := range strings.SplitSeq(script, ";") {
+			fields := strings.Fields(command)
+			world.applyCommand(fields[0], fields[1:])
+		}
+		if actual := world.stored.CountSuspectFailures(); actual != expected {
+			t.Errorf("after %d tokens: expected %d suspect failures, actual %d", tokenCount, expected, actual)
+		}
+	}
+}
