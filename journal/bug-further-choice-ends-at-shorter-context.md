@@ -11,7 +11,7 @@ choices for the length of each.
 **Fix.** A runner considers the finish reason of every choice, and bounds the longest choice by the total and the token
 limit. A request with several choices no longer falls back, because a sidecar of commit 51a94f1 reports neither.
 
-**Cost.** Without `max_tokens`, such a request gets 429 while the servers with the longest context are down. On a
+**Cost.** Without `max_tokens`, such a request can get 429 while the servers with the longest context are full or down. On a
 shorter context, a choice that a server's own token limit ends can cause one more attempt, on the longest.
 
 **Tests.** `TestAnyChoiceCanFillContext` and `TestSeveralChoicesDoNotFallBackToShorterContext`.

@@ -10,7 +10,8 @@ in proportion to the size. The limit of a single silent stream was ten times tha
 
 **Fix.** Before a first move, the factor of ten applies only to measured prefills and to the allowance for a cache miss.
 The extrapolation itself remains a lower bound, because an engine on a CPU can really be that slow. A request on a pool's only
-server, or one that has stalled on another, keeps the former limit.
+server, or one that has stalled before or has only one attempt, keeps the former limit. The first version lacked part of
+that, and a model-run test showed a healthy prefill ending in `start_timeout` while the other server was down.
 
 **Cost.** On a busy server, a healthy prefill is repeated once if it exceeds the extrapolation, 10 ms per token, and ten times
 the longest measured prefill. On an otherwise idle server, the extrapolation was already the limit.

@@ -13,6 +13,9 @@ that path without a key, and nginx completes the handshake and answers 400 on ev
 `/health` counts as a rejection too. A server that merely lacks the listing stays accessible, because a server that fails
 the sample on every replica can show no replica's lost route.
 
+The first version took any 401 or 403 from `/props` for a rejected key. A model-run test of the fix showed that a proxy
+which denies that path then kept upgraded replicas unready. Only llama.cpp's own `authentication_error` counts now.
+
 **Cost.** A sample of a llama.cpp server takes two calls instead of one.
 
 **Test.** `TestIsAccessible`. `TestReplicaWithRejectedPoolKeyGivesUpItsShards` shows what follows from a rejection.

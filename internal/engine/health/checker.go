@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidwall/gjson"
 	"golang.org/x/sync/semaphore"
 
 	"lengthwise/internal/base/descriptor"
@@ -120,21 +121,18 @@ func (checker *Checker) IsReachable(ctx context.Context, server string) bool {
 func (checker *Checker) IsAccessible(ctx context.Context, server string) bool {
 	status, listing, isAnswered := checker.fetchStatus(ctx, server, "/v1/models")
 	switch {
-	case !isAnswered || isKeyRejection(status):
+	case !isAnswered || status == http.StatusUnauthorized || status == http.StatusForbidden:
 		return false
 	case isClientRejection(status): // The server may lack this path, or a proxy may reject all, as nginx does for a certificate.
 		status, _, _ = checker.fetchStatus(ctx, server, "/health")
 		return !isClientRejection(status)
 	case adapter.Identify(listing) == adapter.LlamaCpp: // It lists its models without a key.
-		status, _, _ = checker.fetchStatus(ctx, server, "/props")
-		return !isKeyRejection(status)
+		status, body, _ := checker.fetchStatus(ctx, server, "/props")
+		// Only the engine's own error counts, because a proxy may deny this path to every replica.
+		return status != http.StatusUnauthorized || gjson.GetBytes(body, "error.type").Str != "authentication_error"
 	default:
 		return true
 	}
-}
-
-func isKeyRejection(status int) bool {
-	return status == http.StatusUnauthorized || status == http.StatusForbidden
 }
 
 func isClientRejection(status int) bool {

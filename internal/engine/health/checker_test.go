@@ -158,6 +158,7 @@ func TestIsAccessible(t *testing.T) {
 		"rejected key":              {"vllm", map[string]int{"/v1/models": 401}, false},
 		"llama.cpp, accepted key":   {"llamacpp", nil, true},
 		"llama.cpp, rejected key":   {"llamacpp", map[string]int{"/props": 401}, false},
+		"proxy denies /props":       {"llamacpp", map[string]int{"/props": 403}, true},
 		"llama.cpp without /props":  {"llamacpp", map[string]int{"/props": 404}, true},
 		"rejected certificate":      {"", map[string]int{"/v1/models": 400, "/health": 400}, false},
 		"server without a listing":  {"", map[string]int{"/v1/models": 404}, true},
@@ -166,7 +167,7 @@ func TestIsAccessible(t *testing.T) {
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			writer.WriteHeader(cmp.Or(testCase.statuses[request.URL.Path], http.StatusOK))
-			_, _ = fmt.Fprintf(writer, `{"data":[{"owned_by":%q}]}`, testCase.owner)
+			_, _ = fmt.Fprintf(writer, `{"data":[{"owned_by":%q}],"error":{"type":"authentication_error"}}`, testCase.owner)
 		}))
 		checker := NewChecker(Options{})
 		testutil.ExpectEqual(t, name, testCase.expected, checker.IsAccessible(t.Context(), server.URL))

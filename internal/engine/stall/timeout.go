@@ -157,7 +157,8 @@ func computeStreamLimit(stream *Stream, assessment *assessment, timeout time.Dur
 // move, it omits a prefill's extrapolation, which has already multiplied the fixed cost of the smaller prompts.
 func (stream *Stream) computeSlowLimit(assessment *assessment) time.Duration {
 	timeout := assessment.baseTimeout
-	if stream.isPrefilling() && !assessment.mayBeSlow && stream.attempt.AlternativeCount > 0 {
+	isFirstMove := stream.countEarlierStalls() == 0 && stream.attempt.AlternativeCount > 0 && stream.attempt.MaxAttemptCount != 1
+	if stream.isPrefilling() && !assessment.mayBeSlow && isFirstMove {
 		measured := stream.detector.model.EstimateMeasuredPrefill(stream.attempt.PromptTokenCount)
 		timeout = min(timeout, stream.computePrefillTimeout(measured))
 	}

@@ -167,6 +167,10 @@ func TestBackoffLetsUnexplainedSilenceComplete(t *testing.T) {
 			expected: "relocated 12.1s, completed"},
 		{name: "large prompt takes nine times its extrapolation", attempt: largePrompt, sampleTokenCount: 20, neighbors: busyServer,
 			attempts: slices.Repeat([]timeline{{prefill: 9 * time.Minute}}, 2), expected: "relocated 2m0.1s, completed"},
+		{name: "that prompt returns to its server", attempt: largePrompt, sampleTokenCount: 20, neighbors: busyServer, keepsServer: true,
+			attempts: slices.Repeat([]timeline{{prefill: 9 * time.Minute}}, 2), expected: "relocated 2m0.1s, completed"},
+		{name: "that prompt has only one attempt", attempt: Attempt{PromptTokenCount: 12000, MaxAttemptCount: 1}, sampleTokenCount: 20,
+			neighbors: busyServer, attempts: []timeline{{prefill: 9 * time.Minute}}, expected: "completed"},
 		{name: "gap on every server", attempts: []timeline{longGap, longGap, longGap},
 			expected: "failed 3.2s, failed 3.2s, completed"},
 	})
