@@ -36,6 +36,8 @@ const (
 	// TraitFinalAssistantMessage means that the messages end in the assistant's, without continue_final_message. Most
 	// engines then start a new turn, and a prefix would be a second assistant message in a row.
 	TraitFinalAssistantMessage
+	// TraitNoPrefill means that the client's API never continues a final assistant message.
+	TraitNoPrefill
 
 	// HistoryTraits are the traits with which a continuation can sample differently from the uninterrupted reply.
 	HistoryTraits = TraitOutputPenalty | TraitRepetitionPenalty | TraitSamplerState

@@ -111,7 +111,7 @@ func (translator *translator) appendPart(content *translation.Content, part open
 	case "input_text", "output_text":
 		content.AddText(translator.RequireRawString(part.GetMember("text")))
 	case "refusal":
-		content.AddPart(`{"type":"refusal","refusal":`, translator.RequireRawString(part.GetMember("refusal")), "}")
+		content.AddText(translator.RequireRawString(part.GetMember("refusal"))) // llama.cpp and SGLang reject such a part.
 	case "input_audio":
 		content.AddPart(part.Raw)
 	case "input_image":

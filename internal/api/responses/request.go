@@ -119,7 +119,7 @@ func ParseRequest(body []byte, options Options) (*Request, error) {
 		return nil, renameChatParameter(err)
 	}
 	chat.Transient = parameters.GetMember("store").Type == gjson.False
-	chat.AddTrait(openai.TraitTextLogprobs)
+	chat.AddTrait(openai.TraitTextLogprobs | openai.TraitNoPrefill)
 	return &Request{
 		Body: body, Chat: chat, Background: parameters.GetMember("background").Bool(),
 		Presentation: Presentation{

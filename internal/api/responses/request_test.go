@@ -32,6 +32,7 @@ var translationTestCases = []struct{ fields, path, expected string }{
 		{"type":"function_call","call_id":"2","name":"f","arguments":"{\"a\": 1}"},{"role":"user","content":"u"}]`,
 		"messages.0.tool_calls.#.function.arguments", `["{\"INVALID_JSON\":\"{\\\"a\\\": \\\"b\"}","{\"a\": 1}"]`,
 	},
+	{`"input":[{"role":"assistant","content":[{"type":"refusal","refusal":"No."}]}]`, "messages.0.content", `"No."`},
 	{`"input":"a","tools":[{"type":"function","name":"f","parameters":{},"strict":true}]`, "tools", `[{"type":"function","function":{"name":"f","parameters":{},"strict":true}}]`},
 	{`"input":"a","tools":[],"tool_choice":"auto","store":false,"previous_response_id":null,"truncation":"disabled"`, "@keys", `["model","messages"]`},
 	{

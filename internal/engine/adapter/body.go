@@ -116,6 +116,9 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	data := append(make([]byte, 0, len(root.Raw)+(len(prefix.Text)+2*len(prefix.Reasoning))*9/8+addedFieldBytes), '{')
 	for key, value := range root.ForEach {
 		body.recordParameter(key.Str, value)
+		if key.Str == "messages" && adapter.needsFinalUserMessage(input.Spec) {
+			value = gjson.Parse(strings.TrimSuffix(value.Raw, "]") + `,{"role":"user","content":""}]`)
+		}
 		switch name := key.Str; {
 		case name == "stream", name == "timings_per_token", name == "include_reasoning" && body.HidesReasoning:
 		case name == "chat_template_kwargs" && input.OmitsTemplateArguments:
@@ -197,6 +200,11 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	input.NeedsRunningCount = input.NeedsRunningCount && isChat && !body.HasSeveralChoices
 	body.Data = append(input.appendStreamFields(data, streamOptions), '}')
 	return body
+}
+
+// needsFinalUserMessage reports whether only a further message makes the engine start the new turn that spec asks for.
+func (adapter *Adapter) needsFinalUserMessage(spec *request.Spec) bool {
+	return adapter.alwaysPrefills && openai.HasTrait(spec, openai.TraitNoPrefill) && openai.HasTrait(spec, openai.TraitFinalAssistantMessage)
 }
 
 // SplitsTokens returns Body.SplitsTokens for the attempts of spec that may be cut.

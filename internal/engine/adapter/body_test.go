@@ -166,3 +166,21 @@ func FuzzBuildBody(f *testing.F) {
 		}
 	})
 }
+
+func TestRequestWithoutPrefillStartsNewTurn(t *testing.T) {
+	for _, testCase := range []struct {
+		adapter          *Adapter
+		trait            openai.Traits
+		prefix, expected string
+	}{
+		{LlamaCpp, openai.TraitNoPrefill, "", `["q","a",""]`},
+		{LlamaCpp, openai.TraitNoPrefill, "b", `["q","a","","b"]`},
+		{LlamaCpp, 0, "", `["q","a"]`},
+		{VLLM, openai.TraitNoPrefill, "", `["q","a"]`},
+	} {
+		spec := buildSpec(t, request.Endpoint_CHAT, `"messages":[{"role":"user","content":"q"},{"role":"assistant","content":"a"}]`)
+		spec.Traits |= uint32(testCase.trait)
+		body := testCase.adapter.encodeBody(Request{Spec: spec, Prefix: Prefix{Text: testCase.prefix}})
+		testutil.ExpectEqual(t, "messages for "+testCase.adapter.Name, testCase.expected, gjson.GetBytes(body.Data, "messages.#.content").Raw)
+	}
+}
