@@ -56,7 +56,7 @@ func TestFilledContextAwaitsUnknownContextLength(t *testing.T) {
 		"longer":        {otherLength: 4096, expected: `[2,"stop"]`},
 		"down":          {expected: `[1,"length"]`},
 		"leader killed": {otherLength: 4096, killsLeader: true, expected: `[2,"stop"]`},
-		"cancelled":     {otherLength: 4096, isCancelled: true, expected: `[1,"length"]`},
+		"cancelled":     {otherLength: 4096, isCancelled: true, expected: `[1]`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			configure := func(c *cluster) {
@@ -90,6 +90,9 @@ func TestFilledContextAwaitsUnknownContextLength(t *testing.T) {
 				}
 				actual := c.waitForResult(entry, requestID).Get("[attempt_count,result.choices.0.finish_reason]").Raw
 				testutil.ExpectEqual(c.t, "attempt count and finish reason", test.expected, actual)
+				if test.isCancelled {
+					c.expectState(requestID, `["failed",1,"cancelled"]`)
+				}
 			})
 		})
 	}

@@ -74,3 +74,99 @@ func TestRequestLeavesCellWithoutSuitableServer(t *testing.T) {
 		})
 	}
 }
+
+// The short cell starts the replies, because the other has no server in service yet. Its grants tell of no longer context.
+func TestReplyMovesToLongerContextThatItsGrantDidNotKnow(t *testing.T) {
+	var longServers []*server
+	configure := func(c *cluster) {
+		c.SlotCount = 32
+		c.config = c.buildConfig()
+		for _, s := range c.servers {
+			if s.contextLength = 400; cell.FindServerCell(s.getPoolURL(), 2) == 1 {
+				s.contextLength, longServers = 4096, append(longServers, s)
+			}
+		}
+	}
+	runConfiguredScript(t, twoCellServerCount, configure, func(c *cluster) {
+		for _, s := range longServers {
+			s.killProcess()
+		}
+		c.restartReplicasTogether()
+		time.Sleep(3 * time.Second)
+		var requestIDs []string
+		for index := range 4 {
+			requestIDs = append(requestIDs, c.submitReply(fmt.Sprint("key", index), "", 600))
+		}
+		pinnedID := c.submitReply("pinned", `"response_format":{"type":"json_object"},`, 600)
+		time.Sleep(12 * time.Second)
+		longServers[0].startProcess()
+		for _, requestID := range requestIDs {
+			actual := c.waitForResult(c.replicas[0], requestID).Get("result.choices.0.finish_reason").Str
+			testutil.ExpectEqual(c.t, "finish reason", "stop", actual)
+		}
+		c.expectState(pinnedID, `["failed",1,"server_lost"]`)
+	})
+}
+
+func TestPinnedStreamAvoidsShortContextWhileCellCountChanges(t *testing.T) {
+	configure := func(c *cluster) {
+		c.SlotCount, c.ShardCount = 32, 3
+		c.config = c.buildConfig()
+		for index, s := range c.servers {
+			if s.contextLength = 100; index%4 == 0 {
+				s.contextLength = 4096
+			}
+		}
+	}
+	runConfiguredScript(t, twoCellServerCount, configure, func(c *cluster) {
+		time.Sleep(3 * time.Second)
+		const burstSize = 60
+		requestIDs := make([]string, 2*burstSize)
+		for round, key := range []string{"remove_servers", "add_servers"} {
+			c.changeServer(key, c.servers[1])
+			for index := round * burstSize; index < (round+1)*burstSize; index++ {
+				c.clients.Go(func() {
+					requestIDs[index] = c.submitReply(fmt.Sprint("key", index), `"response_format":{"type":"json_object"},`, 120)
+				})
+				time.Sleep(15 * time.Millisecond)
+			}
+			time.Sleep(4 * time.Second)
+		}
+		c.clients.Wait()
+		for _, requestID := range requestIDs {
+			actual := c.waitForResult(c.replicas[0], requestID).Get("result.choices.0.finish_reason").Str
+			testutil.ExpectEqual(c.t, "finish reason", "stop", actual)
+		}
+	})
+}
+
+// A server fails together with the host of its cell, so the new cell awaits that server's length for a minute.
+func TestEqualContextsDelayNoReplyAfterFailover(t *testing.T) {
+	configure := func(c *cluster) {
+		c.SlotCount, c.ShardCount = 32, 6
+		c.config = c.buildConfig()
+		for _, s := range c.servers {
+			s.contextLength = 100
+		}
+	}
+	runConfiguredScript(t, twoCellServerCount, configure, func(c *cluster) {
+		time.Sleep(5 * time.Second)
+		host := c.findTarget(cellHost, newRandom(1))
+		c.useEntryReplica(c.listFollowers(host)[0])
+		for _, s := range c.servers[:8] {
+			s.killProcess()
+		}
+		host.killProcess(newRandom(1))
+		for round := range 2 {
+			time.Sleep(3 * time.Second)
+			var requestIDs []string
+			for index := range 8 {
+				requestIDs = append(requestIDs, c.submitReply(fmt.Sprint("key", round, index), "", 200))
+			}
+			time.Sleep(5 * time.Second)
+			for _, requestID := range requestIDs {
+				c.expectState(requestID, `["completed",1]`)
+			}
+		}
+	})
+}

@@ -20,29 +20,38 @@ func (event ContextCompared) applyTo(machine *Machine, now time.Duration) {
 	}
 }
 
-// deferEnd applies to a reply that has filled a context which its grant could not compare with the others. It records
-// the current comparison in the slot. While that is pending it frees the slot and returns true, because a result could
-// truncate the reply, and another attempt could generate it again for no gain.
+// deferEnd applies to every reply that has filled a context which is not known to be short, because a grant reflects
+// only one cell at an earlier time. It records the current comparison in the slot. While that is pending it frees the
+// slot and returns true, because a result could truncate the reply, and another attempt could repeat it for no gain.
 func (machine *Machine) deferEnd(now time.Duration, event AttemptEnded) bool {
 	slot, history, comparison := &machine.slot, &machine.history, event.Context
 	if history.deferredEnd == nil {
-		if !slot.mayHaveShortContext || slot.hasShortContext || !machine.hasFilledContext(event) {
+		if slot.hasShortContext || !machine.hasFilledContext(event) {
 			return false
 		}
 		history.deferralDeadline = now + maxEndDeferral
 	}
-	canMove := machine.abort == nil && !event.IsPinned && !machine.view.Pinned
-	if canMove && comparison.IsPending && !comparison.IsShort() && now < history.deferralDeadline {
+	mayHaveShortContext := slot.mayHaveShortContext
+	if machine.abort == nil && comparison.IsPending && !comparison.IsShort() && now < history.deferralDeadline {
 		machine.releaseSlot(classifyEnd(event.End))
 		if machine.view.GetLastAttempt().Runner != nil { // An unreleased attempt would delay the shutdown of its replica.
 			machine.emit(ReleaseAttempt{})
 		}
-		history.deferredEnd = new(event)
+		slot.mayHaveShortContext, history.deferredEnd = mayHaveShortContext, new(event)
 		return true
 	}
-	slot.mayHaveShortContext = comparison.MayBeShort()
-	slot.hasShortContext, history.deferredEnd = comparison.IsShort(), nil
+	// An unknown length alone is no reason for another attempt, because a cell of an earlier release reports none.
+	mayHaveShortContext = mayHaveShortContext && comparison.MayBeShort() || machine.abort != nil && comparison.IsPending
+	slot.hasShortContext = comparison.IsShort() || mayHaveShortContext && machine.isUsageBelowLongestContext(event)
+	slot.mayHaveShortContext, history.deferredEnd = mayHaveShortContext || slot.hasShortContext, nil
 	return false
+}
+
+// isUsageBelowLongestContext applies to a full context whose length no cell reports, as that of a removed server.
+func (machine *Machine) isUsageBelowLongestContext(event AttemptEnded) bool {
+	end, comparison := event.End, event.Context
+	return comparison.Length == 0 && comparison.MaxLength > 0 && machine.view.Spec.ChoiceCount <= 1 &&
+		!end.MayHaveFilledContext(machine.view.Summary, comparison.MaxLength)
 }
 
 func (machine *Machine) hasFilledContext(event AttemptEnded) bool {
@@ -51,4 +60,10 @@ func (machine *Machine) hasFilledContext(event AttemptEnded) bool {
 		return end.IsContextFull
 	}
 	return end.MayHaveFilledContext(machine.view.Summary, comparison.Length)
+}
+
+// isAbortedAtShortContext reports whether the abort is the outcome of a finished attempt, whose reply may be truncated.
+func (machine *Machine) isAbortedAtShortContext(event AttemptEnded) bool {
+	slot := &machine.slot
+	return machine.abort != nil && (slot.mayHaveShortContext || slot.hasShortContext) && machine.hasFilledContext(event)
 }

@@ -34,6 +34,8 @@ type cellLink struct {
 	load                       cell.Load
 	hasSpareSlots, awaitsProbe bool
 	leases                     []heldLease
+	// isHealthStale is set while health describes the servers that the cell had at an earlier cell count.
+	isHealthStale bool
 	// contextLength is the last CellMessage.max_context_length other than 0.
 	contextLength int
 	// affinityGain is the last CellMessage.affinity_gain_nanoseconds.
@@ -144,7 +146,7 @@ func (link *cellLink) applyMessage(message *CellMessage) {
 		link.lateness, link.isAnswerDue = 0, false
 	}
 	if message.Health != nil {
-		link.health = message.Health
+		link.health, link.isHealthStale = message.Health, false
 	}
 	link.hasSpareSlots, link.affinityGain = message.HasSpareSlots, message.AffinityGainNanoseconds
 	link.cacheGain, link.awaitsProbe = message.CacheGainNanoseconds, message.AwaitsProbe

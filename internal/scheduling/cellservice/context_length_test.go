@@ -8,8 +8,7 @@ import (
 )
 
 func TestMissingContextLengthOfOlderCellIsPending(t *testing.T) {
-	layout := &poolLayout{}
-	layout.Servers = []cell.Server{{URL: "short"}, {URL: "unknown"}}
+	layout := newPoolLayout(cell.Pool{Servers: []cell.Server{{URL: "short"}, {URL: "unknown"}}}, 2)
 	service := &Service{pools: map[string]*poolLayout{"model": layout}}
 	pool := &sessionPool{session: &Session{service: service}, model: "model"}
 	health := &HealthReport{ContextLengths: map[string]uint32{"short": 400}}

@@ -43,6 +43,10 @@ type host struct {
 	lastJobID      scheduler.JobID
 	// health is immutable, and replaced when it changes.
 	health *HealthReport
+	// isHealthStale is set if the cell's servers may have changed since health was built.
+	isHealthStale bool
+	// maxContextLength is the cell's longest context as of health.
+	maxContextLength int
 
 	// sources is the last cell.SetSources.
 	sources cell.SetSources
@@ -148,8 +152,10 @@ func (host *host) runStep(now time.Time) time.Time {
 	if isTickDue || !host.isReady.Load() {
 		host.isReady.Store(host.cell.HasVerifiedCapacity() && !host.layout.isRemoved)
 	}
-	if isTickDue {
+	if isTickDue || host.isHealthStale || host.maxContextLength != host.cell.GetMaxContextLength() {
 		host.refreshHealthReport()
+	}
+	if isTickDue {
 		host.reportExcludedJobs()
 		host.probeHolders()
 	}
@@ -205,7 +211,9 @@ func (host *host) checkRecovery(now time.Time) {
 
 func (host *host) refreshHealthReport() {
 	down, ejected := host.cell.ListFailedServers()
-	lengths, isPending := host.cell.MapContextLengths(), host.cell.HasPendingContextLength()
+	host.isHealthStale, host.maxContextLength = false, host.cell.GetMaxContextLength()
+	// While sessions use different cell counts, no cell reports the lengths of the moving servers.
+	lengths, isPending := host.cell.MapContextLengths(), host.cell.HasPendingContextLength() || len(host.cellCounts) > 1
 	if !host.isRecovering() && (!slices.Equal(down, host.health.DownServers) ||
 		!slices.Equal(ejected, host.health.EjectedServers) || !maps.Equal(lengths, host.health.ContextLengths) ||
 		isPending != host.health.GetHasPendingContextLength()) {

@@ -2,6 +2,7 @@ package cellservice
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,11 +21,14 @@ type poolLayout struct {
 	maxSlotCount int
 	// isRemoved marks a pool that left the topology. It serves its remaining reservations and admits none.
 	isRemoved bool
+	// settledContexts is shared by the sessions of this replica. See sessionPool.recordSettledContexts.
+	settledContexts *atomic.Pointer[settledContexts]
 }
 
 func newPoolLayout(pool cell.Pool, serversPerCell int) *poolLayout {
 	pool.Servers = slices.Clone(pool.Servers)
 	layout := &poolLayout{Pool: pool, cellCount: cell.CountCells(len(pool.Servers), serversPerCell)}
+	layout.settledContexts = new(atomic.Pointer[settledContexts])
 	layout.cellSlotCounts = make([]int, layout.cellCount)
 	layout.serverSlotCounts = make(map[string]int, len(pool.Servers))
 	for _, server := range pool.Servers {

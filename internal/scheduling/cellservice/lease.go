@@ -77,9 +77,12 @@ func (reservation *SlotReservation) takeLease(link *cellLink) bool {
 		if limit := lease.MaxPromptTokenCount; limit > 0 && reservation.spec.PromptTokenCount > limit || now.After(lease.expireTime) {
 			continue
 		}
+		comparison := link.pool.compareContext(lease.Server)
+		if !reservation.survivesOverflow() && (comparison.IsShort() || comparison.IsPending && comparison.Length == 0) {
+			continue // The cell may have a server with a longer context for this request.
+		}
 		link.leases = slices.Delete(link.leases, index, index+1)
 		reservation.attachTo(link)
-		comparison := link.pool.compareContext(lease.Server)
 		reservation.grantSlot(Grant{
 			Server: lease.Server, MayHaveShortContext: comparison.MayBeShort(), HasShortContext: comparison.IsShort(),
 		})

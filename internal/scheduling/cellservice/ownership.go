@@ -75,6 +75,7 @@ func (host *host) assignServers(assumesHealthy bool) {
 		}
 	}
 	host.addInput(input)
+	host.isHealthStale = true
 }
 
 func (host *host) getSchedulerOptions() scheduler.Options {

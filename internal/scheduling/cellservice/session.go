@@ -154,6 +154,9 @@ func (session *Session) runTick(isIdleTick bool) {
 	for link := range session.iterateLinks() {
 		link.runTick(isIdleTick)
 	}
+	for _, pool := range session.pools {
+		pool.recordSettledContexts()
+	}
 }
 
 // leaveCrashedCells moves the requests that wait for a cell whose host refuses connections.
@@ -213,6 +216,7 @@ func (pool *sessionPool) setCellCount(cellCount int) {
 		}
 	}
 	for _, link := range links {
+		link.isHealthStale = true
 		link.sendSnapshot()
 	}
 }

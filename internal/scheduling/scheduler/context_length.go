@@ -8,9 +8,13 @@ import (
 // refreshMaxContextLength includes the servers without usable slots, so that a long prompt waits for their return.
 func (scheduler *Scheduler) refreshMaxContextLength() {
 	scheduler.maxContextLength, scheduler.hasPendingContextLength, scheduler.hasPendingListing = 0, false, false
+	scheduler.minContextLength = 0
 	for _, server := range scheduler.serverList {
 		if server.isListed {
 			scheduler.maxContextLength = max(scheduler.maxContextLength, server.ContextLength)
+			if server.ContextLength > 0 {
+				scheduler.minContextLength = min(cmp.Or(scheduler.minContextLength, server.ContextLength), server.ContextLength)
+			}
 			scheduler.hasPendingContextLength = scheduler.hasPendingContextLength || server.IsContextLengthPending
 			scheduler.hasPendingListing = scheduler.hasPendingListing || server.IsListingPending
 		}
@@ -80,14 +84,23 @@ func (scheduler *Scheduler) dropContextMargin(job *jobRecord) bool {
 }
 
 func (scheduler *Scheduler) exceedsContextMargin(job *jobRecord, server *serverRecord) bool {
-	if !scheduler.hasShortContext(server) {
+	contextLength := server.ContextLength
+	if job.risksUnknownContext(server) {
+		contextLength = scheduler.minContextLength
+	}
+	if contextLength == 0 || contextLength >= scheduler.maxContextLength {
 		return false
 	}
 	outputTokenCount := job.getTokenLimit()
 	if job.MaxTokenCount == 0 && job.isPreemptible() {
 		outputTokenCount = scheduler.countRequiredOutputTokens(job)
 	}
-	return MayExceedContext(job.PromptTokenCount, outputTokenCount, server.ContextLength)
+	return MayExceedContext(job.PromptTokenCount, outputTokenCount, contextLength)
+}
+
+// risksUnknownContext reports whether job could not move if the pending length of server turned out to be short.
+func (job *jobRecord) risksUnknownContext(server *serverRecord) bool {
+	return server.IsContextLengthPending && !job.SurvivesOverflow && !job.Continuable
 }
 
 // MayExceedContext allows for the error of promptTokenCount, which is an estimate.

@@ -100,7 +100,8 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 		return fitnessUnproven
 	case hasRoom && isRisky && job.refusalCount > 1 && scheduler.now >= server.lateReleaseDeadline:
 		return fitnessUnproven // Any number of servers may refuse every attempt.
-	case hasRoom && (isRisky || job.acceptsShortContext && scheduler.exceedsContextMargin(job, server)):
+	case hasRoom && (isRisky || job.acceptsShortContext && scheduler.exceedsContextMargin(job, server)),
+		hasRoom && scheduler.maxContextLength > 0 && job.risksUnknownContext(server):
 		return fitnessRisky
 	case hasRoom:
 		return fitnessFree

@@ -72,6 +72,8 @@ type Scheduler struct {
 	runningCount int
 	// maxContextLength is the highest Placement.ContextLength.
 	maxContextLength int
+	// minContextLength is the lowest Placement.ContextLength other than 0.
+	minContextLength int
 	// hasPendingContextLength is set if any server has Placement.IsContextLengthPending.
 	hasPendingContextLength bool
 	// hasPendingListing is set if any server has Placement.IsListingPending.
