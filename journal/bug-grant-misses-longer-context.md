@@ -15,7 +15,9 @@ uniform does not wait. A request that is cancelled meanwhile ends as cancelled.
 
 **Cost.** Without such a record, as after a restart or a change of the topology, the result waits for the cells even if the
 contexts are equal. That takes a failover, or up to a minute beside a server that is down and whose length is unknown.
-A pinned stream that a leader without a record places in the short cell ends in `server_lost`.
+A pinned stream that a leader without a record places in the short cell ends in `server_lost`. That stays open
+(`TestPinnedStreamAwaitsCellOfUnknownContextLength`): refusing such streams would also refuse them in every pool with equal
+contexts, after each restart beside a server that is down.
 
 **Tests.** `TestReplyMovesToLongerContextThatItsGrantDidNotKnow`, `TestEqualContextsDelayNoReplyAfterFailover` and
 `TestFilledContextAwaitsUnknownContextLength`.

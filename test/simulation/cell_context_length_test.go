@@ -12,6 +12,7 @@ import (
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/simtext"
 )
 
 func TestRequestReachesLongestContextInAnotherCell(t *testing.T) {
@@ -75,8 +76,8 @@ func TestRequestLeavesCellWithoutSuitableServer(t *testing.T) {
 	}
 }
 
-// The short cell starts the replies, because the other has no server in service yet. Its grants tell of no longer context.
-func TestReplyMovesToLongerContextThatItsGrantDidNotKnow(t *testing.T) {
+// runBeforeLongCellStarts runs script on restarted replicas, while the cell with the longer context has no server in service.
+func runBeforeLongCellStarts(t *testing.T, script func(c *cluster, longServer *server)) {
 	var longServers []*server
 	configure := func(c *cluster) {
 		c.SlotCount = 32
@@ -93,13 +94,41 @@ func TestReplyMovesToLongerContextThatItsGrantDidNotKnow(t *testing.T) {
 		}
 		c.restartReplicasTogether()
 		time.Sleep(3 * time.Second)
+		script(c, longServers[0])
+	})
+}
+
+func TestPinnedStreamAwaitsCellOfUnknownContextLength(t *testing.T) {
+	runBeforeLongCellStarts(t, func(c *cluster, longServer *server) {
+		c.clients.Go(func() {
+			time.Sleep(5 * time.Second)
+			longServer.startProcess()
+		})
+		reply, err := c.sendCall(httpCall{
+			method: http.MethodPost, address: c.replicas[0].Listen, path: chatPath,
+			body: fmt.Sprintf(`{"model":"sim","messages":[{"role":"user","content":"a"}],"stream":true,%s,%s}`,
+				`"response_format":{"type":"json_object"}`, simtext.Reply{Nonce: 1, TokenCount: 600}.AppendField(nil)),
+		}, 5*time.Minute)
+		c.requireNoError(err)
+		c.clients.Wait()
+		var violation error
+		if reply.statusCode != http.StatusTooManyRequests && !strings.Contains(string(reply.body), `"finish_reason":"stop"`) {
+			violation = fmt.Errorf("status=%d without finish_reason stop, expected the whole reply or 429", reply.statusCode)
+		}
+		testutil.ExpectKnownBug(c.t, violation)
+	})
+}
+
+// The short cell starts the replies. Its grants tell of no longer context.
+func TestReplyMovesToLongerContextThatItsGrantDidNotKnow(t *testing.T) {
+	runBeforeLongCellStarts(t, func(c *cluster, longServer *server) {
 		var requestIDs []string
 		for index := range 4 {
 			requestIDs = append(requestIDs, c.submitReply(fmt.Sprint("key", index), "", 600))
 		}
 		pinnedID := c.submitReply("pinned", `"response_format":{"type":"json_object"},`, 600)
 		time.Sleep(12 * time.Second)
-		longServers[0].startProcess()
+		longServer.startProcess()
 		for _, requestID := range requestIDs {
 			actual := c.waitForResult(c.replicas[0], requestID).Get("result.choices.0.finish_reason").Str
 			testutil.ExpectEqual(c.t, "finish reason", "stop", actual)
