@@ -7,6 +7,6 @@
 **Cause.** A removal was stored only if a source listed the URL at that moment.
 
 **Fix.** Every removal is stored. The cost is one entry in the live settings for each removed URL that only `server add`
-had introduced, until `settings reset servers`.
+had introduced, until `settings reset servers`. A [later fix](bug-removed-addition-stays-out.md) exempts those URLs.
 
 **Tests.** `TestRemovalOfUnlistedServerIsStored`.

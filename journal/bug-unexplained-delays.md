@@ -1,4 +1,4 @@
-# Events that were seen once (one is open)
+# Events that were seen once
 
 **Found by** a model's reading of the journal, and by simulation. The logs of the first four were not kept, so a
 reproduction shows a sufficient cause, and not that it was the cause then.
@@ -10,4 +10,4 @@ reproduction shows a sufficient cause, and not that it was the cause then.
 | About 370 replies on plain servers were continued without a fault. | In virtual time, 259 long replies had no continuation. With 10 ms more on the leader's network, it transferred its shard, and they had 167. The longest gap was 0.29 s. | This is by design. After any transfer, the old leader preempts the replies that are past their quantum. No promise broke. |
 | A replica exited while idle (runtime-tuning.md). | Three clusters of 5 replicas and 8 sidecars each ran idle for 33 minutes on a busy machine. No process exited. | It did not recur. The simulated servers had exited too, which suggests a cause outside the replica. |
 | Simulation seed 8577 ended a reply in `attempts_exhausted`. | It failed 8 of 150 runs. A leader that was cut off from all sidecars counted five silent links in 2.4 s as server failures. | Such failures now count once, and 90 of 90 runs pass. |
-| Simulation seed 20203 did the same. | It failed 2 of 430 runs, after 1 of 518. A request failed five times beside one server that cut its streams, while the cell moved twice in 2 s. | **Open.** The last cell had not inherited that server's ejection, and a new cell also forgets a request's backoff. See bug-new-cell-forgets-failures.md. |
+| Simulation seed 20203 did the same. | It failed 2 of 430 runs, after 1 of 518. A request failed five times beside one server that cut its streams, while the cell moved twice in 2 s. | The last cell had not inherited that server's ejection, and a new cell also forgot a request's failure. That is [fixed](bug-new-cell-forgets-failures.md). |

@@ -20,7 +20,8 @@ while the rest applies. Refusing the whole file instead would block a key rotati
 
 An empty key file is an error even on loopback: a file is briefly empty while it is rewritten, and no keys would mean no authentication.
 
-Not solved: a replica fails an inherited request for a model that it does not know. The manual says to reload everywhere first.
+At first a replica failed an inherited request for a model that it did not know, and the manual said to reload everywhere first.
+It now [leaves such a request to its peers](bug-replica-without-model.md).
 
 ## From a short secret to a long one
 
