@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,9 @@ func (pool *Pool) encodeClientPrefill(spec *request.Spec, engine *adapter.Adapte
 	if body == nil {
 		return spec
 	}
+	if !gjson.GetBytes(body, "separate_reasoning").Exists() { // The parser would take a quoted marker for new reasoning.
+		body = append(body[:bytes.LastIndexByte(body, '}')], `,"separate_reasoning":false}`...)
+	}
 	encoded := spec.CloneVT()
 	encoded.Body = body
 	return encoded
@@ -42,13 +46,16 @@ func (pool *Pool) closeReasoningBeforePrefill(body []byte, engine *adapter.Adapt
 		text = text.Get("0.text")
 	}
 	if arguments.Raw != openai.ThinkingEnabledArguments || final.Get("role").Str != "assistant" || text.Type != gjson.String ||
-		strings.HasPrefix(strings.TrimSpace(text.Str), markers.Opening) { // The client has written the reasoning as text.
-		return nil
+		markers.Opening != "" && strings.HasPrefix(strings.TrimSpace(text.Str), markers.Opening) {
+		return nil // In the last case, the client has written the reasoning as text.
 	}
 	replaceValue := func(value gjson.Result, raw string) []byte {
 		return slices.Concat(body[:value.Index], []byte(raw), body[value.Index+len(value.Raw):])
 	}
 	content := final.Get("reasoning_content").Str + markers.Closing + text.Str
+	if final.Get("reasoning_content").Str == "" { // This is the empty block of Qwen's and DeepSeek's models.
+		content = "\n\n" + markers.Closing + "\n\n" + strings.TrimPrefix(text.Str, "\n\n")
+	}
 	switch adapter.Encoding(pool.prober.getEarlyProfile().Reasoning) {
 	case adapter.EncodingMarkers:
 		return replaceValue(text, jsonwrite.Quote(markers.Opening+content))

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
@@ -57,4 +59,48 @@ func TestPrefillIsCountedAsSentOnSGLang(t *testing.T) {
 	body := gjson.Parse(server.getLastBody())
 	testutil.ExpectEqual(t, "content", "<think>r</think>A", body.Get("messages.1.content").Str)
 	testutil.ExpectEqual(t, "add_generation_prompt, which /tokenize rejects", "", body.Get("add_generation_prompt").Raw)
+}
+
+func runMessagesRequest(t *testing.T, body string, handler http.HandlerFunc) (*testRequest, gjson.Result) {
+	server, state := startScriptedServer(t, handler), newRequest(t, request.Endpoint_CHAT, body)
+	state.Spec.Traits |= uint32(openai.TraitLenientLimit)
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
+	return state, gjson.Parse(server.getLastBody())
+}
+
+func TestMessagesPrefillDisablesReasoningParserOfSGLang(t *testing.T) {
+	body := buildPrefillBody(openai.ThinkingEnabledArguments, `"A"`)
+	_, sent := runMessagesRequest(t, body, sendStream(encodeTokens(" b")+ending))
+	testutil.ExpectEqual(t, "separate_reasoning", "false", sent.Get("separate_reasoning").Raw)
+}
+
+func TestMessagesPrefillWithoutReasoningFollowsEmptyBlock(t *testing.T) {
+	body := strings.Replace(buildPrefillBody(openai.ThinkingEnabledArguments, `"A"`), `,"reasoning_content":"r"`, "", 1)
+	_, sent := runMessagesRequest(t, body, sendStream(encodeTokens(" b")+ending))
+	testutil.ExpectEqual(t, "content", "<think>\n\n</think>\n\nA", sent.Get("messages.1.content").Str)
+}
+
+const bodyWithoutThinking = `{"model":"sim","messages":[{"role":"user","content":"Hi"}],"chat_template_kwargs":` +
+	openai.ThinkingDisabledArguments + "}"
+
+func TestMessagesWithoutThinkingKeepsQuotedMarker(t *testing.T) {
+	for expected, events := range map[string]string{
+		"|Use<think> now":           encodeTokens("Use") + encodeReasoning(" now"),
+		"|Use<think> a b</think> c": encodeTokens("Use") + encodeReasoning(" a") + encodeReasoning(" b") + encodeTokens(" c"),
+		"Hm|Hello":                  encodeReasoning("Hm") + encodeTokens("Hello"), // This model always reasons.
+	} {
+		state, _ := runMessagesRequest(t, bodyWithoutThinking, sendStream(events+ending))
+		testutil.ExpectEqual(t, "reasoning and text", expected, state.getReasoning()+"|"+state.getText())
+	}
+}
+
+// SGLang sends nothing for the two tokens of a quoted empty block.
+func TestMessagesWithoutThinkingKeepsQuotedEmptyBlock(t *testing.T) {
+	events := encodeEvents(`{"choices":[{"delta":{"content":"Use"}}],"usage":{"completion_tokens":1}}`,
+		`{"choices":[{"delta":{"content":" now"}}],"usage":{"completion_tokens":4}}`)
+	var violation error
+	if state, _ := runMessagesRequest(t, bodyWithoutThinking, sendStream(events+ending)); state.getText() != "Use<think></think> now" {
+		violation = fmt.Errorf("expected both markers, actual text %q", state.getText())
+	}
+	testutil.ExpectKnownBug(t, violation)
 }

@@ -162,7 +162,8 @@ func (stream *stream) detokenizeAnswer(output *receivedOutput, rawTokenIDs strin
 // it can exist without hasReasoning.
 func removeReasoning(output string, hasReasoning bool, markers adapter.Markers) string {
 	start := strings.TrimSpace(output)
-	if hasReasoning || strings.HasPrefix(start, markers.Opening) || strings.HasPrefix(start, markers.Closing) {
+	isOpened := strings.HasPrefix(start, markers.Opening) && (markers.Opening != "" || strings.Contains(start, markers.Closing))
+	if hasReasoning || isOpened || strings.HasPrefix(start, markers.Closing) {
 		_, output, _ = strings.Cut(output, markers.Closing)
 	}
 	return output

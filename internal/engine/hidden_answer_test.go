@@ -189,6 +189,10 @@ func TestHiddenAnswersAfterReasoningOfSeveralChoicesAreNotEmpty(t *testing.T) {
 	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "Hm", `,"n":2`))
 }
 
+func TestHiddenAnswersWithStopStringAreNotEmpty(t *testing.T) {
+	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "", `,"n":2,"stop":"Observation"`))
+}
+
 func TestHiddenAnswerBesideVisibleChoiceIsNotEmpty(t *testing.T) {
 	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "", `,"n":2,"user":"visible first choice"`))
 }
@@ -217,10 +221,12 @@ func TestRestoredAnswerEndsAtStopString(t *testing.T) {
 }
 
 func TestUnstreamedRepetitionHasStopStrings(t *testing.T) {
-	server := startHidingServer(t, "")
-	requireSuccess(t, newChatRequest(t, `,"stop":"b"`).runAttempt(t, newTestPool(t, Options{}), server.URL))
+	server, state := startHidingServer(t, ""), newChatRequest(t, `,"stop":":"`)
+	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{}), server.URL))
 	body := gjson.Parse(server.getLastBody())
-	testutil.ExpectEqual(t, "stream and stop", "b", body.Get("stream").Raw+body.Get("stop").Str)
+	testutil.ExpectEqual(t, "stream and stop", ":", body.Get("stream").Raw+body.Get("stop").Str)
+	// This server leaves the stop string in its reply.
+	testutil.ExpectEqual(t, "text and finish reason", `{"a"/stop`, state.getText()+"/"+result.FinishReason)
 }
 
 func TestHiddenAnswerIsRestoredWithClientsTokenIDParameter(t *testing.T) {
@@ -336,4 +342,54 @@ func TestAnswerThatStopStringEmptiesOnGenericServerIsGeneratedOnce(t *testing.T)
 		violation = fmt.Errorf("expected 1 request, actual %d", requestCount)
 	}
 	testutil.ExpectKnownBug(t, violation)
+}
+
+// runWithHiddenStart streams hiddenCount tokens without output, and then text. A second request gets the whole answer.
+func runWithHiddenStart(t *testing.T, fields string, hiddenCount int, text string) (actual string, requestCount int) {
+	stream := strings.Repeat(encodeEvents(`{"choices":[{"token_ids":[1]}]}`), hiddenCount) +
+		encodeEvents(fmt.Sprintf(`{"choices":[{"delta":{"content":%q},"token_ids":[2]}]}`, text))
+	server := startScriptedServer(t, sendStream(stream+ending),
+		sendStream(fmt.Sprintf(`{"choices":[{"message":{"content":%q},"finish_reason":"stop"}]}`, "{1}"+text)))
+	const format = `{"model":"sim","messages":[{"role":"user","content":"Hi"},{"role":"assistant","content":"A"}]%s}`
+	state := newRequest(t, request.Endpoint_CHAT, fmt.Sprintf(format, fields))
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+	return state.getText(), len(server.getBodies())
+}
+
+func TestHiddenStartOfAnswerIsRestored(t *testing.T) {
+	const prefill = `,"continue_final_message":true,"add_generation_prompt":false`
+	for name, testCase := range map[string]struct {
+		fields         string
+		hiddenCount    int
+		text, expected string
+		requestCount   int
+	}{
+		"after a prefill":          {prefill, 2, "{", "{1}{", 2},
+		"long object":              {"", 20, " is", "{1} is", 2},
+		"nothing hidden":           {prefill, 0, "a", "a", 1},
+		"character of four tokens": {prefill, 3, "🍵", "🍵", 1},
+		"markup":                   {"", 9, "a", "a", 1},
+		"buffered text":            {prefill, 6, "[1,2,3]", "[1,2,3]", 1},
+		"withheld for a stop":      {prefill + `,"stop":"<end>"`, 4, "a", "a", 1},
+	} {
+		for _, streamField := range []string{`,"stream":true`, ""} {
+			text, requestCount := runWithHiddenStart(t, testCase.fields+streamField, testCase.hiddenCount, testCase.text)
+			testutil.ExpectEqual(t, name+streamField+": text", testCase.expected, text)
+			testutil.ExpectEqual(t, name+streamField+": requests", testCase.requestCount, requestCount)
+		}
+	}
+}
+
+func TestShortHiddenStartIsRestored(t *testing.T) {
+	var violation error
+	if text, _ := runWithHiddenStart(t, `,"stream":true`, 3, " is"); text != "{1} is" {
+		violation = fmt.Errorf("expected the hidden start, actual text %q", text)
+	}
+	testutil.ExpectKnownBug(t, violation)
+}
+
+func TestHiddenAnswerIsRestoredWithoutOpeningMarker(t *testing.T) {
+	options, state := Options{Adapter: adapter.VLLM, ReasoningMarkers: adapter.Markers{Closing: "</think>"}}, newChatRequest(t, "")
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, options), startHidingServer(t, "").URL))
+	testutil.ExpectEqual(t, "text", `{"a":1}`, state.getText())
 }

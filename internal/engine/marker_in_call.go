@@ -15,7 +15,8 @@ import (
 // mayHaveLostMarker reports whether SGLang has taken an opening marker in answer for the start of reasoning. It does so
 // with the first one of a reply without reasoning, and then completes the arguments that precede it.
 func (stream *stream) mayHaveLostMarker(received *receivedOutput, answer string) bool {
-	return !received.hasReasoning && strings.Contains(answer, stream.plan.prefix.Markers.Opening)
+	marker := stream.plan.prefix.Markers.Opening
+	return !received.hasReasoning && marker != "" && strings.Contains(answer, marker)
 }
 
 // hasLostMarkerInCall reports whether the streamed arguments of a choice lack such a marker. parsed is the response of
@@ -27,7 +28,8 @@ func (stream *stream) hasLostMarkerInCall(choiceIndex int, answer string, parsed
 	}
 	// A marker in the text before the calls damages none of them.
 	rawCalls := strings.TrimPrefix(strings.TrimSpace(answer), adapter.FindTextBeforeCall(answer, parsed))
-	return received.hasReasoningAfterCall || strings.Count(rawCalls, marker) > strings.Count(string(received.arguments), marker)
+	return received.hasReasoningAfterCall ||
+		marker != "" && strings.Count(rawCalls, marker) > strings.Count(string(received.arguments), marker)
 }
 
 // replaceWithheldCalls replaces the events from the first call on with the calls of SGLang's parser for whole replies.

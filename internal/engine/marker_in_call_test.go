@@ -98,3 +98,13 @@ func TestCallThatLostMarkerEndsWithLengthAmongSeveralChoices(t *testing.T) {
 		testutil.ExpectEqual(t, "finish reasons"+fields, "length length tool_calls", finishReasons)
 	}
 }
+
+func TestEmptyOpeningMarkerIsNotLostInCall(t *testing.T) {
+	stream := encodeCall("{}") + stopEvent + encodeEvents(`{"sglext":{"output_ids":[[5,1]]}}`) + doneEvent
+	server := startScriptedServer(t, sendStream(stream),
+		sendStream(`{"text":"</think><tool_call>{}</tool_call>","tool_call_parser":"qwen","calls":[{}]}`))
+	options := sglangOptions
+	options.StreamsToolCalls, options.ReasoningMarkers.Closing = true, "</think>"
+	outcome := newChatRequest(t, `,"tools":[{"type":"function"}]`).runAttempt(t, newTestPool(t, options), server.URL)
+	testutil.ExpectEqual(t, "finish reason", "tool_calls", requireSuccess(t, outcome).FinishReason)
+}

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
@@ -132,7 +134,17 @@ func (stream *stream) restoreQuotedMarker(payload *payload) {
 }
 
 func (stream *stream) hasQuotedMarker(payload *payload) bool {
-	prefix := &stream.plan.prefix
-	return (len(payload.reasoning) > 0 || stream.isInQuotedBlock && len(payload.text) > 0) && stream.hasAnswer &&
-		!stream.attempt.isProbe() && prefix.HasOpeningMarker()
+	if len(payload.reasoning) == 0 && (!stream.isInQuotedBlock || len(payload.text) == 0) || stream.attempt.isProbe() {
+		return false
+	}
+	return stream.hasAnswer && stream.plan.prefix.HasOpeningMarker() ||
+		stream.hasText && !stream.hasToolCalls && stream.hasDisabledThinking()
+}
+
+// hasDisabledThinking reports whether the gateway has switched SGLang's reasoning off for a Messages request. Its parser
+// then sees no opening marker before a quoted one, and the client would not receive what follows.
+func (stream *stream) hasDisabledThinking() bool {
+	spec := stream.attempt.Spec
+	return stream.plan.adapter == adapter.SGLang && openai.HasTrait(spec, openai.TraitLenientLimit) &&
+		gjson.GetBytes(spec.Body, "chat_template_kwargs").Raw == openai.ThinkingDisabledArguments
 }

@@ -73,6 +73,8 @@ type stream struct {
 	// hasReasoning and hasAnswer are set once the reply has output on that channel.
 	hasReasoning, hasAnswer bool
 	hasToolCalls            bool
+	// hasText is set once the reply has more than whitespace as text. Unlike hasAnswer, it also follows a pinned reply.
+	hasText bool
 	// hasPassedStart is set once checkStart no longer applies.
 	hasPassedStart bool
 	// hasRestoredAnswers is set once restoreHiddenAnswers has examined all hidden tokens.
@@ -113,7 +115,7 @@ func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body,
 		},
 		buffer:       buffer,
 		outputBytes:  len(attempt.Output),
-		hasReasoning: plan.prefix.Reasoning != "", hasAnswer: plan.prefix.HasAnswer(),
+		hasReasoning: plan.prefix.Reasoning != "", hasAnswer: plan.prefix.HasAnswer(), hasText: plan.prefix.HasAnswer(),
 		hasLateLogprobs: plan.adapter == adapter.SGLang && body.OffersTools && plan.policy.continuesText &&
 			gjson.GetBytes(attempt.Spec.Body, "logprobs").Bool(),
 		hasSeveralChoices: body.HasSeveralChoices,
@@ -185,6 +187,9 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 	if err := stream.parser.parseChunk(event.Data, &payload); err != nil {
 		return err
 	}
+	if err := stream.checkHiddenStart(); err != nil {
+		return err
+	}
 	// A restored answer must precede its choice's finish_reason.
 	stream.buffer.holdsAll = stream.buffer.holdsAll || stream.parser.hasFinishedHiddenChoice
 	if stream.hasLateLogprobs {
@@ -209,6 +214,7 @@ func (stream *stream) consumePayload(payload *payload) error {
 		if stream.hasQuotedMarker(payload) {
 			stream.restoreQuotedMarker(payload)
 		}
+		stream.hasText = stream.hasText || !isBlank(payload.text)
 		stream.splitChunkAtStop(payload)
 		tokenCount = max(1, stream.parser.reportedTokenCount-stream.tokenCount)
 	}
@@ -369,7 +375,7 @@ func (stream *stream) restartFinishTimer() {
 func (stream *stream) buildOutcome(err error) Outcome {
 	options := &stream.pool.options
 	switch _, isStartError := errors.AsType[startError](err); {
-	case isStartError:
+	case isStartError, errors.Is(err, errHiddenAnswer):
 		return newFailedOutcome(err)
 	case errors.Is(err, errSinkClosed):
 		return Outcome{Reason: request.StopReason_PREEMPTED}
