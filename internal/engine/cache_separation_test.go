@@ -14,12 +14,29 @@ import (
 
 func TestVLLMThatRejectsCacheSaltServesCallers(t *testing.T) {
 	const rejection = `{"object":"error","message":"Parameter 'cache_salt' is not supported by engine V0.","code":400}`
-	server := startScriptedServer(t, respondWith(http.StatusBadRequest, rejection), sendStream(encodeTokens("a")+ending))
+	reject := respondWith(http.StatusBadRequest, rejection)
+	server := startScriptedServer(t, reject, reject, sendStream(encodeTokens("a")+ending))
 	state := newChatRequest(t, "")
 	state.Spec.Caller = "first"
 	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
 	testutil.ExpectEqual(t, "first request has cache_salt", true, gjson.Get(server.getBodies()[0], "cache_salt").Exists())
-	testutil.ExpectEqual(t, "second request has cache_salt", false, gjson.Get(server.getLastBody(), "cache_salt").Exists())
+	testutil.ExpectEqual(t, "last request has cache_salt", false, gjson.Get(server.getLastBody(), "cache_salt").Exists())
+}
+
+func TestProvokedErrorKeepsCacheSalt(t *testing.T) {
+	reject := respondWith(http.StatusBadRequest, `{"message":"invalid input: 'cache_salt'"}`)
+	accept := sendStream(encodeTokens("a") + ending)
+	for _, engine := range []*adapter.Adapter{adapter.VLLM, adapter.Generic} {
+		for fields, second := range map[string]http.HandlerFunc{"": accept, `,"cache_salt":"chosen"`: reject} {
+			server, state := startScriptedServer(t, reject, second, accept), newChatRequest(t, fields)
+			state.Spec.Caller = "first"
+			outcome := state.runAttempt(t, newTestPool(t, Options{Adapter: engine}), server.URL)
+			testutil.ExpectEqual(t, engine.Name+fields+": status", 400, outcome.Result.GetFailure().GetHttpStatus())
+			for _, body := range server.getBodies() {
+				testutil.ExpectEqual(t, engine.Name+fields+": length of cache_salt", 64, len(gjson.Get(body, "cache_salt").Str))
+			}
+		}
+	}
 }
 
 func TestLlamaCppSeparatesCachesOfCallers(t *testing.T) {

@@ -19,7 +19,10 @@ import (
 	"lengthwise/internal/scheduling/predictor"
 )
 
-const jsonHeader = "Content-Type: application/json\r\n"
+const (
+	jsonHeader      = "Content-Type: application/json\r\n"
+	completionsPath = "/v1/completions"
+)
 
 // Attempt describes one run of a request on one server.
 type Attempt struct {
@@ -146,7 +149,7 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 			outcome.Result.FinalChunk = stream.parser.buildFinalChunk()
 		}
 	}
-	if !attempt.isProbe() && plan.avoidRejection(attempt.Spec, &outcome) {
+	if !attempt.isProbe() && pool.avoidRejection(parent, &attempt, &plan, &outcome) {
 		return pool.runAttempt(parent, attempt, plan, sink)
 	}
 	if cause := context.Cause(ctx); outcome.Err != nil && errors.Is(cause, stall.ErrStalled) {
@@ -206,7 +209,7 @@ func (pool *Pool) buildBody(ctx context.Context, attempt *Attempt, plan *attempt
 func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Request {
 	path := adapter.ChatPath
 	if attempt.Spec.Endpoint == request.Endpoint_COMPLETIONS {
-		path = "/v1/completions"
+		path = completionsPath
 	}
 	headers := jsonHeader + "Accept: text/event-stream\r\n"
 	traceparent := attempt.Spec.Traceparent

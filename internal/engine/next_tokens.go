@@ -105,7 +105,7 @@ func (pool *Pool) fetchSample(ctx context.Context, attempt *Attempt, plan *attem
 		plan.ignoresTokenLimit = true // The context has room for fewer tokens.
 		return pool.fetchSample(ctx, attempt, plan)
 	}
-	if err != nil && plan.avoidRejection(attempt.Spec, new(pool.classifyError(attempt, err, false))) {
+	if err != nil && pool.avoidRejection(ctx, attempt, plan, new(pool.classifyError(attempt, err, false))) {
 		return pool.fetchSample(ctx, attempt, plan)
 	}
 	return body, response, err

@@ -76,7 +76,7 @@ func TestCacheSaltSeparatesCallers(t *testing.T) {
 
 func TestGenericServerMayRejectCacheSalt(t *testing.T) {
 	reject := respondWith(http.StatusBadRequest, `{"message":"unknown field: cache_salt"}`)
-	server := startScriptedServer(t, reject, sendStream(encodeTokens("a")+ending))
+	server := startScriptedServer(t, reject, reject, sendStream(encodeTokens("a")+ending))
 	requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
 	testutil.ExpectEqual(t, "cache_salt is sent", false, gjson.Get(server.getLastBody(), "cache_salt").Exists())
 }

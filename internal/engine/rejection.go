@@ -1,12 +1,16 @@
 package engine
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"regexp"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -18,7 +22,8 @@ var streamPattern = regexp.MustCompile(`(?i)\bstream(ing)?\b`)
 
 // avoidRejection changes the plan and returns true if the server has rejected a parameter that the client's own API
 // would not have. The attempt then sends its request again. The server has generated nothing.
-func (plan *attemptPlan) avoidRejection(spec *request.Spec, outcome *Outcome) bool {
+func (pool *Pool) avoidRejection(ctx context.Context, attempt *Attempt, plan *attemptPlan, outcome *Outcome) bool {
+	spec := attempt.Spec
 	exceedsContext := outcome.Result.GetFailure().GetCode() == openai.CodeContextExceeded
 	message, parameter := outcome.Result.GetFailure().GetMessage(), outcome.Result.GetFailure().GetParam()
 	isContinuationRejected := errors.Is(outcome.Err, errContinuationRejected)
@@ -31,7 +36,8 @@ func (plan *attemptPlan) avoidRejection(spec *request.Spec, outcome *Outcome) bo
 		plan.omitsTemplateArguments = true
 	case !plan.ignoresTokenLimit && exceedsContext && openai.HasTrait(spec, openai.TraitLenientLimit):
 		plan.ignoresTokenLimit = true // If the prompt itself is too long, the second rejection says so.
-	case !plan.omitsCacheSalt && mayRejectSalt && strings.Contains(message+parameter, "cache_salt"):
+	case !plan.omitsCacheSalt && mayRejectSalt && strings.Contains(message+parameter, "cache_salt") &&
+		pool.confirmSaltRejection(ctx, attempt):
 		plan.omitsCacheSalt = true
 	case plan.seed != 0 && strings.Contains(message+parameter, "seed"),
 		plan.seed != 0 && plan.adapter == adapter.Generic && isContinuationRejected: // It may not name the field.
@@ -42,6 +48,22 @@ func (plan *attemptPlan) avoidRejection(spec *request.Spec, outcome *Outcome) bo
 		return false
 	}
 	return true
+}
+
+// confirmSaltRejection reports whether the server also rejects a salted request without any of the caller's input,
+// which an error may quote. It returns false for a request with its own cache_salt, which must never be sent unhashed.
+func (pool *Pool) confirmSaltRejection(ctx context.Context, attempt *Attempt) bool {
+	if attempt.Spec.Caller == request.AnonymousCaller || gjson.GetBytes(attempt.Spec.Body, "cache_salt").Type != gjson.Null {
+		return false
+	}
+	path, input := adapter.ChatPath, `"messages":[{"role":"user","content":"Hi"}]`
+	if attempt.Spec.Endpoint == request.Endpoint_COMPLETIONS {
+		path, input = completionsPath, `"prompt":"Hi"`
+	}
+	_, err := pool.newPostFunc(ctx, attempt.Server)(path, fmt.Appendf(nil, `{"model":%s,%s,"max_tokens":1,"cache_salt":"%x"}`,
+		jsonwrite.Quote(pool.options.Model), input, openai.ComputeCacheScope(attempt.Spec.Caller, "")))
+	rejection, isRejected := errors.AsType[*openai.Error](err)
+	return isRejected && (rejection.Status == http.StatusBadRequest || rejection.Status == http.StatusUnprocessableEntity)
 }
 
 // rejectsThinkingSwitch reports whether the server has refused a request only for switching reasoning off, which the

@@ -53,3 +53,15 @@ func TestReasoningTokensReachStopString(t *testing.T) {
 	result := requireSuccess(t, newChatRequest(t, `,"stop":"5"`).runAttempt(t, newTestPool(t, Options{}), server.URL))
 	testutil.ExpectEqual(t, "details", `{"reasoning_tokens":5}`, string(result.Usage.Details))
 }
+
+// llama.cpp sends no chunk, and so no count, for some tokens of a call. Its chunk with the finish_reason has none either.
+func TestUsageIsExactAfterCutBehindLengthOnLlamaCpp(t *testing.T) {
+	stream := encodeEvents(`{"choices":[{"delta":{"content":"a"}}],"timings":{"predicted_n":1}}`, `{"choices":[{"finish_reason":"length"}]}`)
+	server, state := startScriptedServer(t, sendStream(stream)), newChatRequest(t, `,"max_tokens":4,"tools":[{"type":"function"}]`)
+	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.LlamaCpp}), server.URL))
+	var violation error
+	if tokenCount := result.Usage.CompletionTokenCount; tokenCount != 4 {
+		violation = fmt.Errorf("expected 4 output tokens, actual %d", tokenCount)
+	}
+	testutil.ExpectKnownBug(t, violation)
+}
