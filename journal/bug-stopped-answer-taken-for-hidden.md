@@ -12,7 +12,8 @@ tokens of many empty choices, and the merged chunks of one choice beside an empt
 is complete. Without token IDs, an attempt fails only if no choice has an answer, and the count exceeds what empty
 answers can have: for each choice, three tokens and one for each byte of the longest stop string that the server matches.
 
-**Cost:** Without token IDs, a hidden answer within that allowance arrives empty, and so does one beside a visible choice
+**Cost:** Without token IDs, a hidden answer within that allowance arrives empty
+(`TestHiddenAnswersWithStopStringAreNotEmpty`), and so does one beside a visible choice
 (`TestHiddenAnswerBesideVisibleChoiceIsNotEmpty`). The total count cannot tell the latter from merged chunks.
 
 **Test:** `TestEmptyChoiceIsNoHiddenAnswer` fails without the fix.
