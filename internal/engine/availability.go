@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"lengthwise/internal/base/wakeup"
+	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
 )
 
 // availabilityState holds the listed servers that get no new attempts.
@@ -60,6 +62,17 @@ func (pool *Pool) HasContinuingServer() bool {
 		}
 	}
 	return !hasAvailableServer
+}
+
+// HasServerForOutput is HasContinuingServer for a reply with output. That can hold reasoning which the pool continued
+// when the attempt started, and no longer does.
+func (pool *Pool) HasServerForOutput(output request.Output) bool {
+	if !pool.prober.getProfile().mayContinueAll() {
+		if _, reasoning := openai.ExtractChannels(output); reasoning != "" {
+			return false
+		}
+	}
+	return pool.HasContinuingServer()
 }
 
 func containsSorted(servers []string, server string) bool {

@@ -21,7 +21,7 @@ func (pool *Pool) continueReply(ctx context.Context, attempt Attempt, plan attem
 	plan.adapter = pool.identifyServer(ctx, attempt.Server)
 	// Identifying the server can show that the pool mixes engines, which changes the policy.
 	if plan.policy = pool.getCutPolicy(spec, hasReasoning); !plan.policy.allowsPrefix(&plan.prefix) {
-		if pool.CanResume(spec, attempt.Output) {
+		if !plan.policy.continuesText && pool.CanResume(spec, attempt.Output) { // Only a grammar depends on the engine.
 			err := fmt.Errorf("%w: the engine is unknown", httpstream.ErrUnreached)
 			return attributeFailure(ctx, attempt.Server, newFailedOutcome(err))
 		}

@@ -169,9 +169,13 @@ func NewPool(options Options) *Pool {
 func (pool *Pool) SetServers(urls []string) {
 	if previous := pool.servers.Swap(new(slices.Clone(urls))); !slices.Equal(*previous, urls) {
 		pool.records.removeUnlisted()
+		pool.prober.disableUnsupportedReasoning("the server list")
 		wakeup.Send(pool.prober.serversChanged)
 	}
 }
+
+// IsListed reports whether the last SetServers included server.
+func (pool *Pool) IsListed(server string) bool { return slices.Contains(*pool.servers.Load(), server) }
 
 // CountServers returns the number of listed servers.
 func (pool *Pool) CountServers() int { return len(*pool.servers.Load()) }

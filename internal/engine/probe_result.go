@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 )
 
@@ -45,6 +46,15 @@ func (pool *Pool) IsProbingReasoning() bool {
 func (pool *Pool) HasFailedProbe() bool {
 	configured, profile := pool.prober.configured, pool.prober.getProfile()
 	return configured.mayContinueText() && !profile.mayContinueText() || configured.mayContinueAll() && !profile.mayContinueAll()
+}
+
+// DescribeProbeOptions returns the options that shape the requests of a probe. A result holds only for equal options.
+func (pool *Pool) DescribeProbeOptions() string {
+	engineName, markers := "auto", pool.options.ReasoningMarkers
+	if configured := pool.options.Adapter; configured != nil {
+		engineName = configured.Name
+	}
+	return fmt.Sprintf("%s %q %q", engineName, markers.Opening, markers.Closing)
 }
 
 // StartProbe starts the initial probe of a pool with Options.DefersProbe, unless it has a result.

@@ -36,7 +36,8 @@ type prober struct {
 	pool *Pool
 	// configured has ContinuationAuto where a probe decides.
 	configured Profile
-	// profile is the pool's: configured, completed by the first conclusion or by enableContinuation.
+	// profile is the pool's: configured, completed by the first conclusion. Only enableContinuation and
+	// disableUnsupportedReasoning change it after that.
 	profile        atomic.Pointer[Profile]
 	samplerProfile atomic.Pointer[SamplerProfile]
 	serversChanged chan struct{}
@@ -222,6 +223,7 @@ func (prober *prober) addServerProfile(server string, profile Profile) {
 	if profile.continuesReasoning() && prober.pool.IsProbing() {
 		prober.earlyReasoning.CompareAndSwap(nil, &profile.Reasoning)
 	}
+	prober.disableUnsupportedReasoning("server " + server)
 }
 
 func (prober *prober) shareProfile(server string, profile Profile) {

@@ -8,7 +8,8 @@ import (
 )
 
 // repeatFailedProbe probes server in the slot of a finished reply whose channel the pool's probe has turned off, unless
-// server has a current negative result. Such a pool has no continuation in which it could notice a repaired server.
+// server has a current negative result or was removed. Such a pool has no continuation in which it could notice a repaired
+// server.
 func (prober *prober) repeatFailedProbe(ctx context.Context, server string, outcome *Outcome) {
 	pool := prober.pool
 	isOff := func(profile Profile) bool { return profile.getMode(outcome.hasReasoning) == ContinuationNone }
@@ -24,7 +25,7 @@ func (prober *prober) repeatFailedProbe(ctx context.Context, server string, outc
 	isNegative := func(profile Profile) bool {
 		return !profile.mayContinueText() || current.mayContinueText() && isOff(profile)
 	}
-	if isNegative(pool.records.getProfile(server)) || time.Now().Before(prober.repeatTime) {
+	if isNegative(pool.records.getProfile(server)) || !pool.IsListed(server) || time.Now().Before(prober.repeatTime) {
 		return
 	}
 	profile, failure := prober.probeServer(ctx, server, known, maxProbeWait)
@@ -43,11 +44,25 @@ func (prober *prober) repeatFailedProbe(ctx context.Context, server string, outc
 		result.Continuation = current.Continuation
 	}
 	switch {
-	case ctx.Err() != nil:
+	case ctx.Err() != nil, !pool.IsListed(server):
 	case pool.records.remote.Load() != nil: // A sidecar follows the profile of its replicas.
 		pool.options.ShareProbeResult(result)
 	default:
 		prober.enableContinuation(result, "server "+server)
+	}
+}
+
+// disableUnsupportedReasoning turns the continuation of reasoning off if every server that may continue text has failed
+// the probe for reasoning. repeatFailedProbe turns it on again. A sidecar follows the profile of its replicas instead.
+func (prober *prober) disableUnsupportedReasoning(source string) {
+	previous, records := prober.profile.Load(), prober.pool.records
+	if prober.configured.Reasoning != ContinuationAuto || !previous.continuesReasoning() || records.remote.Load() != nil ||
+		records.hasServer(Profile.mayContinueAll) || !records.hasServer(Profile.mayContinueText) {
+		return
+	}
+	prober.resultTime.Store(new(time.Now())) // From here on, enableContinuation ignores a peer's earlier result.
+	if profile := (Profile{Continuation: previous.Continuation, Reasoning: ContinuationNone}); prober.profile.CompareAndSwap(previous, &profile) {
+		prober.logConclusion(profile, source)
 	}
 }
 

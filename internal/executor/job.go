@@ -112,7 +112,7 @@ func (job *job) applyEffect(effect lifecycle.Effect) {
 	case lifecycle.AttachAttempt:
 		job.attachAttempt()
 	case lifecycle.PreemptAttempt:
-		if job.tokenCount.Load() > 0 && !job.HasContinuingServer() { // A sidecar does not know which servers are in service.
+		if job.tokenCount.Load() > 0 && !job.hasServerForOutput() { // A sidecar does not know which servers are in service.
 			job.post(lifecycle.Pinned{})
 		} else {
 			job.attempt.Load().handle.Preempt()

@@ -50,6 +50,13 @@ func (job *job) HasContinuingServer() bool {
 	return pool == nil || pool.EnginePool.HasContinuingServer()
 }
 
+// hasServerForOutput reports whether a server in service may continue the committed output of the running attempt.
+func (job *job) hasServerForOutput() bool {
+	view, _ := job.subscription.Read() // After an error, view has no output, and the job is about to end.
+	pool := job.getPool()
+	return pool == nil || pool.EnginePool.HasServerForOutput(view.Output)
+}
+
 // CanResume implements lifecycle.Pool.
 func (job *job) CanResume(spec *request.Spec, output request.Output) bool {
 	pool := job.getPool()

@@ -21,6 +21,8 @@ const (
 type probeResultMessage struct {
 	Model  string `json:"model"`
 	Server string `json:"server,omitempty"`
+	// Options is the sender's engine.Pool.DescribeProbeOptions, or empty from an earlier release.
+	Options string `json:"options,omitempty"`
 	engine.ProbeResult
 }
 
@@ -72,6 +74,7 @@ func (replica *replica) sendProbeResult(peer string, model []byte) {
 	message, hasResult := probeResultMessage{Model: string(model), ProbeResult: engine.ProbeResult{Age: engine.MaxProbeResultAge}}, true
 	if pool := replica.pools.findPool(message.Model); pool != nil {
 		message.ProbeResult, hasResult = pool.enginePool.GetProbeResult()
+		message.Options = pool.enginePool.DescribeProbeOptions()
 	}
 	if payload, err := json.Marshal(message); err == nil && hasResult {
 		replica.transport.Send(peer, kindProbeResult, payload)
@@ -84,6 +87,9 @@ func (replica *replica) shareServerProfile(model, server string, profile engine.
 }
 
 func (replica *replica) broadcastProbeResult(message probeResultMessage) {
+	if pool := replica.pools.findPool(message.Model); pool != nil {
+		message.Options = pool.enginePool.DescribeProbeOptions()
+	}
 	payload, err := json.Marshal(message)
 	if err != nil {
 		return
@@ -102,6 +108,10 @@ func (replica *replica) receiveProbeResult(peer string, payload []byte) {
 	case err != nil:
 		replica.options.Logger.Warn("invalid continuation probe result", "peer", peer, "error", err)
 	case pool == nil:
+	case message.Options != "" && message.Options != pool.enginePool.DescribeProbeOptions():
+		if message.Server == "" { // As with an expired result, this replica must probe for itself.
+			pool.enginePool.StartProbe()
+		}
 	case message.Server != "":
 		pool.enginePool.SetServerProfile(message.Server, message.Profile)
 	default:

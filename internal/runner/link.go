@@ -315,7 +315,7 @@ func (link *link) applyProfile(shared *ServerProfile) {
 	if pool := link.directory.options.GetPool(shared.Model); pool != nil && shared.Server == link.name {
 		pool.SetServerProfile(shared.Server, engine.Profile{Continuation: shared.Continuation, Reasoning: shared.Reasoning})
 		var result engine.ProbeResult
-		if json.Unmarshal(shared.ProbeResult, &result) == nil {
+		if json.Unmarshal(shared.ProbeResult, &result) == nil && pool.IsListed(shared.Server) {
 			pool.SetProbeResult(result, shared.Server)
 		}
 	}

@@ -23,6 +23,8 @@ type server struct {
 	maxInputTokenCount int
 	// ignoresContinuation selects simserver.ContinuationIgnore.
 	ignoresContinuation bool
+	// dropsReasoning selects simserver.PrefillDropsReasoning for every form of reasoning.
+	dropsReasoning bool
 }
 
 var serverFaultKinds = []*faultKind{
@@ -97,6 +99,9 @@ func (s *server) listenAndServe() error {
 	c, quirks := s.cluster, s.cluster.quirks
 	if s.ignoresContinuation {
 		quirks.Continuation = simserver.ContinuationIgnore
+	}
+	if dropped := simserver.PrefillDropsReasoning; s.dropsReasoning {
+		quirks.Prefill = simserver.PrefillEffects{OpenField: dropped, ClosedField: dropped, OpenMarker: dropped, ClosedMarker: dropped}
 	}
 	started, err := simserver.New(simserver.Options{
 		Name: s.name, SlotCount: c.SlotCount, RefuseWhenFull: c.RefuseWhenFull, TimeScale: c.TimeScale, Quirks: quirks, Log: c.attemptLog,
