@@ -73,6 +73,23 @@ func TestOutageExcusesErrorOnlyUntilItEnds(t *testing.T) {
 	}
 }
 
+// The request arrives at 1 s and has no attempt. Its client reads the error from a replay.
+func TestOutageBeforeArrivalExcusesNoError(t *testing.T) {
+	for _, code := range []string{"attempts_exhausted", "resume_timeout"} {
+		for outageEndTime, expectedCount := range map[int64]int{9 * second / 10: 1, 11 * second / 10: 0} {
+			edited := buildScenario()
+			edited.failWithoutStart(30)
+			edited.client.ErrorCode = code
+			edited.client.Exchanges = []*history.Exchange{buildExchange(1, 2, 0), buildExchange(30, 30, 0)}
+			outage := Interval{time.Unix(0, runStart), time.Unix(0, runStart+outageEndTime)}
+			edited.options = Options{FaultsInjected: true, Outages: []Interval{outage}}
+			if result := edited.checkRun(); result.Verdicts[3].ViolationCount != expectedCount {
+				t.Errorf("%s with an outage until %s: actual:\n%s", code, time.Duration(outageEndTime), result)
+			}
+		}
+	}
+}
+
 func TestLateAttemptIsCountedAndRequiresFault(t *testing.T) {
 	edited := buildScenario()
 	legitimateCases["late attempt of a deposed leader"](edited)

@@ -226,7 +226,7 @@ func (request *observedRequest) isExplainedByOutage(errorCode string) bool {
 	}
 	startTime := request.ScheduledTime
 	if errorCode != "start_timeout" {
-		startTime = request.findEarliestFailureTime(first) - int64(request.options.Tolerance)
+		startTime = max(startTime, request.findEarliestFailureTime(first)-int64(request.options.Tolerance))
 	}
 	return request.options.ExplainsError(errorCode, time.Unix(0, origin+startTime), time.Unix(0, origin+first.EndTime))
 }
