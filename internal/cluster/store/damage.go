@@ -43,6 +43,8 @@ type damageList struct {
 	logger   *slog.Logger
 	throttle rate.Sometimes
 	added    chan struct{}
+	// lossQueries limits the reads that ask the voters to confirm a loss.
+	lossQueries *rate.Limiter
 
 	foundCount, repairedCount, scrubbedByteCount atomic.Int64
 
@@ -53,6 +55,7 @@ type damageList struct {
 func (list *damageList) initialize(logger *slog.Logger) {
 	list.logger, list.throttle.Interval = logger, 5*time.Second
 	list.added, list.pending = make(chan struct{}, 1), map[damagedRequest]repairSchedule{}
+	list.lossQueries = rate.NewLimiter(maxLossQueriesPerSecond, maxLossQueriesPerSecond)
 }
 
 func (list *damageList) report(shard int, id request.ID, cause error) {

@@ -23,6 +23,10 @@ const (
 	damagedPartsClusterVersion int            = 4
 	// lossConfirmationTimeout bounds a read's wait for a silent voter.
 	lossConfirmationTimeout = 2 * time.Second
+	// maxLossQueriesPerSecond bounds the connections to each voter, since a closed one holds its port for a minute.
+	maxLossQueriesPerSecond = 50
+	// lossQueueTimeout bounds a read's wait for that rate limit.
+	lossQueueTimeout = time.Second
 )
 
 // RequestParts is a set of the parts of a finished request that clients read separately.
@@ -93,7 +97,7 @@ func (shard *Shard) getLostParts(id request.ID) RequestParts {
 // convertLoss returns request.ErrResultLost instead of readErr if part is damaged on every voter.
 // It asks them again, because a file may have been restored since the last repair.
 func (shard *Shard) convertLoss(id request.ID, part RequestParts, readErr error) error {
-	if !errors.Is(readErr, packfile.ErrDamaged) || shard.getLostParts(id)&part == 0 {
+	if !errors.Is(readErr, packfile.ErrDamaged) || shard.getLostParts(id)&part == 0 || !shard.store.waitForLossQuery() {
 		return readErr
 	}
 	ctx, cancel := context.WithTimeout(shard.store.failure, lossConfirmationTimeout)
@@ -103,6 +107,13 @@ func (shard *Shard) convertLoss(id request.ID, part RequestParts, readErr error)
 	}
 	shard.revokeLoss(id, part)
 	return readErr
+}
+
+// waitForLossQuery reports whether the rate limit permits a query. It refuses at once if the wait would be too long.
+func (store *Store) waitForLossQuery() bool {
+	ctx, cancel := context.WithTimeout(store.failure, lossQueueTimeout)
+	defer cancel()
+	return store.damage.lossQueries.Wait(ctx) == nil
 }
 
 // revokeLoss also restarts the repair's backoff, since a peer may now have a copy.

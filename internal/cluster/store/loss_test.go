@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,5 +68,45 @@ func TestResultIsNotLostOncePeerIsRestored(t *testing.T) {
 		replica.expectError(id, request.ErrUnavailable)
 		time.Sleep(minRepairDelay)
 		replica.expectError(id, nil)
+	})
+}
+
+func TestPollingOfLostResultHasBoundedQueryRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log testLog
+		var queryCount, lostCount atomic.Int64
+		replica := newTestReplica(t)
+		replica.clusterVersion = damagedPartsClusterVersion
+		replica.store.options.FetchDamagedParts = func(context.Context, request.ID) RequestParts {
+			queryCount.Add(1)
+			return resultPart
+		}
+		id := log.addEditedAccept("", func(*request.Accept) {})
+		log.addText("reply", 1)
+		log.addFinish(1)
+		replica.applyAndCheckpoint(&log)
+		replica.damageText("reply")
+		replica.expectError(id, request.ErrUnavailable)
+		time.Sleep(2 * maxRepairDelay)
+
+		queryCount.Store(0)
+		var readers sync.WaitGroup
+		for range 1000 {
+			readers.Go(func() {
+				if _, err := replica.readView(id); errors.Is(err, request.ErrResultLost) {
+					lostCount.Add(1)
+				} else if !errors.Is(err, request.ErrUnavailable) {
+					t.Errorf("expected ErrResultLost or ErrUnavailable, actual %v", err)
+				}
+			})
+		}
+		readers.Wait()
+		if actual := queryCount.Load(); actual < 50 || actual > 100 {
+			t.Errorf("queries: expected 50 to 100, actual %d", actual)
+		}
+		testutil.ExpectEqual(t, "reads that report the loss", queryCount.Load(), lostCount.Load())
+		for range 200 { // A sequential reader waits for its turn.
+			replica.expectError(id, request.ErrResultLost)
+		}
 	})
 }
