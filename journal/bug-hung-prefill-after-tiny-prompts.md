@@ -16,8 +16,13 @@ that, and a model-run test showed a healthy prefill ending in `start_timeout` wh
 **Cost.** On a busy server, a healthy prefill is repeated once if it exceeds the extrapolation, 10 ms per token, and ten times
 the longest measured prefill. On an otherwise idle server, the extrapolation was already the limit.
 
-**Not changed: distant stalls between tokens add up.** After two of them, a reply's timeout is 20 s instead of 2 s, however
+**Open: slow tiny prefills.** If 20 tokens take 1 s, a hung prompt of 22,000 tokens still moves only after 19 minutes.
+Samples of one size cannot separate the fixed cost from the cost per token, so the detector sees the same as on a CPU
+that needs those 19 minutes. A shorter limit would abort the case "large prompt after only tiny ones on a busy CPU".
+
+**Open: distant stalls between tokens add up.** After two of them, a reply's timeout is 20 s instead of 2 s, however
 far apart they were, and it grows no further. Resetting the count on progress is unsafe: an aborted tool call is generated
 again, so a call that is buffered after many tokens would reset the count and be aborted each time.
 
 **Tests.** The cases "large prompt after only tiny ones" and "distant stalls back off only once" of `TestHangIsDetected`.
+`TestHungLargePromptMovesAfterSlowTinyPrefills` and `TestDistantStallsKeepBaseTimeout` are expected to fail.

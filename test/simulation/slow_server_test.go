@@ -55,6 +55,16 @@ func TestReplyLeavesServerThatSlowedDownBeforeFailover(t *testing.T) {
 	})
 }
 
+// A move is no preemption in favor of another request, so the policy does not affect it.
+func TestReplyLeavesSlowServerUnderFCFS(t *testing.T) {
+	runConfiguredScript(t, 4, func(c *cluster) { c.config.Scheduler.Policy = "fcfs" }, func(c *cluster) {
+		id := c.submitAndDisconnect("a", 200, "a")
+		time.Sleep(time.Second)
+		c.checkNoError(c.checkLeavesSlowServer(id))
+		testutil.ExpectEqual(t, "preemption_count", 1, c.readStatusField(c.replicas[0], id, "preemption_count").Int())
+	})
+}
+
 func TestReplyThatIsSlowFromItsStartLeavesServer(t *testing.T) {
 	runScript(t, func(c *cluster, _, _ *replica) {
 		for _, s := range c.servers { // The request's server is not known before it starts.

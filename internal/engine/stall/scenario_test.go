@@ -199,7 +199,7 @@ func (run *scenarioRun) listOutcomes(ctx context.Context) (outcomes []string) {
 	}
 }
 
-func (scenario scenario) run(t *testing.T) {
+func (scenario scenario) newRun() *scenarioRun {
 	run := &scenarioRun{scenario: scenario, neighborStreams: make([]*Stream, len(scenario.neighbors))}
 	run.options.GenerateToken = run.generateToken
 	run.options.FetchTokenCount = func(context.Context, string) (int64, bool) {
@@ -221,6 +221,11 @@ func (scenario scenario) run(t *testing.T) {
 		}
 	}
 	run.detector.AddPrefillSample(scenario.attempt.PromptTokenCount, scenario.outlierPrefill)
+	return run
+}
+
+func (scenario scenario) run(t *testing.T) {
+	run := scenario.newRun()
 	if actual := strings.Join(run.listOutcomes(t.Context()), ", "); actual != scenario.expected {
 		t.Errorf("attempts: expected %q, actual %q", scenario.expected, actual)
 	}
