@@ -10,6 +10,7 @@
 crashes servers just after its prefill would go through the whole pool. The leader marks the stop record, so that the replicas
 count alike. It does that from cluster version 4 on, so the old rule holds until an upgrade is finalized.
 
-**Cost.** A request that makes every server fail after 256 tokens or more is bounded only by its length.
+**Cost.** A request that makes every server fail after 256 tokens or more is bounded only by its length, unless
+the servers crash; see bug-distant-crashes-pass-through-pool.md.
 
 **Test.** `TestOnlyFailuresWithLittleProgressExhaustAttempts`.

@@ -33,8 +33,21 @@ func (attempt *attempt) generate(ctx context.Context) *End {
 		DecodeStallCount: uint32(decodeStallCount),
 	}
 	end.HasServerCrashed = end.Reason == request.StopReason_SERVER_FAILED && !end.IsUnreached && end.Rejection == nil &&
-		!errors.Is(outcome.Err, stall.ErrStalled) && !attempt.hasOutput() && attempt.isHealthCheckRefused(ctx)
+		!errors.Is(outcome.Err, stall.ErrStalled) && attempt.needsCrashCheck() && attempt.isHealthCheckRefused(ctx)
 	return end
+}
+
+// needsCrashCheck reports whether a crash would count differently from another failure: before any output, or
+// after new tokens, which could otherwise reset the count of earlier failures.
+func (attempt *attempt) needsCrashCheck() bool {
+	if !attempt.hasOutput() {
+		return true
+	}
+	attempt.mutex.Lock()
+	defer attempt.mutex.Unlock()
+	start := attempt.job.start
+	return start.NeedsHealthCheck && start.FailureResetTokenCount > 0 &&
+		attempt.output.getEnd().tokenCount > start.TokenCount
 }
 
 func (attempt *attempt) runGeneration(ctx context.Context, stalls *stall.History) engine.Outcome {

@@ -537,7 +537,8 @@ type End struct {
 	IsRelocated bool `protobuf:"varint,11,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
 	// No server has started the request in time (stall.ErrUnresponsive).
 	IsUnresponsive bool `protobuf:"varint,12,opt,name=is_unresponsive,json=isUnresponsive,proto3" json:"is_unresponsive,omitempty"`
-	// The server took the request, produced nothing, failed, and then refused a health check.
+	// The server took the request, failed, and then refused a health check. After output, that is checked only if
+	// Start has needs_health_check and failure_reset_token_count.
 	HasServerCrashed bool `protobuf:"varint,13,opt,name=has_server_crashed,json=hasServerCrashed,proto3" json:"has_server_crashed,omitempty"`
 	// The runner stopped answering, or serves another leader, so it may still hold the connection.
 	IsRunnerLost bool     `protobuf:"varint,14,opt,name=is_runner_lost,json=isRunnerLost,proto3" json:"is_runner_lost,omitempty"`

@@ -49,6 +49,33 @@ func TestOnlyFailuresWithLittleProgressExhaustAttempts(t *testing.T) {
 	}
 }
 
+// Each attempt crashes its server after enough tokens to separate other failures.
+func TestDistantCrashesExhaustAttempts(t *testing.T) {
+	for _, sidecarCount := range []int{0, 8} {
+		configure := func(c *cluster) {
+			c.addSidecars(sidecarCount)
+			c.config = c.buildConfig()
+		}
+		runConfiguredScript(t, 8, configure, func(c *cluster) {
+			var crashCount atomic.Int32
+			for _, s := range c.servers {
+				s.replaceProcess(func(writer http.ResponseWriter, _ []byte) {
+					for range 300 {
+						writeDelta(writer, `{"content":" a"}`)
+					}
+					time.Sleep(time.Second)
+					crashCount.Add(1)
+					c.network.Crash(s.name)
+				})
+			}
+			id := c.submitReply("key", "", 4000)
+			time.Sleep(20 * time.Second)
+			testutil.ExpectEqual(t, "crashed servers", 5, crashCount.Load())
+			c.expectState(id, `["failed",5,"attempts_exhausted"]`)
+		})
+	}
+}
+
 // The server hangs for a minute. Only an abort that cannot fail the request may precede its recovery.
 func TestLastAttemptLeavesHungServerOnlyAfterFailureReset(t *testing.T) {
 	for _, testCase := range []struct {

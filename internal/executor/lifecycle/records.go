@@ -30,6 +30,7 @@ func (machine *Machine) commitStop(now time.Duration, reason request.StopReason,
 	stop.HasServerCrashed = machine.history.hasServerCrashed
 	stop.IsReaderless = machine.isReaderless && reason == request.StopReason_PREEMPTED && !isUnserved
 	stop.ResetsSuspectFailures = (reason == request.StopReason_SERVER_FAILED || reason == request.StopReason_SERVER_BUSY) &&
+		!stop.HasServerCrashed && // A request that crashes servers after many tokens must not go through the whole pool.
 		machine.countTokens()-int(view.GetLastAttempt().GetPrefixTokenCount()) >= FailureResetTokenCount
 	machine.state = Stopping
 	machine.emit(CommitStop{Stop: stop, IsUrgent: machine.isUrgent(now, reason == request.StopReason_PREEMPTED)})
