@@ -66,3 +66,23 @@ func TestAcceptedLenientLimitEndsAtContext(t *testing.T) {
 		})
 	}
 }
+
+func TestUnknownContextUseIsNotReportedAsFilled(t *testing.T) {
+	for usage, status := range map[string]int{
+		`{"prompt_tokens":400,"completion_tokens":100}`: http.StatusInternalServerError,
+		`{"completion_tokens":100}`:                     http.StatusOK,
+	} {
+		finish := `{"choices":[{"finish_reason":"length"}],"usage":` + usage + `}`
+		router := http.NewServeMux()
+		router.Handle("POST /", sendStream(encodeTokens("a")+encodeEvents(finish)+doneEvent))
+		router.Handle("GET /", respondWith(status, `{"data":[{"max_model_len":4096}]}`))
+		synctest.Test(t, func(t *testing.T) {
+			state := newChatRequest(t, `,"max_tokens":200`)
+			state.Spec.Traits |= uint32(openai.TraitLenientLimit)
+			outcome := state.runAttempt(t, startVirtualPool(t, Options{}, router), virtualServer)
+			isFilled := gjson.GetBytes(outcome.Result.FinalChunk, "choices.0."+openai.ContextFilledField).Bool()
+			testutil.ExpectEqual(t, "context filled with "+usage, false, isFilled)
+			testutil.ExpectEqual(t, "IsContextFull with "+usage, true, outcome.IsContextFull)
+		})
+	}
+}

@@ -142,9 +142,10 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 		stream.repairCalls(parent, &outcome)
 		stream.countPromptAfterStop(parent, outcome.Result)
 		stream.countPrefixReasoning(parent, outcome.Result)
-		outcome.IsContextFull = stream.hasFilledContext(parent, outcome.Result)
+		isFull, isCertain := stream.hasFilledContext(parent, outcome.Result)
+		outcome.IsContextFull = isFull
 		// Only the server's own count shows that the reply has ended below a limit that the server accepted.
-		if outcome.IsContextFull && !plan.ignoresTokenLimit && stream.parser.reportedTokenCount > 0 {
+		if isCertain && !plan.ignoresTokenLimit && stream.parser.reportedTokenCount > 0 {
 			stream.markFilledContext()
 			outcome.Result.FinalChunk = stream.parser.buildFinalChunk()
 		}
