@@ -23,6 +23,7 @@ type followedAttempt struct {
 	subscription *store.Subscription
 	serial       uint64
 	number       uint32
+	server       string
 	// growth has the size of the proposed output. isStopping is set once the request is to end without more of it.
 	growth     overload.Growth
 	isStopping atomic.Bool
@@ -86,6 +87,7 @@ func (job *job) followAttempt(view request.View, urgency urgency, open func(runn
 		job: job, reservation: job.reservation.Load(), subscription: job.subscription, serial: view.Serial,
 		number: view.AttemptCount, urgency: urgency, hasStarted: view.FirstTokenTime != 0, isPinned: view.Pinned,
 		isStaging: view.StagedOutput != nil, stagedTokenCount: view.StagedOutput.GetTokenCount(),
+		server: view.GetLastAttempt().Server,
 	}
 	// This replica may learn of the cluster version later than the leader that staged the output.
 	attempt.canStage = attempt.isStaging || job.leader.service.GetClusterVersion() >= stagingClusterVersion
@@ -96,6 +98,12 @@ func (job *job) followAttempt(view request.View, urgency urgency, open func(runn
 		IsOverBudget: &attempt.growth.IsSuspended, ConfirmLeadership: job.renewConfirmation,
 	})
 	job.attempt.Store(attempt)
+}
+
+// isOnInactiveServer reports whether the attempt runs on a draining or removed server.
+func (job *job) isOnInactiveServer() bool {
+	attempt, pool := job.attempt.Load(), job.getPool()
+	return attempt != nil && pool != nil && !pool.EnginePool.IsServerActive(attempt.server)
 }
 
 func (job *job) leaveAttempt(leave func(runner.Handle)) {

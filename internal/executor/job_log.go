@@ -27,7 +27,7 @@ func (job *job) storeRequest(server string) {
 		KeyLookupIndex: submitted.accept.KeyLookupIndex, Server: server,
 	}
 	if job.submission, job.body = nil, job.spec.Body; server != "" {
-		accept.Runner = job.prepareRunner(server)
+		accept.Runner, accept.ContextLength = job.prepareRunner(server), job.findContextLength(server)
 	}
 	leader.service.workers.Go(func() {
 		subscription, err := job.commitAcceptance(accept)
@@ -78,8 +78,20 @@ func (job *job) prepareRunner(server string) *request.Runner {
 	return &request.Runner{Replica: leader.service.name, Term: leader.term}
 }
 
+// contextLengthClusterVersion is the first cluster version in which every replica applies Start.ContextLength.
+const contextLengthClusterVersion = 4
+
+// findContextLength returns Start.ContextLength for an attempt on server.
+func (job *job) findContextLength(server string) uint32 {
+	if job.leader.service.GetClusterVersion() < contextLengthClusterVersion {
+		return 0
+	}
+	return uint32(job.leader.session.CompareContext(job.spec.Model, server).Length)
+}
+
 func (job *job) commitStart(effect lifecycle.CommitStart) {
 	effect.Start.Runner = job.prepareRunner(effect.Start.Server)
+	effect.Start.ContextLength = job.findContextLength(effect.Start.Server)
 	records, proposalTime := []*request.Record{{Operation: &request.Record_Start{Start: effect.Start}}}, time.Now()
 	job.leader.proposer.addRecords(records, job.getReader(), urgency(effect.IsUrgent), func() {
 		go func() {

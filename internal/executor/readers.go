@@ -200,8 +200,9 @@ func (job *job) checkReaders(graceReportCount int64) {
 	if reservation := job.reservation.Load(); reservation != nil {
 		reservation.SetLowPriority(isReaderless || job.spec.LowPriority)
 	}
-	// A request without a token keeps its claim, so that it starts within max_wait.
-	if isReaderless && job.GetTokenCount() > 0 {
+	// A request without a token keeps its claim, so that it starts within max_wait. One on an inactive server
+	// keeps its slot, because it could not return there and may exceed the context of all others.
+	if isReaderless && job.GetTokenCount() > 0 && !job.isOnInactiveServer() {
 		subscribers.isLost = true
 		job.post(lifecycle.ReaderLost{})
 	}

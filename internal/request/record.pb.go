@@ -294,7 +294,9 @@ type Accept struct {
 	// The key was unknown to the leader at this applied index, so a replica must check only later uses of it.
 	KeyLookupIndex uint64 `protobuf:"varint,5,opt,name=key_lookup_index,json=keyLookupIndex,proto3" json:"key_lookup_index,omitempty"`
 	// The runner of attempt 1.
-	Runner        *Runner `protobuf:"bytes,6,opt,name=runner,proto3" json:"runner,omitempty"`
+	Runner *Runner `protobuf:"bytes,6,opt,name=runner,proto3" json:"runner,omitempty"`
+	// Start.context_length of attempt 1.
+	ContextLength uint32 `protobuf:"varint,7,opt,name=context_length,json=contextLength,proto3" json:"context_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,13 +373,22 @@ func (x *Accept) GetRunner() *Runner {
 	return nil
 }
 
+func (x *Accept) GetContextLength() uint32 {
+	if x != nil {
+		return x.ContextLength
+	}
+	return 0
+}
+
 // Start opens the next attempt of a waiting request.
 type Start struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Server        string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
-	Runner        *Runner                `protobuf:"bytes,4,opt,name=runner,proto3" json:"runner,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Serial  uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Server  string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
+	Runner  *Runner                `protobuf:"bytes,4,opt,name=runner,proto3" json:"runner,omitempty"`
+	// From cluster version 4 on: Attempt.context_length.
+	ContextLength uint32 `protobuf:"varint,5,opt,name=context_length,json=contextLength,proto3" json:"context_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +449,13 @@ func (x *Start) GetRunner() *Runner {
 		return x.Runner
 	}
 	return nil
+}
+
+func (x *Start) GetContextLength() uint32 {
+	if x != nil {
+		return x.ContextLength
+	}
+	return 0
 }
 
 // Outputs appends events to running requests.
@@ -890,7 +908,7 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\x06delete\x18\x06 \x01(\v2\x1a.lengthwise.request.DeleteH\x00R\x06delete\x12:\n" +
 	"\bsettings\x18\a \x01(\v2\x1c.lengthwise.request.SettingsH\x00R\bsettings\x121\n" +
 	"\x05stage\x18\b \x01(\v2\x19.lengthwise.request.StageH\x00R\x05stageB\v\n" +
-	"\toperation\"\xdb\x01\n" +
+	"\toperation\"\x82\x02\n" +
 	"\x06Accept\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x12\x1d\n" +
@@ -898,12 +916,14 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"key_digest\x18\x03 \x01(\fR\tkeyDigest\x12\x16\n" +
 	"\x06server\x18\x04 \x01(\tR\x06server\x12(\n" +
 	"\x10key_lookup_index\x18\x05 \x01(\x04R\x0ekeyLookupIndex\x122\n" +
-	"\x06runner\x18\x06 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\"\x85\x01\n" +
+	"\x06runner\x18\x06 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\x12%\n" +
+	"\x0econtext_length\x18\a \x01(\rR\rcontextLength\"\xac\x01\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x122\n" +
-	"\x06runner\x18\x04 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\"'\n" +
+	"\x06runner\x18\x04 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\x12%\n" +
+	"\x0econtext_length\x18\x05 \x01(\rR\rcontextLength\"'\n" +
 	"\aOutputs\x12\x1c\n" +
 	"\tfragments\x18\x01 \x01(\fR\tfragments\"{\n" +
 	"\x05Stage\x12\x16\n" +

@@ -151,6 +151,7 @@ func (m *Accept) CloneVT() *Accept {
 	r.Server = m.Server
 	r.KeyLookupIndex = m.KeyLookupIndex
 	r.Runner = m.Runner.CloneVT()
+	r.ContextLength = m.ContextLength
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -181,6 +182,7 @@ func (m *Start) CloneVT() *Start {
 	r.Attempt = m.Attempt
 	r.Server = m.Server
 	r.Runner = m.Runner.CloneVT()
+	r.ContextLength = m.ContextLength
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -615,6 +617,11 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContextLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContextLength))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Runner != nil {
 		size, err := m.Runner.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -693,6 +700,11 @@ func (m *Start) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContextLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContextLength))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Runner != nil {
 		size, err := m.Runner.MarshalToSizedBufferVT(dAtA[:i])
@@ -1256,6 +1268,9 @@ func (m *Accept) SizeVT() (n int) {
 		l = m.Runner.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ContextLength != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContextLength))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1279,6 +1294,9 @@ func (m *Start) SizeVT() (n int) {
 	if m.Runner != nil {
 		l = m.Runner.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ContextLength != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContextLength))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2197,6 +2215,25 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContextLength", wireType)
+			}
+			m.ContextLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContextLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2354,6 +2391,25 @@ func (m *Start) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContextLength", wireType)
+			}
+			m.ContextLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContextLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4002,6 +4058,25 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContextLength", wireType)
+			}
+			m.ContextLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContextLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4163,6 +4238,25 @@ func (m *Start) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContextLength", wireType)
+			}
+			m.ContextLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContextLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

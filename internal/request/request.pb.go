@@ -732,7 +732,9 @@ type Attempt struct {
 	// The server failed before the attempt's first token, and was down afterwards.
 	HasServerCrashed bool `protobuf:"varint,7,opt,name=has_server_crashed,json=hasServerCrashed,proto3" json:"has_server_crashed,omitempty"`
 	// The attempt was preempted because no client read the request. preemption_count omits such a stop.
-	IsReaderless  bool `protobuf:"varint,12,opt,name=is_readerless,json=isReaderless,proto3" json:"is_readerless,omitempty"`
+	IsReaderless bool `protobuf:"varint,12,opt,name=is_readerless,json=isReaderless,proto3" json:"is_readerless,omitempty"`
+	// The context length of the server at the start, or 0 if it was unknown.
+	ContextLength uint32 `protobuf:"varint,13,opt,name=context_length,json=contextLength,proto3" json:"context_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +823,13 @@ func (x *Attempt) GetIsReaderless() bool {
 		return x.IsReaderless
 	}
 	return false
+}
+
+func (x *Attempt) GetContextLength() uint32 {
+	if x != nil {
+		return x.ContextLength
+	}
+	return 0
 }
 
 // Runner names the replica that holds an attempt's connection to a plain server, and its term as the shard's leader.
@@ -919,9 +928,11 @@ type Summary struct {
 	// Set by the first status call for an abandonable request, so that a later leader expects the next one.
 	WasPolled bool `protobuf:"varint,23,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
 	// Shard clock of the last committed status call, or 0 if an earlier release applied it.
-	PollClock     int64 `protobuf:"varint,24,opt,name=poll_clock,json=pollClock,proto3" json:"poll_clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PollClock int64 `protobuf:"varint,24,opt,name=poll_clock,json=pollClock,proto3" json:"poll_clock,omitempty"`
+	// The highest Attempt.context_length of the stopped attempts that a server took.
+	MaxContextLength uint32 `protobuf:"varint,25,opt,name=max_context_length,json=maxContextLength,proto3" json:"max_context_length,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -1122,6 +1133,13 @@ func (x *Summary) GetPollClock() int64 {
 	return 0
 }
 
+func (x *Summary) GetMaxContextLength() uint32 {
+	if x != nil {
+		return x.MaxContextLength
+	}
+	return 0
+}
+
 // OutputRange is stored output that readers do not see.
 type OutputRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1246,7 +1264,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x05usage\x18\x02 \x01(\v2\x19.lengthwise.request.UsageR\x05usage\x125\n" +
 	"\afailure\x18\x03 \x01(\v2\x1b.lengthwise.request.FailureR\afailure\x12\x1f\n" +
 	"\vfinal_chunk\x18\x04 \x01(\fR\n" +
-	"finalChunk\"\xd3\x02\n" +
+	"finalChunk\"\xfa\x02\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x1d\n" +
 	"\n" +
@@ -1257,10 +1275,11 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x12prefix_token_count\x18\x05 \x01(\rR\x10prefixTokenCount\x122\n" +
 	"\x06runner\x18\x06 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\x12,\n" +
 	"\x12has_server_crashed\x18\a \x01(\bR\x10hasServerCrashed\x12#\n" +
-	"\ris_readerless\x18\f \x01(\bR\fisReaderless\"6\n" +
+	"\ris_readerless\x18\f \x01(\bR\fisReaderless\x12%\n" +
+	"\x0econtext_length\x18\r \x01(\rR\rcontextLength\"6\n" +
 	"\x06Runner\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf2\a\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa0\b\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x122\n" +
@@ -1293,7 +1312,8 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
 	"was_polled\x18\x17 \x01(\bR\twasPolled\x12\x1d\n" +
 	"\n" +
-	"poll_clock\x18\x18 \x01(\x03R\tpollClock\"n\n" +
+	"poll_clock\x18\x18 \x01(\x03R\tpollClock\x12,\n" +
+	"\x12max_context_length\x18\x19 \x01(\rR\x10maxContextLength\"n\n" +
 	"\vOutputRange\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\x04R\n" +
 	"byteOffset\x12\x1d\n" +

@@ -179,6 +179,7 @@ func (m *Attempt) CloneVT() *Attempt {
 	r.Runner = m.Runner.CloneVT()
 	r.HasServerCrashed = m.HasServerCrashed
 	r.IsReaderless = m.IsReaderless
+	r.ContextLength = m.ContextLength
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -233,6 +234,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.StagedOutput = m.StagedOutput.CloneVT()
 	r.WasPolled = m.WasPolled
 	r.PollClock = m.PollClock
+	r.MaxContextLength = m.MaxContextLength
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -801,6 +803,11 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContextLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContextLength))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsReaderless {
 		i--
 		if m.IsReaderless {
@@ -935,6 +942,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxContextLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxContextLength))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.PollClock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PollClock))
@@ -1395,6 +1409,9 @@ func (m *Attempt) SizeVT() (n int) {
 	if m.IsReaderless {
 		n += 2
 	}
+	if m.ContextLength != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContextLength))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1505,6 +1522,9 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.PollClock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PollClock))
+	}
+	if m.MaxContextLength != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxContextLength))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3134,6 +3154,25 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReaderless = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContextLength", wireType)
+			}
+			m.ContextLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContextLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3865,6 +3904,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PollClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxContextLength", wireType)
+			}
+			m.MaxContextLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxContextLength |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5635,6 +5693,25 @@ func (m *Attempt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReaderless = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContextLength", wireType)
+			}
+			m.ContextLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContextLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6368,6 +6445,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PollClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxContextLength", wireType)
+			}
+			m.MaxContextLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxContextLength |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -48,6 +48,7 @@ func (summary *Summary) WithSpec(spec *Spec) *Summary {
 		OmittedPauseDuration:       summary.OmittedPauseDuration,
 		DeliveryClaimant:           summary.DeliveryClaimant,
 		WasPolled:                  summary.WasPolled,
+		MaxContextLength:           summary.MaxContextLength,
 		PollClock:                  summary.PollClock,
 		StagedOutput:               summary.StagedOutput,
 		DiscardedOutputs:           summary.DiscardedOutputs,

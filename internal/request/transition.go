@@ -17,7 +17,7 @@ func NewView(entry *Entry, record *Accept, serial uint64) View {
 		WaitClock:   entry.Clock,
 	}}
 	if record.Server != "" {
-		view.ApplyStart(entry, &Start{Attempt: 1, Server: record.Server, Runner: record.Runner})
+		view.ApplyStart(entry, &Start{Attempt: 1, Server: record.Server, Runner: record.Runner, ContextLength: record.ContextLength})
 	}
 	return view
 }
@@ -36,6 +36,7 @@ func (view *View) ApplyStart(entry *Entry, record *Start) bool {
 	}
 	attempt := &Attempt{
 		Server: record.Server, StartTime: entry.WallTime, PrefixTokenCount: uint32(view.TokenCount), Runner: record.Runner,
+		ContextLength: record.ContextLength,
 	}
 	if len(view.Attempts) == attemptHistoryLimit { // A wait before StartTime is not a pause.
 		view.OmittedPauseDuration += max(0, view.Attempts[1].StartTime-max(view.Attempts[0].StopTime, view.StartTime))
@@ -93,7 +94,7 @@ func (view *View) ApplyStop(entry *Entry, record *Stop) bool {
 	if record.Unserved {
 		return true
 	}
-	view.WaitClock = entry.Clock
+	view.WaitClock, view.MaxContextLength = entry.Clock, max(view.MaxContextLength, attempt.ContextLength)
 	if record.ResetsSuspectFailures {
 		view.FailureCountAtLastProgress = view.FailureCount
 	}

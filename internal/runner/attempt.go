@@ -169,8 +169,11 @@ func (attempt *attempt) tryPreemptLocked() bool {
 	return true
 }
 
+// drainLocked spares a reply on a draining or removed server, because it may exceed the context of all others.
+// A sidecar does not know the state of its server.
 func (attempt *attempt) drainLocked() {
 	if attempt.end == nil && attempt.output.getEnd().tokenCount >= attempt.job.start.QuantumTokenCount &&
+		(attempt.runner.options.IsSidecar || attempt.job.pool.IsServerActive(attempt.job.start.Target.Server)) &&
 		attempt.job.pool.HasContinuingServer() {
 		attempt.tryPreemptLocked()
 	}

@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -10,6 +13,7 @@ import (
 
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simserver"
+	"lengthwise/internal/tools/simtext"
 )
 
 func TestDrainedServerCountsNoTokens(t *testing.T) {
@@ -94,4 +98,111 @@ func TestReplyFinishesOnDrainedServerWithLongestContext(t *testing.T) {
 			}
 		}
 	}
+}
+
+// runOnLongestContext passes a keyless reply of tokenCount tokens that runs on c.servers[0], whose context of 4096 tokens
+// exceeds the other server's 1000. disconnect closes the reply's stream.
+func runOnLongestContext(t *testing.T, clusterVersion uint64, tokenCount int, script func(c *cluster, id string, disconnect func())) {
+	configure := func(c *cluster) {
+		c.clusterVersion = clusterVersion
+		setContextLengths(1000)(c)
+	}
+	runConfiguredScript(t, 2, configure, func(c *cluster) {
+		time.Sleep(3 * time.Second)
+		c.useEntryReplica(c.listFollowers(c.findLeader())[0])
+		c.servers[1].killProcess()
+		time.Sleep(8 * time.Second)
+		body := fmt.Sprintf(`{"model":"sim","stream":true,"messages":[{"role":"user","content":"a"}],%s}`,
+			simtext.Reply{Nonce: 1, TokenCount: tokenCount}.AppendField(nil))
+		ctx, disconnect := context.WithCancel(c.ctx)
+		defer disconnect()
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.replicas[0].Listen+chatPath, strings.NewReader(body))
+		c.requireNoError(err)
+		request.Header.Set("Authorization", "Bearer "+apiKey)
+		response, err := c.client.Do(request)
+		c.requireNoError(err)
+		c.clients.Go(func() {
+			defer response.Body.Close()
+			_, _ = io.Copy(io.Discard, response.Body) // The script checks the stored result.
+		})
+		c.servers[1].startProcess()
+		time.Sleep(6 * time.Second)
+		script(c, response.Header.Get("X-Request-Id"), disconnect)
+	})
+}
+
+func TestReplyOnDrainedServerSurvivesRestartAndReconnect(t *testing.T) {
+	triggers := map[string]func(c *cluster, disconnect func()){
+		"restart": func(c *cluster, _ func()) { c.findLeader().stopInOrder() },
+		"reconnect": func(_ *cluster, disconnect func()) {
+			disconnect()
+			time.Sleep(5 * time.Second)
+		},
+	}
+	for name, trigger := range triggers {
+		for _, key := range []string{"drain_servers", "remove_servers"} {
+			t.Run(name+" after "+key, func(t *testing.T) {
+				runOnLongestContext(t, 0, 2000, func(c *cluster, id string, disconnect func()) {
+					c.changeServer(key, c.servers[0])
+					time.Sleep(time.Second)
+					trigger(c, disconnect)
+					actual := c.waitForResult(c.replicas[0], id).Get("[attempt_count,result.choices.0.finish_reason]").Raw
+					testutil.ExpectEqual(t, "attempt count and finish reason", `[1,"stop"]`, actual)
+				})
+			})
+		}
+	}
+}
+
+func TestReplyIsNotTruncatedAfterLossOfRemovedServer(t *testing.T) {
+	faults := map[string]func(c *cluster){
+		"server": func(c *cluster) { c.servers[0].killProcess() },
+		"leader": func(c *cluster) { c.findLeader().killProcess(newRandom(1)) },
+	}
+	const lostOutcome = `["failed","server_lost"]`
+	cases := map[string]struct {
+		tokenCount int
+		delay      time.Duration
+		expected   string
+	}{
+		"fits":                  {600, time.Second, `["completed","stop"]`},
+		"fills":                 {2000, time.Second, lostOutcome},
+		"exceeds at its resume": {2000, 25 * time.Second, lostOutcome},
+	}
+	for faultName, injectFault := range faults {
+		for name, testCase := range cases {
+			t.Run(faultName+" killed, reply "+name, func(t *testing.T) {
+				runOnLongestContext(t, 0, testCase.tokenCount, func(c *cluster, id string, _ func()) {
+					c.changeServer("remove_servers", c.servers[0])
+					time.Sleep(testCase.delay)
+					injectFault(c)
+					time.Sleep(5 * time.Second)
+					actual := c.waitForResult(c.replicas[0], id).Get("[status,error.code,result.choices.0.finish_reason]").Raw
+					testutil.ExpectEqual(t, "outcome", testCase.expected, actual)
+				})
+			})
+		}
+	}
+}
+
+func TestReplyThatFillsContextOfRemovedServerCompletes(t *testing.T) {
+	runOnLongestContext(t, 0, 5000, func(c *cluster, id string, _ func()) {
+		c.changeServer("remove_servers", c.servers[0])
+		time.Sleep(time.Minute)
+		actual := c.waitForResult(c.replicas[0], id).Get("[attempt_count,result.choices.0.finish_reason]").Raw
+		testutil.ExpectEqual(t, "attempt count and finish reason", `[1,"length"]`, actual)
+	})
+}
+
+func TestReplyIsNotTruncatedAfterLossOfUnrecordedContext(t *testing.T) {
+	runOnLongestContext(t, 3, 2000, func(c *cluster, id string, _ func()) {
+		c.changeServer("remove_servers", c.servers[0])
+		time.Sleep(time.Second)
+		c.servers[0].killProcess()
+		var violation error
+		if c.waitForResult(c.replicas[0], id).Get("result.choices.0.finish_reason").Str == "length" {
+			violation = errors.New("finish_reason=length at a context of 1000 tokens, expected server_lost")
+		}
+		testutil.ExpectKnownBug(t, violation)
+	})
 }

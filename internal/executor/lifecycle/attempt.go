@@ -89,6 +89,8 @@ func (event AttemptEnded) applyTo(machine *Machine, now time.Duration) {
 			machine.emit(ReturnSlot{End: cell.EndContextExceeded})
 		}
 		machine.commitStop(now, request.StopReason_SERVER_BUSY, end.Rejection != nil)
+	case end.Reason == request.StopReason_FINISHED && machine.hasFilledShorterContext(event):
+		machine.commitFailure(now, cmp.Or(machine.abort, newServerLostFailure(lostContextCause)), slotEnd)
 	case end.Reason == request.StopReason_FINISHED && !machine.isAbortedAtShortContext(event):
 		machine.commitResult(now, end, slotEnd)
 	case machine.abort != nil:

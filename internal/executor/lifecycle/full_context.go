@@ -1,6 +1,11 @@
 package lifecycle
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
+
+const lostContextCause = "the remaining servers have a shorter context than its earlier one, and the reply exceeds it"
 
 // maxEndDeferral exceeds a cell's wait for its servers' context lengths, so it applies only if a cell is silent.
 const maxEndDeferral = 90 * time.Second
@@ -60,6 +65,13 @@ func (machine *Machine) hasFilledContext(event AttemptEnded) bool {
 		return end.IsContextFull
 	}
 	return end.MayHaveFilledContext(machine.view.Summary, comparison.Length)
+}
+
+// hasFilledShorterContext reports whether the reply has filled a shorter context than that of an earlier attempt.
+// A result would then truncate it, even if the pool no longer has a longer context.
+func (machine *Machine) hasFilledShorterContext(event AttemptEnded) bool {
+	length := cmp.Or(machine.view.GetLastAttempt().GetContextLength(), uint32(event.Context.Length))
+	return length > 0 && length < machine.view.MaxContextLength && machine.hasFilledContext(event)
 }
 
 // isAbortedAtShortContext reports whether the abort is the outcome of a finished attempt, whose reply may be truncated.
