@@ -729,7 +729,7 @@ type Attempt struct {
 	PrefixTokenCount uint32 `protobuf:"varint,5,opt,name=prefix_token_count,json=prefixTokenCount,proto3" json:"prefix_token_count,omitempty"`
 	// Set while the attempt is open, unless the server is a sidecar or a release without runners started it.
 	Runner *Runner `protobuf:"bytes,6,opt,name=runner,proto3" json:"runner,omitempty"`
-	// The server failed before the attempt's first token, and was down afterwards.
+	// The server failed and was down afterwards. After a token, that is checked only if earlier attempts have failed.
 	HasServerCrashed bool `protobuf:"varint,7,opt,name=has_server_crashed,json=hasServerCrashed,proto3" json:"has_server_crashed,omitempty"`
 	// The attempt was preempted because no client read the request. preemption_count omits such a stop.
 	IsReaderless bool `protobuf:"varint,12,opt,name=is_readerless,json=isReaderless,proto3" json:"is_readerless,omitempty"`
