@@ -45,7 +45,7 @@ func (pool *Pool) listActiveServers() []string {
 // HasContinuingServer is false if the pool continues no reply, or if servers are in service but each has failed its
 // last probe. It is true during an outage of the whole pool, which replies wait out.
 func (pool *Pool) HasContinuingServer() bool {
-	if !pool.CanContinue() {
+	if remote := pool.records.remote.Load(); !pool.CanContinue() || remote != nil && remote.LacksContinuingServer {
 		return false
 	}
 	state, isEligible, hasAvailableServer := &pool.availability, pool.selectEligibilityTest(), false

@@ -39,9 +39,11 @@ type RemoteState struct {
 	APIKey      string  `json:"api_key"`
 	PoolProfile Profile `json:"pool_profile"`
 	// BestProfile allows whatever the profile of some server allows.
-	BestProfile   Profile        `json:"best_profile"`
-	Sampler       SamplerProfile `json:"sampler"`
-	CommonAdapter string         `json:"common_adapter"`
+	BestProfile Profile `json:"best_profile"`
+	// LacksContinuingServer is the negation of the replica's HasContinuingServer, which knows the servers in service.
+	LacksContinuingServer bool           `json:"lacks_continuing_server,omitempty"`
+	Sampler               SamplerProfile `json:"sampler"`
+	CommonAdapter         string         `json:"common_adapter"`
 	// Prefill is ProbeResult.Prefill.
 	Prefill time.Duration `json:"prefill"`
 }
@@ -62,6 +64,7 @@ func (pool *Pool) GetRemoteSettings() RemoteSettings {
 			APIKey:      options.GetAPIKey(),
 			PoolProfile: pool.prober.getEarlyProfile(), BestProfile: unverifiedProfile,
 			CommonAdapter: pool.records.getCommonAdapter().Name, Sampler: *pool.prober.getSamplerProfile(),
+			LacksContinuingServer: !pool.HasContinuingServer(),
 		},
 	}
 	if prefill := pool.stalls.EstimatePrefill(smallPromptTokenCount); prefill > 0 {

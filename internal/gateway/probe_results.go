@@ -23,6 +23,8 @@ type probeResultMessage struct {
 	Server string `json:"server,omitempty"`
 	// Options is the sender's engine.Pool.DescribeProbeOptions, or empty from an earlier release.
 	Options string `json:"options,omitempty"`
+	// NegativeResults is set only in the answer to a request.
+	NegativeResults map[string]engine.NegativeResult `json:"negative_results,omitempty"`
 	engine.ProbeResult
 }
 
@@ -74,7 +76,7 @@ func (replica *replica) sendProbeResult(peer string, model []byte) {
 	message, hasResult := probeResultMessage{Model: string(model), ProbeResult: engine.ProbeResult{Age: engine.MaxProbeResultAge}}, true
 	if pool := replica.pools.findPool(message.Model); pool != nil {
 		message.ProbeResult, hasResult = pool.enginePool.GetProbeResult()
-		message.Options = pool.enginePool.DescribeProbeOptions()
+		message.Options, message.NegativeResults = pool.enginePool.DescribeProbeOptions(), pool.enginePool.ListNegativeResults()
 	}
 	if payload, err := json.Marshal(message); err == nil && hasResult {
 		replica.transport.Send(peer, kindProbeResult, payload)
@@ -115,6 +117,7 @@ func (replica *replica) receiveProbeResult(peer string, payload []byte) {
 	case message.Server != "":
 		pool.enginePool.SetServerProfile(message.Server, message.Profile)
 	default:
+		pool.enginePool.AdoptNegativeResults(message.NegativeResults)
 		pool.enginePool.SetProbeResult(message.ProbeResult, peer)
 	}
 }

@@ -186,3 +186,52 @@ func TestNoReplyIsPreemptedBesideUnprobedServer(t *testing.T) {
 		testutil.ExpectKnownBug(t, c.checkRepliesSurviveDrain(c.servers[0]))
 	})
 }
+
+func TestRestartedReplicasKnowWhichServersFailedProbe(t *testing.T) {
+	for _, idleTime := range []time.Duration{0, 6 * time.Minute} {
+		t.Run(fmt.Sprint("after ", idleTime), func(t *testing.T) {
+			runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
+				time.Sleep(idleTime)
+				c.restartReplicas()
+				time.Sleep(5 * time.Second)
+				c.checkNoError(c.checkRepliesSurviveDrain(continuing))
+			})
+		})
+	}
+}
+
+// checkReplySurvivesSidecarShutdown stops the first sidecar while the reply id needs less than its grace period.
+func (c *cluster) checkReplySurvivesSidecarShutdown(id string) error {
+	time.Sleep(8 * time.Second)
+	host := c.servers[0].sidecar
+	testutil.ExpectEqual(c.t, "replies behind the sidecar", 1, c.servers[0].process.GetStatus().RunningCount)
+	host.terminate()
+	<-host.exited
+	host.startProcess()
+	if code := c.waitForResult(c.replicas[0], id).Get("error.code").Str; code != "" {
+		return fmt.Errorf("error code: expected none, actual %s", code)
+	}
+	return nil
+}
+
+func TestStoppingSidecarFinishesReplyWithoutContinuingServer(t *testing.T) {
+	runWithOneContinuingServer(t, 2, func(c *cluster, continuing *server) {
+		c.changeServer("drain_servers", continuing)
+		time.Sleep(3 * time.Second)
+		c.checkNoError(c.checkReplySurvivesSidecarShutdown(c.submitReply("a", "", 700)))
+	})
+}
+
+// A sidecar receives the state of its pool only with the start of an attempt.
+func TestStoppingSidecarLearnsOfDrainWithoutNewAttempt(t *testing.T) {
+	runWithOneContinuingServer(t, 2, func(c *cluster, continuing *server) {
+		c.changeServer("drain_servers", c.servers[0])
+		c.submitReply("other", "", 700) // The next reply then starts on the idle server.
+		c.changeServer("add_servers", c.servers[0])
+		time.Sleep(3 * time.Second)
+		id := c.submitReply("a", "", 700)
+		time.Sleep(time.Second)
+		c.changeServer("drain_servers", continuing)
+		testutil.ExpectKnownBug(t, c.checkReplySurvivesSidecarShutdown(id))
+	})
+}
