@@ -98,6 +98,25 @@ func TestFilledContextAwaitsUnknownContextLength(t *testing.T) {
 	}
 }
 
+// Only the replica that held the connection to the plain server knows how the pinned reply has ended.
+func TestPinnedReplyThatAwaitsContextLengthSurvivesRestart(t *testing.T) {
+	runConfiguredScript(t, 2, setContextLengths(400), func(c *cluster) {
+		c.servers[0].killProcess()
+		c.restartReplicasTogether()
+		leader := c.findLeader()
+		entry := c.listFollowers(leader)[0]
+		c.useEntryReplica(entry)
+		requestID := c.submitReply("a", `"response_format":{"type":"json_object"},`, 600)
+		time.Sleep(15 * time.Second)
+		c.expectState(requestID, `["running",1]`)
+		leader.process.terminate()
+		<-leader.process.exited
+		leader.startProcess()
+		c.waitForResult(entry, requestID)
+		c.expectState(requestID, `["completed",1]`)
+	})
+}
+
 func (c *cluster) restartReplicasTogether() {
 	for _, r := range c.replicas {
 		r.process.terminate()

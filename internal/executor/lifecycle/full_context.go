@@ -39,7 +39,8 @@ func (machine *Machine) deferEnd(now time.Duration, event AttemptEnded) bool {
 	mayHaveShortContext := slot.mayHaveShortContext
 	if machine.abort == nil && comparison.IsPending && !comparison.IsShort() && now < history.deferralDeadline {
 		machine.releaseSlot(classifyEnd(event.End))
-		if machine.view.GetLastAttempt().Runner != nil { // An unreleased attempt would delay the shutdown of its replica.
+		// An unreleased attempt delays the shutdown of its replica, but the next leader can end a pinned reply only with it.
+		if machine.view.GetLastAttempt().Runner != nil && !event.IsPinned && !machine.view.Pinned {
 			machine.emit(ReleaseAttempt{})
 		}
 		slot.mayHaveShortContext, history.deferredEnd = mayHaveShortContext, new(event)
