@@ -22,7 +22,8 @@ would end the reply. The executor counted the listed servers, and so requeued it
 `TestNoReplyIsPreemptedAfterNegativeResultExpires`, `TestReplyWaitsForRestartOfOnlyContinuingServer` and
 `TestReplyLeavesCellWithoutContinuingServer`.
 
-**Cost.** A paused reply no longer outlasts a drain, or an outage above `max_pause`, of the last continuing server.
+**Cost.** A paused reply no longer outlasted a drain, or an outage above `max_pause`, of the last continuing server.
+`bug-paused-reply-failed-before-server-returned.md` removes that cost.
 
 **Open.** A server that was never probed counts as continuing, so a reply can be paused and then fail with that server's
 probe (`TestNoReplyIsPreemptedBesideUnprobedServer`). So does one whose negative result has expired, if no listed server is

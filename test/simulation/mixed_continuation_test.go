@@ -23,10 +23,15 @@ func (c *cluster) changeServer(key string, s *server) {
 
 // runWithOneContinuingServer passes the only server of two that continues replies. The probe has tried both.
 func runWithOneContinuingServer(t *testing.T, sidecarCount int, script func(c *cluster, continuing *server)) {
+	runWithOneContinuingServerAndTimeout(t, sidecarCount, 0, script)
+}
+
+// runWithOneContinuingServerAndTimeout also sets resume_timeout, unless resumeTimeout is 0.
+func runWithOneContinuingServerAndTimeout(t *testing.T, sidecarCount int, resumeTimeout time.Duration, script func(*cluster, *server)) {
 	configure := func(c *cluster) {
 		c.addSidecars(sidecarCount)
 		c.config = c.buildConfig()
-		c.servers[0].ignoresContinuation = true
+		c.servers[0].ignoresContinuation, c.config.Pools[0].ResumeTimeout = true, resumeTimeout
 		enableProbe(c)
 	}
 	runConfiguredScript(t, 2, configure, func(c *cluster) {
@@ -50,7 +55,7 @@ func TestNoReplyStaysPausedWithoutContinuingServer(t *testing.T) {
 	for name, injectFault := range listContinuingServerFaults() {
 		for _, sidecarCount := range []int{0, 2} {
 			t.Run(fmt.Sprintf("%s with %d sidecars", name, sidecarCount), func(t *testing.T) {
-				runWithOneContinuingServer(t, sidecarCount, func(c *cluster, continuing *server) {
+				runWithOneContinuingServerAndTimeout(t, sidecarCount, 150*time.Second, func(c *cluster, continuing *server) {
 					var ids []string
 					for index := range 5 { // The pool has 4 slots, so the last of these replies pauses another.
 						ids = append(ids, c.submitReply(fmt.Sprint("long", index), "", 1500))
@@ -62,12 +67,16 @@ func TestNoReplyStaysPausedWithoutContinuingServer(t *testing.T) {
 						_, _ = c.sendCall(c.replicas[0].buildShortRequest(), time.Second)
 						time.Sleep(3 * time.Second)
 					}
+					expected := []string{"", "continuation_unsupported", "server_lost"}
+					switch name {
+					case "ejected": // Each trial of that server fails a reply's attempt.
+						expected = append(expected, "attempts_exhausted")
+					case "drained", "dead": // The replies wait for that server, without occupying a slot of the other.
+						c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
+						expected = []string{"", "resume_timeout"}
+					}
 					for _, id := range ids {
 						status := c.waitForResult(c.replicas[0], id)
-						expected := []string{"", "continuation_unsupported", "server_lost"}
-						if name == "ejected" { // Each trial of that server fails a reply's attempt.
-							expected = append(expected, "attempts_exhausted")
-						}
 						if code := status.Get("error.code").Str; !slices.Contains(expected, code) {
 							t.Errorf("error code: expected one of %q, actual %q", expected, code)
 						}
@@ -208,8 +217,10 @@ func (c *cluster) checkReplySurvivesSidecarShutdown(id string) error {
 	host.terminate()
 	<-host.exited
 	host.startProcess()
-	if code := c.waitForResult(c.replicas[0], id).Get("error.code").Str; code != "" {
-		return fmt.Errorf("error code: expected none, actual %s", code)
+	time.Sleep(20 * time.Second)
+	body := c.requireStatus(httpCall{address: c.replicas[0].Listen, path: requestsPath + id}, http.StatusOK).body
+	if status := gjson.GetBytes(body, "status").Str; status != "completed" {
+		return fmt.Errorf("status: expected completed, actual %s", status)
 	}
 	return nil
 }
@@ -234,4 +245,42 @@ func TestStoppingSidecarLearnsOfDrainWithoutNewAttempt(t *testing.T) {
 		c.changeServer("drain_servers", continuing)
 		testutil.ExpectKnownBug(t, c.checkReplySurvivesSidecarShutdown(id))
 	})
+}
+
+func TestPausedReplyWaitsForReturnOfOnlyContinuingServer(t *testing.T) {
+	absences := map[string]func(c *cluster, continuing *server) (restore func()){
+		"outage of the pool": func(c *cluster, continuing *server) func() {
+			continuing.killProcess()
+			c.servers[0].killProcess()
+			time.Sleep(70 * time.Second)
+			c.servers[0].startProcess()
+			return continuing.startProcess
+		},
+		"drain": func(c *cluster, continuing *server) func() {
+			c.changeServer("drain_servers", continuing)
+			return func() { c.changeServer("add_servers", continuing) }
+		},
+	}
+	for name, beginAbsence := range absences {
+		t.Run(name, func(t *testing.T) {
+			runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
+				var ids []string
+				for index := range 5 { // The pool has 4 slots, so the last of these replies pauses another.
+					ids = append(ids, c.submitReply(fmt.Sprint("long", index), "", 1000))
+					time.Sleep(time.Second)
+				}
+				time.Sleep(6 * time.Second)
+				restore := beginAbsence(c, continuing)
+				time.Sleep(40 * time.Second)
+				for range 8 { // The paused replies occupy no slot, even after max_pause.
+					time.Sleep(10 * time.Second)
+					c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
+				}
+				restore()
+				for _, id := range ids {
+					testutil.ExpectEqual(t, "status", "completed", c.waitForResult(c.replicas[0], id).Get("status").Str)
+				}
+			})
+		})
+	}
 }

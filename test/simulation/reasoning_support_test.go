@@ -181,3 +181,22 @@ func TestReplyEndsIfOnlyNonContinuingServerHasLongestContext(t *testing.T) {
 		testutil.ExpectKnownBug(t, err)
 	})
 }
+
+func TestPausedReasoningEndsAfterItsContinuationIsConfiguredOff(t *testing.T) {
+	runConfiguredScript(t, 2, enableReasoningProbe, func(c *cluster) {
+		id := c.submitReasoningReply("a", 2000)
+		time.Sleep(2 * time.Second)
+		for _, s := range c.servers {
+			s.killProcess()
+		}
+		c.config = c.buildConfig() // It has continuation: prefill, and so no continuation of reasoning.
+		for _, r := range c.replicas {
+			r.process.terminate()
+			<-r.process.exited
+			r.startProcess()
+			time.Sleep(10 * time.Second)
+		}
+		c.servers[0].startProcess()
+		testutil.ExpectEqual(t, "error code", "continuation_unsupported", c.waitForResult(c.replicas[0], id).Get("error.code").Str)
+	})
+}

@@ -154,7 +154,8 @@ func (machine *Machine) confirmRejection(server string, end *runner.End) bool {
 }
 
 // confirmCannotContinue reports whether the reply must end, because no server in service continues it. A cell grants
-// such a server a second time only when it has stopped waiting for another.
+// such a server a second time only when it has stopped waiting for another, or after that server's restart or the
+// expiry of its probe result.
 func (machine *Machine) confirmCannotContinue(server string) bool {
 	history := &machine.history
 	if !slices.Contains(history.unsupportedServers, server) {

@@ -54,7 +54,7 @@ type Cell struct {
 	criticalStartCount, slotShortage int
 	// maxUsableContextLength is the longest known context of a server in service.
 	maxUsableContextLength int
-	// hasContinuingServer tells that a server continues replies, and is in service or was so within maxPause.
+	// hasContinuingServer tells that a listed server continues replies, and has not been ejected for over maxPause.
 	hasContinuingServer bool
 	maxPause            time.Duration
 	// medianTokenInterval is that of the servers in service, or 0.

@@ -40,7 +40,8 @@ type server struct {
 	prefillEndTime time.Time
 	// continuationTime is the time before which the server gets no continuation.
 	continuationTime time.Time
-	// recoveryDeadline is the time until which continuations wait for the server if it is down or ejected.
+	// recoveryDeadline is the time until which continuations wait for the server if it is ejected. Its trials would
+	// take them, and admission would refuse new jobs for their sake.
 	recoveryDeadline time.Time
 	// tokenBudget is the number of KV tokens that the cell's jobs may use, or 0 if unknown.
 	tokenBudget int
@@ -112,17 +113,18 @@ func (cell *Cell) refreshPoolSummary() {
 	intervals := make([]time.Duration, 0, len(cell.servers))
 	cell.hasContinuingServer, cell.medianTokenInterval, cell.maxUsableContextLength = false, 0, 0
 	for _, server := range cell.servers {
-		if !server.isActive() {
-			continue
-		}
-		isClosed, canContinue := server.state == capacity.StateClosed, !cell.now.Before(server.continuationTime)
-		if isClosed {
-			cell.maxUsableContextLength = max(cell.maxUsableContextLength, server.contextLength)
-		}
-		if isClosed && canContinue {
+		isClosed := server.state == capacity.StateClosed
+		canContinue := server.isOwned && !cell.now.Before(server.continuationTime)
+		if canContinue && (isClosed || server.state == capacity.StateDown || server.isDraining) {
 			server.recoveryDeadline = cell.now.Add(cell.maxPause)
 		}
 		cell.hasContinuingServer = cell.hasContinuingServer || canContinue && cell.now.Before(server.recoveryDeadline)
+		if !server.isActive() {
+			continue
+		}
+		if isClosed {
+			cell.maxUsableContextLength = max(cell.maxUsableContextLength, server.contextLength)
+		}
 		if interval := cell.scheduler.GetServerTokenInterval(server.url); isClosed && interval > 0 {
 			intervals = append(intervals, interval)
 		}
