@@ -8,9 +8,9 @@ ran there five times and ended in `attempts_exhausted`, while the other was idle
 **Cause.** A cell only distrusts the server of a failed attempt, and grants it again if it has no other. It therefore
 never reported the request as one that it cannot run.
 
-**Fix.** After the second consecutive failure on one server, the leader tries the other cells.
+**Attempt, undone.** After the second consecutive failure on one server, the leader tried the other cells. That fixed this
+case. A model-run test of the change then failed replies after a fault of only 2.5 s, which is more common: they waited
+in a cell whose only suitable server was full, or came back without their backoff and used five attempts in a second. A
+leader does not know whether another cell can start a particular request.
 
-**Cost.** If no other cell can run the request, it returns without its backoff. With `max_attempts` of 2 or less, the
-move comes too late.
-
-**Test.** `TestRequestLeavesCellWhoseOnlySuitableServerFails`.
+**Open.** `TestRequestLeavesCellWhoseOnlySuitableServerFails` is expected to fail.

@@ -234,7 +234,6 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *requ
 	case <-reservation.grants:
 	default:
 	}
-	isRepeatedFailure := end == cell.EndFailed && reservation.failedServer == reservation.server
 	if reservation.failedServer = ""; end == cell.EndFailed {
 		reservation.failedServer = reservation.server
 	}
@@ -258,7 +257,7 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *requ
 	if reservation.link.isContextTooShort(reservation) {
 		pool := reservation.pool
 		reservation.moveTo(cmp.Or(pool.selectLink(reservation, nil), pool.findLongestContextLink()))
-	} else if end == cell.EndCannotContinue || isRepeatedFailure { // A cell without another suitable server would grant the same again.
+	} else if end == cell.EndCannotContinue { // A cell without a continuing server would grant the same slot again.
 		reservation.leaveUnsuitableCell()
 	}
 }
