@@ -82,6 +82,9 @@ func (reservation *SlotReservation) advanceAdmission(timeout *time.Duration) (is
 			!reservation.refusingLinks[0].load.ShouldRetryIn(next.load, promptTokenCount) {
 			next = reservation.selectFallbackLink()
 		}
+		if next == nil && reservation.refusalCount == 0 { // Only cells without servers have refused.
+			next = reservation.findPendingLink()
+		}
 		if next == nil {
 			return false, reservation.refusal
 		}
@@ -98,6 +101,20 @@ func (reservation *SlotReservation) advanceAdmission(timeout *time.Duration) (is
 		}
 	}
 	return false, nil
+}
+
+// findPendingLink returns an unasked cell that last had capacity and whose answer is not yet overdue, or nil.
+// After a change of the number of cells, every cell is unusable until it has answered the session's snapshot.
+func (reservation *SlotReservation) findPendingLink() *cellLink {
+	pool, now := reservation.pool, time.Now()
+	for _, link := range pool.links {
+		if link.load.SlotCount > 0 && link.lateness < silenceTimeout && !link.isSlow(now) &&
+			pool.session.service.isPeerConnected(link.host.replica) &&
+			!slices.Contains(reservation.refusingLinks, link) && !link.isContextTooShort(reservation) {
+			return link
+		}
+	}
+	return nil
 }
 
 // listLoads returns the cells' loads in a buffer that the next call reuses.
