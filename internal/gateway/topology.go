@@ -82,7 +82,10 @@ func (replica *replica) startTopologyMonitors() {
 
 func (replica *replica) refreshFailedServers() {
 	for _, pool := range replica.pools.listPools() {
-		pool.enginePool.SetFailedServers(replica.cells.ListFailedServers(pool.model))
+		// A replica that has given up its shards keeps the last list for the attempts that it still runs.
+		if servers, isKnown := replica.cells.ListFailedServers(pool.model); isKnown {
+			pool.enginePool.SetFailedServers(servers)
+		}
 	}
 }
 

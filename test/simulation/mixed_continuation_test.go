@@ -284,3 +284,20 @@ func TestPausedReplyWaitsForReturnOfOnlyContinuingServer(t *testing.T) {
 		})
 	}
 }
+
+func TestStoppingReplicaFinishesReplyWhileOnlyContinuingServerIsDown(t *testing.T) {
+	runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
+		leader := c.findLeader()
+		follower := c.listFollowers(leader)[0]
+		c.useEntryReplica(follower)
+		continuing.killProcess()
+		time.Sleep(5 * time.Second)
+		id := c.submitReply("a", "", 700)
+		time.Sleep(2 * time.Second)
+		leader.process.terminate()
+		<-leader.process.exited
+		leader.startProcess()
+		time.Sleep(30 * time.Second)
+		c.expectState(id, `["completed",1]`)
+	})
+}
