@@ -13,7 +13,8 @@ context, and has no longer one to move to, ends in `server_lost`.
 **Test.** `TestReplyIsNotTruncatedAfterLossOfRemovedServer`. `TestReplyThatFillsContextOfRemovedServerCompletes` checks
 that a true `length` stays.
 
-**Cost.** `Accept`, `Start`, `Attempt` and `Summary` each have a new field of about 4 bytes.
+**Cost.** `Accept`, `Start`, `Attempt` and `Summary` each have a new field of about 4 bytes. If all servers are replaced by
+ones with a shorter context, a paused reply that outgrows it ends in `server_lost`, where it used to be truncated.
 
 **Still open.** No length is recorded before cluster version 4, in which older replicas would drop the field, or if the
 attempt starts before its cell has reported the length. The first version of the fix recorded only `Start` records and
