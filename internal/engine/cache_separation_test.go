@@ -39,6 +39,21 @@ func TestProvokedErrorKeepsCacheSalt(t *testing.T) {
 	}
 }
 
+func TestFailedConfirmationOfSaltRejectionIsNoClientError(t *testing.T) {
+	reject := respondWith(http.StatusBadRequest, `{"message":"Parameter 'cache_salt' is not supported by engine V0."}`)
+	for status, expected := range map[int]request.StopReason{
+		http.StatusTooManyRequests:     request.StopReason_SERVER_BUSY,
+		http.StatusServiceUnavailable:  request.StopReason_SERVER_BUSY,
+		http.StatusInternalServerError: request.StopReason_SERVER_FAILED,
+	} {
+		server, state := startScriptedServer(t, reject, respondWith(status, `{"message":"Try again."}`)), newChatRequest(t, "")
+		state.Spec.Caller = "first"
+		outcome := state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL)
+		testutil.ExpectEqual(t, "stop reason after "+http.StatusText(status), expected, outcome.Reason)
+		testutil.ExpectEqual(t, "last request has cache_salt", true, gjson.Get(server.getLastBody(), "cache_salt").Exists())
+	}
+}
+
 func TestLlamaCppSeparatesCachesOfCallers(t *testing.T) {
 	server := startScriptedServer(t, sendStream(encodeTokens("a")+ending))
 	for caller, expected := range map[string]string{"first": "false", request.AnonymousCaller: "true"} {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"regexp"
 	"strings"
 
@@ -37,7 +38,7 @@ func (pool *Pool) avoidRejection(ctx context.Context, attempt *Attempt, plan *at
 	case !plan.ignoresTokenLimit && exceedsContext && openai.HasTrait(spec, openai.TraitLenientLimit):
 		plan.ignoresTokenLimit = true // If the prompt itself is too long, the second rejection says so.
 	case !plan.omitsCacheSalt && mayRejectSalt && strings.Contains(message+parameter, "cache_salt") &&
-		pool.confirmSaltRejection(ctx, attempt):
+		pool.confirmSaltRejection(ctx, attempt, outcome):
 		plan.omitsCacheSalt = true
 	case plan.seed != 0 && strings.Contains(message+parameter, "seed"),
 		plan.seed != 0 && plan.adapter == adapter.Generic && isContinuationRejected: // It may not name the field.
@@ -52,7 +53,8 @@ func (pool *Pool) avoidRejection(ctx context.Context, attempt *Attempt, plan *at
 
 // confirmSaltRejection reports whether the server also rejects a salted request without any of the caller's input,
 // which an error may quote. It returns false for a request with its own cache_salt, which must never be sent unhashed.
-func (pool *Pool) confirmSaltRejection(ctx context.Context, attempt *Attempt) bool {
+// If the server is busy or fails, that replaces outcome, because the client has not sent the rejected field.
+func (pool *Pool) confirmSaltRejection(ctx context.Context, attempt *Attempt, outcome *Outcome) bool {
 	if attempt.Spec.Caller == request.AnonymousCaller || gjson.GetBytes(attempt.Spec.Body, "cache_salt").Type != gjson.Null {
 		return false
 	}
@@ -63,7 +65,16 @@ func (pool *Pool) confirmSaltRejection(ctx context.Context, attempt *Attempt) bo
 	_, err := pool.newPostFunc(ctx, attempt.Server)(path, fmt.Appendf(nil, `{"model":%s,%s,"max_tokens":1,"cache_salt":"%x"}`,
 		jsonwrite.Quote(pool.options.Model), input, openai.ComputeCacheScope(attempt.Spec.Caller, "")))
 	rejection, isRejected := errors.AsType[*openai.Error](err)
-	return isRejected && (rejection.Status == http.StatusBadRequest || rejection.Status == http.StatusUnprocessableEntity)
+	switch {
+	case isRejected && (rejection.Status == http.StatusBadRequest || rejection.Status == http.StatusUnprocessableEntity):
+		return true
+	case err == nil, errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded):
+		return false // A rejection is immediate, so after a timeout the server has queued the request.
+	}
+	if failure := pool.classifyError(attempt, err, false); failure.Err != nil {
+		*outcome = failure
+	}
+	return false
 }
 
 // rejectsThinkingSwitch reports whether the server has refused a request only for switching reasoning off, which the
