@@ -8,14 +8,14 @@ full. The release 51a94f1 has this too.
 **Cause:** The streaming parser discards a leading object that is no call, and relays what follows. The gateway looked for
 hidden tokens only if a reply had no text at all, or after its own cut.
 
-**Fix:** Every token has at least one byte. So text is missing if the chunks without output before the first text have more
-token IDs than that text has bytes. Allowances cover a stop string that the server matches and, without a prefill, ten
-tokens of markup. The gateway then closes the stream, and sends the request again without one.
+**Open.** 3c8d104 compared the unsent token IDs with the first text, and repeated such a request without a stream. That was
+undone, because a model-run test found two regressions. vLLM's `deepseek_r1` parser labels a whole reply without `</think>`
+as reasoning, so the answer was empty. And a streaming client received nothing until the reply's end. The attempt also
+missed short objects, since counts cannot tell them from the markers that precede most answers of a reasoning model.
 
-**Cost:** Such an answer arrives at once, and its first tokens are generated twice.
+`/detokenize` could recover the object, but it must precede the first text. The stream's consumer must not block, because
+one goroutine serves many streams, and holding the output until the end has the delay of the repetition. An asynchronous
+call was not tried.
 
-**Test:** `TestHiddenStartOfAnswerIsRestored` fails without the fix.
-
-**Open.** An object within the allowances is still lost (`TestShortHiddenStartIsRestored`). So is one after reasoning or
-committed logprobs, among several choices, or on a `generic` server. Counts cannot tell a short object from the markers
-that precede most answers of a reasoning model. Only `/detokenize` can, which would delay the first text of all those.
+**Test:** `TestHiddenStartOfAnswerIsRestored` is expected to fail. `TestTextAfterHiddenStartIsStreamed` fails with the
+repetition.

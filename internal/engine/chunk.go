@@ -74,9 +74,6 @@ type chunkParser struct {
 	unanswered map[int64]*unansweredChoice
 	// hasFinishedHiddenChoice is set once such a choice has ended in hidden tokens.
 	hasFinishedHiddenChoice bool
-	// unsentStartCount is the least number of tokens that precede the first text of a reply without reasoning, and that
-	// are not part of it. It is 0 without token IDs, and once checkHiddenStart has read it.
-	unsentStartCount int
 	// hasAnswer is set once a chunk has had more than reasoning, whitespace and metadata.
 	hasAnswer bool
 	// promptDetails is the last prompt_tokens_details, which an engine may send only in its first and last chunks.

@@ -104,3 +104,17 @@ func TestMessagesWithoutThinkingKeepsQuotedEmptyBlock(t *testing.T) {
 	}
 	testutil.ExpectKnownBug(t, violation)
 }
+
+// The template has already written an empty block, and SGLang labels the text after the quoted marker as reasoning.
+func TestMessagesWithoutThinkingKeepsPromptAfterCutAtQuotedMarker(t *testing.T) {
+	server := startScriptedServer(t, sendStream(encodeReasoning(" now")+ending), sendStream(encodeTokens("<think>", " now")+ending))
+	state := newRequest(t, request.Endpoint_CHAT, bodyWithoutThinking)
+	state.Spec.Traits |= uint32(openai.TraitLenientLimit)
+	state.Append(request.Output{}.Append(request.TextEvent, []byte("Use")), 1, false)
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
+	var violation error
+	if prefix := gjson.Get(server.getLastBody(), "messages.1.content").Str; prefix != "Use" {
+		violation = fmt.Errorf("expected the prefix \"Use\", actual %q", prefix)
+	}
+	testutil.ExpectKnownBug(t, violation)
+}

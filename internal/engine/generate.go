@@ -133,9 +133,6 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 		outcome = stream.run(ctx, pool.buildHTTPRequest(attempt, body.Data))
 		progress.Close(parent.Err() != nil)
 		if errors.Is(outcome.Err, errHiddenAnswer) && stream.outputBytes == len(attempt.Output) {
-			if !stream.parser.isFinished() && !pool.waitForSlotRelease(parent) {
-				return Outcome{Reason: request.StopReason_PREEMPTED}
-			}
 			plan.omitsStream = true // Nothing is committed, and the server's parser for whole replies hides no answer.
 			return pool.runAttempt(parent, attempt, plan, sink)
 		}

@@ -18,10 +18,7 @@ import (
 // reasoningEndTokenCount covers the closing marker of reasoning and the whitespace after it, which parsers remove.
 const reasoningEndTokenCount = 2
 
-// emptyReasoningTokenCount covers the longest known markup before an answer without reasoning, that of gpt-oss.
-const emptyReasoningTokenCount = 10
-
-// errHiddenAnswer reports an answer, or its start, that the server has counted but not sent. vLLM's streaming tool
+// errHiddenAnswer reports a finished reply whose whole answer the server has counted but not sent. vLLM's streaming tool
 // parsers, such as llama3_json, take a leading bracket for a call even in a request without tools.
 var errHiddenAnswer = errors.New("the server has generated an answer but not sent it")
 
@@ -53,11 +50,6 @@ func (parser *chunkParser) recordTokenIDs(choice *choice) {
 		parser.unanswered[choice.index] = state
 	}
 	if state.hasAnswer || choice.hasAnswer() {
-		isFirstOutput := !state.hasAnswer && !state.hasReasoning && !state.hasWhitespace
-		if isFirstOutput && !choice.reasoning.Exists() && len(choice.deltaFields) == 0 {
-			// The text may include tokens that the server has buffered, but each of them has at least one byte.
-			parser.unsentStartCount = max(0, state.hiddenCount+1-len(choice.text.Str))
-		}
 		*state = unansweredChoice{hasAnswer: true}
 		return
 	}
@@ -79,23 +71,6 @@ func (parser *chunkParser) recordTokenIDs(choice *choice) {
 	state.hasReasoning = state.hasReasoning || choice.reasoning.Exists()
 	state.hasWhitespace = state.hasWhitespace || choice.text.Exists()
 	parser.hasFinishedHiddenChoice = parser.hasFinishedHiddenChoice || choice.finishReason != "" && state.hiddenCount > 0
-}
-
-// checkHiddenStart returns errHiddenAnswer if the reply's first text follows more unsent tokens than markup explains.
-// It never does so after any output, which would rule out the repetition of the request.
-func (stream *stream) checkHiddenStart() error {
-	unsentCount := stream.parser.unsentStartCount
-	stream.parser.unsentStartCount = 0
-	if unsentCount == 0 || stream.hasSeveralChoices || stream.outputBytes > 0 || stream.buffer.releasedLength > 0 {
-		return nil
-	}
-	if !gjson.GetBytes(stream.attempt.Spec.Body, "continue_final_message").Bool() {
-		unsentCount -= emptyReasoningTokenCount
-	}
-	if unsentCount <= 0 || unsentCount <= stream.getMaxServerStopLength() {
-		return nil
-	}
-	return errHiddenAnswer
 }
 
 // restoreHiddenAnswers adds the answers that the server has sent only as token IDs.

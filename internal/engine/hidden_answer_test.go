@@ -344,45 +344,33 @@ func TestAnswerThatStopStringEmptiesOnGenericServerIsGeneratedOnce(t *testing.T)
 	testutil.ExpectKnownBug(t, violation)
 }
 
-// runWithHiddenStart streams hiddenCount tokens without output, and then text. A second request gets the whole answer.
-func runWithHiddenStart(t *testing.T, fields string, hiddenCount int, text string) (actual string, requestCount int) {
-	stream := strings.Repeat(encodeEvents(`{"choices":[{"token_ids":[1]}]}`), hiddenCount) +
-		encodeEvents(fmt.Sprintf(`{"choices":[{"delta":{"content":%q},"token_ids":[2]}]}`, text))
-	server := startScriptedServer(t, sendStream(stream+ending),
-		sendStream(fmt.Sprintf(`{"choices":[{"message":{"content":%q},"finish_reason":"stop"}]}`, "{1}"+text)))
-	const format = `{"model":"sim","messages":[{"role":"user","content":"Hi"},{"role":"assistant","content":"A"}]%s}`
-	state := newRequest(t, request.Endpoint_CHAT, fmt.Sprintf(format, fields))
+// runWithHiddenStart streams the tokens of "{1}" without output after a prefill, and then "{2}". As with vLLM's
+// deepseek_r1 parser, an unstreamed reply has the whole answer as reasoning.
+func runWithHiddenStart(t *testing.T) (text string, requestCount int) {
+	events := strings.Repeat(encodeEvents(`{"choices":[{"token_ids":[1]}]}`), 3) +
+		encodeEvents(`{"choices":[{"delta":{"content":"{"},"token_ids":[2]}]}`) + encodeTokens("2", "}")
+	server := startScriptedServer(t, sendStream(events+ending),
+		sendStream(`{"prompt":"{1}","choices":[{"message":{"reasoning":"{1}{2}"},"finish_reason":"stop"}]}`))
+	state := newRequest(t, request.Endpoint_CHAT, `{"model":"sim","stream":true,"continue_final_message":true,`+
+		`"add_generation_prompt":false,"messages":[{"role":"user","content":"Hi"},{"role":"assistant","content":"A"}]}`)
 	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
-	return state.getText(), len(server.getBodies())
+	for _, body := range server.getBodies() {
+		if gjson.Get(body, "messages").Exists() {
+			requestCount++
+		}
+	}
+	return state.getText(), requestCount
+}
+
+func TestTextAfterHiddenStartIsStreamed(t *testing.T) {
+	text, requestCount := runWithHiddenStart(t)
+	testutil.ExpectEqual(t, "text after the hidden start", "{2}", strings.TrimPrefix(text, "{1}"))
+	testutil.ExpectEqual(t, "generation requests", 1, requestCount)
 }
 
 func TestHiddenStartOfAnswerIsRestored(t *testing.T) {
-	const prefill = `,"continue_final_message":true,"add_generation_prompt":false`
-	for name, testCase := range map[string]struct {
-		fields         string
-		hiddenCount    int
-		text, expected string
-		requestCount   int
-	}{
-		"after a prefill":          {prefill, 2, "{", "{1}{", 2},
-		"long object":              {"", 20, " is", "{1} is", 2},
-		"nothing hidden":           {prefill, 0, "a", "a", 1},
-		"character of four tokens": {prefill, 3, "🍵", "🍵", 1},
-		"markup":                   {"", 9, "a", "a", 1},
-		"buffered text":            {prefill, 6, "[1,2,3]", "[1,2,3]", 1},
-		"withheld for a stop":      {prefill + `,"stop":"<end>"`, 4, "a", "a", 1},
-	} {
-		for _, streamField := range []string{`,"stream":true`, ""} {
-			text, requestCount := runWithHiddenStart(t, testCase.fields+streamField, testCase.hiddenCount, testCase.text)
-			testutil.ExpectEqual(t, name+streamField+": text", testCase.expected, text)
-			testutil.ExpectEqual(t, name+streamField+": requests", testCase.requestCount, requestCount)
-		}
-	}
-}
-
-func TestShortHiddenStartIsRestored(t *testing.T) {
 	var violation error
-	if text, _ := runWithHiddenStart(t, `,"stream":true`, 3, " is"); text != "{1} is" {
+	if text, _ := runWithHiddenStart(t); text != "{1}{2}" {
 		violation = fmt.Errorf("expected the hidden start, actual text %q", text)
 	}
 	testutil.ExpectKnownBug(t, violation)

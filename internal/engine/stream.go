@@ -187,9 +187,6 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 	if err := stream.parser.parseChunk(event.Data, &payload); err != nil {
 		return err
 	}
-	if err := stream.checkHiddenStart(); err != nil {
-		return err
-	}
 	// A restored answer must precede its choice's finish_reason.
 	stream.buffer.holdsAll = stream.buffer.holdsAll || stream.parser.hasFinishedHiddenChoice
 	if stream.hasLateLogprobs {
@@ -375,7 +372,7 @@ func (stream *stream) restartFinishTimer() {
 func (stream *stream) buildOutcome(err error) Outcome {
 	options := &stream.pool.options
 	switch _, isStartError := errors.AsType[startError](err); {
-	case isStartError, errors.Is(err, errHiddenAnswer):
+	case isStartError:
 		return newFailedOutcome(err)
 	case errors.Is(err, errSinkClosed):
 		return Outcome{Reason: request.StopReason_PREEMPTED}
