@@ -170,6 +170,7 @@ func (pool *Pool) SetServers(urls []string) {
 	if previous := pool.servers.Swap(new(slices.Clone(urls))); !slices.Equal(*previous, urls) {
 		pool.records.removeUnlisted()
 		pool.prober.disableUnsupportedReasoning("the server list")
+		pool.prober.restoreReasoning(*previous)
 		wakeup.Send(pool.prober.serversChanged)
 	}
 }

@@ -43,6 +43,8 @@ type prober struct {
 	serversChanged chan struct{}
 	// earlyReasoning is the first encoding of reasoning that any server has passed while the initial probe is pending.
 	earlyReasoning atomic.Pointer[string]
+	// disabledEncoding is the encoding of reasoning that disableUnsupportedReasoning last turned off, or nil.
+	disabledEncoding atomic.Pointer[string]
 
 	// pending ends with the initial probe, at resultTime.
 	pending       context.Context

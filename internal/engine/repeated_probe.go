@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lengthwise/internal/request"
@@ -53,16 +54,33 @@ func (prober *prober) repeatFailedProbe(ctx context.Context, server string, outc
 }
 
 // disableUnsupportedReasoning turns the continuation of reasoning off if every server that may continue text has failed
-// the probe for reasoning. repeatFailedProbe turns it on again. A sidecar follows the profile of its replicas instead.
+// the probe for reasoning. repeatFailedProbe or restoreReasoning turns it on again. A sidecar follows the profile of its
+// replicas instead.
 func (prober *prober) disableUnsupportedReasoning(source string) {
 	previous, records := prober.profile.Load(), prober.pool.records
 	if prober.configured.Reasoning != ContinuationAuto || !previous.continuesReasoning() || records.remote.Load() != nil ||
 		records.hasServer(Profile.mayContinueAll) || !records.hasServer(Profile.mayContinueText) {
 		return
 	}
+	prober.disabledEncoding.Store(&previous.Reasoning)
 	prober.resultTime.Store(new(time.Now())) // From here on, enableContinuation ignores a peer's earlier result.
 	if profile := (Profile{Continuation: previous.Continuation, Reasoning: ContinuationNone}); prober.profile.CompareAndSwap(previous, &profile) {
 		prober.logConclusion(profile, source)
+	}
+}
+
+// restoreReasoning undoes disableUnsupportedReasoning if a listed server that previousServers lacks may continue reasoning.
+func (prober *prober) restoreReasoning(previousServers []string) {
+	encoding, profile, pool := prober.disabledEncoding.Load(), prober.getProfile(), prober.pool
+	if encoding == nil || profile.mayContinueAll() {
+		return
+	}
+	for _, server := range *pool.servers.Load() {
+		if !slices.Contains(previousServers, server) && pool.records.getProfile(server).mayContinueAll() {
+			profile.Reasoning = *encoding
+			prober.enableContinuation(ProbeResult{Profile: profile, Sampler: *prober.getSamplerProfile()}, "the server list")
+			return
+		}
 	}
 }
 

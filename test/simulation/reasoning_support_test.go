@@ -88,6 +88,26 @@ func TestReasoningIsNotPreemptedAfterAllServersFailItsProbe(t *testing.T) {
 	}
 }
 
+// checkReasoningSurvivesCrashOfAddedServer first restarts a replica, which so adopts the pool's negative result.
+func (c *cluster) checkReasoningSurvivesCrashOfAddedServer(added *server) {
+	restarted := c.replicas[1]
+	restarted.process.terminate()
+	<-restarted.process.exited
+	restarted.startProcess()
+	c.requireNoError(waitUntilSuccess(c.checkReady))
+	c.changeServer("add_servers", added)
+	time.Sleep(10 * time.Second)
+	for _, r := range c.replicas {
+		testutil.ExpectEqual(c.t, "reasoning_continuation of "+r.Name+" after the addition", "field", c.getReasoningContinuation(r))
+	}
+	ids := c.submitReasoningReplies("added", 3, 400)
+	time.Sleep(2 * time.Second)
+	added.killProcess()
+	time.Sleep(3 * time.Second)
+	added.startProcess()
+	testutil.ExpectEqual(c.t, "failures after the addition", 0, c.countFailuresUnderPreemption(ids))
+}
+
 func TestRunningReasoningSurvivesLossOfOnlyServerThatContinuesIt(t *testing.T) {
 	for _, name := range []string{"drained", "removed", "dead"} {
 		for _, sidecarCount := range []int{0, 2} {
@@ -121,6 +141,7 @@ func TestRunningReasoningSurvivesLossOfOnlyServerThatContinuesIt(t *testing.T) {
 					testutil.ExpectEqual(t, "failures", 0, c.countFailuresUnderPreemption(ids))
 					if time.Sleep(10 * time.Second); name == "removed" { // Replies have finished on that server, too.
 						testutil.ExpectEqual(t, "reasoning_continuation", "none", c.getReasoningContinuation(c.replicas[0]))
+						c.checkReasoningSurvivesCrashOfAddedServer(continuing)
 					}
 				})
 			})
