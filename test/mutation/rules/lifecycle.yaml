@@ -4,9 +4,9 @@
   test: TestKeySentToCutOffLeaderAndSuccessorStartsOnce
   mutations:
     - file: internal/executor/job_log.go
-      original: "accept.Runner = job.prepareRunner(server)"
+      original: "accept.Runner, accept.ContextLength = job.prepareRunner(server), job.findContextLength(server)"
       replacement: >-
-        accept.Runner = job.prepareRunner(server);
+        accept.Runner, accept.ContextLength = job.prepareRunner(server), job.findContextLength(server);
         leader.service.options.Runners.Start(&runner.Start{Spec: job.spec, Target: &runner.Target{Id: accept.Id,
         AttemptNumber: 1, Term: leader.term, Model: job.spec.Model, Server: server}},
         runner.Observer{OnUpdate: func(*runner.Update) {}, IsFull: &leader.proposer.isFull})
