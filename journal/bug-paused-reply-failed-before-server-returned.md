@@ -7,10 +7,11 @@
 
 **Cause.** The cell waited only `max_pause` for a server that was down, and not at all for a drained one.
 
-**Fix.** The cell waits for a listed server that is down or drained, and grants such replies no other slot meanwhile. An
-ejected server keeps the limit of `max_pause`: without it, its trials took the replies and new requests got 429 for minutes.
+**Fix.** That limit is undone, and so is the rule that ended a reply when one server failed to continue it twice. The
+executor requeues the reply while a listed server may continue it. A first fix, an unlimited wait in the cell, caused
+`bug-text-reply-waited-for-dead-server.md`.
 
-**Tests.** `TestPausedReplyWaitsForReturnOfOnlyContinuingServer`. `TestNoReplyStaysPausedWithoutContinuingServer` now expects
-`resume_timeout` and a free slot after a drain or a crash.
+**Test.** `TestPausedReplyWaitsForReturnOfOnlyContinuingServer`.
 
-**Cost.** If the server does not return, the error comes late: after about 20 and 50 minutes in the simulation of a drain and a crash.
+**Cost.** If the server does not return, the error comes only at `resume_timeout`. Until then the retries block slots, which is
+the open part of `bug-paused-without-continuing-server.md`.

@@ -14,18 +14,24 @@ would end the reply. The executor counted the listed servers, and so requeued it
 - The engine pool learns which servers are draining, and which their cells report as down or ejected. While each of the
   others has failed its last probe, a new request is pinned, and so is a running reply that its cell wants to preempt. The
   executor decides that, because a sidecar does not know the other servers.
-- In that state, a reply ends in `continuation_unsupported` when the same server fails to continue it a second time.
-- A cell keeps replies from such servers for `max_pause` after a continuing one has failed, so a restart loses no reply.
 - A reply that a server could not continue moves to another cell, if there is one.
 
-**Tests.** `TestNoReplyStaysPausedWithoutContinuingServer`, `TestNoReplyIsPreemptedWithoutContinuingServer`,
-`TestNoReplyIsPreemptedAfterNegativeResultExpires`, `TestReplyWaitsForRestartOfOnlyContinuingServer` and
+**Tests.** `TestNoReplyIsPreemptedWithoutContinuingServer`, `TestNoReplyIsPreemptedAfterNegativeResultExpires`,
+`TestNoReplyStaysPausedAfterRemovalOfOnlyContinuingServer`, `TestReplyWaitsForRestartOfOnlyContinuingServer` and
 `TestReplyLeavesCellWithoutContinuingServer`.
 
-**Cost.** A paused reply no longer outlasted a drain, or an outage above `max_pause`, of the last continuing server.
-`bug-paused-reply-failed-before-server-returned.md` removes that cost.
+**Cost.** New requests are pinned meanwhile, so more of them get 429.
 
-**Open.** A server that was never probed counts as continuing, so a reply can be paused and then fail with that server's
+**Open.** Replies that are already paused or cut are still granted the other servers again and again, and block their slots
+(`TestPausedRepliesBlockNoSlotWithoutContinuingServer`, `TestNoReplyStaysPausedBehindEjectedContinuingServer`). Two attempts
+were undone, because each failed replies that had completed before:
+
+- Ending such a reply after `max_pause`: `bug-paused-reply-failed-before-server-returned.md`.
+- Keeping it from the other servers until the continuing one returns: `bug-text-reply-waited-for-dead-server.md`.
+
+A fix needs the cell to know, for each server and each job, whether reasoning is involved.
+
+Also, a server that was never probed counts as continuing, so a reply can be paused and then fail that server's
 probe (`TestNoReplyIsPreemptedBesideUnprobedServer`). So does one whose negative result has expired, if no listed server is
 out of service. Counting only verified servers cannot work while a server is probed only in the slot of a continuation:
 after a drain of the probed server, a sound pool would preempt nothing, and so never verify another.

@@ -44,12 +44,6 @@ func (job *job) CanPreempt(spec *request.Spec) bool {
 	return pool != nil && pool.EnginePool.CanPreempt(spec)
 }
 
-// HasContinuingServer implements lifecycle.Pool.
-func (job *job) HasContinuingServer() bool {
-	pool := job.getPool()
-	return pool == nil || pool.EnginePool.HasContinuingServer()
-}
-
 // hasServerForOutput reports whether a server in service may continue the committed output of the running attempt.
 func (job *job) hasServerForOutput() bool {
 	view, _ := job.subscription.Read() // After an error, view has no output, and the job is about to end.

@@ -21,17 +21,18 @@ func (c *cluster) changeServer(key string, s *server) {
 	c.requireStatus(call, http.StatusOK)
 }
 
-// runWithOneContinuingServer passes the only server of two that continues replies. The probe has tried both.
-func runWithOneContinuingServer(t *testing.T, sidecarCount int, script func(c *cluster, continuing *server)) {
-	runWithOneContinuingServerAndTimeout(t, sidecarCount, 0, script)
+// getRequestState returns the field status of the request id, without waiting for its result.
+func (c *cluster) getRequestState(id string) string {
+	body := c.requireStatus(httpCall{address: c.replicas[0].Listen, path: requestsPath + id}, http.StatusOK).body
+	return gjson.GetBytes(body, "status").Str
 }
 
-// runWithOneContinuingServerAndTimeout also sets resume_timeout, unless resumeTimeout is 0.
-func runWithOneContinuingServerAndTimeout(t *testing.T, sidecarCount int, resumeTimeout time.Duration, script func(*cluster, *server)) {
+// runWithOneContinuingServer passes the only server of two that continues replies. The probe has tried both.
+func runWithOneContinuingServer(t *testing.T, sidecarCount int, script func(c *cluster, continuing *server)) {
 	configure := func(c *cluster) {
 		c.addSidecars(sidecarCount)
 		c.config = c.buildConfig()
-		c.servers[0].ignoresContinuation, c.config.Pools[0].ResumeTimeout = true, resumeTimeout
+		c.servers[0].ignoresContinuation = true
 		enableProbe(c)
 	}
 	runConfiguredScript(t, 2, configure, func(c *cluster) {
@@ -51,40 +52,97 @@ func listContinuingServerFaults() map[string]func(c *cluster, s *server) {
 	}
 }
 
-func TestNoReplyStaysPausedWithoutContinuingServer(t *testing.T) {
-	for name, injectFault := range listContinuingServerFaults() {
-		for _, sidecarCount := range []int{0, 2} {
-			t.Run(fmt.Sprintf("%s with %d sidecars", name, sidecarCount), func(t *testing.T) {
-				runWithOneContinuingServerAndTimeout(t, sidecarCount, 150*time.Second, func(c *cluster, continuing *server) {
-					var ids []string
-					for index := range 5 { // The pool has 4 slots, so the last of these replies pauses another.
-						ids = append(ids, c.submitReply(fmt.Sprint("long", index), "", 1500))
-						time.Sleep(time.Second)
-					}
-					time.Sleep(6 * time.Second)
-					injectFault(c, continuing)
-					for range 40 { // An ejection needs requests that succeed elsewhere.
-						_, _ = c.sendCall(c.replicas[0].buildShortRequest(), time.Second)
-						time.Sleep(3 * time.Second)
-					}
-					expected := []string{"", "continuation_unsupported", "server_lost"}
-					switch name {
-					case "ejected": // Each trial of that server fails a reply's attempt.
-						expected = append(expected, "attempts_exhausted")
-					case "drained", "dead": // The replies wait for that server, without occupying a slot of the other.
-						c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
-						expected = []string{"", "resume_timeout"}
-					}
-					for _, id := range ids {
-						status := c.waitForResult(c.replicas[0], id)
-						if code := status.Get("error.code").Str; !slices.Contains(expected, code) {
-							t.Errorf("error code: expected one of %q, actual %q", expected, code)
-						}
-					}
-				})
-			})
-		}
+// submitRepliesWithPause submits 5 replies to a pool of 4 slots, so the last of them pauses another.
+func (c *cluster) submitRepliesWithPause(tokenCount int) (ids []string) {
+	for index := range 5 {
+		ids = append(ids, c.submitReply(fmt.Sprint("long", index), "", tokenCount))
+		time.Sleep(time.Second)
 	}
+	time.Sleep(6 * time.Second)
+	return ids
+}
+
+func TestNoReplyStaysPausedAfterRemovalOfOnlyContinuingServer(t *testing.T) {
+	for _, sidecarCount := range []int{0, 2} {
+		t.Run(fmt.Sprintf("%d sidecars", sidecarCount), func(t *testing.T) {
+			runWithOneContinuingServer(t, sidecarCount, func(c *cluster, continuing *server) {
+				ids := c.submitRepliesWithPause(1500)
+				c.changeServer("remove_servers", continuing)
+				time.Sleep(2 * time.Minute)
+				expected := []string{"", "continuation_unsupported", "server_lost"}
+				for _, id := range ids {
+					if code := c.waitForResult(c.replicas[0], id).Get("error.code").Str; !slices.Contains(expected, code) {
+						t.Errorf("error code: expected one of %q, actual %q", expected, code)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestPausedRepliesBlockNoSlotWithoutContinuingServer(t *testing.T) {
+	runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
+		c.submitRepliesWithPause(1500)
+		continuing.killProcess()
+		time.Sleep(2 * time.Minute) // The replies that ran on the other server have finished.
+		var err error
+		for range 8 {
+			time.Sleep(10 * time.Second)
+			result, callErr := c.sendCall(c.replicas[0].buildShortRequest(), time.Minute)
+			c.requireNoError(callErr)
+			if result.statusCode != http.StatusOK {
+				err = fmt.Errorf("status of a new request: expected 200, actual %d", result.statusCode)
+			}
+		}
+		testutil.ExpectKnownBug(t, err)
+	})
+}
+
+func TestNoReplyStaysPausedBehindEjectedContinuingServer(t *testing.T) {
+	runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
+		ids := c.submitRepliesWithPause(1500)
+		listContinuingServerFaults()["ejected"](c, continuing)
+		for range 40 { // An ejection needs requests that succeed elsewhere.
+			_, _ = c.sendCall(c.replicas[0].buildShortRequest(), time.Second)
+			time.Sleep(3 * time.Second)
+		}
+		time.Sleep(90 * time.Second)
+		var err error
+		for _, id := range ids {
+			if status := c.getRequestState(id); status != "completed" && status != "failed" {
+				err = fmt.Errorf("status: expected completed or failed, actual %s", status)
+			}
+		}
+		testutil.ExpectKnownBug(t, err)
+	})
+}
+
+// The second server fails the probe only for reasoning, which the replies lack.
+func TestTextReplyContinuesOnServerThatDropsReasoning(t *testing.T) {
+	runConfiguredScript(t, 2, func(c *cluster) {
+		c.servers[1].dropsReasoning = true
+		enableReasoningProbe(c)
+	}, func(c *cluster) {
+		continuing, other := c.servers[0], c.servers[1]
+		other.killProcess()
+		time.Sleep(5 * time.Second)
+		id := c.submitReasoningReply("probe", 600)
+		other.startProcess()
+		time.Sleep(5 * time.Second)
+		continuing.killProcess() // The continuation probes the other server.
+		time.Sleep(5 * time.Second)
+		continuing.startProcess()
+		testutil.ExpectEqual(t, "status", "completed", c.waitForResult(c.replicas[0], id).Get("status").Str)
+
+		ids := []string{c.submitReply("a", "", 300), c.submitReply("b", "", 300)}
+		time.Sleep(2 * time.Second)
+		testutil.ExpectEqual(t, "replies on the first server", 1, continuing.process.GetStatus().RunningCount)
+		continuing.killProcess()
+		time.Sleep(20 * time.Second)
+		for _, id := range ids {
+			c.expectState(id, `["completed",1]`, `["completed",2]`)
+		}
+	})
 }
 
 func TestNoReplyIsPreemptedWithoutContinuingServer(t *testing.T) {
@@ -129,7 +187,7 @@ func TestReplyWaitsForRestartOfOnlyContinuingServer(t *testing.T) {
 		continuing.startProcess()
 		time.Sleep(20 * time.Second)
 		for _, id := range ids {
-			c.expectState(id, `["completed",1]`, `["completed",2]`, `["completed",3]`)
+			testutil.ExpectEqual(t, "status", "completed", c.getRequestState(id))
 		}
 	})
 }
@@ -169,9 +227,10 @@ func (c *cluster) checkRepliesSurviveDrain(drained *server) error {
 	c.changeServer("drain_servers", drained)
 	time.Sleep(10 * time.Second)
 	_, _ = c.sendCall(c.replicas[0].buildShortRequest(), time.Second)
+	time.Sleep(90 * time.Second)
 	for _, id := range ids {
-		if code := c.waitForResult(c.replicas[0], id).Get("error.code").Str; code != "" {
-			return fmt.Errorf("error code: expected none, actual %s", code)
+		if status := c.getRequestState(id); status != "completed" {
+			return fmt.Errorf("status: expected completed, actual %s", status)
 		}
 	}
 	return nil
@@ -218,8 +277,7 @@ func (c *cluster) checkReplySurvivesSidecarShutdown(id string) error {
 	<-host.exited
 	host.startProcess()
 	time.Sleep(20 * time.Second)
-	body := c.requireStatus(httpCall{address: c.replicas[0].Listen, path: requestsPath + id}, http.StatusOK).body
-	if status := gjson.GetBytes(body, "status").Str; status != "completed" {
+	if status := c.getRequestState(id); status != "completed" {
 		return fmt.Errorf("status: expected completed, actual %s", status)
 	}
 	return nil
@@ -264,18 +322,9 @@ func TestPausedReplyWaitsForReturnOfOnlyContinuingServer(t *testing.T) {
 	for name, beginAbsence := range absences {
 		t.Run(name, func(t *testing.T) {
 			runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
-				var ids []string
-				for index := range 5 { // The pool has 4 slots, so the last of these replies pauses another.
-					ids = append(ids, c.submitReply(fmt.Sprint("long", index), "", 1000))
-					time.Sleep(time.Second)
-				}
-				time.Sleep(6 * time.Second)
+				ids := c.submitRepliesWithPause(1000)
 				restore := beginAbsence(c, continuing)
-				time.Sleep(40 * time.Second)
-				for range 8 { // The paused replies occupy no slot, even after max_pause.
-					time.Sleep(10 * time.Second)
-					c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
-				}
+				time.Sleep(2 * time.Minute)
 				restore()
 				for _, id := range ids {
 					testutil.ExpectEqual(t, "status", "completed", c.waitForResult(c.replicas[0], id).Get("status").Str)

@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"lengthwise/internal/openai"
@@ -31,8 +30,6 @@ type attemptHistory struct {
 	rejection *request.Failure
 	// rejectingServer is the first server that rejected the request's content.
 	rejectingServer string
-	// unsupportedServers lists the servers that could not continue the reply.
-	unsupportedServers []string
 	// hasServerCrashed is that of the last attempt's End.
 	hasServerCrashed bool
 	// deferredEnd is the end of an attempt that waits, until deferralDeadline, for the pool's context lengths.
@@ -97,8 +94,6 @@ func (event AttemptEnded) applyTo(machine *Machine, now time.Duration) {
 		machine.commitFailure(now, machine.abort, slotEnd)
 	case end.IsUnresponsive && event.TokenCount == 0:
 		machine.commitFailure(now, newUnresponsiveFailure(machine.view.Spec.Model, machine.describeLastError()), slotEnd)
-	case end.CannotContinue && machine.confirmCannotContinue(server):
-		machine.commitFailure(now, openai.NewContinuationUnsupportedFailure(), slotEnd)
 	case end.Rejection != nil && machine.confirmRejection(server, end):
 		machine.commitFailure(now, end.Rejection, cell.EndCompleted)
 	default:
@@ -151,18 +146,6 @@ func (machine *Machine) confirmRejection(server string, end *runner.End) bool {
 	}
 	history.rejectionCount++
 	return history.rejectionCount > min(2*(machine.pool.GetLimits().ServerCount-1), maxRejectionCount)
-}
-
-// confirmCannotContinue reports whether the reply must end, because no server in service continues it. A cell grants
-// such a server a second time only when it has stopped waiting for another, or after that server's restart or the
-// expiry of its probe result.
-func (machine *Machine) confirmCannotContinue(server string) bool {
-	history := &machine.history
-	if !slices.Contains(history.unsupportedServers, server) {
-		history.unsupportedServers = append(history.unsupportedServers, server)
-		return false
-	}
-	return !machine.pool.HasContinuingServer()
 }
 
 // classifyEnd returns what the end of an attempt means for its slot and its server.

@@ -59,8 +59,6 @@ type Pool interface {
 	GetLimits() Limits
 	// CanPreempt reports whether a pause leaves the reply unchanged.
 	CanPreempt(spec *request.Spec) bool
-	// HasContinuingServer is false if servers are in service, but all of them are known not to continue replies.
-	HasContinuingServer() bool
 	// CanResume reports whether another attempt can follow output that has not pinned the request.
 	CanResume(spec *request.Spec, output request.Output) bool
 }

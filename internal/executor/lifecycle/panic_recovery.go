@@ -14,7 +14,6 @@ type inertPool struct{}
 
 func (inertPool) GetLimits() Limits                            { return Limits{} }
 func (inertPool) CanPreempt(*request.Spec) bool                { return false }
-func (inertPool) HasContinuingServer() bool                    { return true }
 func (inertPool) CanResume(*request.Spec, request.Output) bool { return false }
 
 // StepIsolated is Step, except that a panic aborts the request and is returned. A step has no side effect, so the

@@ -20,7 +20,6 @@ type testPool struct {
 func (pool *testPool) GetLimits() Limits {
 	return Limits{MaxWait: testMaxWait, MaxAttemptCount: 4, MaxCrashCount: 2, ServerCount: pool.serverCount}
 }
-func (pool *testPool) HasContinuingServer() bool                    { return true }
 func (pool *testPool) CanPreempt(*request.Spec) bool                { return pool.isContinuable }
 func (pool *testPool) CanResume(*request.Spec, request.Output) bool { return pool.isContinuable }
 

@@ -54,9 +54,8 @@ type Cell struct {
 	criticalStartCount, slotShortage int
 	// maxUsableContextLength is the longest known context of a server in service.
 	maxUsableContextLength int
-	// hasContinuingServer tells that a listed server continues replies, and has not been ejected for over maxPause.
+	// hasContinuingServer tells that a server with usable slots continues replies.
 	hasContinuingServer bool
-	maxPause            time.Duration
 	// medianTokenInterval is that of the servers in service, or 0.
 	medianTokenInterval time.Duration
 	// probeDispatchDelay is the time, beyond its prefill, from the grant to the first token of the last job that was

@@ -40,9 +40,6 @@ type server struct {
 	prefillEndTime time.Time
 	// continuationTime is the time before which the server gets no continuation.
 	continuationTime time.Time
-	// recoveryDeadline is the time until which continuations wait for the server if it is ejected. Its trials would
-	// take them, and admission would refuse new jobs for their sake.
-	recoveryDeadline time.Time
 	// tokenBudget is the number of KV tokens that the cell's jobs may use, or 0 if unknown.
 	tokenBudget int
 	// tokenCapacity is the reported size of the KV cache.
@@ -77,7 +74,6 @@ func (server *server) isActive() bool { return server.isOwned && !server.isDrain
 func (input Configure) applyTo(cell *Cell) {
 	cell.scheduler.SetOptions(input.Scheduler, cell.now)
 	cell.maxWait, cell.configuredSlotCount = cmp.Or(input.Scheduler.MaxWait, scheduler.DefaultMaxWait), 0
-	cell.maxPause = cmp.Or(input.Scheduler.MaxPause, scheduler.DefaultMaxPause)
 	isOwned := make(map[string]bool, len(input.Servers))
 	for _, configured := range input.Servers {
 		server := cell.ensureServer(configured.URL)
@@ -113,19 +109,12 @@ func (cell *Cell) refreshPoolSummary() {
 	intervals := make([]time.Duration, 0, len(cell.servers))
 	cell.hasContinuingServer, cell.medianTokenInterval, cell.maxUsableContextLength = false, 0, 0
 	for _, server := range cell.servers {
-		isClosed := server.state == capacity.StateClosed
-		canContinue := server.isOwned && !cell.now.Before(server.continuationTime)
-		if canContinue && (isClosed || server.state == capacity.StateDown || server.isDraining) {
-			server.recoveryDeadline = cell.now.Add(cell.maxPause)
-		}
-		cell.hasContinuingServer = cell.hasContinuingServer || canContinue && cell.now.Before(server.recoveryDeadline)
-		if !server.isActive() {
+		if !server.isActive() || server.state != capacity.StateClosed {
 			continue
 		}
-		if isClosed {
-			cell.maxUsableContextLength = max(cell.maxUsableContextLength, server.contextLength)
-		}
-		if interval := cell.scheduler.GetServerTokenInterval(server.url); isClosed && interval > 0 {
+		cell.hasContinuingServer = cell.hasContinuingServer || !cell.now.Before(server.continuationTime)
+		cell.maxUsableContextLength = max(cell.maxUsableContextLength, server.contextLength)
+		if interval := cell.scheduler.GetServerTokenInterval(server.url); interval > 0 {
 			intervals = append(intervals, interval)
 		}
 	}
