@@ -16,12 +16,13 @@ Replicas also shared results without the options under which they had probed.
   again, but no longer with the result of a removed server that is finishing its replies.
 - A paused reply with reasoning ends in `continuation_unsupported` in such a pool. It used to be taken for a reply with a
   grammar on an unidentified engine, and was retried without end.
-- A shared result names the sender's `engine` and `reasoning_markers`. A replica with other values probes for itself.
+- A shared result names the sender's `engine` and `reasoning_markers`. A running replica with other values ignores it
+  if it confirms reasoning. See [the regression](bug-probe-result-lost-after-option-change.md) of a stricter rule.
 
 **Tests.** `TestReasoningIsNotPreemptedAfterAllServersFailItsProbe`,
-`TestRunningReasoningSurvivesLossOfOnlyServerThatContinuesIt` and `TestReplicasWithDifferentEngineOptionsShareNoProbeResult`.
+`TestRunningReasoningSurvivesLossOfOnlyServerThatContinuesIt` and `TestReasoningIsNotTurnedOnByResultOfOtherEngineOptions`.
 
-**Cost.** The peer message has a new optional field. A restart with changed options sends a probe outside the scheduler's slots.
+**Cost.** The peer message has a new optional field.
 
 **Open.** Replies that are paused before the new servers have failed the probe still fail
 (`TestNoReplyIsPreemptedBesideUnprobedServer`). Results from sidecars and from earlier releases name no options, and are

@@ -21,6 +21,9 @@ type ProbeResult struct {
 	Sampler SamplerProfile `json:"sampler,omitzero"`
 }
 
+// ConfirmsReasoning reports whether result names an encoding with which a server continues reasoning.
+func (result ProbeResult) ConfirmsReasoning() bool { return result.continuesReasoning() }
+
 // IsProbing reports whether the pool has no probe result yet. It should then get no new requests: the
 // initial probe uses a slot that no scheduler has granted, and a preempted request might not be continued.
 func (pool *Pool) IsProbing() bool { return pool.prober.pending.Err() == nil }
@@ -48,7 +51,7 @@ func (pool *Pool) HasFailedProbe() bool {
 	return configured.mayContinueText() && !profile.mayContinueText() || configured.mayContinueAll() && !profile.mayContinueAll()
 }
 
-// DescribeProbeOptions returns the options that shape the requests of a probe. A result holds only for equal options.
+// DescribeProbeOptions returns the options that shape the requests of a probe.
 func (pool *Pool) DescribeProbeOptions() string {
 	engineName, markers := "auto", pool.options.ReasoningMarkers
 	if configured := pool.options.Adapter; configured != nil {

@@ -106,18 +106,20 @@ func (replica *replica) broadcastProbeResult(message probeResultMessage) {
 func (replica *replica) receiveProbeResult(peer string, payload []byte) {
 	var message probeResultMessage
 	err := json.Unmarshal(payload, &message)
-	switch pool := replica.pools.findPool(message.Model); {
+	pool := replica.pools.findPool(message.Model)
+	hasOtherOptions := pool != nil && message.Options != "" && message.Options != pool.enginePool.DescribeProbeOptions()
+	switch {
 	case err != nil:
 		replica.options.Logger.Warn("invalid continuation probe result", "peer", peer, "error", err)
 	case pool == nil:
-	case message.Options != "" && message.Options != pool.enginePool.DescribeProbeOptions():
-		if message.Server == "" { // As with an expired result, this replica must probe for itself.
-			pool.enginePool.StartProbe()
-		}
+	case hasOtherOptions && message.ConfirmsReasoning() && !pool.enginePool.IsProbing():
+		// This replica may be unable to send that encoding. A starting one takes any result: its probe may find no free slot.
 	case message.Server != "":
 		pool.enginePool.SetServerProfile(message.Server, message.Profile)
 	default:
-		pool.enginePool.AdoptNegativeResults(message.NegativeResults)
+		if !hasOtherOptions { // They would defer the repeated probe, which may pass with this replica's options.
+			pool.enginePool.AdoptNegativeResults(message.NegativeResults)
+		}
 		pool.enginePool.SetProbeResult(message.ProbeResult, peer)
 	}
 }

@@ -90,11 +90,7 @@ func TestReasoningIsNotPreemptedAfterAllServersFailItsProbe(t *testing.T) {
 
 // checkReasoningSurvivesCrashOfAddedServer first restarts a replica, which so adopts the pool's negative result.
 func (c *cluster) checkReasoningSurvivesCrashOfAddedServer(added *server) {
-	restarted := c.replicas[1]
-	restarted.process.terminate()
-	<-restarted.process.exited
-	restarted.startProcess()
-	c.requireNoError(waitUntilSuccess(c.checkReady))
+	c.restartUntilReady(c.replicas[1])
 	c.changeServer("add_servers", added)
 	time.Sleep(10 * time.Second)
 	for _, r := range c.replicas {
@@ -149,32 +145,71 @@ func TestRunningReasoningSurvivesLossOfOnlyServerThatContinuesIt(t *testing.T) {
 	}
 }
 
-// The simulated vLLM continues reasoning only with the fields of its own adapter.
-func TestReplicasWithDifferentEngineOptionsShareNoProbeResult(t *testing.T) {
-	runConfiguredScript(t, 2, func(c *cluster) {
-		var err error
-		c.quirks, err = simserver.GetEngineQuirks(simserver.EngineVLLM)
-		testutil.RequireNoError(t, err)
-		enableReasoningProbe(c)
-		c.config.Pools[0].Engine = "generic"
-	}, func(c *cluster) {
-		c.config = c.buildConfig()
-		enableReasoningProbe(c)
-		c.config.Pools[0].Engine = "vllm"
+// configureEngine selects the simulated vLLM, which continues reasoning only with the fields of its own adapter.
+func (c *cluster) configureEngine(engineName string) {
+	var err error
+	c.quirks, err = simserver.GetEngineQuirks(simserver.EngineVLLM)
+	testutil.RequireNoError(c.t, err)
+	c.config = c.buildConfig()
+	enableReasoningProbe(c)
+	c.config.Pools[0].Engine = engineName
+}
+
+func (c *cluster) restartUntilReady(restarted *replica) {
+	restarted.process.terminate()
+	<-restarted.process.exited
+	restarted.startProcess()
+	c.requireNoError(waitUntilSuccess(c.checkReady))
+}
+
+func TestReasoningIsNotTurnedOnByResultOfOtherEngineOptions(t *testing.T) {
+	runConfiguredScript(t, 2, func(c *cluster) { c.configureEngine("generic") }, func(c *cluster) {
+		c.configureEngine("vllm")
 		for restartedIndex, restarted := range c.replicas {
-			restarted.process.terminate()
-			<-restarted.process.exited
-			restarted.startProcess()
-			c.requireNoError(waitUntilSuccess(c.checkReady))
+			c.restartUntilReady(restarted)
 			time.Sleep(10 * time.Second)
-			for index, r := range c.replicas {
-				testutil.ExpectEqual(t, "whether "+r.Name+" continues reasoning", index <= restartedIndex, c.getReasoningContinuation(r) == "field")
-			}
 			for round := range 2 {
 				ids := c.submitReasoningReplies(fmt.Sprint(restarted.Name, round), 4, 800)
 				testutil.ExpectEqual(t, "failures after the restart of "+restarted.Name, 0, c.countFailuresUnderPreemption(ids))
 			}
+			for _, r := range c.replicas[restartedIndex+1:] {
+				testutil.ExpectEqual(t, "reasoning_continuation of "+r.Name, "none", c.getReasoningContinuation(r))
+			}
 		}
+		for _, r := range c.replicas {
+			testutil.ExpectEqual(t, "final reasoning_continuation of "+r.Name, "field", c.getReasoningContinuation(r))
+		}
+	})
+}
+
+func TestReplicasWithNewEngineOptionKeepProbeResultOfFullPool(t *testing.T) {
+	runConfiguredScript(t, 2, func(c *cluster) {
+		c.addSidecars(2)
+		c.configureEngine("auto")
+	}, func(c *cluster) {
+		c.submitReasoningReplies("long", 4, 10000)
+		time.Sleep(2 * time.Second)
+		c.configureEngine("vllm")
+		for _, r := range c.replicas {
+			c.restartUntilReady(r)
+			testutil.ExpectEqual(t, "reasoning_continuation of "+r.Name, "field", c.getReasoningContinuation(r))
+		}
+	})
+}
+
+func TestReasoningSurvivesEngineOptionThatCannotContinueIt(t *testing.T) {
+	runConfiguredScript(t, 2, func(c *cluster) { c.configureEngine("vllm") }, func(c *cluster) {
+		c.configureEngine("generic")
+		for _, r := range c.replicas {
+			c.restartUntilReady(r)
+		}
+		time.Sleep(10 * time.Second)
+		var err error
+		if failureCount := c.countFailuresUnderPreemption(c.submitReasoningReplies("first", 4, 800)); failureCount > 0 {
+			err = fmt.Errorf("failures: expected 0, actual %d", failureCount)
+		}
+		testutil.ExpectEqual(t, "failures after the probes", 0, c.countFailuresUnderPreemption(c.submitReasoningReplies("second", 4, 800)))
+		testutil.ExpectKnownBug(t, err)
 	})
 }
 
