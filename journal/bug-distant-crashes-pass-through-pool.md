@@ -13,4 +13,9 @@ tokens, but only if the request has earlier failures and the leader can reset th
 `max_attempts` servers in a row crash under it, as in commit 51a94f1, because nothing tells it from a harmful one. A crash
 that takes the sidecar with it, or leaves the health check unanswered or passing, is not recognized.
 
-**Test.** `TestDistantCrashesExhaustAttempts`.
+**Open.** Such a request still takes down all eight servers. No further fix was built: a lost sidecar or a silent host
+looks like a network fault, and counting those would again fail harmless long replies. With a passing health check, the
+crash equals the broken stream that `TestOnlyFailuresWithLittleProgressExhaustAttempts` requires a reply to survive.
+
+**Tests.** `TestDistantCrashesExhaustAttempts`. `TestUnrecognizedCrashesExhaustAttempts` is expected to fail, for the lost
+sidecar and the unanswered check.

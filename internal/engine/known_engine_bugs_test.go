@@ -108,3 +108,22 @@ func TestVLLMThatRejectsCacheSaltSeparatesCaches(t *testing.T) {
 	}
 	expectKnownDifference(t, "cache hits of the second caller", 0, hitCount.Load())
 }
+
+// SGLang drops a line feed that shares a chunk with the start of a call, and a cut shifts the boundaries of its chunks.
+func TestCutKeepsLineFeedsBeforeCallOnSGLang(t *testing.T) {
+	generateText := func(prefix string, chunks ...string) string {
+		stream := encodeTokens(chunks...) + encodeEvents(callEvent) + stopEvent + encodeEvents(`{"sglext":{"output_ids":[[1]]}}`) + doneEvent
+		remainder := "Check that."[len(prefix):]
+		server := startScriptedServer(t, sendStream(stream), sendStream(fmt.Sprintf(`{"text":%q}`, remainder+"\n<tool_call>")),
+			sendStream(`{"tool_call_parser":"qwen"}`), sendStream(fmt.Sprintf(`{"normal_text":%q,"calls":[{}]}`, strings.TrimSpace(remainder))))
+		state := newChatRequest(t, `,"tools":[{"type":"function"}]`)
+		if prefix != "" {
+			state.Append(request.Output{}.Append(request.TextEvent, []byte(prefix)), 1, false)
+		}
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
+		testutil.ExpectEqual(t, "text without line feeds", "Check that.", strings.TrimSpace(state.getText()))
+		return state.getText()
+	}
+	uncutText, cutText := generateText("", "Check that."), generateText("Check", " that.\n")
+	expectKnownDifference(t, "text", fmt.Sprintf("%q", uncutText), fmt.Sprintf("%q", cutText))
+}
