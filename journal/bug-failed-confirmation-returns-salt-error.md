@@ -8,7 +8,8 @@ first rejection.
 **Cause:** Every result other than 400 or 422 counted as proof that the caller had provoked the error.
 
 **Fix:** A busy or failed server, or a broken connection, is now the attempt's outcome, so the request is placed again with
-its salt. A timeout still counts as acceptance, because a server rejects a field before it queues the request.
+its salt. So does a timeout (`TestUnansweredConfirmationOfSaltRejectionIsNoClientError`), which the first version took for
+acceptance.
 
 **Cost:** None was found.
 

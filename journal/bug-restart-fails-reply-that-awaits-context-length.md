@@ -12,3 +12,7 @@ ended them in `server_lost`, although all their tokens were committed.
 **Cost.** A stopping replica waits for that result, for up to 90 s.
 
 **Test.** `TestPinnedReplyThatAwaitsContextLengthSurvivesRestart`.
+
+**Open.** A crash of that replica during the wait, or a `shutdown_grace` shorter than the wait, still ends the reply in
+`server_lost`, which commit 51a94f1 completes. Not waiting would instead report a truncated reply as complete in a pool
+with mixed contexts, and that is worse. `TestPinnedReplyThatAwaitsContextLengthSurvivesCrash` is expected to fail.

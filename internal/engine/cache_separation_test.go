@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tidwall/gjson"
 
@@ -52,6 +54,22 @@ func TestFailedConfirmationOfSaltRejectionIsNoClientError(t *testing.T) {
 		testutil.ExpectEqual(t, "stop reason after "+http.StatusText(status), expected, outcome.Reason)
 		testutil.ExpectEqual(t, "last request has cache_salt", true, gjson.Get(server.getLastBody(), "cache_salt").Exists())
 	}
+}
+
+func TestUnansweredConfirmationOfSaltRejectionIsNoClientError(t *testing.T) {
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+		if body, _ := io.ReadAll(httpRequest.Body); gjson.GetBytes(body, "max_tokens").Int() == 1 {
+			<-httpRequest.Context().Done()
+			return
+		}
+		respondWith(http.StatusBadRequest, `{"message":"Parameter 'cache_salt' is not supported by engine V0."}`)(writer, httpRequest)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		state := newChatRequest(t, "")
+		state.Spec.Caller = "first"
+		outcome := state.runAttempt(t, startVirtualPool(t, Options{Adapter: adapter.VLLM}, handler), virtualServer)
+		testutil.ExpectEqual(t, "stop reason", request.StopReason_SERVER_FAILED, outcome.Reason)
+	})
 }
 
 func TestLlamaCppSeparatesCachesOfCallers(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"regexp"
 	"strings"
 
@@ -68,8 +67,8 @@ func (pool *Pool) confirmSaltRejection(ctx context.Context, attempt *Attempt, ou
 	switch {
 	case isRejected && (rejection.Status == http.StatusBadRequest || rejection.Status == http.StatusUnprocessableEntity):
 		return true
-	case err == nil, errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded):
-		return false // A rejection is immediate, so after a timeout the server has queued the request.
+	case err == nil:
+		return false
 	}
 	if failure := pool.classifyError(attempt, err, false); failure.Err != nil {
 		*outcome = failure

@@ -54,6 +54,8 @@ func (replica *replica) checkServer(ctx context.Context, model string, check cel
 	switch {
 	case err == nil:
 		return result
+	case errors.Is(ctx.Err(), context.Canceled): // The cell has stopped, which says nothing about the server.
+		result.Status = capacity.CheckUnanswered
 	case errors.Is(err, health.ErrUnreachable):
 		result.Status = capacity.CheckUnreachable
 		enginePool.ReportServerDown(check.Server)

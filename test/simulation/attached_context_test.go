@@ -98,8 +98,8 @@ func TestFilledContextAwaitsUnknownContextLength(t *testing.T) {
 	}
 }
 
-// Only the replica that held the connection to the plain server knows how the pinned reply has ended.
-func TestPinnedReplyThatAwaitsContextLengthSurvivesRestart(t *testing.T) {
+// stopLeaderOfDeferredPinnedReply returns the final status of a reply whose end only the stopped replica knew.
+func stopLeaderOfDeferredPinnedReply(t *testing.T, stop func(leader *replica)) (status string) {
 	runConfiguredScript(t, 2, setContextLengths(400), func(c *cluster) {
 		c.servers[0].killProcess()
 		c.restartReplicasTogether()
@@ -109,12 +109,26 @@ func TestPinnedReplyThatAwaitsContextLengthSurvivesRestart(t *testing.T) {
 		requestID := c.submitReply("a", `"response_format":{"type":"json_object"},`, 600)
 		time.Sleep(15 * time.Second)
 		c.expectState(requestID, `["running",1]`)
+		stop(leader)
+		leader.startProcess()
+		status = c.waitForResult(entry, requestID).Get("[status,attempt_count,error.code]").Raw
+	})
+	return status
+}
+
+func TestPinnedReplyThatAwaitsContextLengthSurvivesRestart(t *testing.T) {
+	testutil.ExpectEqual(t, "state", `["completed",1]`, stopLeaderOfDeferredPinnedReply(t, func(leader *replica) {
 		leader.process.terminate()
 		<-leader.process.exited
-		leader.startProcess()
-		c.waitForResult(entry, requestID)
-		c.expectState(requestID, `["completed",1]`)
-	})
+	}))
+}
+
+func TestPinnedReplyThatAwaitsContextLengthSurvivesCrash(t *testing.T) {
+	var violation error
+	if actual := stopLeaderOfDeferredPinnedReply(t, func(leader *replica) { leader.killProcess(newRandom(1)) }); actual != `["completed",1]` {
+		violation = fmt.Errorf("state=%s, expected completed", actual)
+	}
+	testutil.ExpectKnownBug(t, violation)
 }
 
 func (c *cluster) restartReplicasTogether() {
