@@ -26,3 +26,6 @@ to 176 in 8, in one run each.
 
 **Tests.** `TestFullQueueSurvivesLossOfServerAndCellHostOnSlowLinks` shows the fix.
 `TestFullQueueOfSeveralShardsSurvivesFailoverOnSlowLinks` and `TestQueueSurvivesOrphansInAllSlots` are expected to fail.
+
+Simulation seed 64923 ends requests in `start_timeout` in about half of its runs, when a replica's disk fails while the
+links have a delay of 300 ms. That resembles this bug, but its cause has not been traced.

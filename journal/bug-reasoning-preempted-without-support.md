@@ -26,4 +26,7 @@ Replicas also shared results without the options under which they had probed.
 
 **Open.** Replies that are paused before the new servers have failed the probe still fail
 (`TestNoReplyIsPreemptedBesideUnprobedServer`). Results from sidecars and from earlier releases name no options, and are
-accepted as before.
+accepted as before. A model-run test showed the consequence: behind sidecars, a rolling restart to `engine: vllm` turns
+reasoning on in the replicas that are still `generic`, and a few replies fail. Commit 51a94f1 fails none. Discarding the
+peers' results at a start avoided that, but left a full pool without any result, and was undone.
+`TestReasoningIsNotTurnedOnBySidecarWithOtherEngineOptions` is expected to fail.

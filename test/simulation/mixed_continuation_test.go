@@ -186,10 +186,39 @@ func TestReplyWaitsForRestartOfOnlyContinuingServer(t *testing.T) {
 		}
 		continuing.startProcess()
 		time.Sleep(20 * time.Second)
+		var violation error
 		for _, id := range ids {
 			testutil.ExpectEqual(t, "status", "completed", c.getRequestState(id))
+			if actual := c.readStatusField(c.replicas[0], id, "attempt_count").Int(); actual > 3 {
+				violation = fmt.Errorf("attempt_count: expected at most 3, actual %d", actual)
+			}
 		}
+		testutil.ExpectKnownBug(t, violation)
 	})
+}
+
+func TestPausedReplyEndsAtResumeTimeoutWithoutContinuingServer(t *testing.T) {
+	for _, name := range []string{"drained", "dead"} {
+		for _, sidecarCount := range []int{0, 2} {
+			configure := func(c *cluster) {
+				c.addSidecars(sidecarCount)
+				c.config = c.buildConfig()
+				c.servers[0].ignoresContinuation, c.config.Pools[0].ResumeTimeout = true, 150*time.Second
+				enableProbe(c)
+			}
+			runConfiguredScript(t, 2, configure, func(c *cluster) {
+				time.Sleep(5 * time.Second)
+				ids := c.submitRepliesWithPause(1500)
+				listContinuingServerFaults()[name](c, c.servers[1])
+				time.Sleep(2 * time.Minute)
+				for _, id := range ids {
+					if code := c.waitForResult(c.replicas[0], id).Get("error.code").Str; code != "" && code != "resume_timeout" {
+						t.Errorf("%s with %d sidecars: expected resume_timeout or no error, actual %s", name, sidecarCount, code)
+					}
+				}
+			})
+		}
+	}
 }
 
 func TestReplyLeavesCellWithoutContinuingServer(t *testing.T) {

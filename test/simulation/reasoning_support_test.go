@@ -182,6 +182,31 @@ func TestReasoningIsNotTurnedOnByResultOfOtherEngineOptions(t *testing.T) {
 	})
 }
 
+func TestReasoningIsNotTurnedOnBySidecarWithOtherEngineOptions(t *testing.T) {
+	runConfiguredScript(t, 2, func(c *cluster) {
+		c.addSidecars(2)
+		c.configureEngine("generic")
+	}, func(c *cluster) {
+		c.configureEngine("vllm")
+		var violation error
+		for restartedIndex, restarted := range c.replicas {
+			c.restartUntilReady(restarted)
+			time.Sleep(10 * time.Second)
+			for round := range 2 {
+				if count := c.countFailuresUnderPreemption(c.submitReasoningReplies(fmt.Sprint(restarted.Name, round), 4, 800)); count > 0 {
+					violation = fmt.Errorf("failures after the restart of %s: expected 0, actual %d", restarted.Name, count)
+				}
+			}
+			for _, r := range c.replicas[restartedIndex+1:] {
+				if actual := c.getReasoningContinuation(r); actual != "none" {
+					violation = fmt.Errorf("reasoning_continuation of %s: expected none, actual %s", r.Name, actual)
+				}
+			}
+		}
+		testutil.ExpectKnownBug(t, violation)
+	})
+}
+
 func TestReplicasWithNewEngineOptionKeepProbeResultOfFullPool(t *testing.T) {
 	runConfiguredScript(t, 2, func(c *cluster) {
 		c.addSidecars(2)
