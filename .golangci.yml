@@ -29,8 +29,12 @@ linters:
         pure:
           files:
             - "**/internal/request/*.go"
+            - "**/internal/batch/*.go"
+            - "**/internal/catalog/*.go"
+            - "**/internal/partition/*.go"
+            - "**/internal/catalog/profile/*.go"
             - "**/internal/executor/lifecycle/*.go"
-            - "**/internal/scheduling/{scheduler,capacity,cell,latency,predictor}/*.go"
+            - "**/internal/scheduling/{scheduler,capacity,cell,fit,latency,predictor}/*.go"
             - "!$test"
           deny:
             - {pkg: net, desc: a pure package performs no I/O}
@@ -40,6 +44,10 @@ linters:
           deny:
             - {pkg: lengthwise/internal/api, desc: the client API depends on telemetry}
             - {pkg: lengthwise/internal/scheduling/cell, desc: the wiring converts settings for the cells}
+        recovery:
+          files: ["**/internal/cluster/recovery/*.go", "!$test"]
+          list-mode: strict
+          allow: [errors$, slices$, time$]
         state-machine:
           files: ["**/internal/scheduling/{capacity,cell}/*.go", "!$test"]
           list-mode: strict
@@ -49,6 +57,7 @@ linters:
             - slices$
             - time$
             - github.com/cespare/xxhash/v2
+            - lengthwise/internal/catalog/profile$
             - lengthwise/internal/request$
             - lengthwise/internal/scheduling/capacity$
             - lengthwise/internal/scheduling/latency$

@@ -15,6 +15,7 @@ import (
 
 const (
 	adminAddressVariable = "LENGTHWISE_ADMIN"
+	caFileVariable       = "LENGTHWISE_CA_FILE"
 	defaultAdminAddress  = "127.0.0.1:9081"
 	// callTimeout is the default for one call, and waitTimeout for a command that waits for a drain or a catch-up.
 	callTimeout = 15 * time.Second
@@ -31,7 +32,8 @@ func addOperatorAction(command *cobra.Command, timeout time.Duration, action fun
 	flags := command.Flags()
 	flags.StringVar(&address, "admin", cmp.Or(os.Getenv(adminAddressVariable), defaultAdminAddress),
 		"admin `address` or URL of any replica ($"+adminAddressVariable+"); $"+config.ClusterSecretVariable+" authenticates the calls")
-	flags.StringVar(&trust.CAFile, "ca-file", "", "PEM `file` with the authority of the admin certificate; implies HTTPS")
+	flags.StringVar(&trust.CAFile, "ca-file", os.Getenv(caFileVariable),
+		"PEM `file` with the authority of the admin certificate ($"+caFileVariable+"); implies HTTPS")
 	flags.DurationVar(&timeout, "timeout", timeout, "longest time to wait")
 	flags.BoolVar(&console.JSON, "json", false, "print JSON")
 	if command.ValidArgs == nil && command.ValidArgsFunction == nil {

@@ -128,9 +128,7 @@ func runBench(command *cobra.Command, values benchFlags) (err error) {
 	if err := bench.CheckReachable(command.Context(), options); err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400) // Each collection delays the sends that it overlaps.
-	}
+	reduceCollections()
 	options.OnProgress = func(progress bench.Progress) { fmt.Fprintln(command.ErrOrStderr(), progress) }
 	options.Recorders = []history.Recorder{figures}
 	if values.historyPath != "" {
@@ -158,4 +156,11 @@ func runBench(command *cobra.Command, values benchFlags) (err error) {
 	}
 	return errors.Join(err, readErr, result.WriteTable(command.OutOrStdout()),
 		result.WriteFiles(values.jsonPath, values.htmlPath), result.CheckMeasured())
+}
+
+// reduceCollections spends memory on the timing of a load test: each collection delays the sends and tokens that it overlaps.
+func reduceCollections() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lengthwise/internal/config"
+	"lengthwise/internal/gateway"
 )
 
 func init() {
@@ -17,8 +18,11 @@ func newConfigValidateCommand() *cobra.Command {
 	var path string
 	var printEffective bool
 	command := &cobra.Command{
-		Use:     "validate FILE",
-		Short:   "Check a configuration file and the files that it names",
+		Use:   "validate FILE",
+		Short: "Check a configuration file and the files that it names",
+		Long: "Check a configuration file and the files that it names.\n\n" +
+			"If " + config.APIKeysVariable + " has several callers, it also asks some servers of each pool\n" +
+			"for a few tokens, to check that they separate the callers' prefix caches.",
 		Example: "  lengthwise config validate lengthwise.yaml --print",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -36,6 +40,13 @@ func newConfigValidateCommand() *cobra.Command {
 				return err
 			}
 			if err := checkEnvironment(configuration); err != nil {
+				return err
+			}
+			warnings, err := gateway.CheckCacheIsolation(command.Context(), configuration, os.Getenv)
+			for _, warning := range warnings {
+				command.PrintErrln("Warning:", warning)
+			}
+			if err != nil {
 				return err
 			}
 			output := fmt.Appendf(nil, "%s is valid (replicas: %d, pools: %d)\n",

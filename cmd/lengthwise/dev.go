@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
+	"sync"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -29,14 +31,20 @@ func newDevCommand() *cobra.Command {
 		Use:   "dev",
 		Short: "Run a local cluster with simulated servers",
 		Long: "Run gateway replicas, simulated servers and their sidecars as separate processes on loopback,\n" +
-			"until Ctrl-C or SIGTERM. Ports start at 8081 (clients), 7081 (peers), 9081 (admin), 10001 (servers)\n" +
-			"and 11001 (sidecars). A busy port is replaced by a free one. --base-port moves all of them.",
+			"until Ctrl-C or SIGTERM. Ports start at 8081 (clients), 7081 (peers), 9081 (admin), 8181 (front ends),\n" +
+			"10001 (servers) and 11001 (sidecars). A busy port is replaced by a free one. --base-port moves all of them.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.PreferDefaultPorts = !useRandomPorts
+			if !command.Flags().Changed("gateways") {
+				options.GatewayCount *= max(1, options.PartitionCount)
+			}
 			if min(options.GatewayCount, options.ServerCount, options.SlotCount) < 1 {
 				return fmt.Errorf("--gateways=%d, --servers=%d and --slots=%d, expected at least 1 each",
 					options.GatewayCount, options.ServerCount, options.SlotCount)
+			}
+			if options.FrontendCount < 0 {
+				return fmt.Errorf("--frontends=%d, expected at least 0", options.FrontendCount)
 			}
 			if port := options.BasePort; command.Flags().Changed("base-port") && (port < minBasePort || port > maxBasePort) {
 				return fmt.Errorf("--base-port=%d, expected %d to %d", port, minBasePort, maxBasePort)
@@ -55,6 +63,8 @@ func newDevCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.GatewayCount, "gateways", devcluster.DefaultGatewayCount, "number of gateway replicas")
+	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions among which the gateways are divided (default: none)")
+	flags.IntVar(&options.FrontendCount, "frontends", 0, "number of front ends (default: none)")
 	flags.IntVar(&options.ServerCount, "servers", devcluster.DefaultServerCount, "number of simulated servers")
 	flags.IntVar(&options.SlotCount, "slots", simserver.DefaultSlotCount, "concurrent generations per server")
 	flags.BoolVar(&useSidecars, "sidecars", true, "run a sidecar beside each server; --sidecars=false uses plain servers")
@@ -67,6 +77,7 @@ func newDevCommand() *cobra.Command {
 	flags.BoolVar(&playDemo, "demo", false, fmt.Sprintf("compare FCFS with the default policy through a report burst and a replica crash "+
 		"(changes the defaults to --servers %d --time-scale %g)", demo.DefaultServerCount, demo.DefaultTimeScale))
 	command.MarkFlagsMutuallyExclusive("demo", "policy")
+	command.MarkFlagsMutuallyExclusive("demo", "frontends")
 	command.MarkFlagsMutuallyExclusive("base-port", "random-ports")
 	return command
 }
@@ -95,9 +106,23 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 		return err
 	}
 	if err = printDevCluster(command.OutOrStdout(), cluster); err == nil {
-		<-ctx.Done()
+		reportExits(ctx, command.ErrOrStderr(), cluster)
 	}
 	return errors.Join(err, cluster.Close())
+}
+
+// reportExits prints a line for each process that exits, until ctx ends.
+func reportExits(ctx context.Context, output io.Writer, cluster *devcluster.Cluster) {
+	var watchers sync.WaitGroup
+	for _, process := range cluster.ListProcesses() {
+		watchers.Go(func() {
+			if description, hasExited := process.WaitForExit(ctx); hasExited && ctx.Err() == nil {
+				fmt.Fprintf(output, "%s has exited (%s), and is not restarted. Its log is %s.\n", process.Name, description, process.LogPath)
+			}
+		})
+	}
+	<-ctx.Done()
+	watchers.Wait()
 }
 
 func printDevCluster(output io.Writer, cluster *devcluster.Cluster) error {
@@ -107,9 +132,15 @@ func printDevCluster(output io.Writer, cluster *devcluster.Cluster) error {
 	for _, gateway := range cluster.Gateways {
 		fmt.Fprintf(table, "%s\t%s/v1\t%s\t%d\n", gateway.Name, gateway.URL, gateway.AdminURL, gateway.GetPID())
 	}
+	if len(cluster.Frontends) > 0 {
+		fmt.Fprintln(table, "\nFRONT END\tAPI\tMETRICS\tPID")
+	}
+	for _, frontend := range cluster.Frontends {
+		fmt.Fprintf(table, "%s\t%s/v1\t%s/metrics\t%d\n", frontend.Name, frontend.URL, frontend.AdminURL, frontend.GetPID())
+	}
 	fmt.Fprintf(table, "\nConfiguration, data and logs: %s\nPress Ctrl-C to stop. Stream a reply with:\n\n", cluster.Directory)
 	fmt.Fprintf(table, `curl -N %s/v1/chat/completions -H 'Content-Type: application/json' `+
 		`-d '{"model":%q,"stream":true,"messages":[{"role":"user","content":"Hello"}]}'`+"\n",
-		cluster.Gateways[0].URL, cluster.Config.Pools[0].Model)
+		append(cluster.GetFrontendURLs(), cluster.Gateways[0].URL)[0], cluster.Config.Pools[0].Model)
 	return table.Flush()
 }

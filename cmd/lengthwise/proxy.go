@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -59,16 +58,9 @@ func newProxyCommand() *cobra.Command {
 	flags.Uint16Var(&values.maxBodyMiB, "max-body-mib", proxy.DefaultMaxBodyBytes>>20, "largest request body, in `MiB`")
 	flags.Uint16Var(&values.maxBufferedMiB, "max-buffered-mib", proxy.DefaultMaxBufferedBytes>>20,
 		"most memory for bodies, in `MiB`")
-	flags.StringVar(&values.replicaTLS.CAFile, "ca-file", "",
-		"PEM `file` of the authorities that sign the replicas' certificates (default: the system's)")
-	flags.StringVar(&values.replicaTLS.ServerName, "server-name", "",
-		"`name` to expect in the replicas' certificates (default: each one's host)")
-	flags.StringVar(&values.listenerTLS.CertFile, "tls-cert-file", "",
-		"serve HTTPS with the certificate in this PEM `file`")
-	flags.StringVar(&values.listenerTLS.KeyFile, "tls-key-file", "", "PEM `file` of that certificate's key")
+	addTLSFlags(command, &values.replicaTLS, &values.listenerTLS)
 	flags.TextVar(&values.logLevel, "log-level", slog.LevelInfo,
 		"least severe `level` to log: debug, info, warn or error")
-	command.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 	cobra.CheckErr(command.MarkFlagRequired("listen"))
 	cobra.CheckErr(command.MarkFlagRequired("url"))
 	return command
@@ -124,9 +116,9 @@ func (values *proxyFlags) openListener() (listener net.Listener, scheme string, 
 	if err != nil {
 		return nil, "", fmt.Errorf("--tls-cert-file: %w", err)
 	}
-	address := strings.TrimRight(strings.TrimPrefix(strings.TrimSpace(values.listenAddress), "http://"), "/")
-	if _, _, err := net.SplitHostPort(address); err != nil {
-		return nil, "", fmt.Errorf("--listen=%q, expected HOST:PORT", values.listenAddress)
+	address, err := parseListenAddress(values.listenAddress)
+	if err != nil {
+		return nil, "", err
 	}
 	if tlsConfig == nil {
 		if err := config.CheckPlaintext(os.Getenv, "--tls-cert-file and --tls-key-file", address); err != nil {

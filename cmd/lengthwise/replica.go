@@ -21,7 +21,24 @@ func newReplicaCommand() *cobra.Command {
 		waitTimeout, func(ctx context.Context, console adminclient.Console, arguments []string) error {
 			return console.RemoveReplica(ctx, arguments[0])
 		})
-	return newCommandGroup("replica", "List, add and remove the replicas of a running cluster", list, newReplicaAddCommand(), remove)
+	return newCommandGroup("replica", "List, add, remove and release the replicas of a running cluster",
+		list, newReplicaAddCommand(), remove, newReplicaReleaseCommand())
+}
+
+func newReplicaReleaseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "release",
+		Short: "Let all waiting replicas recover without the missing ones",
+		Long: "Let all waiting replicas recover without the missing ones, for example after a power loss\n" +
+			"that has left a machine down. You vouch that no running replica is on an old copy of its\n" +
+			"data directory. If one is, accepted requests can be lost. Starting the missing replicas\n" +
+			"ends the wait without that risk.",
+		Args: cobra.NoArgs,
+	}
+	release := func(ctx context.Context, console adminclient.Console, _ []string) error {
+		return console.ReleaseReplicas(ctx)
+	}
+	return addOperatorAction(command, callTimeout, release)
 }
 
 func newReplicaAddCommand() *cobra.Command {
@@ -42,6 +59,6 @@ func newReplicaAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return console.AddReplica(ctx, admin.NewMember(replica))
+		return console.AddReplica(ctx, admin.AddedMember{Member: admin.NewMember(replica), Partition: replica.Partition})
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,7 @@ type sidecarFlags struct {
 	count                                  int
 	shutdownGrace                          time.Duration
 	logLevel                               slog.Level
+	registration                           registrationFlags
 }
 
 func newSidecarCommand() *cobra.Command {
@@ -48,7 +50,8 @@ func newSidecarCommand() *cobra.Command {
 		Use:   "sidecar --engine URL --listen HOST:PORT",
 		Short: "Run beside one generation server, so that its generations outlive any replica",
 		Long: "Run beside one generation server and hold its connections, so that generations outlive any replica.\n" +
-			"A pool lists the server as sidecar://HOST:PORT. The pool's options come from the replicas.\n" +
+			"A pool lists the server as sidecar://HOST:PORT, or takes it from --register.\n" +
+			"The pool's options come from the replicas.\n" +
 			"Off loopback, the sidecar and the replicas need the same " + config.SidecarSecretVariable + ".",
 		Example: "  lengthwise sidecar --engine http://127.0.0.1:8000 --listen 127.0.0.1:7100",
 		Args:    cobra.NoArgs,
@@ -63,11 +66,12 @@ func newSidecarCommand() *cobra.Command {
 		&values.adminAddress,
 		"admin",
 		"",
-		"serve /metrics and /healthz, without authentication, at this `address`",
+		"serve /metrics, /healthz and /drained, without authentication, at this `address`",
 	)
 	flags.DurationVar(&values.shutdownGrace, "shutdown-grace", sidecar.DefaultShutdownGrace,
 		"longest time for which replies may finish after SIGTERM")
 	flags.TextVar(&values.logLevel, "log-level", slog.LevelInfo, "least severe `level` to log: debug, info, warn or error")
+	values.registration.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("engine"))
 	cobra.CheckErr(command.MarkFlagRequired("listen"))
 	return command
@@ -78,7 +82,11 @@ func runSidecars(command *cobra.Command, values sidecarFlags) error {
 	if err != nil {
 		return err
 	}
-	credentials, err := loadSidecarCredentials(listenAddresses[0])
+	secrets, credentials, err := loadSidecarCredentials(listenAddresses[0])
+	if err != nil {
+		return err
+	}
+	registrar, err := values.registration.buildRegistrar(listenAddresses, secrets.Primary)
 	if err != nil {
 		return err
 	}
@@ -115,21 +123,35 @@ func runSidecars(command *cobra.Command, values sidecarFlags) error {
 		server := &http.Server{
 			Handler: sidecar.NewAdminHandler(sidecars), ReadTimeout: sidecarAdminTimeout, WriteTimeout: sidecarAdminTimeout,
 		}
-		defer server.Close()
+		defer stopAdminServer(server)
 		go func() { _ = server.Serve(listener) }() // It fails only once it is closed.
 	}
+	registrar.Logger = logger
+	registered, release := context.WithCancel(context.Background()) // The leases also hold during the drain.
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	defer release()
+	renewals.Go(func() { registrar.Run(registered) })
 	return group.Wait()
 }
 
-func loadSidecarCredentials(listenAddress string) (sidecar.Credentials, error) {
+// stopAdminServer lets the calls of /drained answer.
+func stopAdminServer(server *http.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = server.Shutdown(ctx) // The process exits in any case.
+}
+
+func loadSidecarCredentials(listenAddress string) (config.SecretPair, sidecar.Credentials, error) {
 	secrets, err := config.LoadSidecarSecrets(os.Getenv)
 	if err == nil {
-		err = secrets.CheckListener(listenAddress)
+		err = secrets.CheckSidecarListener(listenAddress)
 	}
 	if err != nil {
-		return sidecar.Credentials{}, err
+		return secrets, sidecar.Credentials{}, err
 	}
-	return sidecar.DeriveCredentials(secrets)
+	credentials, err := sidecar.DeriveCredentials(secrets)
+	return secrets, credentials, err
 }
 
 func (values *sidecarFlags) listAddresses() (engineAddresses, listenAddresses []string, err error) {
@@ -148,11 +170,15 @@ func (values *sidecarFlags) listAddresses() (engineAddresses, listenAddresses []
 	if engineAddresses, err = listConsecutiveAddresses(engineAddress, values.count); err != nil {
 		return nil, nil, fmt.Errorf("--engine: %w", err)
 	}
-	listenAddress := strings.TrimRight(strings.TrimPrefix(values.listenAddress, "sidecar://"), "/")
-	if listenAddresses, err = listConsecutiveAddresses(listenAddress, values.count); err != nil {
+	if listenAddresses, err = listConsecutiveAddresses(trimSidecarURL(values.listenAddress), values.count); err != nil {
 		return nil, nil, fmt.Errorf("--listen: %w", err)
 	}
 	return engineAddresses, listenAddresses, nil
+}
+
+// trimSidecarURL returns the address of a flag that was written as a sidecar's URL.
+func trimSidecarURL(text string) string {
+	return strings.TrimRight(strings.TrimPrefix(strings.TrimSpace(text), "sidecar://"), "/")
 }
 
 func listConsecutiveAddresses(first string, count int) ([]string, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"strconv"
@@ -11,7 +12,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
+	"lengthwise/internal/sidecar"
 	"lengthwise/internal/tools/simserver"
 )
 
@@ -20,6 +23,7 @@ func init() { rootCommand.AddCommand(newSimServerCommand()) }
 type simServerFlags struct {
 	bindAddress, engine, logPath string
 	firstPort, serverCount       int
+	hasSidecars                  bool
 	options                      simserver.Options
 	cost                         costFlags
 	// quirks overrides the quirks of engine.
@@ -43,6 +47,8 @@ func newSimServerCommand() *cobra.Command {
 	flags.StringVar(&values.bindAddress, "bind", "127.0.0.1", "IP address to listen on")
 	flags.IntVar(&values.firstPort, "port", 10001, "port of the first server; 0 selects any free ports")
 	flags.IntVar(&values.serverCount, "count", 1, "number of servers")
+	flags.BoolVar(&values.hasSidecars, "sidecars", false,
+		"listen as sidecars that reach their servers through memory, which takes far less CPU than separate sidecars")
 	flags.StringVar(&options.Model, "model", simserver.DefaultModel, "model name")
 	flags.IntVar(&options.SlotCount, "slots", simserver.DefaultSlotCount, "concurrent generations per server")
 	flags.BoolVar(&options.RefuseWhenFull, "refuse-when-full", false, "answer 429 when no slot is free, instead of queueing")
@@ -51,13 +57,19 @@ func newSimServerCommand() *cobra.Command {
 	values.cost.registerFlags(command, simserver.ModelPlain)
 	flags.Float64Var(&options.BatchSlowdown, "batch-slowdown", 0, "relative increase of the time per token when every slot is busy")
 	flags.IntVar(&options.PrefixCacheTokenCount, "prefix-cache-tokens", 0,
-		"capacity of each server's prefix cache (default: none, or 500000 on a caching server)")
+		"capacity of each server's prefix cache (default: none on a plain server, otherwise 500000)")
+	flags.IntVar(&options.ContextLength, "context-length", 0, "tokens of context, which /v1/models reports; 0 is unlimited")
+	flags.StringVar(&options.Revision, "revision", "", "version of the weights, which /v1/models reports as their path")
 	flags.IntVar(&options.MaxInputTokenCount, "max-input-tokens", 0, "answer 400 to longer inputs; 0 is unlimited")
 	flags.IntVar(&options.KVTokenCount, "kv-tokens", 0, "tokens that fit in each server's memory; beyond them generations pause; 0 is unlimited")
 	flags.StringVar(&values.engine, "engine", "plain", "imitate the quirks of an engine: plain, vllm, sglang or llamacpp")
 	flags.StringVar((*string)(&values.quirks.Continuation), "continuation", "honor", "reaction to continue_final_message: honor, reject or ignore")
 	flags.DurationVar(&values.quirks.ReleaseDelay, "release-delay", 0, "time for which a slot stays busy after a disconnect (default: up to one token)")
 	flags.IntVar(&values.quirks.TokensPerChunk, "tokens-per-chunk", 1, "tokens in each chunk after the first")
+	flags.IntVar(&options.TokensPerWrite, "tokens-per-write", 0,
+		"tokens after the first whose chunks share one write, which divides the CPU time (default: --tokens-per-chunk)")
+	flags.IntVar(&options.LateTokensPerWrite, "late-tokens-per-write", 0,
+		"a larger --tokens-per-write for the tokens after a reply's first 256")
 	flags.BoolVar(&values.quirks.TrailingSpaces, "trailing-spaces", false, "end each token with a space instead of starting the next with it")
 	flags.BoolVar(&values.quirks.BuffersToolCalls, "buffer-tool-calls", false, "send nothing from the start of a tool call to its end")
 	flags.IntVar(&values.joinSchedule.Count, "join-count", 0, "number of servers, the last ones, that start down and join later")
@@ -77,10 +89,12 @@ func runSimServers(command *cobra.Command, values simServerFlags) (err error) {
 	options.Quirks.Continuation, options.Quirks.TokensPerChunk = values.quirks.Continuation, values.quirks.TokensPerChunk
 	options.Quirks.TrailingSpaces, options.Quirks.BuffersToolCalls = values.quirks.TrailingSpaces, values.quirks.BuffersToolCalls
 	options.Quirks.ReleaseDelay = cmp.Or(values.quirks.ReleaseDelay, options.Quirks.ReleaseDelay)
+	options.TokensPerWrite = cmp.Or(options.TokensPerWrite, options.Quirks.TokensPerChunk)
 	options.APIKey = os.Getenv("LENGTHWISE_SIM_API_KEY")
 	if values.serverCount < 1 || options.SlotCount < 1 {
 		return fmt.Errorf("--count=%d and --slots=%d, expected at least 1 each", values.serverCount, options.SlotCount)
 	}
+	reduceCollections()
 	if values.logPath != "" {
 		logFile, openError := os.OpenFile(values.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 		if openError != nil {
@@ -98,7 +112,37 @@ func runSimServers(command *cobra.Command, values simServerFlags) (err error) {
 		if listeners[index], err = net.Listen("tcp", net.JoinHostPort(values.bindAddress, strconv.Itoa(port))); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "http://%s\n", listeners[index].Addr())
+	}
+	if values.hasSidecars {
+		return serveBehindSidecars(command, listeners, options, values.joinSchedule)
+	}
+	for _, listener := range listeners {
+		fmt.Fprintf(command.OutOrStdout(), "http://%s\n", listener.Addr())
 	}
 	return simserver.ServeGroup(command.Context(), listeners, options, values.joinSchedule)
+}
+
+// serveBehindSidecars runs a real sidecar on each listener. The replicas get the same traffic as from separate ones.
+func serveBehindSidecars(command *cobra.Command, listeners []net.Listener, options simserver.Options,
+	schedule simserver.JoinSchedule,
+) error {
+	_, credentials, err := loadSidecarCredentials(listeners[0].Addr().String())
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+	group, ctx := errgroup.WithContext(command.Context())
+	serverListeners := make([]net.Listener, len(listeners))
+	for index, listener := range listeners {
+		address, serverListener := listener.Addr().String(), simserver.NewMemoryListener(listener.Addr())
+		serverListeners[index] = serverListener
+		started := sidecar.New(sidecar.Options{
+			EngineAddress: address, Dial: serverListener.DialServer, Credentials: credentials,
+			ShutdownGrace: -1, Logger: logger.With("engine", address), // The server stops at the same time.
+		})
+		group.Go(func() error { return started.Serve(ctx, listener) })
+		fmt.Fprintf(command.OutOrStdout(), "sidecar://%s\n", address)
+	}
+	group.Go(func() error { return simserver.ServeGroup(ctx, serverListeners, options, schedule) })
+	return group.Wait()
 }

@@ -75,7 +75,8 @@ type costFlags struct {
 func (values *costFlags) registerFlags(command *cobra.Command, defaultModel string) {
 	flags, overrides, defaults := command.Flags(), &values.overrides, simserver.GetDefaultCostModel()
 	flags.StringVar(&values.modelName, "server-model", "",
-		"plain, or caching: a prefix cache, and steps that all streams and prefills share (default: "+defaultModel+")")
+		"plain; plain-cached, which adds a prefix cache; or caching, which also has steps that all streams and prefills "+
+			"share (default: "+defaultModel+")")
 	flags.DurationVar(&overrides.Fixed, "fixed-cost", defaults.Fixed, "time per attempt of a plain server")
 	flags.DurationVar(&overrides.PerInputToken, "input-token-cost", defaults.PerInputToken,
 		"server time per input token; 100µs on a caching server")
@@ -84,15 +85,11 @@ func (values *costFlags) registerFlags(command *cobra.Command, defaultModel stri
 }
 
 // workloadServerModel describes the default of --server-model in the commands that have a workload.
-const workloadServerModel = "caching for agents, shared-prefix and agents-burst, otherwise plain"
+const workloadServerModel = "caching for agents, shared-prefix and agents-burst, plain-cached for production, otherwise plain"
 
 // buildCostModel returns the costs of the selected server model, with those that the command line sets replaced.
 func (values *costFlags) buildCostModel(command *cobra.Command, workloadName string) (simserver.CostModel, error) {
-	defaultName := simserver.ModelPlain
-	if workload.IsClosedLoop(workloadName) {
-		defaultName = simserver.ModelCaching
-	}
-	cost, err := simserver.ParseCostModel(cmp.Or(values.modelName, defaultName))
+	cost, err := simserver.ParseCostModel(cmp.Or(values.modelName, simserver.SelectWorkloadModel(workloadName)))
 	if command.Flags().Changed("fixed-cost") {
 		cost.Fixed = values.overrides.Fixed
 	}

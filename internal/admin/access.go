@@ -24,6 +24,8 @@ const (
 type accessControl struct {
 	getSecrets        func() config.Secrets
 	protected, public http.Handler
+	// registrations has credentials of its own.
+	registrations http.Handler
 }
 
 func (control *accessControl) ServeHTTP(writer http.ResponseWriter, call *http.Request) {
@@ -43,6 +45,10 @@ func (control *accessControl) ServeHTTP(writer http.ResponseWriter, call *http.R
 	case "debug":
 	default:
 		control.public.ServeHTTP(writer, call)
+		return
+	}
+	if call.Method == http.MethodPost && call.URL.Path == registrationsPath {
+		control.registrations.ServeHTTP(writer, call)
 		return
 	}
 	if err := control.authorizeCall(call); err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lengthwise/internal/catalog/controller"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/config"
 	"lengthwise/internal/config/settings"
@@ -23,7 +24,7 @@ const (
 
 // Settings is the body of the responses of /admin/v1/settings.
 type Settings struct {
-	// Version increases with every change.
+	// Version increases with every change of the schedulers.
 	Version uint64 `json:"version"`
 	// Schedulers holds the effective value of every live key, by model.
 	Schedulers map[string]map[string]string `json:"schedulers"`
@@ -34,8 +35,13 @@ type Settings struct {
 type Membership struct {
 	Members []Member `json:"members"`
 	// Removed is the member that a DELETE has removed. It is empty if the name was no member when the call began.
-	// Earlier releases omit it, and need the name's exact letter case.
 	Removed *Member `json:"removed,omitempty"`
+}
+
+// AddedMember is the body of POST /admin/v1/replicas.
+type AddedMember struct {
+	Member
+	Partition string `json:"partition,omitempty"`
 }
 
 // readSettings needs a majority, because the local copy may lack a confirmed change.
@@ -43,23 +49,31 @@ func (server *Server) readSettings(call *http.Request) (*Settings, error) {
 	if server.waitForMajority(call.Context(), 0, majorityTimeout) != nil {
 		return nil, request.ErrUnavailable
 	}
+	server.options.Partitions.Poll(call.Context())
 	return server.getSettings()
 }
 
 func (server *Server) getSettings() (*Settings, error) {
-	stored := server.options.Executor.GetSettings()
-	overrides, err := settings.DecodeOverrides(stored.GetData())
+	overrides, version, err := server.options.Replica.GetLiveSettings()
 	if err != nil {
 		return nil, err
 	}
-	current := &Settings{Version: stored.GetVersion(), Schedulers: map[string]map[string]string{}, Overrides: overrides}
+	current := &Settings{Version: version, Schedulers: map[string]map[string]string{}, Overrides: settings.Overrides{}}
+	layout := server.options.Partitions.GetView().Layout
+	for model, changed := range overrides {
+		current.Overrides[model] = settings.PoolOverrides{Scheduler: changed.Scheduler}
+	}
 	for _, pool := range server.options.Replica.ListPools() {
-		resolved, _ := overrides.ResolveScheduler(pool.Source) // The wiring logs the keys that it ignores.
 		current.Schedulers[pool.Model] = map[string]string{}
 		for _, key := range config.ListLiveSchedulerKeys() {
-			current.Schedulers[pool.Model][key] = resolved.FormatValue(key)
+			current.Schedulers[pool.Model][key] = pool.Scheduler.FormatValue(key)
+		}
+		current.Overrides[pool.Model] = settings.PoolOverrides{
+			Scheduler: overrides[pool.Model].Scheduler,
+			Servers:   controller.ListOverrides(pool.Servers, layout.FindPool(pool.Model), pool.DefaultSlotCount),
 		}
 	}
+	current.Overrides.DeleteEmptyPools()
 	return current, nil
 }
 
@@ -68,11 +82,14 @@ func (server *Server) changeSettings(call *http.Request) (*Settings, error) {
 	if err != nil {
 		return nil, err
 	}
-	var sources []settings.Pool
+	var models []string
 	for _, pool := range server.options.Replica.ListPools() {
-		sources = append(sources, pool.Source)
+		models = append(models, pool.Model)
 	}
-	if err := server.options.Executor.UpdateSettings(call.Context(), settings.BuildUpdate(change, sources)); err != nil {
+	if err = change.Normalize(models); err == nil {
+		err = server.storeChange(call.Context(), change, models)
+	}
+	if err != nil {
 		return nil, err
 	}
 	server.options.Logger.Info("operator changed the live settings", "change", change, "client", call.RemoteAddr)
@@ -80,10 +97,34 @@ func (server *Server) changeSettings(call *http.Request) (*Settings, error) {
 	return server.getSettings()
 }
 
-func (server *Server) addReplica(call *http.Request) (*Membership, error) {
-	member, err := decodeBody[Member](call)
+// storeChange stores the part about servers first, because only that can be refused after Normalize.
+func (server *Server) storeChange(ctx context.Context, change settings.Change, models []string) (err error) {
+	if server.options.Partitions.GetName() == "" {
+		if change.HasServerChanges() {
+			_, err = server.options.Catalog.ChangeServers(ctx, controller.ServerChange{Change: change})
+		}
+		if err != nil {
+			return err
+		}
+		return server.options.Router.UpdateSettings(ctx, settings.BuildUpdate(change, models))
+	}
+	if change.HasServerChanges() {
+		err = server.changeDividedServers(ctx, change, models)
+	}
+	if err != nil || len(change.SetScheduler)+len(change.Reset) == 0 {
+		return err
+	}
+	return server.changeSharedSchedulers(ctx, change, models)
+}
+
+func (server *Server) addLocalReplica(call *http.Request) (*Membership, error) {
+	member, err := decodeBody[AddedMember](call)
 	if err != nil {
 		return nil, err
+	}
+	if name := server.options.Partitions.GetName(); member.Partition != name {
+		return nil, newError(http.StatusBadRequest, "replica %.70q has partition %.70q, but replica %s was started with %q",
+			member.Name, member.Partition, server.name, name)
 	}
 	valid, err := config.NormalizeReplica(config.Replica{Name: member.Name, Listen: member.ListenAddress, Peer: member.PeerAddress, Admin: member.AdminAddress})
 	if err != nil {
@@ -99,8 +140,8 @@ func NewMember(replica config.Replica) Member {
 	return Member{Name: replica.Name, ListenAddress: replica.Listen, PeerAddress: replica.Peer, AdminAddress: replica.Admin}
 }
 
-// removeReplica ignores the name's letter case. It looks the name up after the read barrier of changeMembership.
-func (server *Server) removeReplica(call *http.Request) (*Membership, error) {
+// removeLocalReplica ignores the name's letter case. It looks the name up after the read barrier of changeMembership.
+func (server *Server) removeLocalReplica(call *http.Request) (*Membership, error) {
 	name := call.PathValue("name")
 	var removed Member
 	membership, err := server.changeMembership(call, "remove", name, func(ctx context.Context) error {

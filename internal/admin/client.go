@@ -100,6 +100,11 @@ func (client *Client) Reload(ctx context.Context) (*ClusterReload, error) {
 
 // AddReplica returns once member votes in every shard.
 func (client *Client) AddReplica(ctx context.Context, member Member) error {
+	return client.AddPartitionReplica(ctx, AddedMember{Member: member})
+}
+
+// AddPartitionReplica is AddReplica for a cluster that may have partitions.
+func (client *Client) AddPartitionReplica(ctx context.Context, member AddedMember) error {
 	body, err := json.Marshal(member)
 	if err != nil {
 		return err
@@ -133,7 +138,8 @@ func (client *Client) changeMembership(
 	}
 }
 
-func sendCall[Result any](ctx context.Context, client *Client, method, path string, body []byte) (*Result, error) {
+// openResponse returns a response with status 200.
+func (client *Client) openResponse(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
 	call, err := http.NewRequestWithContext(ctx, method, client.baseURL+"/admin/v1/"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -146,13 +152,22 @@ func sendCall[Result any](ctx context.Context, client *Client, method, path stri
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
 		return nil, readError(response)
 	}
+	return response, nil
+}
+
+func sendCall[Result any](ctx context.Context, client *Client, method, path string, body []byte) (*Result, error) {
+	response, err := client.openResponse(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
 	var result Result
 	if err := json.NewDecoder(response.Body).Decode(&result); err != nil {
-		return nil, fmt.Errorf("decode the response of %s: %w", call.URL, err)
+		return nil, fmt.Errorf("decode the response of %s: %w", response.Request.URL, err)
 	}
 	return &result, nil
 }

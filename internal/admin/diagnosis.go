@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lengthwise/internal/scheduling/cell"
 )
@@ -52,6 +53,10 @@ type inspection struct {
 	findings []Finding
 	// cause is the clause that completes the headline.
 	cause string
+	// blamesDisks is set if slow disks are that cause, which also explains an outage.
+	blamesDisks bool
+	// slowReplicas and lostReplicas are clauses that must not hide a cause in the pool.
+	slowReplicas, lostReplicas string
 }
 
 func (inspection *inspection) addFinding(severity Severity, code, format string, arguments ...any) {
@@ -63,6 +68,16 @@ func (inspection *inspection) proposeCause(clause string) {
 	inspection.cause = cmp.Or(inspection.cause, clause)
 }
 
+// completeCause names slow replicas before the pool's cause, which they may have brought about, and lost ones after it,
+// because the others have replaced them.
+func (inspection *inspection) completeCause() {
+	clauses := []string{inspection.slowReplicas, inspection.cause, inspection.lostReplicas}
+	inspection.cause = strings.Join(slices.DeleteFunc(clauses, func(clause string) bool { return clause == "" }), ", and ")
+	if inspection.pool.lacksSlots() && !inspection.pool.IsMostlySilent() {
+		inspection.proposeCause("slots were scarce in the last 10 s")
+	}
+}
+
 func (inspection *inspection) hasFinding(code string) bool {
 	return slices.ContainsFunc(inspection.findings, func(finding Finding) bool { return finding.Code == code })
 }
@@ -71,9 +86,13 @@ func (inspection *inspection) hasFinding(code string) bool {
 // also causes a lack of slots, but adding servers is not the first remedy for it.
 func diagnosePool(status *ClusterStatus, pool *PoolStatus) Diagnosis {
 	inspection := &inspection{status: status, pool: pool, findings: []Finding{}}
+	inspection.inspectPartitions()
+	inspection.inspectDiskSpeed()
 	inspection.inspectReplicaStates()
 	inspection.inspectReplicaSpeed()
 	inspection.inspectReplicaLimits()
+	inspection.inspectFrontendLimits()
+	inspection.inspectCatalog()
 	inspection.inspectServerStates()
 	inspection.inspectServerFaults()
 	inspection.inspectServerSpeed()
@@ -81,6 +100,7 @@ func diagnosePool(status *ClusterStatus, pool *PoolStatus) Diagnosis {
 	inspection.inspectPoolSpeed()
 	inspection.inspectPreemption()
 	inspection.inspectCapacity()
+	inspection.completeCause()
 	inspection.inspectTail()
 	inspection.inspectOutcomes()
 	inspection.inspectCluster()
@@ -93,11 +113,14 @@ func diagnosePool(status *ClusterStatus, pool *PoolStatus) Diagnosis {
 		diagnosis = evaluateService(pool)
 	}
 	switch {
-	case isUnavailable, inspection.cause == "":
+	case isUnavailable && !inspection.blamesDisks, inspection.cause == "":
 	case diagnosis.Severity == SeverityGood, diagnosis.Severity == SeverityNeutral:
 		diagnosis.Severity, diagnosis.Headline = SeverityWarning, diagnosis.Headline+", but "+inspection.cause
 	default:
 		diagnosis.Headline += ": " + inspection.cause
+	}
+	if inspection.hasFinding("partition_down") { // The latencies omit its requests.
+		diagnosis.Severity = SeverityCritical
 	}
 	diagnosis.Findings = inspection.findings
 	return diagnosis
@@ -117,11 +140,19 @@ func (status *ClusterStatus) countAnswers() (count int) {
 	return count
 }
 
+// hasMajority reports whether a majority of the replicas has answered, or with partitions that of any partition.
+func (status *ClusterStatus) hasMajority() bool {
+	return len(status.Partitions) == 0 && 2*status.countAnswers() > len(status.Replicas) ||
+		slices.ContainsFunc(status.Partitions, func(listed PartitionStatus) bool {
+			return listed.ReplicaCount > 0 && (listed.Problem == "" || listed.State == stateJoining)
+		})
+}
+
 // evaluateAvailability reports the states that are their own cause.
 func evaluateAvailability(status *ClusterStatus, pool *PoolStatus) (verdict Diagnosis, applies bool) {
 	failedCount, serverCount := len(pool.listServers(failedServerStates...)), len(pool.Servers.URLs)
 	switch answerCount := status.countAnswers(); {
-	case 2*answerCount <= len(status.Replicas):
+	case !status.hasMajority():
 		return newVerdict(SeverityCritical, "No majority of replicas",
 			"%s reaches %d of %d replicas and cannot accept requests.",
 			status.Replica, answerCount, len(status.Replicas)), true

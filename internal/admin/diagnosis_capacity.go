@@ -18,8 +18,6 @@ const (
 	maxQueuedPerSlot = 0.02
 	// maxLivePerSlot allows the pauses with which a pool absorbs the random variation of its arrivals.
 	maxLivePerSlot = 1.2
-	// burstFactor is the ratio to the last hour's tokens per request from which long replies explain a lack of slots.
-	burstFactor = 1.5
 	// A reply overruns if it was predicted at most maxOverrunPrediction tokens and exceeded minOverrunLength.
 	maxOverrunPrediction, minOverrunLength = 256, 1024
 	maxOverrunShare, minOverrunCount       = 0.03, 5
@@ -32,6 +30,7 @@ var pinDescriptions = map[string]string{
 	request.PinCauseModelDefault: "a penalty among the model's default sampling parameters",
 	request.PinCauseGrammar:      "a response_format or a forced tool call",
 	request.PinCauseParameters:   "a parameter that rules out a continuation, such as n above 1",
+	request.PinCauseUnknownField: "a request field that the gateway does not know (continuation: probed allows it)",
 	request.PinCauseOutput:       "output that cannot be continued, such as reasoning or a streamed tool call",
 }
 
@@ -94,25 +93,26 @@ func (inspection *inspection) inspectCapacity() {
 	if pool.lacksSlots() {
 		severity = SeverityWarning
 		inspection.explainLackOfSlots()
-		if missingCount > 0 && !pool.IsIncomplete {
+		inspection.explainBurst()
+		if missingCount > 0 && pool.IsFullyReported() {
 			inspection.proposeCause("the pool needs " + formatQuantity(missingCount, "more server"))
-		} else {
-			inspection.proposeCause("slots were scarce in the last 10 s")
+		}
+		if pool.hasOnlyBacklog() {
+			severity = SeverityNeutral
 		}
 	}
 	switch {
-	case missingCount == 0 || pool.IsIncomplete || pool.lacksSlots() && pool.hasOnlyBacklog():
+	case missingCount == 0 || !pool.IsFullyReported():
 	case inspection.hasFinding("slow_tokens"):
 		inspection.addFinding(severity, "capacity", "The slow servers hold their slots for longer, so restore their "+
 			"speed first. Add servers only if this speed is the new normal: the load then needs %s.",
 			formatCount(demand.NeededServerCount))
 	default:
 		inspection.addFinding(severity, "capacity", "Add %s: the load needs %s, and the pool has %s healthy. "+
-			"The offered load is %s slots, of which %s are refused. A server offers %g, and should be %s busy.",
+			"The sustained load is %s slots. A server offers %g, and should be %s busy.",
 			formatQuantity(missingCount, "server"), formatCount(demand.NeededServerCount),
 			formatCount(demand.HealthyServerCount), formatCount(demand.OfferedSlotCount),
-			formatCount(demand.RefusedSlotCount), math.Round(10*demand.SlotsPerServer)/10,
-			formatPercent(targetUtilization))
+			math.Round(10*demand.SlotsPerServer)/10, formatPercent(targetUtilization))
 	}
 	if pool.QueuedCount+pool.PausedCount > 0 {
 		inspection.addFinding(SeverityNeutral, "waiting",
@@ -123,9 +123,8 @@ func (inspection *inspection) inspectCapacity() {
 
 func (inspection *inspection) explainLackOfSlots() {
 	pool := inspection.pool
-	// A quarter is more than the slots that are being released at any time.
 	switch usableCount := pool.countUsableSlots(); {
-	case 4*pool.KVLimitedSlotCount > usableCount, pool.Last10Seconds.Refusals["kv_cache"] > 0:
+	case computeShare(pool.KVLimitedSlotCount, usableCount) > maxReleasingShare, pool.Last10Seconds.Refusals["kv_cache"] > 0:
 		inspection.addFinding(SeverityWarning, "kv_cache", "The servers' KV caches are full, which leaves %s of %s "+
 			"empty. Raising the number of slots would not help.",
 			formatCount(pool.KVLimitedSlotCount), formatQuantity(usableCount, "slot"))
@@ -135,22 +134,27 @@ func (inspection *inspection) explainLackOfSlots() {
 			"Most slots are being released, or are held by another client of the servers.")
 		inspection.proposeCause("most slots are blocked")
 	}
-	// A burst holds its slots for long after it has arrived.
-	usual := pool.LastHour.TokensPerRequest
-	hasLongReplies := 4*(pool.Slots.Long+pool.PausedCount) > pool.countBusySlots()
-	for _, recent := range []*Trend{&pool.Last10Seconds.Trend, &pool.LastMinute.Trend} {
-		if hasLongReplies && recent.ArrivalCount >= minSampleCount && recent.TokensPerRequest > burstFactor*usual {
-			inspection.addFinding(SeverityWarning, "long_burst", "Recent requests bring %s output tokens each, against "+
-				"%s in the last hour. If such a burst is brief, pauses and refusals absorb it without more servers.",
-				formatCount(recent.TokensPerRequest), formatCount(usual))
+}
+
+// explainBurst reports a burst while it arrives, and its backlog afterwards.
+func (inspection *inspection) explainBurst() {
+	pool, demand := inspection.pool, inspection.pool.Demand
+	if missingCount := demand.BurstServerCount - demand.HealthyServerCount; missingCount > 0 {
+		outlook := fmt.Sprintf("Pauses and refusals absorb a brief burst. If it lasts for %s, it counts as the sustained "+
+			"load, which then needs about %s.", FormatDuration(1000*telemetry.LoadPeriodSeconds*(maxBurstPeriodCount+1)),
+			formatQuantity(demand.BurstServerCount, "server"))
+		if burstLength, usualLength := pool.measureBurstLength(); burstLength > burstFactor*usualLength && pool.Slots.Long > 0 {
+			inspection.addFinding(SeverityWarning, "long_burst", "Recent requests bring %s output tokens each, against %s before. %s",
+				formatCount(burstLength), formatCount(usualLength), outlook)
 			inspection.proposeCause("a burst of long replies fills the pool")
-			return
+		} else {
+			inspection.addFinding(SeverityWarning, "burst", "The load has risen from %s to %s slots. %s",
+				formatCount(demand.OfferedSlotCount), formatCount(demand.level.surge), outlook)
+			inspection.proposeCause("the pool needs " + formatQuantity(missingCount, "more server") + " if this burst lasts")
 		}
-	}
-	if pool.hasOnlyBacklog() {
-		inspection.addFinding(SeverityWarning, "backlog", "The recent arrivals are predicted to need %s "+
-			"of the %s busy slots, so the backlog should drain by itself. More servers would only drain it sooner.",
-			formatCount(pool.estimateRecentArrivalSlots()), formatCount(pool.countBusySlots()))
+	} else if pool.hasOnlyBacklog() {
+		inspection.addFinding(SeverityWarning, "backlog", "The sustained load needs %s of the %s busy slots, so the "+
+			"backlog should drain by itself.", formatCount(demand.OfferedSlotCount), formatCount(pool.countBusySlots()))
 		inspection.proposeCause("a backlog of earlier replies fills the pool")
 	}
 }
@@ -163,7 +167,7 @@ func (inspection *inspection) inspectOutcomes() {
 	}
 	if minute.UnavailableCount > 0 {
 		inspection.addFinding(SeverityWarning, "unavailable", "%s answered with 503 in the last minute.",
-			formatQuantity(minute.UnavailableCount, "request"))
+			formatQuantity(minute.UnavailableCount, "call"))
 	}
 	inspection.inspectRefusals()
 	var overrunCount uint64
@@ -185,7 +189,7 @@ func (inspection *inspection) inspectOutcomes() {
 func (inspection *inspection) inspectRefusals() {
 	minute := &inspection.pool.LastMinute
 	var causes, classes []string
-	count := minute.RefusedCount // A replica of cluster version 2 reports no causes.
+	count := minute.RefusedCount
 	for _, cause := range sortCauses(minute.Refusals) {
 		if slices.Contains(telemetry.ReplicaCauses, cause) {
 			count -= minute.Refusals[cause]

@@ -35,7 +35,8 @@ func (inspection *inspection) inspectServerFaults() {
 	total := formatQuantity(len(pool.Servers.URLs), "server")
 	if names := pool.listFaultyServers(cell.FaultSilent); len(names) > 0 {
 		severity := SeverityNeutral
-		if pool.isSilenceHarmful() && computeShare(len(names), len(pool.Servers.URLs)) > maxFailedServerShare {
+		// If most servers are silent, the next request waits too.
+		if share := computeShare(len(names), len(pool.Servers.URLs)); share > 0.5 || share > maxFailedServerShare && pool.isSilenceHarmful() {
 			severity = SeverityWarning
 			inspection.proposeCause(describeSubject("server", names) + " producing nothing")
 		}

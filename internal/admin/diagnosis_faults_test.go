@@ -17,7 +17,9 @@ func TestDiagnosisBlamesActualCause(t *testing.T) {
 	endBurst := func(pool *PoolStatus) {
 		setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
 		pool.ClaimedSlotCount, pool.PausedCount = 186, 58
-		pool.Last10Seconds.ArrivalTokenCount, pool.LastMinute.ArrivalTokenCount = 15_000, 400_000
+		addLoad(pool, 3, 50, 100)
+		addLoad(pool, 6, 50, 400)
+		addLoad(pool, 20, 50, 100)
 	}
 	// The key is the expected "severity: headline. findings". [^A] excludes "Add".
 	for expected, editPool := range map[string]func(*PoolStatus){
@@ -44,10 +46,37 @@ func TestDiagnosisBlamesActualCause(t *testing.T) {
 			overloadPool(pool)
 			endBurst(pool)
 		},
-		`but the pool needs 7 more servers`: func(pool *PoolStatus) {
+		`but the pool needs 7 more servers if this burst lasts[^A]*$`: func(pool *PoolStatus) {
 			overloadPool(pool)
 			setServers(pool, cell.SlotCounts{Short: 16}, repeatState(8, cell.ServerHealthy)...)
-			pool.LastHour.TokensPerRequest, pool.Last10Seconds.TokensPerRequest = 40, 120
+			addLoad(pool, 3, 500, 188)
+			addLoad(pool, 20, 500, 60)
+		},
+		`but the pool needs 7 more servers\. Add 7`: func(pool *PoolStatus) {
+			overloadPool(pool)
+			addLoad(pool, 10, 50, 188)
+			addLoad(pool, 20, 50, 60)
+		},
+		`but the servers are 1\.8 times slower.*restore their speed first`: func(pool *PoolStatus) {
+			overloadPool(pool)
+			addLoad(pool, 20, 50, 100)
+			pool.Last10Seconds.TokenInterval.P50, pool.Servers.TokenInterval = 54, slices.Repeat([]float64{54}, 8)
+		},
+		// Half of the servers have always been slower.
+		`^good: Short replies are fast\.$`: func(pool *PoolStatus) {
+			addLoad(pool, 20, 50, 50)
+			pool.Last10Seconds.TokenInterval.P50, pool.Servers.TokenInterval = 54, slices.Repeat([]float64{30, 54}, 4)
+		},
+		// The overload has filled the servers' batches.
+		`but the pool needs 19 more servers`: func(pool *PoolStatus) {
+			overloadPool(pool)
+			addLoad(pool, 20, 50, 188)
+			pool.Last10Seconds.TokenInterval.P50, pool.Servers.TokenInterval = 54, slices.Repeat([]float64{54}, 8)
+		},
+		`^warning: No recent short replies, but server gpu00 is producing nothing`: func(pool *PoolStatus) {
+			setServers(pool, cell.SlotCounts{Short: 1, Free: 15}, cell.ServerHealthy)
+			pool.Last10Seconds.Classes[0] = ClassStatistics{}
+			setFaults(pool, cell.FaultSilent, 1)
 		},
 		`but half of the servers are draining`: func(pool *PoolStatus) {
 			setServers(pool, halfBusy, cell.ServerDraining, cell.ServerHealthy)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -27,7 +28,6 @@ var replicaRemedies = map[string]string{
 	"replication_backlog":  "Replication is behind: check the replicas' disks and network.",
 	"disk_full":            "A shard leader's disk is nearly full: free some space.",
 	"draining":             "A shard leader is shutting down, and these replies could not move to another.",
-	"probing":              "No server has answered the continuation probe yet.",
 }
 
 func (inspection *inspection) listReplicas(matches func(*ReplicaHealth) bool) (names []string) {
@@ -56,6 +56,18 @@ func describeSubject(noun string, names []string) string {
 	return formatQuantity(len(names), noun) + " are"
 }
 
+// inspectDiskSpeed blames slow disks only for what they can prevent: an election, or a replica's catching up.
+func (inspection *inspection) inspectDiskSpeed() {
+	hasEffect := inspection.status.LeaderlessShardCount > 0
+	names := inspection.reportReplicas("disk_slow", "Disk slow", func(replica *ReplicaHealth) bool {
+		hasEffect = hasEffect || replica.IsDiskSlow && replica.State == ReplicaNotReady
+		return replica.IsDiskSlow
+	})
+	if inspection.blamesDisks = hasEffect && len(names) > 0; inspection.blamesDisks {
+		inspection.proposeCause(describeSubject("replica", names) + " waiting for slow disk syncs")
+	}
+}
+
 func (inspection *inspection) inspectReplicaStates() {
 	if status := inspection.status; status.LeaderlessShardCount > 0 {
 		inspection.addFinding(SeverityCritical, "leaderless_shards", "No reachable leader for %d of %s.",
@@ -65,11 +77,15 @@ func (inspection *inspection) inspectReplicaStates() {
 		description := strings.ReplaceAll(string(state), "_", " ")
 		if names := inspection.reportReplicas("replica_"+string(state), "Replica "+description,
 			func(replica *ReplicaHealth) bool { return replica.State == state }); len(names) > 0 {
-			inspection.proposeCause(describeSubject("replica", names) + " " + description)
+			inspection.lostReplicas = cmp.Or(inspection.lostReplicas, describeSubject("replica", names)+" "+description)
 		}
 	}
+	// Without a leader for every shard, the loss is the cause. A partition that is down has already been named.
+	if inspection.status.LeaderlessShardCount > 0 || inspection.cause != "" {
+		inspection.proposeCause(inspection.lostReplicas)
+		inspection.lostReplicas = ""
+	}
 	inspection.reportReplicas("disk_full", "Disk full", func(replica *ReplicaHealth) bool { return replica.IsDiskFull })
-	inspection.reportReplicas("disk_slow", "Disk slow", func(replica *ReplicaHealth) bool { return replica.IsDiskSlow })
 	inspection.reportReplicas("data_damaged", "Damaged data that no peer has replaced yet",
 		func(replica *ReplicaHealth) bool { return replica.IsDataDamaged })
 	inspection.reportReplicas("reload_failed", "Reload failed",
@@ -108,7 +124,9 @@ func (inspection *inspection) inspectReplicaSpeed() {
 	}
 	if len(names) > 0 {
 		inspection.addFinding(SeverityWarning, "slow_replica", "Replica %s. %s", formatNames(details), remedy)
-		inspection.proposeCause(describeSubject("replica", names) + " slow")
+		if inspection.cause == "" {
+			inspection.slowReplicas = describeSubject("replica", names) + " slow"
+		}
 	}
 }
 

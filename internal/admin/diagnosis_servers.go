@@ -13,6 +13,8 @@ const (
 	// slowFactor is the ratio to the other servers, or to the last hour, from which a time counts as slow.
 	// A full batch alone makes a GPU server less than this much slower than a half-full one.
 	slowFactor = 2
+	// poolSlowFactor replaces it for the whole pool if the load has not risen, and so has not filled the batches.
+	poolSlowFactor = 1.4
 	// minPrefillExcess, in milliseconds, ignores differences that a user does not notice.
 	minPrefillExcess = 250
 	// minSampleCount is the number of requests below which a quantile or a mean is not judged.
@@ -21,13 +23,15 @@ const (
 	minCacheShareDrop = 0.2
 )
 
+var idleServerStates = []cell.ServerState{cell.ServerDown, cell.ServerDraining, ServerPending, ServerRejected}
+
 func (inspection *inspection) inspectServerStates() {
 	pool := inspection.pool
 	serverCount := len(pool.Servers.URLs)
 	total := formatQuantity(serverCount, "server")
 	if names := pool.listServers(failedServerStates...); len(names) > 0 {
-		inspection.addFinding(SeverityWarning, "servers_failed", "%s of %s down or ejected: %s.",
-			formatCount(len(names)), total, formatNames(names))
+		inspection.addFinding(SeverityWarning, "servers_failed", "%s of %s down or ejected: %s.%s",
+			formatCount(len(names)), total, formatNames(names), pool.describeFirstReason(cell.ServerDown))
 		if computeShare(len(names), serverCount) > maxFailedServerShare {
 			inspection.proposeCause(describeSubject("server", names) + " down or ejected")
 		}
@@ -76,7 +80,7 @@ func (inspection *inspection) inspectServerSpeed() {
 	for index, url := range table.URLs {
 		var detail string
 		switch {
-		case table.States[index] == cell.ServerDown, table.States[index] == cell.ServerDraining:
+		case slices.Contains(idleServerStates, table.States[index]):
 			continue
 		case table.TokenInterval[index] > slowFactor*interval:
 			detail = FormatDuration(table.TokenInterval[index]) + " per token (median " + FormatDuration(interval) + ")"
@@ -121,6 +125,26 @@ func (inspection *inspection) inspectCache() {
 	inspection.proposeCause("prompts miss the prefix caches")
 }
 
+// hasUniformSlowdown reports whether nine in ten servers take poolSlowFactor times the last hour's lower quartile,
+// under a load that has not risen and that would fit at that speed. The fast servers of a mixed pool keep it false.
+func (pool *PoolStatus) hasUniformSlowdown() bool {
+	usual, level := pool.LastHour.TokenInterval, pool.Demand.level
+	if usual.Count < minSampleCount || len(pool.loadSamples) < minBaselinePeriodCount || level.hasBurst || level.hasRisen ||
+		pool.RunningCount == 0 || pool.Demand.OfferedSlotCount*usual.P25 >= pool.measureSpeed().tokenInterval*float64(pool.countUsableSlots()) {
+		return false
+	}
+	var measuredCount, slowCount int
+	for _, interval := range pool.Servers.TokenInterval {
+		if interval > 0 {
+			measuredCount++
+		}
+		if interval > poolSlowFactor*usual.P25 {
+			slowCount++
+		}
+	}
+	return computeShare(slowCount, measuredCount) >= 0.9
+}
+
 // inspectPoolSpeed compares medians, which one slow server does not move.
 func (inspection *inspection) inspectPoolSpeed() {
 	pool := inspection.pool
@@ -129,7 +153,7 @@ func (inspection *inspection) inspectPoolSpeed() {
 		recent = new(Trend)
 	}
 	report := func(code, subject string, actual, expected float64, remedy string) {
-		inspection.addFinding(SeverityWarning, code, "%s takes %s, against a median of %s in the last hour. %s",
+		inspection.addFinding(SeverityWarning, code, "%s takes %s, against usually %s in the last hour. %s",
 			subject, FormatDuration(actual), FormatDuration(expected), remedy)
 		inspection.proposeCause(fmt.Sprintf("the servers are %.1f times slower than usual", actual/expected))
 	}
@@ -137,9 +161,13 @@ func (inspection *inspection) inspectPoolSpeed() {
 	if actual <= slowFactor*expected && usual.TokenInterval.Count >= minSampleCount && pool.lacksSlots() &&
 		computeMedian(pool.Servers.TokenInterval, pool.Servers.TokenInterval) > slowFactor*expected {
 		// A trend has only completed replies, and after a sharp slowdown none completes for long.
-		actual = pool.TokenInterval
+		actual = pool.measureSpeed().tokenInterval
 	}
-	if expected > 0 && actual > slowFactor*expected {
+	isSlow := expected > 0 && actual > slowFactor*expected
+	if !isSlow && pool.hasUniformSlowdown() {
+		isSlow, actual, expected = true, max(actual, pool.measureSpeed().tokenInterval), usual.TokenInterval.P25
+	}
+	if isSlow {
 		report("slow_tokens", "A token", actual, expected,
 			"This affects most servers: look for a changed model or engine setting, longer contexts or other clients.")
 	}

@@ -3,9 +3,8 @@ package admin
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"testing"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
@@ -41,8 +40,8 @@ var halfBusy, allBusy = cell.SlotCounts{Short: 2, Long: 6, Free: 8}, cell.SlotCo
 // newHealthyStatus has three replicas and eight half-busy servers. Tests edit Last10Seconds for both periods.
 func newHealthyStatus() (*ClusterStatus, *PoolStatus) {
 	trend := Trend{
-		TokenInterval: telemetry.Quantiles{Count: 50, P50: 30}, Prefill: telemetry.Quantiles{Count: 50, P50: 100},
-		ArrivalCount: 50, TokensPerRequest: 300, CachedShare: 0.9,
+		TokenInterval: telemetry.Quantiles{Count: 50, P25: 30, P50: 30}, Prefill: telemetry.Quantiles{Count: 50, P50: 100},
+		ArrivalCount: 50, CachedShare: 0.9,
 	}
 	pool := &PoolStatus{Policy: "gittins", TokenInterval: 30, LastHour: trend}
 	pool.Last10Seconds = summarizeWindow(&telemetry.Window{Counts: telemetry.Counts{CompletedCount: 50}})
@@ -66,6 +65,12 @@ func overloadPool(pool *PoolStatus) {
 	recent.ArrivalTokenCount = 62_500 // With the 50 prefills, 188 slots.
 }
 
+// addLoad appends periodCount older periods in which requestCount requests offer slotCount slots at the usual speed.
+func addLoad(pool *PoolStatus, periodCount, requestCount, slotCount int) {
+	sample := telemetry.LoadSample{RequestCount: uint64(requestCount), TokenCount: int64(slotCount*10_000-requestCount*100) / 30}
+	pool.loadSamples = append(pool.loadSamples, slices.Repeat([]telemetry.LoadSample{sample}, periodCount)...)
+}
+
 func TestDiagnosis(t *testing.T) {
 	var status *ClusterStatus
 	var pool *PoolStatus
@@ -87,16 +92,26 @@ func TestDiagnosis(t *testing.T) {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
 			pool.ClaimedSlotCount, pool.Last10Seconds.ArrivalTokenCount = 186, 1e6
 		},
-		`^warning: .*, but a backlog of earlier replies fills the pool.*need 62 of the 128[^A]*$`: func() {
+		`^warning: .*, but a backlog of earlier replies fills the pool.*needs 62 of the 128[^A]*$`: func() {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
-			pool.ClaimedSlotCount, pool.PausedCount, pool.Last10Seconds.ArrivalTokenCount = 186, 58, 20_500
+			pool.ClaimedSlotCount, pool.PausedCount = 186, 58
+			addLoad(pool, 20, 50, 62)
 		},
 		`^good: Short replies are fast\. Add 2 servers`: func() {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
 		},
-		`^warning: .*, but a burst of long replies.*900 output tokens each, against 300`: func() {
+		`^warning: .*, but a burst of long replies.*897 output tokens each, against 297 before.*about 11 servers[^A]*$`: func() {
 			overloadPool(pool)
-			pool.Last10Seconds.TokensPerRequest = 900
+			addLoad(pool, 4, 50, 135)
+			addLoad(pool, 20, 50, 45)
+		},
+		`^warning: Short replies are fast, but the pool needs 7 more servers, and replica gw3 is down\.`: func() {
+			overloadPool(pool)
+			status.Replicas[2].State = ReplicaDown
+		},
+		`^warning: Short replies are fast, but replica gw3 is down\. No reachable leader`: func() {
+			overloadPool(pool)
+			status.Replicas[2].State, status.LeaderlessShardCount = ReplicaDown, 1
 		},
 		`^critical: Short replies wait for slots: pinned.*continuation is none`: func() {
 			overloadPool(pool)
@@ -142,6 +157,10 @@ func TestDiagnosis(t *testing.T) {
 			status.Replicas[0].Overhead = telemetry.Quantiles{Count: 50, P90: 400}
 			status.Replicas[1].SuspendedShare = 0.85
 		},
+		`, but replica gw2 is slow, and the pool needs 7 more servers\.`: func() {
+			overloadPool(pool)
+			status.Replicas[1].SuspendedShare = 0.3
+		},
 		`, but replica gw1 is slow\. Replica gw1 adds 400 ms`: func() {
 			status.Replicas[0].Overhead = telemetry.Quantiles{Count: 50, P90: 400}
 		},
@@ -151,6 +170,13 @@ func TestDiagnosis(t *testing.T) {
 		},
 		`^warning: Short replies are slow\. Disk slow: gw1`: func() {
 			pool.Last10Seconds.Classes[0].FirstToken.P99, status.Replicas[0].IsDiskSlow = 2000, true
+		},
+		`^critical: Short replies are fast, but partition b is down\.`: func() {
+			status.Partitions = []PartitionStatus{{Name: "a", ReplicaCount: 3}, {Name: "b", Problem: "no majority"}}
+			status.LeaderlessShardCount, status.Replicas[0].IsDiskSlow = 20, true
+		},
+		`3 calls through web1 refused for cpu`: func() {
+			status.Frontends = []FrontendHealth{{Name: "web0"}, {Name: "web1", Refusals: telemetry.CauseCounts{"cpu": 3}}}
 		},
 		`^critical: Most requests are not served\. 900 requests refused`: func() {
 			pool.Last10Seconds.RefusedCount = 900
@@ -220,14 +246,19 @@ func TestDemand(t *testing.T) {
 		}, 15},
 		{"arrivals that a backlog absorbs count", func(pool *PoolStatus) {
 			setServers(pool, allBusy, repeatState(8, cell.ServerHealthy)...)
-			pool.ClaimedSlotCount, pool.LastMinute.ArrivalTokenCount = 400, 400_000
+			pool.ClaimedSlotCount = 400
+			addLoad(pool, 6, 50, 200)
 		}, 16},
 		{"low priority needs no slots", func(pool *PoolStatus) { pool.ClaimedSlotCount = 12 }, 1},
 		// Dividing by all 16 slots would give 5, and so shrink the pool.
 		{"pool that its KV cache limits grows", func(pool *PoolStatus) {
 			setServers(pool, cell.SlotCounts{Long: 3, Blocked: 13}, repeatState(8, cell.ServerHealthy)...)
-			pool.ClaimedSlotCount, pool.LastMinute.ArrivalTokenCount = 52, 400_000
+			addLoad(pool, 6, 50, 52)
 		}, 22},
+		{"slots that are being released count", func(pool *PoolStatus) {
+			setServers(pool, cell.SlotCounts{Long: 14, Blocked: 2}, repeatState(8, cell.ServerHealthy)...)
+			addLoad(pool, 6, 50, 102)
+		}, 8},
 		{"failed servers do not dilute the slots of a server", func(pool *PoolStatus) {
 			setServers(pool, allBusy, repeatState(4, cell.ServerHealthy, repeatState(4, cell.ServerDown)...)...)
 		}, 5},
@@ -256,9 +287,8 @@ func TestPartialViewReportsNoDemand(t *testing.T) {
 		for index := range testCase.downCount {
 			status.Replicas[1+index].State = ReplicaDown
 		}
-		metrics := make(chan prometheus.Metric, 1)
-		if (metricWriter{metrics: metrics}).writeDemand(status); len(metrics) != testCase.expectedCount {
-			t.Errorf("%+v: actual %d samples", testCase, len(metrics))
+		if counts := selectNeededServers(status); len(counts) != testCase.expectedCount {
+			t.Errorf("%+v: actual %d samples", testCase, len(counts))
 		}
 	}
 }

@@ -6,8 +6,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"lengthwise/internal/batch"
 	"lengthwise/internal/cluster/transport"
-	"lengthwise/internal/engine"
+	"lengthwise/internal/partition/partitionservice"
 	"lengthwise/internal/scheduling/cell"
 )
 
@@ -27,25 +28,36 @@ func (collector stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	status := server.getReplicaStatus()
 	writer.writeReplica(status)
 	server.collectReplication(writer)
+	writer.writePartitions(server.options.Partitions)
+	writer.writeBatches(server.options.Replica.DescribeBatches())
 	writer.writePeers(server.options.Transport.GetStatus())
 	for _, pool := range server.options.Replica.ListPools() {
 		poolWriter := writer.withLabel("model", pool.Model)
 		poolWriter.writePool(pool)
 		poolWriter.writeCells(pool.Model, status.Cells)
 	}
-	if cluster, err := server.scrapeCache.getStatus(server.gatherClusterStatus); err == nil {
-		writer.writeDemand(cluster.value)
+	for model, count := range server.fetchNeededServers() {
+		writer.withLabel("model", model).writeGauge("servers_needed",
+			"Servers that the whole pool needs. Every replica reports it, so take the maximum, not the sum.", float64(count))
 	}
 }
 
-// writeDemand writes the only figures that describe the whole cluster. It writes nothing from a partial view, which
-// would make an autoscaler shrink the pool during a failover.
-func (writer metricWriter) writeDemand(status *ClusterStatus) {
-	for _, pool := range status.Pools {
-		if 2*status.countAnswers() > len(status.Replicas) && !pool.IsIncomplete && pool.Demand.SlotsPerServer > 0 {
-			writer.withLabel("model", pool.Model).writeGauge("servers_needed",
-				"Servers that the whole pool needs. Every replica reports it, so take the maximum, not the sum.",
-				float64(pool.Demand.NeededServerCount))
+func (writer metricWriter) writeBatches(overview batch.Overview) {
+	writer.writeGauge("batch_pending_lines", "Lines of the partition's open batches that have no result.", float64(overview.PendingLineCount))
+	writer.writeGauge("stored_file_bytes", "The partition's use of limits.max_stored_file_bytes.", float64(overview.FileByteCount))
+}
+
+// writePartitions writes nothing in a cluster without partitions.
+func (writer metricWriter) writePartitions(partitions *partitionservice.Service) {
+	if partitions.GetName() == "" {
+		return
+	}
+	writer.withLabel("partition", partitions.GetName()).writeGauge("partition_info",
+		"Always 1. The metrics of members, shards and the catalog cover only this partition.", 1)
+	for _, status := range partitions.GetView().Partitions {
+		if !status.HasLeft() {
+			writer.withLabel("partition", status.Name).writeGauge("partition_serving",
+				"1 if this replica finds that the partition has a majority.", convertToNumber(status.IsReachable))
 		}
 	}
 }
@@ -90,7 +102,7 @@ func (writer metricWriter) writeReplica(status ReplicaStatus) {
 	writer.writeGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(status.DiskFreeBytes))
 	writer.writeGauge("disk_size_bytes", "Size of the data directory's file system.", float64(status.DiskTotalBytes))
 	writer.writeGauge("disk_full", "1 if free space is below limits.min_free_disk.", convertToNumber(status.IsDiskFull))
-	writer.writeGauge("disk_slow", "1 if slow syncs keep leadership off this replica.", convertToNumber(status.IsDiskSlow))
+	writer.writeGauge("disk_slow", "1 if the syncs of this replica are slow.", convertToNumber(status.IsDiskSlow))
 	writer.writeGauge("reload_failed", "1 if the last reload kept the previous configuration.", convertToNumber(status.LastReload.Error != ""))
 	writer.writeGauge("restart_required", "1 if the last reload left out keys that need a restart.",
 		convertToNumber(len(status.LastReload.RestartKeys) > 0))
@@ -112,7 +124,10 @@ func (server *Server) collectReplication(writer metricWriter) {
 	writer.writeGauge("shards_led", "Shards that this replica leads.", ledCount)
 	writer.writeGauge("shards_unavailable", "Shards that have no leader or that this replica does not follow.", unavailableCount)
 	writer.writeGauge("unapplied_entries", "Committed log entries that are not applied yet.", unappliedCount)
-	writer.writeGauge("settings_version", "Version of the live settings.", float64(server.options.Executor.GetSettings().GetVersion()))
+	_, settingsVersion, _ := server.options.Replica.GetLiveSettings()
+	writer.writeGauge("settings_version", "Version of the live settings.", float64(settingsVersion))
+	writer.writeGauge("catalog_version", "Version of the catalog of servers.",
+		float64(server.options.Catalog.GetCatalog().GetVersion()))
 	writer.writeCounter("leader_changes_total", "Shard leader changes that this replica saw.", float64(node.LeaderChangeCount))
 	writer.writeCounter("log_syncs_total", "Group commits of the log.", float64(node.SyncCount))
 	writer.writeCounter("log_sync_seconds_total", "Time spent in group commits.", node.SyncDuration.Seconds())
@@ -133,9 +148,8 @@ func (writer metricWriter) writePeers(peers []transport.PeerStatus) {
 }
 
 func (writer metricWriter) writePool(pool Pool) {
-	writer.writeGauge("max_wait_seconds", "The pool's max_wait.", pool.Scheduler.MaxWait.Seconds())
-	writer.writeGauge("discovery_failing", "1 if servers_file or servers_dns cannot be read.", convertToNumber(pool.IsDiscoveryFailing))
-	writer.writeGauge("continuation_enabled", "0 if the pool can neither preempt nor continue a reply.", convertToNumber(pool.EngineStatus.Continuation != engine.ContinuationNone))
+	writer.writeGauge("max_wait_seconds", "The pool's max_wait.", pool.Scheduler.BuildOptions().MaxWait.Seconds())
+	writer.writeCatalog(pool.Servers)
 	writer.writeGauge("upstream_streams", "Attempts that this replica runs on servers without a sidecar.",
 		float64(pool.EngineStatus.StreamCount))
 	writer.writeGauge("upstream_token_interval_seconds", "Mean time per token of those attempts.",
@@ -148,7 +162,7 @@ func (writer metricWriter) writePool(pool Pool) {
 func (writer metricWriter) writeCells(model string, cells []cell.CellStatus) {
 	var slots cell.SlotCounts
 	var pinnedCount, kvLimitedCount int
-	requestCounts := map[string]int{"running": 0, "queued": 0, "paused": 0}
+	requestCounts := map[string]int{"running": 0, "queued": 0, "paused": 0, "yielded": 0}
 	serverCounts := map[cell.ServerState]int{
 		cell.ServerHealthy: 0, cell.ServerDown: 0, cell.ServerEjected: 0, cell.ServerHalfOpen: 0, cell.ServerDraining: 0,
 	}
@@ -161,6 +175,7 @@ func (writer metricWriter) writeCells(model string, cells []cell.CellStatus) {
 		requestCounts["running"] += hosted.RunningCount
 		requestCounts["queued"] += hosted.QueuedCount
 		requestCounts["paused"] += hosted.PausedCount
+		requestCounts["yielded"] += hosted.YieldedCount
 		for _, server := range hosted.Servers {
 			serverCounts[server.State]++
 		}

@@ -33,8 +33,8 @@ type PausedRequest struct {
 	StopReason string `json:"stop_reason"`
 }
 
-// listPaused reads this replica's copy of every shard, so it needs no majority. An empty model selects all.
-func (server *Server) listPaused(call *http.Request) (PausedRequests, error) {
+// listLocalPaused reads this replica's copy of every shard, so it needs no majority. An empty model selects all.
+func (server *Server) listLocalPaused(call *http.Request) (PausedRequests, error) {
 	var views []request.View
 	model := call.URL.Query().Get("model")
 	for _, shard := range server.options.Store.GetShards() {

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	kindReload transport.Kind = 97
 	// reloadTimeout covers a slow DNS lookup, and ends before the operator command's default timeout.
 	reloadTimeout = 12 * time.Second
 )
@@ -34,8 +33,8 @@ type ClusterReload struct {
 	Replicas []ReplicaReload `json:"replicas"`
 }
 
-// reloadCluster makes every member read its own files.
-func (server *Server) reloadCluster(call *http.Request) (*ClusterReload, error) {
+// reloadPartition makes every member read its own files.
+func (server *Server) reloadPartition(call *http.Request) (*ClusterReload, error) {
 	server.options.Logger.Info("operator requested a reload", "client", call.RemoteAddr)
 	ctx, cancel := context.WithTimeout(call.Context(), reloadTimeout)
 	defer cancel()
@@ -44,7 +43,7 @@ func (server *Server) reloadCluster(call *http.Request) (*ClusterReload, error) 
 		return nil, err
 	}
 	var results []ReplicaReload
-	for _, reply := range callMembers(ctx, server, kindReload, nil, server.options.Replica.Reload) {
+	for _, reply := range callMembers(ctx, server, transport.KindReload, nil, server.options.Replica.Reload) {
 		if reply.err != nil {
 			reply.value.Error = "no result: " + reply.err.Error()
 		}

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/frontend/protocol"
 	"lengthwise/internal/telemetry"
 )
 
 const (
-	kindReport transport.Kind = 96
 	// reportFormat changes only if a field changes its meaning. Unknown fields are ignored.
 	reportFormat = 1
 	// reportTimeout bounds the delay that a slow peer causes. A silent or dead one fails at once.
@@ -24,6 +24,8 @@ type report struct {
 	Format   int                            `json:"format"`
 	Status   ReplicaStatus                  `json:"status"`
 	Activity map[string]*telemetry.Activity `json:"activity"`
+	// Frontends holds the reports that the replica has received, by name.
+	Frontends map[string]*protocol.Report `json:"frontends,omitempty"`
 }
 
 // memberReport holds a member's report, which is zero if err is set.
@@ -41,7 +43,8 @@ func (server *Server) getReplicaStatus() ReplicaStatus {
 		Version: options.Version, UptimeSeconds: int64(time.Since(server.startTime).Seconds()),
 		ConnectionCount: clients.ConnectionCount, StreamCount: clients.StreamCount,
 		DataBytes:     uint64(node.LogBytes) + options.Store.GetDiskBytes() + options.Bodies.GetDiskBytes(),
-		DiskFreeBytes: disk.FreeBytes, DiskTotalBytes: disk.TotalBytes, IsDiskFull: disk.IsFull, IsDiskSlow: node.DiskSlow,
+		DiskFreeBytes: disk.FreeBytes, DiskTotalBytes: disk.TotalBytes, IsDiskFull: disk.IsFull,
+		IsDiskSlow: node.DiskSlow || disk.IsSlow,
 	}}
 	status.IsDataDamaged = disk.IsDamaged || options.Store.GetDamageStatus().PendingCount > 0
 	status.LastReload = options.Replica.GetReloadResult()
@@ -55,7 +58,10 @@ func (server *Server) getReplicaStatus() ReplicaStatus {
 }
 
 func (server *Server) buildReport() report {
-	return report{Format: reportFormat, Status: server.getReplicaStatus(), Activity: server.options.Recorder.GetActivity()}
+	return report{
+		Format: reportFormat, Status: server.getReplicaStatus(), Activity: server.options.Recorder.GetActivity(),
+		Frontends: server.options.Frontends.ListReports(),
+	}
 }
 
 func (server *Server) handleReportCall(context.Context, string, []byte) ([]byte, error) {
@@ -68,7 +74,7 @@ func (server *Server) gatherReports() []memberReport {
 	defer cancel()
 	var reports []memberReport
 	callLocal := func(context.Context) (report, error) { return server.buildReport(), nil }
-	for _, reply := range callMembers(ctx, server, kindReport, nil, callLocal) {
+	for _, reply := range callMembers(ctx, server, transport.KindAdminReport, nil, callLocal) {
 		gathered := memberReport{member: reply.member, err: reply.err}
 		switch {
 		case reply.err != nil && server.options.Transport.IsPeerRejecting(reply.member.Name):

@@ -1,6 +1,6 @@
 // Package admin serves a replica's admin address: the JSON API under /admin/v1/,
 // Prometheus metrics, profiles and the dashboard. Any replica answers for the
-// whole cluster. No response holds a prompt, a reply or a secret.
+// whole cluster. No response holds a secret, and only a backup holds prompts and replies.
 package admin
 
 import (
@@ -17,7 +17,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"lengthwise/internal/api"
+	"lengthwise/internal/backup"
 	"lengthwise/internal/base/httpserver"
+	"lengthwise/internal/batch"
+	"lengthwise/internal/catalog"
+	"lengthwise/internal/catalog/catalogservice"
+	"lengthwise/internal/catalog/registration"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
@@ -26,8 +31,10 @@ import (
 	"lengthwise/internal/config/settings"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/executor"
+	"lengthwise/internal/frontend/protocol"
+	"lengthwise/internal/partition/partitionservice"
 	"lengthwise/internal/request"
-	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/router"
 	"lengthwise/internal/scheduling/cellservice"
 	"lengthwise/internal/telemetry"
 )
@@ -55,11 +62,23 @@ type Options struct {
 	Node      *replication.Node
 	Store     *store.Store
 	Bodies    *bodystore.Store
+	Catalog   *catalogservice.Service
 	Cells     *cellservice.Service
 	Executor  *executor.Service
+	Router    *router.Router
+	Frontends *protocol.Registry
 	ClientAPI *api.Server
 	Recorder  *telemetry.Recorder
 	Registry  *prometheus.Registry
+	Backup    backup.Source
+
+	Partitions *partitionservice.Service
+	// Links reaches the replicas of the other partitions.
+	Links *transport.Transport
+
+	// Registrations takes the leases of the sidecars that present one of GetRegistrationTokens.
+	Registrations         *registration.Relay
+	GetRegistrationTokens func() []string
 }
 
 // Replica is the state that only the wiring of a replica has.
@@ -74,27 +93,37 @@ type Replica interface {
 	GetSecrets() config.Secrets
 	// MapZones maps the names of the replicas to their configured zones.
 	MapZones() map[string]string
+	// ListReplicas returns the configured replicas of a partition.
+	ListReplicas(partitionName string) []config.Replica
+	// GetLiveSettings returns those that the replica has applied. version rises with every change.
+	GetLiveSettings() (_ settings.Overrides, version uint64, _ error)
 	// Reload reads the configuration file, the secrets and the certificate again.
 	Reload(ctx context.Context) (ReloadResult, error)
 	// GetReloadResult returns the result of the last reload, which is zero if there was none.
 	GetReloadResult() ReloadResult
+	// DescribeBatches covers the replica's partition.
+	DescribeBatches() batch.Overview
+	// DeleteFiles deletes the files and the ended batches of the replica's partition.
+	DeleteFiles(ctx context.Context) (batch.Deletion, error)
 }
 
 // DiskStatus describes the file system of the data directory.
 type DiskStatus struct {
 	FreeBytes, TotalBytes uint64
-	IsFull                bool
+	IsFull, IsSlow        bool
 	// IsDamaged reports a damaged log or index that the replica cannot discard.
 	IsDamaged bool
 }
 
-// Pool is one model's effective topology and the state of its engine pool.
+// Pool is one configured model.
 type Pool struct {
-	cell.Pool
-	// Source is the pool without the live settings.
-	Source             settings.Pool
-	EngineStatus       engine.Status
-	IsDiscoveryFailing bool
+	Model string
+	// Scheduler includes the live settings.
+	Scheduler config.Scheduler
+	// Servers is nil until the catalog has the pool.
+	Servers          *catalog.Pool
+	DefaultSlotCount int
+	EngineStatus     engine.Status
 }
 
 // Server is one replica's admin API.
@@ -104,18 +133,25 @@ type Server struct {
 	startTime   time.Time
 	statusCache statusCache
 	// scrapeCache is separate, so that a scrape does not make an operator's next status older.
-	scrapeCache statusCache
+	scrapeCache demandCache
 	http        *httpserver.Server
+	// partitionHandler serves forwarded calls.
+	partitionHandler http.Handler
+	backups          *backupSender
 }
 
-// NewServer registers its handler on options.Transport, which must not have been started.
+// NewServer registers its handlers on options.Transport and options.Links, which must not have been started.
 func NewServer(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	server := &Server{options: options, name: options.Transport.GetName(), startTime: time.Now()}
 	server.statusCache.permit, server.scrapeCache.permit = make(chan struct{}, 1), make(chan struct{}, 1)
-	options.Transport.HandleCall(kindReport, server.handleReportCall)
-	options.Transport.HandleCall(kindReload, server.handleReloadCall)
-	options.Transport.HandleCall(kindDelivery, server.handleDeliveryCall)
+	options.Transport.HandleCall(transport.KindAdminReport, server.handleReportCall)
+	options.Transport.HandleCall(transport.KindReload, server.handleReloadCall)
+	options.Transport.HandleCall(transport.KindDeliveryTimeline, server.handleDeliveryCall)
+	options.Transport.HandleCall(transport.KindRelease, server.handleReleaseCall)
+	options.Links.HandleCall(transport.KindPartitionAdmin, server.handleForwardedCall)
+	server.backups = newBackupSender(&server.options)
+	server.partitionHandler = server.buildPartitionHandler()
 	server.registerCollectors()
 	server.http = httpserver.New(&http.Server{
 		Handler: server.buildHandler(), MaxHeaderBytes: maxHeaderBytes,
@@ -130,14 +166,20 @@ func (server *Server) buildHandler() http.Handler {
 	protected := http.NewServeMux()
 	protected.HandleFunc("GET /admin/v1/status", server.serveClusterStatus)
 	protected.Handle("GET /admin/v1/replica", serveJSON(func(*http.Request) (ReplicaStatus, error) { return server.getReplicaStatus(), nil }))
-	protected.Handle("GET /admin/v1/requests/{id}", serveJSON(server.getTimeline))
-	protected.Handle("GET /admin/v1/paused", serveJSON(server.listPaused))
+	protected.Handle("GET /admin/v1/requests/{id}", servePartitions(server, server.getLocalTimeline, server.getPartitionTimeline))
+	protected.Handle("GET /admin/v1/paused", servePartitions(server, server.listLocalPaused, server.listAllPaused))
 	protected.Handle("GET /admin/v1/settings", serveJSON(server.readSettings))
 	protected.Handle("POST /admin/v1/settings", serveJSON(server.changeSettings))
-	protected.Handle("POST /admin/v1/reload", serveJSON(server.reloadCluster))
-	protected.Handle("POST /admin/v1/replicas", serveJSON(server.addReplica))
-	protected.Handle("DELETE /admin/v1/replicas/{name}", serveJSON(server.removeReplica))
-	protected.Handle("POST /admin/v1/upgrade/finalize", serveJSON(server.finalizeUpgrade))
+	protected.Handle("POST /admin/v1/init", servePartitions(server, server.foundPartition, server.foundPartitions))
+	protected.Handle("POST /admin/v1/release", servePartitions(server, server.releasePartition, server.releasePartitions))
+	protected.Handle("POST /admin/v1/reload", servePartitions(server, server.reloadPartition, server.reloadPartitions))
+	protected.Handle("POST /admin/v1/replicas", servePartitions(server, server.addLocalReplica, server.addPartitionReplica))
+	protected.Handle("DELETE /admin/v1/replicas/{name}", servePartitions(server, server.removeLocalReplica, server.removePartitionReplica))
+	protected.Handle("POST /admin/v1/replicas/{name}/backup", server.backups)
+	protected.Handle("POST /admin/v1/upgrade/finalize", servePartitions(server, server.finalizePartition, server.finalizePartitions))
+	protected.Handle("POST /admin/v1/partitions/{name}/drain", serveJSON(server.drainPartition))
+	protected.Handle("POST /admin/v1/partitions/{name}/delete-files", serveJSON(server.deletePartitionFiles))
+	protected.Handle("POST /admin/v1/partitions/{name}/fence", serveJSON(server.fencePartition))
 	protected.Handle("GET /metrics", promhttp.HandlerFor(server.options.Registry, promhttp.HandlerOpts{}))
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
 	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -147,7 +189,10 @@ func (server *Server) buildHandler() http.Handler {
 		httpserver.RecordAuthentication(call)
 		protected.ServeHTTP(writer, call)
 	})
-	return &accessControl{getSecrets: server.options.Replica.GetSecrets, protected: serveAuthorized, public: public}
+	return &accessControl{
+		getSecrets: server.options.Replica.GetSecrets, protected: serveAuthorized, public: public,
+		registrations: serveJSON(server.registerSidecars),
+	}
 }
 
 // Serve accepts connections until Close.
@@ -161,5 +206,6 @@ func (server *Server) Serve(listener net.Listener) error {
 // Close closes the listener and all connections.
 func (server *Server) Close() error {
 	server.http.Close()
+	server.backups.close()
 	return nil
 }

@@ -2,10 +2,16 @@ package admin
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"lengthwise/internal/catalog"
+	"lengthwise/internal/catalog/profile"
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/latency"
 	"lengthwise/internal/scheduling/scheduler"
@@ -13,15 +19,25 @@ import (
 )
 
 func (server *Server) gatherClusterStatus() *ClusterStatus {
-	node := server.options.Node.GetStatus()
-	pools := server.options.Replica.ListPools()
-	status := mergeReports(server.gatherReports(), pools, len(node.Shards))
-	status.Versions = server.getVersions()
-	addZones(status, server.options.Replica.MapZones(), pools)
-	status.Replica, status.Time, status.ClusterID = server.name, time.Now().UnixMilli(), node.ClusterID
+	gatherStatus := server.gatherAllPartitions
+	if server.options.Partitions.GetName() == "" {
+		gatherStatus = server.gatherPartitionStatus
+	}
+	status := gatherStatus()
 	for index := range status.Pools {
 		status.Pools[index].Diagnosis = diagnosePool(status, &status.Pools[index])
 	}
+	return status
+}
+
+// gatherPartitionStatus returns the status of the replicas that share this one's log, without diagnoses.
+func (server *Server) gatherPartitionStatus() *ClusterStatus {
+	node := server.options.Node.GetStatus()
+	pools := server.options.Replica.ListPools()
+	status := mergeReports(server.gatherReports(), pools, len(node.Shards))
+	status.Versions, status.Batches = server.getVersions(), server.options.Replica.DescribeBatches()
+	addZones(status, server.options.Replica.MapZones(), pools)
+	status.Replica, status.Time, status.ClusterID = server.name, time.Now().UnixMilli(), node.ClusterID
 	return status
 }
 
@@ -33,20 +49,28 @@ func mergeReports(reports []memberReport, pools []Pool, shardCount int) *Cluster
 		health.LedShardCount = ledShardCounts[health.Name]
 		status.LeaderlessShardCount -= health.LedShardCount
 		status.Replicas = append(status.Replicas, health)
-		if activity := reported.Activity[telemetry.NoModel]; activity != nil {
-			status.UnparsedRefusalCount += activity.LastMinute.RefusedCount
-			status.RecentUnparsedRefusalCount += activity.Last10Seconds.RefusedCount
+		for activityByModel := range reported.listActivities {
+			if activity := activityByModel[telemetry.NoModel]; activity != nil {
+				status.UnparsedRefusalCount += activity.LastMinute.RefusedCount
+				status.RecentUnparsedRefusalCount += activity.Last10Seconds.RefusedCount
+			}
 		}
 	}
-	// Sorting by length first puts gw2 before gw10.
-	slices.SortFunc(status.Replicas, func(left, right ReplicaHealth) int {
-		return cmp.Or(cmp.Compare(len(left.Name), len(right.Name)), cmp.Compare(left.Name, right.Name))
-	})
+	sortReplicas(status.Replicas)
+	status.Frontends = describeFrontends(reports)
 	for _, pool := range pools {
 		status.Pools = append(status.Pools, mergePool(pool, reports))
 	}
 	status.RemovedPools = mergeRemovedPools(pools, reports)
 	return status
+}
+
+// sortReplicas compares the lengths of the names first, which puts gw2 before gw10.
+func sortReplicas(replicas []ReplicaHealth) {
+	slices.SortFunc(replicas, func(left, right ReplicaHealth) int {
+		return cmp.Or(cmp.Compare(left.Partition, right.Partition), cmp.Compare(len(left.Name), len(right.Name)),
+			cmp.Compare(left.Name, right.Name))
+	})
 }
 
 // mergeRemovedPools returns the pools other than configured whose cells still have requests.
@@ -61,8 +85,8 @@ func mergeRemovedPools(configured []Pool, reports []memberReport) (removed []Poo
 		delete(models, pool.Model)
 	}
 	for _, model := range slices.Sorted(maps.Keys(models)) {
-		pool := mergePool(Pool{Pool: cell.Pool{Model: model}}, reports)
-		if pool.RunningCount+pool.QueuedCount+pool.PausedCount > 0 || pool.IsIncomplete {
+		pool := mergePool(Pool{Model: model}, reports)
+		if pool.RunningCount+pool.QueuedCount+pool.PausedCount+pool.YieldedCount > 0 || pool.IsIncomplete {
 			removed = append(removed, pool)
 		}
 	}
@@ -92,14 +116,11 @@ func describeReplica(reported memberReport) ReplicaHealth {
 	case reported.isDown:
 		health.State, health.Reason = ReplicaDown, "the peer address refuses connections"
 	case reported.err != nil:
-		health.State, health.Reason = ReplicaUnreachable, reported.err.Error()
+		health.State, health.Reason = ReplicaUnreachable, describeCallError(reported.err)
 	case reported.Status.NotReadyReason != "":
 		health.State, health.Reason = ReplicaNotReady, reported.Status.NotReadyReason
 	}
-	var activity telemetry.Activity
-	for _, other := range reported.Activity {
-		activity.MergeActivity(other)
-	}
+	activity := sumModels(reported.Activity)
 	recent := &activity.Last10Seconds
 	health.FirstToken, health.Overhead = recent.FirstToken[0].ComputeQuantiles(), recent.Overhead.ComputeQuantiles()
 	health.SuspendedShare = min(1, recent.SuspendedTime.Seconds()/telemetry.ShortWindowSeconds)
@@ -107,52 +128,80 @@ func describeReplica(reported memberReport) ReplicaHealth {
 	return health
 }
 
+// describeCallError omits the details of the transport, which tell an operator nothing.
+func describeCallError(err error) string {
+	if remote, isRemote := errors.AsType[*transport.RemoteError](err); isRemote {
+		return remote.Message
+	}
+	switch {
+	case errors.Is(err, transport.ErrUnreachable):
+		return "it is silent: paused, cut off or powered down"
+	case errors.Is(err, context.DeadlineExceeded):
+		return "it did not report within " + FormatDuration(telemetry.ConvertToMilliseconds(reportTimeout))
+	default:
+		return err.Error()
+	}
+}
+
 func mergePool(pool Pool, reports []memberReport) PoolStatus {
 	var activity telemetry.Activity
 	for _, reported := range reports {
-		if other := reported.Activity[pool.Model]; other != nil {
-			activity.MergeActivity(other)
+		for activityByModel := range reported.listActivities {
+			if other := activityByModel[pool.Model]; other != nil {
+				activity.MergeActivity(other)
+			}
 		}
 	}
-	cells := selectCurrentCells(pool.Model, reports)
+	cells, options := selectCurrentCells(pool.Model, reports), pool.Scheduler.BuildOptions()
 	status := PoolStatus{
-		Model: pool.Model, Policy: string(cmp.Or(pool.Scheduler.Policy, scheduler.ListPolicies()[0])),
-		Continuation: pool.EngineStatus.Continuation, ReasoningContinuation: pool.EngineStatus.ReasoningContinuation, Engine: pool.EngineStatus.Engine,
-		MaxWait: telemetry.ConvertToMilliseconds(pool.Scheduler.MaxWait), MaxPause: telemetry.ConvertToMilliseconds(pool.Scheduler.MaxPause),
-		MaxSlowdown: pool.Scheduler.MaxSlowdown, CellCount: len(cells),
-		Last10Seconds: summarizeWindow(&activity.Last10Seconds), LastMinute: summarizeWindow(&activity.LastMinute),
-		LastHour: summarizeTrend(&activity.LastHour), Diagnosis: Diagnosis{Findings: []Finding{}},
+		Model: pool.Model, Policy: string(cmp.Or(options.Policy, scheduler.ListPolicies()[0])),
+		MaxWait: telemetry.ConvertToMilliseconds(options.MaxWait), MaxPause: telemetry.ConvertToMilliseconds(options.MaxPause),
+		MaxSlowdown: options.MaxSlowdown, CellCount: len(cells), Diagnosis: Diagnosis{Findings: []Finding{}},
 	}
+	status.setActivity(&activity)
 	intervalWeight := 0.0
 	for _, current := range cells {
 		status.IsIncomplete = status.IsIncomplete || current.IsRecovering
 		status.RunningCount += current.RunningCount
 		status.QueuedCount += current.QueuedCount
 		status.PausedCount += current.PausedCount
+		status.YieldedCount += current.YieldedCount
 		status.PreemptionCount += current.PreemptionCount
 		status.PinnedSlotCount += current.PinnedSlotCount
 		status.KVLimitedSlotCount += current.KVLimitedSlotCount
-		if status.ClaimedSlotCount += current.ClaimedSlotCount; current.Latencies == nil { // Cluster version 2.
-			status.ClaimedSlotCount += current.RunningCount + current.QueuedCount + current.PausedCount
-		}
+		status.ClaimedSlotCount += current.ClaimedSlotCount
 		weight := float64(1 + current.RunningCount)
 		intervalWeight += weight
 		status.TokenInterval += (telemetry.ConvertToMilliseconds(current.TokenInterval) - status.TokenInterval) *
 			weight / intervalWeight
 	}
 	status.Servers, status.Slots = buildServerTable(mergeServers(pool.Servers, cells))
+	status.addCatalog(pool.Servers)
 	status.IsIncomplete = status.IsIncomplete || slices.Contains(status.Servers.States, ServerUnknown)
 	status.Demand = computeDemand(&status)
 	return status
 }
 
-// selectCurrentCells returns a model's cells by index, without those that a deposed leader still hosts.
-func selectCurrentCells(model string, reports []memberReport) map[int]cell.CellStatus {
-	cells := map[int]cell.CellStatus{}
+func (status *PoolStatus) setActivity(activity *telemetry.Activity) {
+	activity.CountAcceptedLoad()
+	status.loadSamples = activity.Load.ListSamples(time.Now())
+	status.activity, status.LastHour = activity, summarizeTrend(&activity.LastHour)
+	status.Last10Seconds, status.LastMinute = summarizeWindow(&activity.Last10Seconds), summarizeWindow(&activity.LastMinute)
+}
+
+// cellKey names a cell of a pool.
+type cellKey struct {
+	index   int
+	profile profile.ID
+}
+
+// selectCurrentCells returns a model's cells, without those that a deposed leader still hosts.
+func selectCurrentCells(model string, reports []memberReport) map[cellKey]cell.CellStatus {
+	cells := map[cellKey]cell.CellStatus{}
 	for _, reported := range reports {
 		for _, hosted := range reported.Status.Cells {
-			if hosted.Model == model && hosted.Epoch >= cells[hosted.Index].Epoch {
-				cells[hosted.Index] = hosted
+			if key := (cellKey{hosted.Index, hosted.Profile}); hosted.Model == model && hosted.Epoch >= cells[key].Epoch {
+				cells[key] = hosted
 			}
 		}
 	}
@@ -167,8 +216,8 @@ type serverReport struct {
 
 // mergeServers returns each server's status by URL. A server that moves between cells
 // is reported by both: as draining by the old one, and in full by the new one.
-func mergeServers(configured []cell.Server, cells map[int]cell.CellStatus) map[string]serverReport {
-	servers := make(map[string]serverReport, len(configured))
+func mergeServers(listed *catalog.Pool, cells map[cellKey]cell.CellStatus) map[string]serverReport {
+	servers := make(map[string]serverReport, listed.CountServers())
 	for _, current := range cells {
 		for index, server := range current.Servers {
 			if _, isDuplicate := servers[server.URL]; !isDuplicate || server.State != cell.ServerDraining {
@@ -180,36 +229,49 @@ func mergeServers(configured []cell.Server, cells map[int]cell.CellStatus) map[s
 			}
 		}
 	}
-	for _, server := range configured {
-		if _, isReported := servers[server.URL]; !isReported {
-			servers[server.URL] = serverReport{ServerStatus: cell.ServerStatus{
-				URL: server.URL, State: ServerUnknown, SlotCounts: cell.SlotCounts{Down: server.Slots},
-			}}
+	for server := range listed.ListServers() {
+		reported, isReported := servers[server.URL]
+		if isReported {
+			applyCatalogState(&reported.ServerStatus, server)
+		} else {
+			reported.ServerStatus = cell.ServerStatus{
+				URL: server.URL, State: ServerUnknown, SlotCounts: cell.SlotCounts{Down: server.CountSlots()},
+			}
 		}
+		servers[server.URL] = reported
 	}
 	return servers
 }
 
-func buildServerTable(servers map[string]serverReport) (table ServerTable, total cell.SlotCounts) {
-	count := len(servers)
-	table = ServerTable{
-		URLs: slices.AppendSeq(make([]string, 0, count), maps.Keys(servers)), States: make([]cell.ServerState, count),
+func newServerTable(count int) ServerTable {
+	return ServerTable{
+		URLs: make([]string, count), States: make([]cell.ServerState, count),
 		Short: make([]int, count), Long: make([]int, count), Free: make([]int, count), Blocked: make([]int, count), Down: make([]int, count),
 		TokenInterval: make([]float64, count), Prefill: make([]float64, count), lateShares: make([]float64, count),
 		Faults: map[string]cell.ServerFault{},
 	}
-	slices.Sort(table.URLs)
-	for index, url := range table.URLs {
+}
+
+// setServer reverses GetServer.
+func (table *ServerTable) setServer(index int, server cell.ServerStatus) {
+	table.URLs[index], table.States[index] = server.URL, server.State
+	table.Short[index], table.Long[index] = server.Short, server.Long
+	table.Free[index], table.Blocked[index], table.Down[index] = server.Free, server.Blocked, server.Down
+	if server.Fault != "" {
+		table.Faults[server.URL] = server.Fault
+	}
+}
+
+func buildServerTable(servers map[string]serverReport) (table ServerTable, total cell.SlotCounts) {
+	table = newServerTable(len(servers))
+	for index, url := range slices.Sorted(maps.Keys(servers)) {
 		server := servers[url]
-		table.States[index], table.Short[index], table.Long[index] = server.State, server.Short, server.Long
-		table.Free[index], table.Blocked[index], table.Down[index] = server.Free, server.Blocked, server.Down
-		// A tenth of a millisecond is precise enough, and keeps the status of a large pool small.
+		server.URL = url
+		table.setServer(index, server.ServerStatus)
+		// These precisions suffice, and keep the status of a large pool small.
 		table.TokenInterval[index] = telemetry.ConvertToMilliseconds(server.TokenInterval.Round(time.Millisecond / 10))
 		table.Prefill[index] = telemetry.ConvertToMilliseconds(server.Prefill.Round(time.Millisecond))
-		table.lateShares[index] = server.LatePrefillShare
-		if server.Fault != "" {
-			table.Faults[url] = server.Fault
-		}
+		table.lateShares[index] = math.Round(100*server.LatePrefillShare) / 100
 		total.AddCounts(server.SlotCounts)
 	}
 	return table, total
@@ -234,7 +296,6 @@ func summarizeTrend(trend *telemetry.Trend) Trend {
 	return Trend{
 		TokenInterval: trend.TokenInterval.ComputeQuantiles(), Prefill: trend.Prefill.ComputeQuantiles(),
 		ArrivalCount: trend.ArrivalCount, CachedShare: computeShare(trend.CachedTokenCount, trend.PromptTokenCount),
-		TokensPerRequest:  computeShare(trend.ArrivalTokenCount+trend.ExcessTokenCount, float64(trend.ArrivalCount)),
 		ArrivalTokenCount: trend.ArrivalTokenCount,
 	}
 }

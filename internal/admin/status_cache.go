@@ -17,7 +17,6 @@ const statusLifetime = 900 * time.Millisecond
 
 // encodedStatus is an immutable ClusterStatus in both content encodings.
 type encodedStatus struct {
-	value             *ClusterStatus
 	plain, compressed []byte
 	expiryTime        time.Time
 }
@@ -37,8 +36,7 @@ func (cache *statusCache) getStatus(gather func() *ClusterStatus) (encodedStatus
 	if now.Before(cache.latest.expiryTime) {
 		return cache.latest, nil
 	}
-	value := gather()
-	plain, err := json.Marshal(value)
+	plain, err := json.Marshal(gather())
 	if err != nil {
 		return encodedStatus{}, err
 	}
@@ -51,7 +49,7 @@ func (cache *statusCache) getStatus(gather func() *ClusterStatus) (encodedStatus
 	if err = errors.Join(err, cache.compressor.Close()); err != nil {
 		return encodedStatus{}, err
 	}
-	cache.latest = encodedStatus{value, plain, compressed.Bytes(), now.Add(statusLifetime)}
+	cache.latest = encodedStatus{plain, compressed.Bytes(), now.Add(statusLifetime)}
 	return cache.latest, nil
 }
 

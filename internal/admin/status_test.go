@@ -3,7 +3,6 @@ package admin
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -11,12 +10,48 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lengthwise/internal/catalog"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/testing/testutil"
 )
 
 func newMemberReport(name string, shards []ShardStatus, cells ...cell.CellStatus) memberReport {
 	return memberReport{member: Member{Name: name}, report: report{Status: ReplicaStatus{Shards: shards, Status: cell.Status{Cells: cells}}}}
+}
+
+func buildPool(servers ...catalog.Server) Pool {
+	described := profile.Profile{Engine: profile.EngineVLLM, Model: "org/sim", ContextLength: 8192, ContinuesText: true}
+	built := catalog.Build(catalog.PoolSpec{Model: "sim", Profile: described, Servers: servers})
+	return Pool{Model: "sim", Servers: built.FindPool("sim")}
+}
+
+func TestStatusTellsWhyServersAreOutOfService(t *testing.T) {
+	pool, hosted := buildPool(
+		catalog.Server{URL: "http://a", Slots: 4},
+		catalog.Server{URL: "http://b", Slots: 4, State: catalog.Rejected, Reason: "it serves another model"},
+		catalog.Server{URL: "http://c", Slots: 4, State: catalog.Down, Reason: "connection refused", IsDraining: true},
+		catalog.Server{URL: "http://d", Slots: 1, HeldSlotCount: 3},
+	), cell.CellStatus{Model: "sim"}
+	for server := range pool.Servers.ListServers() {
+		hosted.Servers = append(hosted.Servers, cell.ServerStatus{
+			URL: server.URL, State: cell.ServerHealthy, SlotCounts: cell.SlotCounts{Long: 1, Free: server.Slots - 1},
+		})
+	}
+	status := mergeReports([]memberReport{newMemberReport("gw1", nil, hosted)}, []Pool{pool}, 0)
+	merged, table := &status.Pools[0], status.Pools[0].Servers
+	testutil.ExpectEqual(t, "states", "[healthy rejected draining healthy]", fmt.Sprint(table.States))
+	testutil.ExpectEqual(t, "profile indexes", "[0 -1 -1 0]", fmt.Sprint(table.ProfileIndexes))
+	testutil.ExpectEqual(t, "slots", cell.SlotCounts{Long: 4, Free: 3, Blocked: 3, Down: 6}, merged.Slots)
+	testutil.ExpectEqual(t, "fault", cell.FaultDown, table.Faults["http://c"])
+	testutil.ExpectEqual(t, "reason", "replies that started under another pool or URL hold 3 of its slots",
+		table.Reasons["http://d"])
+	testutil.ExpectEqual(t, "profile", "engine vllm, model org/sim, context 8,192, continues text",
+		merged.Profiles[0].Summary)
+	expected := Finding{"servers_rejected", SeverityWarning,
+		"1 of 4 servers rejected: b. The reason for b: it serves another model."}
+	testutil.ExpectEqual(t, "finding", expected, diagnosePool(status, merged).Findings[0])
 }
 
 func TestMergeIgnoresDeposedLeaderAndMarksMissingCell(t *testing.T) {
@@ -28,7 +63,7 @@ func TestMergeIgnoresDeposedLeaderAndMarksMissingCell(t *testing.T) {
 		{member: Member{Name: "gw10"}, err: transport.ErrUnreachable, isDown: true},
 		newMemberReport("gw2", []ShardStatus{{"gw2", 5}, {"gw10", 1}}, newCell(5, 1)),
 		newMemberReport("gw1", []ShardStatus{{"gw1", 4}, {"gw10", 1}}, newCell(4, 3)),
-	}, []Pool{{Pool: cell.Pool{Model: "sim", Servers: []cell.Server{{URL: "http://a", Slots: 4}, {URL: "http://b", Slots: 8}}}}, {}}, 2)
+	}, []Pool{buildPool(catalog.Server{URL: "http://a", Slots: 4}, catalog.Server{URL: "http://b", Slots: 8}), {}}, 2)
 
 	var replicas []string
 	for _, replica := range status.Replicas {
@@ -71,27 +106,4 @@ func TestConcurrentReadersShareOneGathering(t *testing.T) {
 		time.Sleep(statusLifetime)
 		expectGatherCount(3)
 	})
-}
-
-// BenchmarkStatusOf8000Servers covers the peers' encoding, the decoding, the merge and the response.
-func BenchmarkStatusOf8000Servers(b *testing.B) {
-	pool, hosted, random := Pool{Pool: cell.Pool{Model: "sim"}}, cell.CellStatus{Model: "sim"}, rand.New(rand.NewPCG(1, 1))
-	for index := range 8000 {
-		url, short, long := fmt.Sprintf("http://10.0.%d.%d:8000", index/250, index%250), random.IntN(7), 4+random.IntN(7)
-		pool.Servers = append(pool.Servers, cell.Server{URL: url, Slots: 16})
-		hosted.Servers = append(hosted.Servers, cell.ServerStatus{URL: url, State: cell.ServerHealthy, SlotCounts: cell.SlotCounts{Short: short, Long: long, Free: 16 - short - long}})
-	}
-	cache, sent := statusCache{permit: make(chan struct{}, 1)}, newMemberReport("gw1", nil, hosted)
-	for b.Loop() {
-		var received memberReport
-		if payload, err := json.Marshal(sent.report); err != nil || json.Unmarshal(payload, &received.report) != nil {
-			b.Fatal("the report does not survive its encoding")
-		}
-		cache.discardStatus()
-		if _, err := cache.getStatus(func() *ClusterStatus { return mergeReports([]memberReport{received}, []Pool{pool}, 20) }); err != nil {
-			b.Fatal(err)
-		}
-	}
-	b.ReportMetric(float64(len(cache.latest.plain)), "plain-bytes")
-	b.ReportMetric(float64(len(cache.latest.compressed)), "gzip-bytes")
 }

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"lengthwise/internal/batch"
+	"lengthwise/internal/catalog"
 	"lengthwise/internal/config"
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/telemetry"
@@ -24,6 +26,11 @@ type ClusterStatus struct {
 	RecentUnparsedRefusalCount uint64          `json:"recent_unparsed_refusal_count"`
 	Replicas                   []ReplicaHealth `json:"replicas"`
 	Pools                      []PoolStatus    `json:"pools"`
+	Batches                    batch.Overview  `json:"batches"`
+	// Frontends is absent without any.
+	Frontends []FrontendHealth `json:"frontends,omitempty"`
+	// Partitions is absent in a cluster without any. All other fields cover the whole cluster.
+	Partitions []PartitionStatus `json:"partitions,omitempty"`
 	// RemovedPools lists the pools that Replica's configuration lacks, while they have requests. It may be absent.
 	RemovedPools []PoolStatus `json:"removed_pools,omitempty"`
 }
@@ -52,8 +59,9 @@ type Member struct {
 // ReplicaHealth is one member's entry in a ClusterStatus. Its figures are zero if it did not answer.
 type ReplicaHealth struct {
 	Member
-	Zone  string       `json:"zone,omitempty"`
-	State ReplicaState `json:"state"`
+	Zone      string       `json:"zone,omitempty"`
+	Partition string       `json:"partition,omitempty"`
+	State     ReplicaState `json:"state"`
 	// Reason explains any state but ReplicaReady.
 	Reason        string `json:"reason,omitempty"`
 	LedShardCount int    `json:"led_shard_count"`
@@ -91,16 +99,21 @@ type ProcessStatus struct {
 type PoolStatus struct {
 	Model  string `json:"model"`
 	Policy string `json:"policy"`
-	// Continuation is prefill or none, or auto until the probe concludes.
+	// Continuation is prefill if any of Profiles continues replies, auto if there is no profile, and otherwise none.
 	Continuation string `json:"continuation"`
-	// ReasoningContinuation is field, markers or none, or auto likewise.
+	// ReasoningContinuation is the encoding of the newest profile that has one, or else auto or none likewise.
 	ReasoningContinuation string `json:"reasoning_continuation"`
-	// Engine is the engine that all identified servers run, or generic.
-	Engine      string  `json:"engine"`
-	MaxWait     float64 `json:"max_wait_ms"`
-	MaxPause    float64 `json:"max_pause_ms"`
-	MaxSlowdown float64 `json:"max_slowdown"`
-	CellCount   int     `json:"cell_count"`
+	// Engine is the engine of all of Profiles, or generic.
+	Engine string `json:"engine"`
+	// ServedModel and SourceError are described by catalog.PoolHeader.
+	ServedModel string `json:"served_model,omitempty"`
+	SourceError string `json:"source_error,omitempty"`
+	// Profiles lists those of the servers in service, oldest first.
+	Profiles    []ProfileStatus `json:"profiles"`
+	MaxWait     float64         `json:"max_wait_ms"`
+	MaxPause    float64         `json:"max_pause_ms"`
+	MaxSlowdown float64         `json:"max_slowdown"`
+	CellCount   int             `json:"cell_count"`
 	// IsIncomplete reports that a cell did not answer or is still recovering, so the counts may be too low.
 	IsIncomplete bool            `json:"is_incomplete"`
 	Slots        cell.SlotCounts `json:"slots"`
@@ -108,6 +121,8 @@ type PoolStatus struct {
 	// QueuedCount counts requests that wait for their first start, and PausedCount all other waiting requests.
 	QueuedCount int `json:"queued_count"`
 	PausedCount int `json:"paused_count"`
+	// YieldedCount counts the waiting requests of low priority, which those two omit.
+	YieldedCount int `json:"yielded_count"`
 	// These are described by scheduler.Status.
 	ClaimedSlotCount   int `json:"claimed_slot_count"`
 	PinnedSlotCount    int `json:"pinned_slot_count"`
@@ -124,6 +139,14 @@ type PoolStatus struct {
 	Diagnosis       Diagnosis   `json:"diagnosis"`
 	// ZoneLoss counts the slots that are not down. It is absent if no server has a zone.
 	ZoneLoss *config.ZoneLoss `json:"zone_loss,omitempty"`
+	// UnreportedBuckets lists the pool's buckets in the partitions that are down, whose servers may be missing here.
+	UnreportedBuckets []int `json:"unreported_buckets,omitempty"`
+
+	// loadSamples is newest first.
+	loadSamples []telemetry.LoadSample
+	// These are described by poolDetails.
+	activity       *telemetry.Activity
+	zoneSlotCounts map[string]int
 }
 
 // Statistics describes the requests that ended in a period. A request's true length is known only then.
@@ -149,8 +172,6 @@ type Trend struct {
 	Prefill           telemetry.Quantiles `json:"prefill"`
 	ArrivalCount      uint64              `json:"arrival_count"`
 	ArrivalTokenCount float64             `json:"arrival_token_count"`
-	// TokensPerRequest adds the unpredicted output to ArrivalTokenCount, and divides by ArrivalCount.
-	TokensPerRequest float64 `json:"tokens_per_request"`
 	// CachedShare is the part of the prompt tokens that the servers reported as cached.
 	CachedShare float64 `json:"cached_share"`
 }
@@ -160,14 +181,19 @@ type ClassStatistics struct {
 	Name string `json:"name"`
 	// FirstToken runs from the receipt of the request, and includes the server's own time.
 	FirstToken telemetry.Quantiles `json:"first_token"`
-	// SlotWait runs from acceptance to the first slot.
+	// SlotWait is the wait for the first slot, before and after the acceptance.
 	SlotWait telemetry.Quantiles `json:"slot_wait"`
 	// TokenTime is each reply's mean time per token, pauses included.
 	TokenTime telemetry.Quantiles `json:"token_time"`
 }
 
-// ServerUnknown is the state of a server whose cell did not answer. Its slots count as down.
-const ServerUnknown cell.ServerState = "unknown"
+// The states of a server beside those that a cell reports. Their slots count as down.
+const (
+	// ServerUnknown is the state of a server whose cell did not answer.
+	ServerUnknown  cell.ServerState = "unknown"
+	ServerPending                   = cell.ServerState(catalog.Pending)
+	ServerRejected                  = cell.ServerState(catalog.Rejected)
+)
 
 // ServerTable is the slot map by column, sorted by URL: index i of every list describes one server.
 // cell.SlotCounts defines the counts.
@@ -183,6 +209,10 @@ type ServerTable struct {
 	TokenInterval []float64 `json:"token_interval_ms"`
 	Prefill       []float64 `json:"prefill_ms"`
 	lateShares    []float64
+	// ProfileIndexes refers to PoolStatus.Profiles. It has -1 for a server that is not in service.
+	ProfileIndexes []int `json:"profile_index"`
+	// Reasons tells, by URL, why servers are out of service or have fewer slots than configured.
+	Reasons map[string]string `json:"reasons,omitempty"`
 	// Faults has an entry for the URL of each server with a fault.
 	Faults map[string]cell.ServerFault `json:"faults,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,10 +43,10 @@ type Timeline struct {
 	// Phases covers the time from 0 to Duration without gaps.
 	Phases    []TimelinePhase `json:"phases"`
 	Breakdown Breakdown       `json:"breakdown"`
-	// Silences holds the parts of attempts in which a streaming client got no output.
+	// Silences holds the latest parts of attempts, after the first token, in which no output was stored.
 	Silences []TimelineInterval `json:"silences"`
-	// DeliveryDelay is the time from FirstToken until DeliveryReplica had that token for the client. Like Silences,
-	// it is known only after the call has ended, and only while that replica remembers it. See telemetry.Delivery.
+	// DeliveryDelay is the time from FirstToken until DeliveryReplica had that token for the client. It
+	// is known only after the call has ended, and only while that replica remembers it. See telemetry.Delivery.
 	DeliveryDelay   float64 `json:"delivery_delay_ms,omitempty"`
 	DeliveryReplica string  `json:"delivery_replica,omitempty"`
 	// PinCause is a request.PinCause value if the reply cannot be preempted.
@@ -70,7 +71,7 @@ type TimelinePhase struct {
 	TimelineInterval
 }
 
-func (server *Server) getTimeline(call *http.Request) (*Timeline, error) {
+func (server *Server) getLocalTimeline(call *http.Request) (*Timeline, error) {
 	id, isValid := request.ParseID(strings.TrimSpace(call.PathValue("id")))
 	if !isValid {
 		return nil, newError(http.StatusBadRequest, "invalid request ID %.80q, expected req_ and 48 hexadecimal digits", call.PathValue("id"))
@@ -146,17 +147,18 @@ func buildTimeline(
 			TimelinePhase{phase, TimelineInterval{computeOffset(phase.Start), timeline.Duration}})
 	}
 	timeline.unservedCount = countUnservedAttempts(view.Summary)
-	var gaps []TimelineInterval
 	for _, reply := range deliveries {
 		if delay := telemetry.ConvertToMilliseconds(reply.value.Delay); delay > timeline.DeliveryDelay {
 			timeline.DeliveryDelay, timeline.DeliveryReplica = delay, reply.member.Name
 		}
-		for _, silence := range reply.value.Silences {
-			start, end := time.UnixMicro(silence.Start), time.UnixMicro(silence.End)
-			gaps = append(gaps, TimelineInterval{computeOffset(start), computeOffset(end)})
+	}
+	for _, silence := range append(slices.Clip(view.Silences), view.FindOpenSilence(now.UnixMicro())) {
+		if silence != nil {
+			start, end := time.UnixMicro(silence.StartTime), time.UnixMicro(silence.EndTime)
+			timeline.Silences = append(timeline.Silences, TimelineInterval{computeOffset(start), computeOffset(end)})
 		}
 	}
-	timeline.computeBreakdown(gaps, float64(view.OmittedPauseDuration)/1000)
+	timeline.computeBreakdown(float64(view.OmittedSilenceDuration)/1000, float64(view.OmittedPauseDuration)/1000)
 	timeline.Explanation = explainTimeline(timeline)
 	return timeline
 }

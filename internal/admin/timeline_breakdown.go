@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	kindDelivery transport.Kind = 98
 	// minOverheadMilliseconds is the shortest delay that an explanation mentions.
 	minOverheadMilliseconds = 20
+	// minSilentMilliseconds is the same for silences, which include the prefill after each pause.
+	minSilentMilliseconds = 1000
 )
 
 // Breakdown divides a Timeline's Duration, in milliseconds. Its fields sum to it.
@@ -26,7 +27,7 @@ type Breakdown struct {
 	// Prefill is the time in attempts before the first token.
 	Prefill    float64 `json:"prefill_ms"`
 	Generating float64 `json:"generating_ms"`
-	// Silent is the time in attempts that the Timeline's Silences cover.
+	// Silent is the time in attempts, after the first token, in which no output was stored.
 	Silent float64 `json:"silent_ms"`
 	Paused float64 `json:"paused_ms"`
 }
@@ -56,22 +57,19 @@ func (server *Server) handleDeliveryCall(_ context.Context, _ string, payload []
 func (server *Server) gatherDeliveries(ctx context.Context, id request.ID) []memberReply[telemetry.Delivery] {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	return callMembers(ctx, server, kindDelivery, id[:], func(context.Context) (telemetry.Delivery, error) {
+	const kind = transport.KindDeliveryTimeline
+	return callMembers(ctx, server, kind, id[:], func(context.Context) (telemetry.Delivery, error) {
 		return server.options.Recorder.FindDelivery(id), nil
 	})
 }
 
-// computeBreakdown sets Breakdown and Silences. gaps holds the periods in which a client got no output, and
-// omittedPause the pauses within a telemetry.PhaseOmitted.
-func (timeline *Timeline) computeBreakdown(gaps []TimelineInterval, omittedPause float64) {
+// computeBreakdown sets Breakdown. omittedSilence sums the silences before those in Silences, and omittedPause the
+// pauses within a telemetry.PhaseOmitted.
+func (timeline *Timeline) computeBreakdown(omittedSilence, omittedPause float64) {
 	breakdown, beforeFirstToken := &timeline.Breakdown, TimelineInterval{EndOffset: timeline.Duration}
 	if timeline.FirstToken != nil {
 		beforeFirstToken.EndOffset = *timeline.FirstToken
 	}
-	// Several readers report the same silence, so each gap counts only from the end of those before it.
-	slices.SortFunc(gaps, func(left, right TimelineInterval) int {
-		return cmp.Compare(left.StartOffset, right.StartOffset)
-	})
 	for _, phase := range timeline.Phases {
 		duration := phase.getDuration()
 		switch phase.Kind {
@@ -87,20 +85,17 @@ func (timeline *Timeline) computeBreakdown(gaps []TimelineInterval, omittedPause
 		case telemetry.PhaseOmitted:
 			breakdown.Paused += min(duration, omittedPause)
 			duration -= min(duration, omittedPause)
-		default:
-			remainder := phase.intersect(TimelineInterval{beforeFirstToken.EndOffset, timeline.Duration})
-			for _, gap := range gaps {
-				if silence := remainder.intersect(gap); silence.getDuration() > 0 {
-					timeline.Silences, remainder.StartOffset = append(timeline.Silences, silence), silence.EndOffset
-					breakdown.Silent += silence.getDuration()
-					duration -= silence.getDuration()
-				}
-			}
 		}
 		prefill := min(duration, phase.intersect(beforeFirstToken).getDuration())
 		breakdown.Prefill += prefill
 		breakdown.Generating += duration - prefill
 	}
+	silent := omittedSilence
+	for _, silence := range timeline.Silences {
+		silent += silence.getDuration()
+	}
+	breakdown.Silent = min(silent, breakdown.Generating) // The clocks of two leaders can differ.
+	breakdown.Generating -= breakdown.Silent
 }
 
 // explainTimeline says in words where the time went.
@@ -136,8 +131,11 @@ func explainTimeline(timeline *Timeline) string {
 		addSentence("It was paused %s, for %s, by %s.",
 			formatQuantity(pauseCount, "time"), FormatDuration(breakdown.Paused), strings.Join(causes, " and "))
 	}
-	if breakdown.Silent >= minOverheadMilliseconds {
-		addSentence("For %s it held a slot while its client got no output.", FormatDuration(breakdown.Silent))
+	if breakdown.Silent >= minSilentMilliseconds {
+		addSentence("For %s it held a slot without output.", FormatDuration(breakdown.Silent))
+		if timeline.FinishReason == "tool_calls" {
+			addSentence("A tool call is withheld until it is complete.")
+		}
 	}
 	outcome := "It is " + timeline.Status
 	switch timeline.Status {
@@ -158,9 +156,13 @@ func explainTimeline(timeline *Timeline) string {
 // From the start on, every attempt but the last was interrupted.
 func countPauses(timeline *Timeline) (pauseCount int, causes []string) {
 	listedCounts := map[string]int{}
+	var unreachableReplicas []string
 	for _, phase := range timeline.Phases {
 		if phase.Kind == telemetry.PhaseAttempt && phase.AttemptNumber > timeline.unservedCount {
 			listedCounts[phase.StopReason]++
+			if name := phase.UnreachableReplica; name != "" && !slices.Contains(unreachableReplicas, name) {
+				unreachableReplicas = append(unreachableReplicas, name)
+			}
 		}
 	}
 	pauseCount = int(timeline.AttemptCount) - timeline.unservedCount - listedCounts[""] - listedCounts["finished"]
@@ -175,6 +177,9 @@ func countPauses(timeline *Timeline) (pauseCount int, causes []string) {
 	addCause(listedCounts["server_busy"], "busy server")
 	addCause(listedCounts["leader_changed"], "leader change")
 	addCause(listedCounts[telemetry.StopReasonDisconnected], "client disconnect")
+	if otherCount -= listedCounts[telemetry.StopReasonUnreachable]; len(unreachableReplicas) > 0 {
+		causes = append(causes, "the loss of contact with replica "+formatNames(unreachableReplicas))
+	}
 	addCause(otherCount, "other interruption")
 	return pauseCount, causes
 }

@@ -7,6 +7,7 @@ import (
 
 	"lengthwise/internal/request"
 	"lengthwise/internal/telemetry"
+	"lengthwise/internal/testing/testutil"
 )
 
 // requestScript applies log records at offsets in milliseconds from the request's receipt.
@@ -23,12 +24,26 @@ func acceptRequest(offset int) *requestScript {
 	return &requestScript{request.NewView(newEntry(offset), &request.Accept{Id: id[:], Spec: &request.Spec{}}, 1)}
 }
 
-// runAttempt ends the request if reason is FINISHED.
+// generateTokens adds one token at start, every 100 ms after it, and at end.
+func (script *requestScript) generateTokens(start, end int) {
+	for offset := start; offset < end+100; offset += 100 {
+		script.ApplyFragment(newEntry(min(offset, end)), request.Fragment{Attempt: script.AttemptCount, TokenCount: 1})
+	}
+}
+
+func (script *requestScript) startAttempt(start int) {
+	script.ApplyStart(newEntry(start), &request.Start{Attempt: script.AttemptCount + 1})
+}
+
 func (script *requestScript) runAttempt(start, firstToken, end int, reason request.StopReason) {
-	number := script.AttemptCount + 1
-	script.ApplyStart(newEntry(start), &request.Start{Attempt: number})
-	script.ApplyFragment(newEntry(firstToken), request.Fragment{Attempt: number, TokenCount: 400})
-	if reason == request.StopReason_FINISHED {
+	script.startAttempt(start)
+	script.generateTokens(firstToken, end)
+	script.endAttempt(end, reason)
+}
+
+// endAttempt ends the request if reason is FINISHED.
+func (script *requestScript) endAttempt(end int, reason request.StopReason) {
+	if number := script.AttemptCount; reason == request.StopReason_FINISHED {
 		script.ApplyFinish(newEntry(end), &request.Finish{Attempt: number, Result: &request.Result{}})
 	} else {
 		script.ApplyStop(newEntry(end), &request.Stop{Attempt: number, Reason: reason})
@@ -38,13 +53,14 @@ func (script *requestScript) runAttempt(start, firstToken, end int, reason reque
 func TestTimelineAccountsForWholeDuration(t *testing.T) {
 	script := acceptRequest(800)
 	script.runAttempt(2300, 2440, 9000, request.StopReason_PREEMPTED)
-	script.runAttempt(11_000, 11_000, 14_300, request.StopReason_SERVER_FAILED)
+	script.startAttempt(11_000)
+	script.generateTokens(11_000, 12_000)
+	script.endAttempt(14_300, request.StopReason_SERVER_FAILED)
 	script.runAttempt(14_800, 14_900, 30_000, request.StopReason_FINISHED)
-	// The gap covers the failing server's silence, the pause and the next prefill. Two readers saw it.
-	gaps := []telemetry.Interval{{Start: newEntry(12_000).WallTime, End: newEntry(14_900).WallTime}}
+	// The silences are the failing server's and the next prefill.
 	timeline := buildTimeline(script.View, "", []memberReply[telemetry.Delivery]{
-		{member: Member{Name: "gw1"}, value: telemetry.Delivery{Silences: gaps}},
-		{member: Member{Name: "gw2"}, value: telemetry.Delivery{Delay: 1400 * time.Millisecond, Silences: gaps}},
+		{member: Member{Name: "gw1"}},
+		{member: Member{Name: "gw2"}, value: telemetry.Delivery{Delay: 1400 * time.Millisecond}},
 	}, receiveTime)
 	expected := Breakdown{Accepting: 800, Queued: 1500, Prefill: 140, Generating: 22_660, Silent: 2400, Paused: 2500}
 	if timeline.Breakdown != expected || timeline.Duration != 30_000 || len(timeline.Silences) != 2 {
@@ -52,8 +68,8 @@ func TestTimelineAccountsForWholeDuration(t *testing.T) {
 	}
 	const explanation = "The upload, the search for a leader and admission took 800 ms. It waited 1.5 s for a slot, " +
 		"and the server took 140 ms to the first token. Replication and delivery through gw2 added 1.4 s. It was " +
-		"paused 2 times, for 2.5 s, by 1 preemption and 1 server failure. For 2.4 s it held a slot while its client " +
-		"got no output. It completed after 30 s, with 1,200 tokens."
+		"paused 2 times, for 2.5 s, by 1 preemption and 1 server failure. For 2.4 s it held a slot without output. " +
+		"It completed after 30 s, with 230 tokens."
 	if timeline.Explanation != explanation {
 		t.Errorf("expected %q, actual %q", explanation, timeline.Explanation)
 	}
@@ -70,9 +86,21 @@ func TestTimelineSumsPausesOfOmittedAttempts(t *testing.T) {
 	}
 	timeline := buildTimeline(script.View, "", nil, receiveTime.Add(40*time.Second))
 	const explanation = "paused 40 times, for 28 s, by 39 preemptions and 1 other interruption."
-	if expected := (Breakdown{Prefill: 100, Generating: 11_900, Paused: 28_000}); timeline.Breakdown != expected ||
+	if expected := (Breakdown{Prefill: 100, Generating: 8000, Silent: 3900, Paused: 28_000}); timeline.Breakdown != expected ||
 		!strings.Contains(timeline.Explanation, explanation) {
 		t.Errorf("expected %+v and %q, actual %+v and %q",
 			expected, explanation, timeline.Breakdown, timeline.Explanation)
 	}
+}
+
+func TestTimelineShowsHangWhileItLastsAndAfterwards(t *testing.T) {
+	script := acceptRequest(0)
+	script.startAttempt(0)
+	script.generateTokens(100, 3100)
+	testutil.ExpectEqual(t, "breakdown during the hang", Breakdown{Prefill: 100, Generating: 3000, Silent: 6900},
+		buildTimeline(script.View, "", nil, receiveTime.Add(10*time.Second)).Breakdown)
+	script.generateTokens(24_100, 27_100)
+	script.endAttempt(27_100, request.StopReason_FINISHED)
+	testutil.ExpectEqual(t, "breakdown after the hang", Breakdown{Prefill: 100, Generating: 6000, Silent: 21_000},
+		buildTimeline(script.View, "", nil, receiveTime.Add(time.Minute)).Breakdown)
 }

@@ -22,6 +22,6 @@ func TestTimelineOfUnservedRequestHasNoPause(t *testing.T) {
 
 	script.runAttempt(4000, 4100, 5000, request.StopReason_FINISHED)
 	testutil.ExpectEqual(t, "explanation of a late start", "It waited 4 s for a slot, and the server took 100 ms to the "+
-		"first token. While it was queued, servers did not take 40 attempts. It completed after 5 s, with 400 tokens.",
+		"first token. While it was queued, servers did not take 40 attempts. It completed after 5 s, with 10 tokens.",
 		buildTimeline(script.View, "", nil, receiveTime).Explanation)
 }

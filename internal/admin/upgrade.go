@@ -32,7 +32,7 @@ func (server *Server) getVersions() Versions {
 	return Versions{server.options.Node.GetClusterVersion(), transport.LatestVersion}
 }
 
-func (server *Server) finalizeUpgrade(call *http.Request) (Versions, error) {
+func (server *Server) finalizePartition(call *http.Request) (Versions, error) {
 	server.options.Logger.Info("operator requested to finalize the upgrade", "client", call.RemoteAddr)
 	ctx, cancel := context.WithTimeout(call.Context(), majorityTimeout)
 	defer cancel()

@@ -15,7 +15,7 @@ func addZones(status *ClusterStatus, zoneByReplica map[string]string, pools []Po
 	status.ZoneLoss = config.ComputeZoneLoss(readyCounts, len(status.Replicas))
 	for poolIndex, pool := range pools {
 		zoneByURL := map[string]string{}
-		for _, server := range pool.Servers {
+		for server := range pool.Servers.ListServers() {
 			zoneByURL[server.URL] = server.Zone
 		}
 		table, slotCounts, totalCount := status.Pools[poolIndex].Servers, map[string]int{}, 0
@@ -24,6 +24,7 @@ func addZones(status *ClusterStatus, zoneByReplica map[string]string, pools []Po
 			slotCounts[zoneByURL[url]] += count
 			totalCount += count + table.Down[index]
 		}
+		status.Pools[poolIndex].zoneSlotCounts = slotCounts
 		status.Pools[poolIndex].ZoneLoss = config.ComputeZoneLoss(slotCounts, totalCount)
 	}
 }

@@ -3,6 +3,7 @@
 package alias
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -10,47 +11,69 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"lengthwise/internal/config"
+	"lengthwise/internal/request"
 )
 
 // Target is where a request runs.
 type Target struct {
 	// Pool is the model of the pool whose scheduler and servers run the request.
 	Pool string
-	// Model is the name that the server receives: Pool, or one of its adapters.
+	// Model is Pool, or one of its adapters.
 	Model string
+	// UpstreamModel is set if the servers know Model under another name.
+	UpstreamModel string
+	// Endpoint is the only one of an embedding or rerank pool, and otherwise request.Endpoint_CHAT.
+	Endpoint request.Endpoint
 }
+
+// GetServerName returns the name that the server receives.
+func (target Target) GetServerName() string { return cmp.Or(target.UpstreamModel, target.Model) }
 
 type weightedTarget struct {
 	Target
 	weight float64
 }
 
-// Route holds the targets of one name. It has at least one, and all have a positive weight.
-type Route []weightedTarget
+// Route tells where the requests for one name run.
+type Route struct {
+	// Targets has at least one element, and all have a positive weight.
+	Targets []weightedTarget
+	// Fallbacks follow the selected target, in this order.
+	Fallbacks []Target
+}
+
+func newSingleRoute(target Target) *Route { return &Route{Targets: []weightedTarget{{target, 1}}} }
 
 // Table is immutable. A nil Table has no names.
 type Table struct {
-	routeByName map[string]Route
+	routeByName map[string]*Route
 	// names omits the patterns, and patterns holds them, the longest first.
 	names, patterns []string
 }
 
-// NewTable returns nil if the parsed configuration has neither aliases nor adapters.
+// NewTable returns nil if the parsed configuration has only generation pools under their own names.
 func NewTable(configuration *config.Config) *Table {
-	table, poolByModel := &Table{routeByName: map[string]Route{}}, map[string]string{}
+	table, targetByModel := &Table{routeByName: map[string]*Route{}}, map[string]Target{}
 	for _, pool := range configuration.Pools {
-		poolByModel[pool.Model] = pool.Model
+		endpoint := pool.GetEndpoint()
+		targetByModel[pool.Model] = Target{pool.Model, pool.Model, pool.UpstreamModel, endpoint}
+		if pool.UpstreamModel != "" || endpoint.IsForwarded() {
+			table.routeByName[pool.Model] = newSingleRoute(targetByModel[pool.Model])
+		}
 		for _, adapter := range pool.Adapters {
-			poolByModel[adapter] = pool.Model
-			table.addRoute(adapter, Route{{Target{pool.Model, adapter}, 1}})
+			targetByModel[adapter] = Target{Pool: pool.Model, Model: adapter, Endpoint: endpoint}
+			table.addRoute(adapter, newSingleRoute(targetByModel[adapter]))
 		}
 	}
 	for _, alias := range configuration.Aliases {
-		var route Route
+		route := &Route{}
 		for _, target := range alias.Targets {
 			if target.Weight > 0 {
-				route = append(route, weightedTarget{Target{poolByModel[target.Model], target.Model}, target.Weight})
+				route.Targets = append(route.Targets, weightedTarget{targetByModel[target.Model], target.Weight})
 			}
+		}
+		for _, fallback := range alias.Fallbacks {
+			route.Fallbacks = append(route.Fallbacks, targetByModel[fallback])
 		}
 		table.addRoute(alias.Name, route)
 	}
@@ -61,7 +84,7 @@ func NewTable(configuration *config.Config) *Table {
 	return table
 }
 
-func (table *Table) addRoute(name string, route Route) {
+func (table *Table) addRoute(name string, route *Route) {
 	if table.routeByName[name] = route; strings.HasSuffix(name, "*") {
 		table.patterns = append(table.patterns, name)
 	} else {
@@ -83,8 +106,8 @@ func (table *Table) AppendNames(poolModels []string) []string {
 	return names
 }
 
-// FindRoute returns nil if name is unknown, or is a pool's model that no alias of that exact name replaces.
-func (table *Table) FindRoute(name string, isPoolModel bool) Route {
+// FindRoute returns nil if name is unknown, or is a generation pool's model that reaches its servers unchanged.
+func (table *Table) FindRoute(name string, isPoolModel bool) *Route {
 	if table == nil {
 		return nil
 	}
@@ -101,9 +124,9 @@ func (table *Table) FindRoute(name string, isPoolModel bool) Route {
 
 // SelectTarget uses weighted rendezvous hashing: each target draws an exponential variate with its weight as the
 // rate, and the smallest wins. Raising one weight therefore moves conversations only to that target.
-func (route Route) SelectTarget(conversationKey uint64) (selected Target) {
+func (route *Route) SelectTarget(conversationKey uint64) (selected Target) {
 	smallestVariate := math.Inf(1)
-	for index, target := range route {
+	for index, target := range route.Targets {
 		var digest xxhash.Digest
 		digest.ResetWithSeed(conversationKey)
 		_, _ = digest.WriteString(target.Model) // Documented never to fail.
@@ -113,4 +136,15 @@ func (route Route) SelectTarget(conversationKey uint64) (selected Target) {
 		}
 	}
 	return selected
+}
+
+// ListTargets returns selected, followed by the other fallbacks.
+func (route *Route) ListTargets(selected Target) []Target {
+	targets := append(make([]Target, 0, 1+len(route.Fallbacks)), selected)
+	for _, fallback := range route.Fallbacks {
+		if fallback != selected {
+			targets = append(targets, fallback)
+		}
+	}
+	return targets
 }

@@ -27,12 +27,13 @@ func TestExactNamesPrecedePoolsAndPoolsPrecedePatterns(t *testing.T) {
 	table := buildTable(t, `{name: "*", model: v1}, {name: "claude-*", model: v2}, {name: claude-x, model: sql},
   {name: v1, model: v2}`)
 	for name, expected := range map[string]Target{
-		"claude-x": {"v1", "sql"}, "claude-y": {"v2", "v2"}, "other": {"v1", "v1"}, "sql": {"v1", "sql"},
-		"v1": {"v2", "v2"}, "v2": {},
+		"claude-x": {Pool: "v1", Model: "sql"}, "claude-y": {Pool: "v2", Model: "v2"}, "other": {Pool: "v1", Model: "v1"},
+		"sql": {Pool: "v1", Model: "sql"}, "v1": {Pool: "v2", Model: "v2"},
 	} {
 		route := table.FindRoute(name, strings.HasPrefix(name, "v"))
 		testutil.ExpectEqual(t, "target of "+name, expected, route.SelectTarget(1))
 	}
+	testutil.ExpectEqual(t, "route of v2", nil, table.FindRoute("v2", true))
 	testutil.ExpectEqual(t, "names", "v1 v2 sql claude-x", strings.Join(table.AppendNames([]string{"v1", "v2"}), " "))
 }
 

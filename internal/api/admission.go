@@ -2,28 +2,29 @@ package api
 
 import (
 	"errors"
-	"net/http"
+	"time"
 
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/request"
 )
 
 func newSaturationRefusal() *request.RefusedError {
-	return &request.RefusedError{
-		Cause: "cpu", Reason: "this gateway replica's CPU is saturated", RetryAfter: overload.DrawRetryAfter(),
+	return &request.RefusedError{Cause: overload.RefusalCause, Reason: "this gateway replica's CPU is saturated"}
+}
+
+// scheduleRetry sets the delay of a refusal for CPU, also of a leader's: only this replica sees its clients return.
+func (call *call) scheduleRetry(key string, body []byte, err error) {
+	if refusal, ok := errors.AsType[*request.RefusedError](err); ok && refusal.Cause == overload.RefusalCause {
+		refusal.RetryAfter = call.server.scheduleRetry(key, body)
 	}
 }
 
-// waitForIntake paces an HTTP/1 call over TLS, whose class screenRequests cannot see.
-func (call *call) waitForIntake() {
-	if call.request.TLS == nil || call.isMultiplexed() {
-		return
+// scheduleRetry recognizes a client by its key, or else by its body.
+func (server *Server) scheduleRetry(key string, body []byte) time.Duration {
+	if key == "" {
+		return server.options.Gate.ScheduleRetry(body)
 	}
-	class := overload.Urgent
-	if call.request.Method == http.MethodPost && call.request.PathValue("id") == "" && IsFromStart(call.request) {
-		class = overload.Unscreened
-	}
-	call.server.options.Gate.WaitForIntake(class)
+	return server.options.Gate.ScheduleRetry([]byte(key))
 }
 
 // enterGate waits until the replica has CPU time for a new submission. leaveGate must follow, also after an error.

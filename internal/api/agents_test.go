@@ -14,24 +14,6 @@ import (
 
 const streamingResponseBody = `{"model":"sim","input":"Hi","stream":true}`
 
-func TestNewFormatsWaitForClusterVersion3(t *testing.T) {
-	runWithFixture(t, Options{}, func(f *fixture) {
-		f.backend.onSubmit = completeImmediately
-		thinkingBody := strings.Replace(messagesBody, "{", `{"thinking":{"type":"adaptive","display":"omitted"},`, 1)
-		for isUpgrading, expected := range map[bool]string{true: "\x03\x04\x05", false: "\x06\x07\x07"} {
-			f.backend.isUpgrading = isUpgrading
-			var formats []byte
-			for _, call := range [][2]string{
-				{responsesPath, streamingResponseBody}, {messagesPath, messagesBody}, {messagesPath, thinkingBody},
-			} {
-				f.sendPost(call[0], call[1]).readBody(http.StatusOK)
-				formats = append(formats, getFormat(f.backend.getLatest().spec))
-			}
-			testutil.ExpectEqual(f, "formats", expected, string(formats))
-		}
-	})
-}
-
 func TestContextOverflowHasItsCodeBeforeAndAfterHeaders(t *testing.T) {
 	runWithFixture(t, Options{}, func(f *fixture) {
 		f.backend.onSubmit = func(stored *fakeRequest) { stored.setFailure(400, openai.CodeContextExceeded) }
@@ -84,9 +66,9 @@ func TestCountTokensAsksServerOrEstimates(t *testing.T) {
 	}
 	runWithFixture(t, Options{CountPromptTokens: countTokens}, func(f *fixture) {
 		const path = messagesPath + "/count_tokens"
-		for text, expected := range map[string]string{"known": "42", "four more tokens": "8"} {
+		for text, expected := range map[string]string{"known": "[42]", "four more tokens": `[8,["input_tokens"]]`} {
 			body := f.sendPost(path, `{"model":"sim","messages":[{"role":"user","content":"`+text+`"}]}`).readBody(200)
-			assertFields(f, body, map[string]string{"input_tokens": expected})
+			assertFields(f, body, map[string]string{"[input_tokens,estimated]": expected})
 		}
 		body := f.sendPost(path, strings.Replace(messagesBody, "sim", "other", 1)).readBody(http.StatusNotFound)
 		assertFields(f, body, map[string]string{"error.type": `"not_found_error"`})

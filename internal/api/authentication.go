@@ -1,9 +1,11 @@
 package api
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
 	"net/http"
+	"slices"
 	"strings"
 
 	"lengthwise/internal/api/directory"
@@ -14,20 +16,32 @@ import (
 // AnonymousCaller is the caller of every request when no API keys are configured.
 const AnonymousCaller = request.AnonymousCaller
 
-type credential struct {
-	keyDigest [sha256.Size]byte
-	caller    string
+// KeyDigest is an API key in a form that a client cannot present.
+type KeyDigest struct {
+	Digest []byte `json:"sha256"`
+	Caller string `json:"caller"`
 }
 
-type authenticator []credential
+type authenticator []KeyDigest
+
+// DigestKeys converts Options.APIKeys. Equal maps give equal lists.
+func DigestKeys(callersByKey map[string]string) (digests []KeyDigest) {
+	for key, caller := range callersByKey {
+		digest := sha256.Sum256([]byte(key))
+		digests = append(digests, KeyDigest{digest[:], caller})
+	}
+	slices.SortFunc(digests, func(left, right KeyDigest) int { return bytes.Compare(left.Digest, right.Digest) })
+	return digests
+}
 
 // SetAPIKeys replaces Options.APIKeys for later calls. An empty map turns authentication off.
 func (server *Server) SetAPIKeys(callersByKey map[string]string) {
-	var credentials authenticator
-	for key, caller := range callersByKey {
-		credentials = append(credentials, credential{sha256.Sum256([]byte(key)), caller})
-	}
-	server.authenticator.Store(&credentials)
+	server.SetKeyDigests(DigestKeys(callersByKey))
+}
+
+// SetKeyDigests is SetAPIKeys for a process that does not have the keys.
+func (server *Server) SetKeyDigests(digests []KeyDigest) {
+	server.authenticator.Store((*authenticator)(&digests))
 }
 
 // findCaller compares key with every credential in constant time.
@@ -35,13 +49,13 @@ func (credentials authenticator) findCaller(key string) (string, bool) {
 	keyDigest := sha256.Sum256([]byte(key))
 	matchIndex := -1
 	for index := range credentials {
-		isEqual := subtle.ConstantTimeCompare(credentials[index].keyDigest[:], keyDigest[:])
+		isEqual := subtle.ConstantTimeCompare(credentials[index].Digest, keyDigest[:])
 		matchIndex = subtle.ConstantTimeSelect(isEqual, index, matchIndex)
 	}
 	if matchIndex < 0 {
 		return "", false
 	}
-	return credentials[matchIndex].caller, true
+	return credentials[matchIndex].Caller, true
 }
 
 func (credentials authenticator) findFirstCaller(keys []string) (string, bool) {
@@ -65,6 +79,9 @@ func requireCaller(next handler) handler {
 }
 
 func (call *call) identifyCaller() (string, error) {
+	if err := call.checkProxyCluster(); err != nil {
+		return "", err
+	}
 	header, credentials := call.request.Header, *call.server.authenticator.Load()
 	if len(credentials) == 0 {
 		if header.Get(directory.ExposedHeader) != "" {

@@ -20,8 +20,9 @@ type fakeBackend struct {
 	idsByKey map[[2]string]request.ID
 	latest   *fakeRequest
 	// err, if set, is the result of every Backend call.
-	err         error
-	isUpgrading bool
+	err error
+	// errorsByID holds the result of the calls for single requests.
+	errorsByID map[request.ID]error
 	// onSubmit, if set, runs for each new request before Submit returns.
 	onSubmit func(*fakeRequest)
 }
@@ -96,6 +97,11 @@ func (backend *fakeBackend) GetKeptBody(ctx context.Context, caller string, id r
 	return view.GetSpec().GetBody(), err
 }
 
+func (backend *fakeBackend) CheckStored(ctx context.Context, caller string, id request.ID) error {
+	_, err := backend.Get(ctx, caller, id)
+	return err
+}
+
 func (backend *fakeBackend) getLatest() *fakeRequest {
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
@@ -109,8 +115,10 @@ func (backend *fakeBackend) updateRequest(caller string, id request.ID, update f
 	switch {
 	case backend.err != nil:
 		return backend.err
+	case backend.errorsByID[id] != nil:
+		return backend.errorsByID[id]
 	case exists && stored == nil:
-		return request.ErrExpired
+		return request.ErrDeleted
 	case !exists || stored.spec.Caller != caller:
 		return request.ErrNotFound
 	}
@@ -135,15 +143,16 @@ func (backend *fakeBackend) Cancel(_ context.Context, caller string, id request.
 	return backend.updateRequest(caller, id, func(stored *fakeRequest) { stored.setFailure(409, "cancelled") })
 }
 
-func (backend *fakeBackend) Delete(_ context.Context, caller string, id request.ID) error {
-	return backend.updateRequest(caller, id, func(*fakeRequest) { backend.requests[id] = nil })
+func (backend *fakeBackend) Release(_ context.Context, caller string, id request.ID) error {
+	return backend.updateRequest(caller, id, func(*fakeRequest) {})
 }
 
-func (backend *fakeBackend) GetClusterVersion() int {
-	if backend.isUpgrading {
-		return 2
-	}
-	return 3
+func (*fakeBackend) Forward(_ context.Context, call *request.ForwardedCall) (*request.ForwardedResult, error) {
+	return &request.ForwardedResult{Body: call.Spec.Body}, nil
+}
+
+func (backend *fakeBackend) Delete(_ context.Context, caller string, id request.ID) error {
+	return backend.updateRequest(caller, id, func(*fakeRequest) { backend.requests[id] = nil })
 }
 
 func (backend *fakeBackend) CheckReady() error { return backend.err }
@@ -178,7 +187,9 @@ func (stored *fakeRequest) appendTokens(tokens ...string) {
 func (stored *fakeRequest) setResult(status request.Status, result *request.Result) {
 	stored.applyChange(func() {
 		if previous := stored.committed; previous.Result == nil {
-			result.Usage = &request.Usage{PromptTokenCount: 7, CompletionTokenCount: uint32(previous.TokenCount)}
+			if result.Usage == nil {
+				result.Usage = &request.Usage{PromptTokenCount: 7, CompletionTokenCount: uint32(previous.TokenCount)}
+			}
 			stored.committed.Summary = &request.Summary{
 				Spec: stored.spec, Status: status, Result: result, AcceptTime: previous.AcceptTime, FinishTime: time.Now().UnixMicro(),
 			}

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/base/multiplex"
 	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/fit"
 	"lengthwise/internal/telemetry"
 )
 
@@ -20,12 +22,14 @@ var errAborted = errors.New("response aborted")
 
 // call is the state of one HTTP exchange.
 type call struct {
-	server     *Server
-	backend    Backend
-	protocol   Protocol
-	writer     http.ResponseWriter
-	request    *http.Request
-	connection clientConnection
+	server   *Server
+	backend  Backend
+	protocol Protocol
+	writer   http.ResponseWriter
+	// multiplexed is writer over HTTP/2, and otherwise nil.
+	multiplexed *multiplex.Stream
+	request     *http.Request
+	connection  clientConnection
 	// observation also holds the call's caller and request ID.
 	observation   telemetry.Observation
 	hasUnreadBody bool
@@ -49,13 +53,7 @@ func (server *Server) adaptHandler(route string, protocol Protocol, handle handl
 			reader:        readerMemory{reservation: server.readers.NewReservation()},
 		}
 		defer call.releaseReader()
-		if call.isMultiplexed() {
-			server.multiplexedCalls.RLock()
-			defer server.multiplexedCalls.RUnlock()
-			if httpRequest.Context().Err() != nil { // Close may have returned.
-				panic(http.ErrAbortHandler)
-			}
-		}
+		call.multiplexed, _ = writer.(*multiplex.Stream)
 		call.runHandler(handle)
 		if observe := server.options.Observer; observe != nil {
 			call.observation.Duration = time.Since(call.observation.StartTime)
@@ -68,14 +66,13 @@ func (server *Server) adaptHandler(route string, protocol Protocol, handle handl
 }
 
 func (call *call) runHandler(handle handler) {
-	call.waitForIntake()
 	limits := &call.server.options.Limits
 	if call.hasUnreadBody { // net/http clears the deadline at the end of the body.
 		_ = http.NewResponseController(call.writer).SetReadDeadline(call.observation.StartTime.Add(limits.BodyTimeout))
 	}
 	exceedsCallLimit := false
 	if call.isMultiplexed() {
-		exceedsCallLimit = call.server.multiplexedCallCount.Add(1) > int64(limits.MaxConnections)
+		exceedsCallLimit = call.server.multiplexedCallCount.Add(1) > int64(limits.maxStreamCount)
 		defer call.server.multiplexedCallCount.Add(-1)
 	}
 	if call.applyCORS() {
@@ -89,7 +86,8 @@ func (call *call) runHandler(handle handler) {
 	// A failed liveness probe would restart a busy replica.
 	case (call.connection.exceedsLimit || exceedsCallLimit) && call.observation.Route != healthRoute:
 		err = call.newCapacityError("too_many_connections",
-			"This replica has reached its limit of %d connections or HTTP/2 streams, or of open files.", limits.MaxConnections)
+			"This replica has reached its limit of %d connections or %d HTTP/2 streams, or of open files.",
+			limits.MaxConnections, limits.maxStreamCount)
 	case countHeaderBytes(call.request) > limits.MaxHeaderBytes:
 		err = newError(http.StatusRequestHeaderFieldsTooLarge, "headers_too_large",
 			"The request's URL and headers exceed the limit of %d bytes.", limits.MaxHeaderBytes)
@@ -130,7 +128,15 @@ func (call *call) getView() (request.View, error) {
 		return view, err
 	}
 	call.recordView(view)
-	return view, call.admitReader(view, call.observation.Stream)
+	return hideRestartableOutput(view), call.admitReader(view, call.observation.Stream)
+}
+
+// hideRestartableOutput removes the output of an unfinished request whose reply may yet start again on other servers.
+func hideRestartableOutput(view request.View) request.View {
+	if !view.IsFinished() && fit.CanRestart(view.Spec) {
+		view.Output = nil
+	}
+	return view
 }
 
 // pollView is getView for a status call.
@@ -191,10 +197,12 @@ func (call *call) writeJSON(status int, body []byte) error {
 	return nil
 }
 
-// writeData extends the deadline after each part, so that a client which keeps reading gets data of any size.
-func (call *call) writeData(data []byte) error {
+func (call *call) writeData(data []byte) error { return call.writeParts(call.writer, data) }
+
+// writeParts extends the deadline after each part, so that a client which keeps reading gets data of any size.
+func (call *call) writeParts(destination io.Writer, data []byte) error {
 	for part := range slices.Chunk(data, nonblocking.MaxWriteBytes) {
-		if _, err := call.writer.Write(part); err != nil {
+		if _, err := destination.Write(part); err != nil {
 			return err
 		}
 		if len(part) < len(data) {

@@ -9,14 +9,14 @@ import (
 // chunkHeaderBytes is the space before a batch's events: up to 8 hexadecimal digits and CRLF.
 const chunkHeaderBytes = 10
 
-// writeBatch sends batch[chunkHeaderBytes:].
+// writeBatch sends batch[chunkHeaderBytes:]. Unless isUrgent is set, it may wait for multiplex.FlushDelay.
 //
 // Over HTTP/1.1, the first batch shares net/http's write of the headers, and the last its write
 // of the terminating chunk. In between, net/http's buffers are empty, so a batch
 // goes straight to the connection as one HTTP chunk in one system call. Unlike
 // hijacking, this keeps connection reuse and disconnect detection. See
 // journal/stream-write-path.md.
-func (stream *stream) writeBatch(batch []byte) error {
+func (stream *stream) writeBatch(batch []byte, isUrgent bool) error {
 	isFirst := stream.observation.Status == 0
 	if isFirst {
 		header := stream.writer.Header()
@@ -33,8 +33,8 @@ func (stream *stream) writeBatch(batch []byte) error {
 	stream.activity.recordWrite()
 	switch {
 	case stream.isMultiplexed():
-		stream.refreshWriteDeadline()
-	case stream.request.ProtoAtLeast(1, 1) && !isFirst && !stream.cursor.HasEnded():
+		return stream.writeMultiplexed(batch[chunkHeaderBytes:], isUrgent || isFirst)
+	case stream.isChunked && !isFirst && !stream.cursor.HasEnded():
 		_, err := stream.connection.Write(frameChunk(batch))
 		return err
 	}

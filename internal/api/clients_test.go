@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -32,7 +34,7 @@ func TestMessagesUseAnthropicKeyAndErrorFormat(t *testing.T) {
 
 func TestUnsupportedEndpointSaysSo(t *testing.T) {
 	runWithFixture(t, Options{}, func(f *fixture) {
-		paths := []string{"/v1/embeddings", "/v1/audio/speech", "/v1/messages/batches", "/v1/responses/compact"}
+		paths := []string{"/v1/moderations", "/v1/audio/speech", "/v1/messages/batches", "/v1/responses/compact"}
 		for _, path := range paths {
 			f.sendPost(path, "{}").assertError(http.StatusNotFound, "unsupported_endpoint")
 		}
@@ -49,6 +51,38 @@ func TestSchedulingParametersReachSpec(t *testing.T) {
 		spec := f.backend.getLatest().spec
 		testutil.ExpectEqual(f, "body", body, string(spec.Body))
 		testutil.ExpectEqual(f, "no limit, LowPriority and Transient", true, spec.MaxTokenCount == 0 && spec.LowPriority && spec.Transient)
+	})
+}
+
+func TestResponseNamesServiceTier(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.backend.onSubmit = completeImmediately
+		for path, body := range map[string]string{chatPath: chatBody, "/v1/responses": `{"model":"sim","input":"Hi"}`} {
+			for requested, expected := range map[string]string{
+				"null": "", `"auto"`: "default", `"flex"`: "flex", `"priority"`: "priority", `"fast"`: "priority",
+			} {
+				response := f.sendPost(path, strings.Replace(body, "{", `{"service_tier":`+requested+",", 1))
+				testutil.ExpectEqual(f, path+": tier for "+requested, expected, gjson.Get(response.readBody(http.StatusOK), "service_tier").Str)
+			}
+			for _, requested := range []string{`"Priority"`, "1"} {
+				f.sendPost(path, strings.Replace(body, "{", `{"service_tier":`+requested+",", 1)).assertError(http.StatusBadRequest, "invalid_value")
+			}
+		}
+	})
+}
+
+func TestDeadlineHeaderReachesSpec(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.backend.onSubmit = completeImmediately
+		for text, expected := range map[string]time.Duration{
+			"250": 250 * time.Millisecond, "0.1": time.Millisecond, "0": 0, "1e30": 24 * time.Hour,
+		} {
+			f.sendPost(chatPath, chatBody, maxWaitHeader+": "+text).readBody(http.StatusOK)
+			testutil.ExpectEqual(f, "MaxWait for "+text, expected.Microseconds(), f.backend.getLatest().spec.MaxWait)
+		}
+		for _, text := range []string{"-1", "2s", "NaN"} {
+			f.sendPost(chatPath, chatBody, maxWaitHeader+": "+text).assertError(http.StatusBadRequest, "invalid_value")
+		}
 	})
 }
 

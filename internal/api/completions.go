@@ -15,19 +15,23 @@ type completionProtocol struct {
 }
 
 func (protocol completionProtocol) ParseRequest(body []byte, _ ParseOptions) (Submission, error) {
-	parsed, err := openai.ParseRequest(protocol.endpoint, body)
+	document, err := openai.ValidateJSON(body)
 	if err != nil {
 		return Submission{}, err
 	}
-	submission := Submission{Chat: parsed, Fingerprint: protocol.ComputeFingerprint(parsed.Body)}
+	parsed, err := openai.ReadRequest(protocol.endpoint, document)
+	if err != nil {
+		return Submission{}, err
+	}
+	submission := Submission{Chat: parsed, Fingerprint: protocol.ComputeFingerprint(document)}
 	if parsed.IncludeUsage {
 		submission.Presentation = []byte{formatCompletionWithUsage}
 	}
 	return submission, nil
 }
 
-func (protocol completionProtocol) ComputeFingerprint(body []byte) []byte {
-	return fingerprint.Compute(protocol.endpoint.String(), body)
+func (protocol completionProtocol) ComputeFingerprint(document openai.Document) []byte {
+	return fingerprint.Compute(protocol.endpoint.String(), document.Root)
 }
 
 func (completionProtocol) NewRenderer(id request.ID, spec *request.Spec) eventstream.Renderer {

@@ -19,42 +19,51 @@ import (
 // clientConnection is the value of connectionKey in a request's context.
 type clientConnection struct {
 	net.Conn
-	// coalescer and socket are the layers below TLS. HTTP/2 controls the first, and HTTP/1 the second.
-	coalescer    *coalescingConn
+	// socket is the layer below TLS.
 	socket       *nonblocking.DeferringConn
 	exceedsLimit bool
 }
 
 type connectionKey struct{}
 
-// clientListener adds the layers below TLS to each connection.
+// clientListener adds the layers between the socket and net/http to each connection.
 type clientListener struct {
 	net.Listener
 	server *Server
+	// tlsConfig is nil without TLS.
+	tlsConfig *tls.Config
 }
 
+// Accept leaves the connections in the kernel's queue while the gate has no CPU time for them.
 func (listener clientListener) Accept() (net.Conn, error) {
 	connection, err := listener.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	socket := nonblocking.NewDeferringConn(connection)
-	return &intakeConn{coalescingConn: coalescingConn{DeferringConn: socket}, server: listener.server}, nil
+	gate, socket := listener.server.options.Gate, nonblocking.NewDeferringConn(connection)
+	gate.WaitForIntake(overload.Connection)
+	accepted := &intakeConn{Conn: socket, socket: socket, server: listener.server}
+	if listener.tlsConfig != nil {
+		accepted.Conn = tls.Server(&pacedHandshakeConn{DeferringConn: socket, gate: gate}, listener.tlsConfig)
+	}
+	return accepted, nil
 }
 
 // intakeConn controls the reading of a request's headers. It screens them on a saturated replica, and it answers
 // a timeout within them: net/http would parse the truncated line and answer 400, which no client retries.
 type intakeConn struct {
-	coalescingConn
+	// Conn is socket, or TLS over it.
+	net.Conn
+	socket *nonblocking.DeferringConn
 	server *Server
 	// exceedsLimit is set before the first Read.
 	exceedsLimit bool
 	// isReleased is set once the connection no longer counts toward a limit.
 	isReleased atomic.Bool
-	// hasData is set by the first data, and isCleartextHTTP2 if that begins the preface of HTTP/2.
-	hasData, isCleartextHTTP2 bool
-	// held is the data that screenRequests has read and net/http has not.
-	held []byte
+	// hasRead is set by the first Read, and isHTTP2 if that begins the preface of HTTP/2.
+	hasRead, isHTTP2 bool
+	// held is the data that has been read from Conn, and not yet by net/http.
+	held heldBytes
 	// isActive is set from the end of a request's headers to the end of its response.
 	isActive atomic.Bool
 	// hasPartialHeaders is set if data has arrived while isActive was not set.
@@ -65,47 +74,50 @@ const headerTimeoutResponse = "HTTP/1.1 408 Request Timeout\r\nConnection: close
 
 func (conn *intakeConn) Read(buffer []byte) (int, error) {
 	if len(conn.held) > 0 {
-		return conn.takeHeld(buffer), nil
+		return conn.held.take(buffer), nil
 	}
-	byteCount, err := conn.coalescingConn.Read(buffer)
-	isFirst := !conn.hasData && byteCount > 0
+	isFirst := !conn.hasRead
+	if encrypted, ok := conn.Conn.(*tls.Conn); ok && isFirst {
+		if err := conn.performHandshake(encrypted); err != nil {
+			return 0, err
+		}
+	}
+	byteCount, err := conn.Conn.Read(buffer)
 	if isFirst {
-		conn.hasData, conn.isCleartextHTTP2 = true, bytes.HasPrefix(buffer[:byteCount], []byte("PRI "))
+		conn.hasRead, conn.isHTTP2 = true, bytes.HasPrefix(buffer[:byteCount], []byte("PRI "))
 	}
 	switch {
-	case conn.isCleartextHTTP2: // Its frames cannot be screened, and net/http would never clear a read deadline.
-	case isFirst && conn.server.options.TLS != nil:
-		conn.hasPartialHeaders.Store(true)
-		conn.server.options.Gate.WaitForIntake(overload.Handshake)
-	case conn.isActive.Load():
+	case conn.isHTTP2, conn.isActive.Load():
 	case byteCount > 0:
-		if !conn.hasPartialHeaders.Swap(true) && conn.server.options.TLS == nil && conn.server.options.Gate.IsSaturated() {
+		if !conn.hasPartialHeaders.Swap(true) && conn.server.options.Gate.IsSaturated() {
 			err = conn.screenRequests(buffer[:byteCount])
-			return conn.takeHeld(buffer), err
+			return conn.held.take(buffer), err
 		}
 	case errors.Is(err, os.ErrDeadlineExceeded) && conn.hasPartialHeaders.Load():
-		if conn.server.options.TLS == nil { // Below TLS, closing is the only retryable answer.
-			_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
-			_, _ = io.WriteString(conn, headerTimeoutResponse)
-		}
+		_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
+		_, _ = io.WriteString(conn, headerTimeoutResponse)
 		_ = conn.Close()
 	}
 	return byteCount, err
 }
 
-func (conn *intakeConn) takeHeld(buffer []byte) int {
-	byteCount := copy(buffer, conn.held)
-	if conn.held = conn.held[byteCount:]; len(conn.held) == 0 {
-		conn.held = nil
-	}
-	return byteCount
+// NetConn returns the wrapped connection.
+func (conn *intakeConn) NetConn() net.Conn { return conn.Conn }
+
+// CloseWrite half-closes the connection, which net/http does so that a client can still read a refusal.
+func (conn *intakeConn) CloseWrite() error {
+	return conn.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
 
-func unwrapConnection(connection net.Conn) *intakeConn {
-	if encrypted, ok := connection.(*tls.Conn); ok {
-		connection = encrypted.NetConn()
+// heldBytes is data that a layer has read ahead of its reader.
+type heldBytes []byte
+
+func (held *heldBytes) take(buffer []byte) int {
+	byteCount := copy(buffer, *held)
+	if *held = (*held)[byteCount:]; len(*held) == 0 {
+		*held = nil
 	}
-	return connection.(*intakeConn)
+	return byteCount
 }
 
 func (server *Server) registerConnection(ctx context.Context, connection net.Conn) context.Context {
@@ -119,11 +131,10 @@ func (server *Server) registerConnection(ctx context.Context, connection net.Con
 		!server.evictConnection(true) {
 		_ = connection.Close()
 	}
-	accepted := unwrapConnection(connection)
+	accepted := connection.(*intakeConn)
 	accepted.exceedsLimit = exceedsLimit
-	coalescer := &accepted.coalescingConn
 	return context.WithValue(ctx, connectionKey{}, clientConnection{
-		Conn: connection, coalescer: coalescer, socket: coalescer.DeferringConn, exceedsLimit: exceedsLimit,
+		Conn: connection, socket: accepted.socket, exceedsLimit: exceedsLimit,
 	})
 }
 
@@ -136,10 +147,10 @@ func (server *Server) tryAdmitConnection() bool {
 // evictConnection closes an unauthenticated connection with the given exceedsLimit, and reports whether it found one.
 func (server *Server) evictConnection(exceedsLimit bool) bool {
 	evicted := server.httpServer.EvictConnection(func(connection net.Conn) bool {
-		return unwrapConnection(connection).exceedsLimit == exceedsLimit
+		return connection.(*intakeConn).exceedsLimit == exceedsLimit
 	})
 	if evicted != nil {
-		server.releaseConnection(unwrapConnection(evicted))
+		server.releaseConnection(evicted.(*intakeConn))
 	}
 	return evicted != nil
 }
@@ -156,7 +167,7 @@ func (server *Server) releaseConnection(closed *intakeConn) {
 }
 
 func (server *Server) trackConnection(connection net.Conn, state http.ConnState) {
-	accepted := unwrapConnection(connection)
+	accepted := connection.(*intakeConn)
 	accepted.isActive.Store(state == http.StateActive)
 	accepted.hasPartialHeaders.Store(false)
 	if state == http.StateClosed {

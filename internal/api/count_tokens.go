@@ -13,6 +13,11 @@ func (countProtocol) ParseRequest(body []byte, _ ParseOptions) (Submission, erro
 	return Submission{Chat: parsed.Chat}, nil
 }
 
+type promptCount struct {
+	InputTokens int      `json:"input_tokens"`
+	Estimated   []string `json:"estimated,omitempty"`
+}
+
 // countTokens answers POST /v1/messages/count_tokens with a server's count, or else the estimate. It stores nothing.
 func countTokens(call *call) error {
 	defer call.releaseBody()
@@ -29,15 +34,19 @@ func countTokens(call *call) error {
 		return err
 	}
 	chat := submitted.Chat
-	if _, err := call.selectModel(chat); err != nil {
+	target, _, err := call.selectTarget(chat)
+	if err != nil {
 		return err
 	}
+	chat.SetModel(target.Pool, target.GetServerName())
+	call.observation.Model = target.Pool
 	tokenCount, isKnown := 0, false
 	if count := call.server.options.CountPromptTokens; count != nil {
 		tokenCount, isKnown = count(call.request.Context(), call.observation.Model, chat.Body)
 	}
-	if !isKnown {
-		tokenCount = int(chat.BuildSpec(call.observation.Caller).PromptTokenCount)
+	if isKnown {
+		return call.writeValue(promptCount{InputTokens: tokenCount})
 	}
-	return call.writeValue(map[string]int{"input_tokens": tokenCount})
+	estimate := int(chat.BuildSpec(call.observation.Caller).PromptTokenCount)
+	return call.writeValue(promptCount{InputTokens: estimate, Estimated: []string{"input_tokens"}})
 }

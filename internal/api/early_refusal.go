@@ -2,11 +2,16 @@ package api
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"golang.org/x/net/http2/hpack"
+
+	"lengthwise/internal/base/multiplex"
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/telemetry"
 )
@@ -16,7 +21,9 @@ const maxScreenedBytes = 16 << 10
 
 // screenedRoute is a route that creates requests.
 type screenedRoute struct {
-	pattern string
+	pattern, path string
+	// body is that of a refusal.
+	body []byte
 	// requestLine lacks its last "\n".
 	requestLine string
 	// responseEnd is the constant part of a refusal, from the end of the last variable header.
@@ -38,7 +45,8 @@ var (
 func newScreenedRoute(pattern string, protocol Protocol) screenedRoute {
 	body := string(protocol.EncodeError(earlyRefusalError)) + "\n"
 	return screenedRoute{
-		pattern: pattern, requestLine: pattern + " HTTP/1.1\r",
+		pattern: pattern, path: strings.TrimPrefix(pattern, "POST "), body: []byte(body),
+		requestLine: pattern + " HTTP/1.1\r",
 		responseEnd: "\r\nCache-Control: no-store\r\nContent-Type: application/json\r\nContent-Length: " +
 			strconv.Itoa(len(body)) + "\r\n\r\n" + body,
 	}
@@ -55,12 +63,12 @@ func (conn *intakeConn) screenRequests(firstData []byte) error {
 		head, isWhole := conn.readSubmission(&deadline)
 		isWhole = isWhole && !conn.exceedsLimit // Such a connection must close after its answer.
 		server.options.Gate.WaitForIntake(classifyRequest(conn.held, head, isWhole))
-		if !isWhole || !server.refuseEarly(head) {
+		if !isWhole || !server.refuseEarly(&head) {
 			deadline.setTimeout(server.options.Limits.HeaderTimeout, time.Now())
 			return nil
 		}
 		now := time.Now()
-		err := conn.writeRefusal(head.route, now)
+		err := conn.writeRefusal(head.route, server.scheduleRetry(head.idempotencyKey, conn.held[head.size:]), now)
 		conn.held = conn.held[:0]
 		conn.hasPartialHeaders.Store(false)
 		if err == nil {
@@ -73,6 +81,41 @@ func (conn *intakeConn) screenRequests(firstData []byte) error {
 		}
 		conn.hasPartialHeaders.Store(true)
 	}
+}
+
+// screenStream is screenRequests for HTTP/2, where a refusal in the handler costs twice as much.
+func (server *Server) screenStream(stream *multiplex.Stream, fields []hpack.HeaderField) bool {
+	gate, limits := server.options.Gate, &server.options.Limits
+	if !gate.IsSaturated() {
+		return false
+	}
+	head, isOrdinary := scanFields(fields, limits.MaxHeaderBytes/2)
+	switch {
+	case isOrdinary:
+		gate.WaitForIntake(overload.Screened)
+	case head.route != nil && !head.isResumption:
+		gate.WaitForIntake(overload.Unscreened)
+	default:
+		gate.WaitForIntake(overload.Urgent)
+	}
+	if !isOrdinary || int64(head.bodySize) > limits.MaxBodyBytes || !server.refuseEarly(&head) {
+		return false
+	}
+	var body []byte
+	if head.idempotencyKey == "" {
+		body = make([]byte, head.bodySize)
+		_ = stream.SetReadDeadline(time.Now().Add(limits.BodyTimeout))
+		_, _ = io.ReadFull(stream.GetBody(), body) // A part of the body is refused as well.
+	}
+	seconds, milliseconds := roundRetryAfter(server.scheduleRetry(head.idempotencyKey, body))
+	_ = stream.SetWriteDeadline(time.Now().Add(limits.WriteTimeout))
+	stream.Respond(earlyRefusalError.Status, []hpack.HeaderField{
+		{Name: "retry-after", Value: strconv.FormatInt(seconds, 10)},
+		// As a sensitive field it does not displace the others from the header table.
+		{Name: "retry-after-ms", Value: strconv.FormatInt(milliseconds, 10), Sensitive: true},
+		{Name: "cache-control", Value: "no-store"}, {Name: "content-type", Value: "application/json"},
+	}, head.route.body)
+	return true
 }
 
 // readDeadline skips a change of less than 1% of the timeout, because one costs about a tenth of a refusal.
@@ -115,7 +158,7 @@ func (conn *intakeConn) readSubmission(deadline *readDeadline) (head requestHead
 
 func (conn *intakeConn) readMore() error {
 	held := slices.Grow(conn.held, 1024)
-	byteCount, err := conn.coalescingConn.Read(held[len(held):cap(held)])
+	byteCount, err := conn.Conn.Read(held[len(held):cap(held)])
 	conn.held = held[:len(held)+byteCount]
 	return err
 }
@@ -134,20 +177,20 @@ func classifyRequest(data []byte, head requestHead, isWhole bool) overload.Class
 }
 
 // refuseEarly reports whether the handler would answer the submission with the gate's 429, and then records that.
-func (server *Server) refuseEarly(head requestHead) bool {
+func (server *Server) refuseEarly(head *requestHead) bool {
 	if server.isDraining.Load() || !server.options.Gate.RefuseEarly() {
 		return false
 	}
-	startTime, caller, isKnown := time.Now(), AnonymousCaller, true
+	startTime, caller, isKnown := time.Now(), AnonymousCaller, !head.isFromExposedProxy
 	if credentials := *server.authenticator.Load(); len(credentials) > 0 {
-		caller, isKnown = credentials.findFirstCaller(listPresentedKeys(string(head.authorization), string(head.apiKey)))
+		caller, isKnown = credentials.findFirstCaller(listPresentedKeys(head.authorization, head.apiKey))
 	}
-	if !isKnown {
+	getAnnouncement := server.options.GetAnnouncement
+	if !isKnown || head.clusterID != "" && (getAnnouncement == nil || getAnnouncement().ClusterID != head.clusterID) {
 		return false
 	}
-	if head.idempotencyKey != nil {
-		key := string(head.idempotencyKey)
-		if isUnused, _ := server.options.Backend.IsKeyUnused(server.ctx, caller, key); !isUnused {
+	if head.idempotencyKey != "" {
+		if isUnused, _ := server.options.Backend.IsKeyUnused(server.ctx, caller, head.idempotencyKey); !isUnused {
 			return false // The handler repeats the lookup, and reports its error.
 		}
 	}
@@ -162,16 +205,18 @@ func (server *Server) refuseEarly(head requestHead) bool {
 }
 
 // writeRefusal overwrites conn.held. It sets a deadline only if the client does not read.
-func (conn *intakeConn) writeRefusal(route *screenedRoute, now time.Time) error {
-	seconds, milliseconds := roundRetryAfter(overload.DrawRetryAfter())
+func (conn *intakeConn) writeRefusal(route *screenedRoute, retryAfter time.Duration, now time.Time) error {
+	seconds, milliseconds := roundRetryAfter(retryAfter)
 	response := conn.held[:0]
 	response = append(response, "HTTP/1.1 429 Too Many Requests\r\nRetry-After: "...)
 	response = append(strconv.AppendInt(response, seconds, 10), "\r\nRetry-After-Ms: "...)
 	response = append(strconv.AppendInt(response, milliseconds, 10), "\r\nDate: "...)
 	response = append(now.UTC().AppendFormat(response, http.TimeFormat), route.responseEnd...)
-	socket := conn.DeferringConn
+	socket := conn.socket
 	socket.StartDeferring()
-	_, _ = socket.Write(response) // A deferred write does not fail.
+	if _, err := conn.Write(response); err != nil {
+		return err
+	}
 	if socket.HasBacklog() {
 		_ = socket.SetWriteDeadline(now.Add(conn.server.options.Limits.WriteTimeout))
 		defer func() { _ = socket.SetWriteDeadline(time.Time{}) }()

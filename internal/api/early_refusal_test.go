@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lengthwise/internal/api/directory"
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/request"
 	"lengthwise/internal/telemetry"
@@ -30,7 +32,9 @@ type saturatedFixture struct {
 	endSaturation func()
 }
 
-func runSaturated(t *testing.T, test func(*saturatedFixture)) {
+func runSaturated(t *testing.T, test func(*saturatedFixture)) { runSaturatedWithTLS(t, nil, test) }
+
+func runSaturatedWithTLS(t *testing.T, config *tls.Config, test func(*saturatedFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		var workers sync.WaitGroup
 		defer workers.Wait()
@@ -42,11 +46,11 @@ func runSaturated(t *testing.T, test func(*saturatedFixture)) {
 				<-ctx.Done()
 			}
 			return time.Second
-		})
+		}, func() time.Duration { return 0 })
 		workers.Go(func() { gate.Run(ctx) })
 		s := &saturatedFixture{observations: make(chan telemetry.Observation, 100)}
 		s.fixture = newFixture(t, Options{
-			Gate: gate, APIKeys: map[string]string{"secret": "alice"},
+			Gate: gate, TLS: config, APIKeys: map[string]string{"secret": "alice"},
 			Observer: func(observation telemetry.Observation) { s.observations <- observation },
 		})
 		defer s.client.CloseIdleConnections()
@@ -67,6 +71,7 @@ func runSaturated(t *testing.T, test func(*saturatedFixture)) {
 			workers.Go(func() { _ = gate.Enter(loadContext, overload.Client) }) // It fills the queue.
 		}
 		synctest.Wait()
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // Consecutive calls then have one Date.
 		s.endSaturation = func() {
 			stopLoad()
 			synctest.Wait()
@@ -76,6 +81,15 @@ func runSaturated(t *testing.T, test func(*saturatedFixture)) {
 		}
 		test(s)
 	})
+}
+
+func (s *saturatedFixture) storeKey(key string) {
+	parsed, err := completionProtocol{endpoint: request.Endpoint_CHAT}.ParseRequest([]byte(chatBody), ParseOptions{})
+	testutil.RequireNoError(s, err)
+	spec := parsed.Chat.BuildSpec("alice")
+	spec.Fingerprint = parsed.Fingerprint
+	_, err = s.backend.Submit(s.Context(), spec, key)
+	testutil.RequireNoError(s, err)
 }
 
 func buildRawSubmission(path string, headers ...string) string {
@@ -131,6 +145,56 @@ func TestEarlyRefusalEqualsRefusalOfHandler(t *testing.T) {
 	})
 }
 
+func TestEarlyRefusalWorksAboveTLS(t *testing.T) {
+	serverConfig, clientConfig := createTLSConfigs()
+	runSaturatedWithTLS(t, serverConfig, func(s *saturatedFixture) {
+		connection := tls.Client(s.sendRawBytes(""), clientConfig)
+		client, submission := rawClient{s.T, connection, bufio.NewReader(connection)}, buildRawSubmission(chatPath, secretHeader)
+		client.sendParts(submission).readBody(http.StatusTooManyRequests)
+		client.sendParts(submission[:40], submission[40:]).readBody(http.StatusTooManyRequests)
+		testutil.ExpectEqual(s, "calls of the handler", 0, s.handlerCallCount.Load())
+		s.endSaturation()
+		client.sendParts(submission).readBody(http.StatusOK)
+		client.sendParts(submission[:40]).readBody(http.StatusRequestTimeout)
+		cleartext := s.openRawClient().sendParts(submission).readBody(http.StatusBadRequest)
+		testutil.ExpectEqual(s, "mention of HTTPS in "+cleartext, true, strings.Contains(cleartext, "HTTPS"))
+	})
+}
+
+func TestEarlyRefusalOverHTTP2EqualsRefusalOfHandler(t *testing.T) {
+	runSaturated(t, func(s *saturatedFixture) {
+		enableClientHTTP2(s.client)
+		s.storeKey("stored")
+		sendPost := func(path string, headers ...string) exchange {
+			return s.sendPost(path, chatBody, append(headers, "X-Api-Key: secret")...)
+		}
+		for _, route := range screenedRoutes {
+			var descriptions []string
+			for _, header := range [][]string{{"Content-Encoding: identity"}, {"Idempotency-Key: a"}, {}} {
+				response := sendPost(route.path, header...)
+				body := response.readBody(http.StatusTooManyRequests)
+				isEarly := response.header.Get("Content-Length") == ""
+				testutil.ExpectEqual(s, fmt.Sprint("early refusal with ", header), len(descriptions) > 0, isEarly)
+				for _, name := range []string{"Retry-After", "Retry-After-Ms"} {
+					testutil.ExpectEqual(s, "presence of "+name, true, response.header.Get(name) != "")
+					response.header.Del(name)
+				}
+				response.header.Del("Content-Length")
+				observation := <-s.observations
+				observation.StartTime = time.Time{}
+				descriptions = append(descriptions, fmt.Sprintf("%v %s %+v", response.header, body, observation))
+				testutil.ExpectEqual(s, "refusal of "+route.pattern, descriptions[0], descriptions[len(descriptions)-1])
+			}
+		}
+		for _, key := range []string{"stored", `"stored"`} {
+			sendPost(chatPath, "Idempotency-Key: "+key).readBody(http.StatusOK)
+		}
+		sendPost(chatPath, "Idempotency-Key: a", "Last-Event-ID: 1").readBody(http.StatusBadRequest)
+		sendPost(chatPath, directory.ClusterHeader+": other").readBody(http.StatusServiceUnavailable)
+		s.sendPost(chatPath, chatBody, "X-Api-Key: wrong").readBody(http.StatusUnauthorized)
+	})
+}
+
 func TestEarlyRefusalsKeepConnection(t *testing.T) {
 	runSaturated(t, func(s *saturatedFixture) {
 		client, submission := s.openRawClient(), buildRawSubmission(chatPath, "x-api-key: secret")
@@ -149,19 +213,15 @@ func TestEarlyRefusalsKeepConnection(t *testing.T) {
 
 func TestEarlyRefusalSparesStoredKeysAndOtherErrors(t *testing.T) {
 	runSaturated(t, func(s *saturatedFixture) {
-		parsed, err := completionProtocol{endpoint: request.Endpoint_CHAT}.ParseRequest([]byte(chatBody), ParseOptions{})
-		testutil.RequireNoError(t, err)
-		spec := parsed.Chat.BuildSpec("alice")
-		spec.Fingerprint = parsed.Fingerprint
-		_, err = s.backend.Submit(s.Context(), spec, "stored")
-		testutil.RequireNoError(t, err)
+		s.storeKey("stored")
 		for expectedStatus, cases := range map[int][][]string{
 			http.StatusOK: {
 				{secretHeader, "Idempotency-Key: stored"}, {secretHeader, "IDEMPOTENCY-KEY:stored  "},
 				{secretHeader, `Idempotency-Key: "stored"`}, {secretHeader, "Idempotency-Key:\r\n stored"},
 				{secretHeader, "Idempotency-Key:\tstored"},
 			},
-			http.StatusUnauthorized: {{}, {"Authorization: Bearer wrong"}},
+			http.StatusServiceUnavailable: {{secretHeader, directory.ClusterHeader + ": other"}},
+			http.StatusUnauthorized:       {{}, {"Authorization: Bearer wrong"}},
 			http.StatusBadRequest: {
 				{secretHeader, "Idempotency-Key: a", "Idempotency-Key: stored"}, {secretHeader, "Idempotency-Key:"},
 				{secretHeader, "Content-Length: 1"},
@@ -210,8 +270,8 @@ func FuzzScanHead(f *testing.F) {
 		testutil.ExpectEqual(t, "body", text[head.size:], string(body))
 		key, _, err := parseRetryHeaders(parsed)
 		testutil.RequireNoError(t, err)
-		testutil.ExpectEqual(t, "key", key, string(head.idempotencyKey))
-		testutil.ExpectEqual(t, "Authorization", parsed.Header.Get("Authorization"), string(head.authorization))
-		testutil.ExpectEqual(t, "X-Api-Key", parsed.Header.Get("X-Api-Key"), string(head.apiKey))
+		testutil.ExpectEqual(t, "key", key, head.idempotencyKey)
+		testutil.ExpectEqual(t, "Authorization", parsed.Header.Get("Authorization"), head.authorization)
+		testutil.ExpectEqual(t, "X-Api-Key", parsed.Header.Get("X-Api-Key"), head.apiKey)
 	})
 }

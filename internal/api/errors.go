@@ -108,7 +108,7 @@ func (call *call) convertError(err error) *openai.Error {
 			"No replica has the stored request's input or parameters. It will not run again; send it with a new key.")
 	case errors.Is(err, request.ErrResultLost):
 		return newError(http.StatusGone, "result_lost",
-			"The stored request is damaged on every replica. It will not run again; send it with a new key.")
+			"No replica has an intact copy of the request. To run it again, send it with a new key.")
 	case errors.Is(err, request.ErrKeyConflict):
 		return newError(http.StatusUnprocessableEntity, "idempotency_key_conflict",
 			"The Idempotency-Key was already used with a different request body.")

@@ -1,15 +1,19 @@
 package api
 
 import (
+	"cmp"
+	"math"
 	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
 )
 
 const (
@@ -21,6 +25,10 @@ const (
 
 	idempotencyKeyHeader = "Idempotency-Key"
 	lastEventIDHeader    = "Last-Event-ID"
+	// maxWaitHeader is the header in which llm-d's clients state their objective for the time to the first token.
+	maxWaitHeader = "x-llm-d-slo-ttft-ms"
+	// streamToolCallsHeader is a header because no field of OpenAI's APIs has that meaning, and every SDK can add one.
+	streamToolCallsHeader = "Lengthwise-Stream-Tool-Calls"
 )
 
 var (
@@ -83,6 +91,49 @@ func parseRetryCount(header http.Header) (retryCount int, isPresent bool) {
 	return retryCount, err == nil
 }
 
+// parseCallTimeout returns the timeout that an SDK has announced for its call, or 0. Python's SDKs announce that of a
+// read, which for a call without a stream is the wait for the response.
+func parseCallTimeout(header http.Header) time.Duration {
+	const maxSeconds = 24 * 60 * 60
+	text := cmp.Or(header.Get("X-Stainless-Read-Timeout"), header.Get("X-Stainless-Timeout"))
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && seconds > 0 && seconds <= maxSeconds {
+		return time.Duration(seconds * float64(time.Second))
+	}
+	return 0
+}
+
+// parseMaxWait returns the time for which the client lets its request wait for a slot, or 0 if it states none.
+// llm-d also reads the value 0 that way.
+func parseMaxWait(header http.Header) (time.Duration, error) {
+	const maxMilliseconds = 24 * 60 * 60 * 1000
+	text := header.Get(maxWaitHeader)
+	if text == "" {
+		return 0, nil
+	}
+	if milliseconds, err := strconv.ParseFloat(text, 64); err == nil && milliseconds >= 0 {
+		return time.Duration(math.Ceil(min(milliseconds, maxMilliseconds))) * time.Millisecond, nil
+	}
+	return 0, openai.NewInvalidRequestError(maxWaitHeader, "invalid_value",
+		"Invalid value for '%s': expected a number of milliseconds, got %.64q.", maxWaitHeader, text)
+}
+
+// applyStreamToolCalls lets the header override the body's openai.TraitStreamedCalls.
+func applyStreamToolCalls(header http.Header, spec *request.Spec) error {
+	text := header.Get(streamToolCallsHeader)
+	if text == "" {
+		return nil
+	}
+	isStreamed, err := strconv.ParseBool(strings.ToLower(text))
+	if err != nil {
+		return openai.NewInvalidRequestError(streamToolCallsHeader, "invalid_value",
+			"Invalid value for '%s': expected true or false, got %.64q.", streamToolCallsHeader, text)
+	}
+	if spec.Traits &^= uint32(openai.TraitStreamedCalls); isStreamed {
+		spec.Traits |= uint32(openai.TraitStreamedCalls)
+	}
+	return nil
+}
+
 func parseLastEventID(header http.Header) (int, error) {
 	return parseEventNumber(lastEventIDHeader, header.Get(lastEventIDHeader))
 }
@@ -122,8 +173,8 @@ func parseTracestate(header http.Header) string {
 	return text
 }
 
-// headerParsingFactor is how far past Limits.MaxHeaderBytes net/http still parses headers. Past its own limit it
-// resets an HTTP/2 connection, with every other stream on it, so the limit that clients meet is checked afterwards.
+// headerParsingFactor is how far past Limits.MaxHeaderBytes headers are still parsed. Past that limit the parser
+// ends an HTTP/2 connection, with every other stream on it, so the limit that clients meet is checked afterwards.
 const headerParsingFactor = 8
 
 func countHeaderBytes(httpRequest *http.Request) int {

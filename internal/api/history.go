@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,11 @@ import (
 
 // maxConcurrentHistoryReads lets the references of one request share read barriers, and bounds their memory.
 const maxConcurrentHistoryReads = 16
+
+// maxConcurrentAncestorChecks lets the earlier turns of a long conversation share read barriers.
+const maxConcurrentAncestorChecks = 128
+
+var errHistoryUnreadable = errors.New("read a previous response")
 
 // historyLoader reads the responses that one call refers to. Its methods are safe for concurrent use.
 type historyLoader struct {
@@ -46,7 +52,10 @@ func (call *call) loadHistories(references []responses.Reference) (map[responses
 	}
 	err := group.Wait()
 	panics.Rethrow(err)
-	return loader.histories, err
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errHistoryUnreadable, err)
+	}
+	return loader.histories, nil
 }
 
 func (loader *historyLoader) loadHistory(ctx context.Context, reference responses.Reference) error {
@@ -73,6 +82,13 @@ func (loader *historyLoader) loadHistory(ctx context.Context, reference response
 	if !needsBody {
 		return loader.setHistory(reference, history, 0)
 	}
+	var deleted request.ID
+	if history.Ancestors, deleted, err = loader.checkAncestors(ctx, history.Ancestors); err != nil {
+		return err
+	}
+	if deleted != (request.ID{}) {
+		return loader.setHistory(reference, responses.NewErasedHistory(deleted), 0)
+	}
 	if err := loader.setHistory(reference, history, loadingSize); err != nil {
 		return err
 	}
@@ -80,6 +96,36 @@ func (loader *historyLoader) loadHistory(ctx context.Context, reference response
 		return err
 	}
 	return loader.setHistory(reference, history, -loadingSize)
+}
+
+// checkAncestors returns the ancestors that are still stored, and one that was deleted, or the zero ID. An expired
+// response cannot be deleted any more, so no later turn needs to check it.
+func (loader *historyLoader) checkAncestors(
+	ctx context.Context, ancestors []request.ID,
+) (stored []request.ID, deleted request.ID, err error) {
+	backend, caller := loader.call.backend, loader.call.observation.Caller
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentAncestorChecks)
+	results := make([]error, len(ancestors))
+	for index, id := range ancestors {
+		group.Go(func() error {
+			return panics.Catch(func() { results[index] = backend.CheckStored(ctx, caller, id) })
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, deleted, err
+	}
+	for index, err := range results {
+		switch {
+		case err == nil:
+			stored = append(stored, ancestors[index])
+		case errors.Is(err, request.ErrDeleted):
+			deleted = ancestors[index]
+		case !errors.Is(err, request.ErrExpired) && !errors.Is(err, request.ErrNotFound):
+			return nil, deleted, err
+		}
+	}
+	return stored, deleted, nil
 }
 
 // estimateBodySize uses the prompt's tokens for a body that is in the log or in format 2.

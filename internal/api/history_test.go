@@ -81,3 +81,28 @@ func TestReferencesCannotExceedBodyLimit(t *testing.T) {
 		testutil.ExpectEqual(f, "buffered bytes", 0, f.server.bodies.GetReservedBytes())
 	})
 }
+
+func TestDeletedResponseReachesNoLaterTurn(t *testing.T) {
+	runWithFixture(t, Options{}, func(f *fixture) {
+		f.backend.onSubmit = completeImmediately
+		continueResponse := func(previous gjson.Result) gjson.Result {
+			return f.createResponse(`"input":"next","previous_response_id":` + previous.Get("id").Raw)
+		}
+		expired := f.createResponse(`"input":"old"`)
+		expiredID := f.backend.getLatest().id
+		deleted := continueResponse(expired)
+		itemID := deleted.Get("output.0.id").Raw
+		quoting := f.createResponse(`"input":[{"id":` + itemID + `},{"role":"user","content":"2"}]`)
+		delete(f.backend.requests, expiredID)
+		last := continueResponse(continueResponse(deleted))
+		ancestors := decodeResponsePresentation(f.backend.getLatest().spec).Ancestors
+		testutil.ExpectEqual(f, "ancestors without the expired one", 2, len(ancestors))
+		f.sendRequest(http.MethodDelete, responsesPath+"/"+deleted.Get("id").Str, "").readBody(http.StatusOK)
+		for _, later := range []gjson.Result{last, quoting} {
+			nextTurn := `{"model":"sim","input":"a","previous_response_id":` + later.Get("id").Raw + `}`
+			body := f.sendPost(responsesPath, nextTurn).readBody(http.StatusBadRequest)
+			testutil.ExpectEqual(f, "the error names the deleted response", true,
+				strings.Contains(body, deleted.Get("id").Str+", which was deleted"))
+		}
+	})
+}

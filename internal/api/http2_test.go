@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lengthwise/internal/base/multiplex"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -76,7 +77,7 @@ func TestHTTP2StreamWithoutCreditDoesNotBlockOthers(t *testing.T) {
 		startTime := time.Now()
 		f.backend.onSubmit = completeImmediately
 		f.sendPost(chatPath, streamingChatBody).readBody(http.StatusOK)
-		testutil.ExpectInRange(f, "virtual time of another stream", 0, 2*maxCoalescingDelay, time.Since(startTime))
+		testutil.ExpectInRange(f, "virtual time of another stream", 0, 0, time.Since(startTime))
 		time.Sleep(32 * time.Second)
 		testutil.ExpectEqual(f, "subscriptions after WriteTimeout", 0, unread.countSubscriptions())
 	})
@@ -96,7 +97,7 @@ func TestHTTP2RefusalsKeepConnection(t *testing.T) {
 	})
 }
 
-func TestCoalescingConnWritesOnceForAnnouncedStreams(t *testing.T) {
+func TestHTTP2StreamsShareWritesExceptAtTheirStartAndEnd(t *testing.T) {
 	runWithHTTP2(t, Options{}, func(f *fixture) {
 		const streamCount = 50
 		f.sendPost(chatPath, streamingChatBody)
@@ -104,18 +105,20 @@ func TestCoalescingConnWritesOnceForAnnouncedStreams(t *testing.T) {
 		for range streamCount - 1 {
 			f.sendGet(f.getRequestPath() + "/stream")
 		}
-		synctest.Wait()
-		f.listener.writeCount.Store(0)
-		// The lock keeps the streams from reading until all are announced.
-		stored.mutex.Lock()
-		stored.local.Output = stored.local.Output.Append(request.TextEvent, []byte("a"))
-		for subscription := range stored.subscriptions {
-			subscription.inlineReader()
-			subscription.updates <- struct{}{}
+		countWrites := func(change func(), duration time.Duration) int64 {
+			synctest.Wait()
+			f.listener.writeCount.Store(0)
+			change()
+			time.Sleep(duration)
+			synctest.Wait()
+			return f.listener.writeCount.Load()
 		}
-		stored.mutex.Unlock()
-		synctest.Wait()
-		testutil.ExpectInRange(f, "write count", 1, 3, f.listener.writeCount.Load())
+		appendToken := func() { stored.appendTokens("a") }
+		testutil.ExpectInRange(f, "writes at once for the first token", 1, streamCount, countWrites(appendToken, 0))
+		testutil.ExpectEqual(f, "writes for the second token", 1, countWrites(appendToken, multiplex.FlushDelay))
+		complete := func() { completeImmediately(stored) }
+		testutil.ExpectInRange(f, "writes at once for the end", 1, streamCount, countWrites(complete, 0))
+		testutil.ExpectEqual(f, "writes after the end", 0, countWrites(func() {}, time.Second))
 	})
 }
 

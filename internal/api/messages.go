@@ -11,27 +11,21 @@ import (
 // messagesProtocol is Anthropic's Messages API.
 type messagesProtocol struct{}
 
-func (protocol messagesProtocol) ParseRequest(body []byte, options ParseOptions) (Submission, error) {
+func (protocol messagesProtocol) ParseRequest(body []byte, _ ParseOptions) (Submission, error) {
 	parsed, err := messages.ParseRequest(body)
 	if err != nil {
 		return Submission{}, err
 	}
-	var presentation []byte
-	switch {
-	case options.ClusterVersion >= 3:
-		presentation = []byte{formatMessages3, byte(parsed.Thinking)}
-	case parsed.Thinking == messages.ThinkingHidden:
-		presentation = []byte{formatMessages}
-	default:
-		presentation = []byte{formatMessagesWithThinking}
-	}
+	presentation := []byte{formatMessages4, byte(parsed.Thinking)}
 	return Submission{
-		Chat: parsed.Chat, Fingerprint: protocol.ComputeFingerprint(parsed.Body), Presentation: presentation,
+		Chat: parsed.Chat, Fingerprint: protocol.ComputeFingerprint(parsed.Document), Presentation: presentation,
 	}, nil
 }
 
 func decodeMessagePresentation(spec *request.Spec) messages.Presentation {
 	switch getFormat(spec) {
+	case formatMessages4:
+		return messages.Presentation{Version: 4, Thinking: messages.ThinkingDisplay(spec.Presentation[1])}
 	case formatMessages3:
 		return messages.Presentation{Version: 3, Thinking: messages.ThinkingDisplay(spec.Presentation[1])}
 	case formatMessagesWithThinking:
@@ -41,8 +35,8 @@ func decodeMessagePresentation(spec *request.Spec) messages.Presentation {
 	}
 }
 
-func (messagesProtocol) ComputeFingerprint(body []byte) []byte {
-	return fingerprint.Compute("MESSAGES", body)
+func (messagesProtocol) ComputeFingerprint(document openai.Document) []byte {
+	return fingerprint.Compute("MESSAGES", document.Root)
 }
 
 func (messagesProtocol) NewRenderer(id request.ID, spec *request.Spec) eventstream.Renderer {

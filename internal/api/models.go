@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -15,6 +16,9 @@ type modelObject struct {
 	Object  string `json:"object"`
 	Created int64  `json:"created"`
 	OwnedBy string `json:"owned_by"`
+	// MaxModelLength is the context length under vLLM's and SGLang's name for it, and MaxInputTokens under Anthropic's.
+	MaxModelLength int `json:"max_model_len,omitempty"`
+	MaxInputTokens int `json:"max_input_tokens,omitempty"`
 
 	Type        string    `json:"type"`
 	DisplayName string    `json:"display_name"`
@@ -22,17 +26,40 @@ type modelObject struct {
 	Lifecycle   string    `json:"lifecycle"`
 }
 
-func newModelObject(model string) modelObject {
+func (call *call) newModelObject(model string) modelObject {
+	contextLength := call.findContextLength(model)
 	return modelObject{
 		ID: model, Object: "model", Created: modelCreationTime, OwnedBy: "lengthwise",
+		MaxModelLength: contextLength, MaxInputTokens: contextLength,
 		Type: "model", DisplayName: model, CreatedAt: time.Unix(modelCreationTime, 0).UTC(), Lifecycle: "active",
 	}
+}
+
+// findContextLength returns 0 if the length is unknown. An alias has the shortest of its targets' lengths, or that of
+// a longer fallback.
+func (call *call) findContextLength(name string) int {
+	getContextLength := call.server.options.GetContextLength
+	route, err := call.findRoute(name)
+	if err != nil || getContextLength == nil {
+		return 0
+	}
+	if route == nil {
+		return getContextLength(name)
+	}
+	length := math.MaxInt
+	for _, target := range route.Targets {
+		length = min(length, getContextLength(target.Pool))
+	}
+	for _, fallback := range route.Fallbacks {
+		length = max(length, getContextLength(fallback.Pool))
+	}
+	return length
 }
 
 func listModels(call *call) error {
 	models := []modelObject{}
 	for _, model := range call.server.listModelNames() {
-		models = append(models, newModelObject(model))
+		models = append(models, call.newModelObject(model))
 	}
 	page := struct {
 		Object  string        `json:"object"`
@@ -56,7 +83,7 @@ func getModel(call *call) error {
 	if route == nil {
 		call.observation.Model = name
 	}
-	return call.writeValue(newModelObject(name))
+	return call.writeValue(call.newModelObject(name))
 }
 
 func newUnknownModelError(name string, knownNames []string) error {

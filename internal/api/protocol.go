@@ -13,8 +13,8 @@ import (
 type Protocol interface {
 	// ParseRequest validates a body and translates it for the servers. Its errors are of type *openai.Error.
 	ParseRequest(body []byte, options ParseOptions) (Submission, error)
-	// ComputeFingerprint returns Submission.Fingerprint for a result of openai.ValidateJSON.
-	ComputeFingerprint(body []byte) []byte
+	// ComputeFingerprint returns Submission.Fingerprint.
+	ComputeFingerprint(document openai.Document) []byte
 	// NewRenderer returns the renderer of a request that this protocol created. It does not retain spec's body.
 	NewRenderer(id request.ID, spec *request.Spec) eventstream.Renderer
 	// EncodeResult returns the response to a non-streaming call.
@@ -25,9 +25,7 @@ type Protocol interface {
 
 // ParseOptions is the state on which parsing depends.
 type ParseOptions struct {
-	// ClusterVersion selects the formats that every replica knows.
-	ClusterVersion int
-	Responses      responses.Options
+	Responses responses.Options
 }
 
 // Submission is a parsed request body of any protocol.
@@ -42,8 +40,7 @@ type Submission struct {
 }
 
 // Spec.Presentation is a format byte and that format's parameters. Empty means formatCompletion.
-// The values are part of the disk format; those from formatResponses on need cluster version 2,
-// and those from formatResponses3 on need version 3.
+// The values are part of the disk format. New Responses and Messages get the last two.
 const (
 	formatCompletion byte = iota
 	formatCompletionWithUsage
@@ -54,6 +51,9 @@ const (
 	formatResponses3
 	// formatMessages3 is followed by a messages.ThinkingDisplay.
 	formatMessages3
+	formatResponses4
+	// formatMessages4 has the parameter of formatMessages3.
+	formatMessages4
 )
 
 var protocolsByFormat = [...]Protocol{
@@ -61,6 +61,7 @@ var protocolsByFormat = [...]Protocol{
 	formatLegacyResponses: responsesProtocol{}, formatResponses: responsesProtocol{},
 	formatMessages: messagesProtocol{}, formatMessagesWithThinking: messagesProtocol{},
 	formatResponses3: responsesProtocol{}, formatMessages3: messagesProtocol{},
+	formatResponses4: responsesProtocol{}, formatMessages4: messagesProtocol{},
 }
 
 func getFormat(spec *request.Spec) byte {

@@ -34,7 +34,21 @@ func (call *call) announceDirectory() {
 func (call *call) announceMemberID() {
 	if announcement, ok := call.getAnnouncement(); ok {
 		call.writer.Header().Set(directory.ReplicaHeader, announcement.MemberID)
+		call.writer.Header().Set(directory.ClusterHeader, announcement.ClusterID)
 	}
+}
+
+// checkProxyCluster refuses the call of another cluster's proxy, whose keys and request IDs this cluster lacks.
+func (call *call) checkProxyCluster() error {
+	expected := call.request.Header.Get(directory.ClusterHeader)
+	if expected == "" {
+		return nil
+	}
+	if announcement, _ := call.getAnnouncement(); announcement.ClusterID != expected {
+		return newError(http.StatusServiceUnavailable, "unavailable",
+			"This replica does not belong to the cluster that the proxy uses.")
+	}
+	return nil
 }
 
 // announceAcceptance gives a proxy the ID of a non-streaming request, which it needs to cancel the request.

@@ -2,20 +2,91 @@ package api
 
 import (
 	"bytes"
+	"net/http"
+	"strconv"
+	"strings"
 
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2/hpack"
 
 	"lengthwise/internal/api/directory"
 )
 
-// requestHead is what screenRequests needs from the request line and headers of a submission. Its slices share memory
-// with the request.
+// requestHead is what an early refusal needs from the request line and headers of a submission.
 type requestHead struct {
 	route *screenedRoute
-	// size is the length of the request line and the headers, and bodySize the Content-Length.
-	size, bodySize                        int
-	authorization, apiKey, idempotencyKey []byte
-	isResumption                          bool
+	// size is the length of the request line and the headers in HTTP/1.1.
+	size int
+	// The headers are empty if they are absent. bodySize is the Content-Length.
+	bodySize                                         int
+	authorization, apiKey, idempotencyKey, clusterID string
+	hasHost, isResumption, isFromExposedProxy        bool
+}
+
+// addField returns false if only the handler can interpret the field, whose name is in lower case.
+func addField[Text string | []byte](head *requestHead, name, value Text) bool {
+	var field *string
+	switch string(name) {
+	case "host", ":authority":
+		isRepeated := head.hasHost
+		head.hasHost = true
+		return !isRepeated && len(value) > 0
+	case "content-length":
+		size, err := strconv.ParseUint(string(value), 10, 31)
+		isRepeated := head.bodySize > 0
+		head.bodySize = int(size)
+		return !isRepeated && err == nil && size > 0 && size <= maxScreenedBytes
+	case "authorization":
+		field = &head.authorization
+	case "x-api-key":
+		field = &head.apiKey
+	case "idempotency-key":
+		if field = &head.idempotencyKey; len(value) > MaxIdempotencyKeyBytes || len(value) > 0 && value[0] == '"' {
+			return false
+		}
+	case "lengthwise-cluster":
+		field = &head.clusterID
+	case "lengthwise-exposed":
+		head.isFromExposedProxy = true
+	case "last-event-id":
+		head.isResumption = true
+		return false
+	case "connection":
+		return strings.EqualFold(string(value), "keep-alive") || string(value) == directory.InterimOption
+	case "transfer-encoding", "content-encoding", "expect", "upgrade", "origin", "sec-fetch-site":
+		return false
+	}
+	if field == nil {
+		return true
+	}
+	if *field != "" || len(value) == 0 {
+		return false
+	}
+	*field = string(value)
+	return true
+}
+
+// scanFields is scanHead for the header block of an HTTP/2 request.
+func scanFields(fields []hpack.HeaderField, maxHeaderBytes int) (head requestHead, isOrdinary bool) {
+	isOrdinary = true
+	var method, path string
+	for _, field := range fields {
+		switch maxHeaderBytes -= int(field.Size()); field.Name {
+		case ":method":
+			method = field.Value
+		case ":path":
+			path = field.Value
+		default:
+			isPadded := strings.TrimSpace(field.Value) != field.Value
+			isOrdinary = addField(&head, field.Name, field.Value) && isOrdinary && !isPadded
+		}
+	}
+	for index := range screenedRoutes {
+		if route := &screenedRoutes[index]; method == http.MethodPost && path == route.path {
+			head.route = route
+		}
+	}
+	return head, isOrdinary && head.route != nil && head.bodySize > 0 && maxHeaderBytes >= 0
 }
 
 // headState is the result of scanHead.
@@ -30,7 +101,7 @@ const (
 	headOther
 )
 
-// scanHead does not allocate. It accepts only the strictest form of HTTP/1.1, so that it cannot disagree with net/http
+// scanHead accepts only the strictest form of HTTP/1.1, so that it cannot disagree with net/http
 // or with a proxy about the end of a request.
 func scanHead(data []byte) (head requestHead, state headState) {
 	line, rest, isComplete := bytes.Cut(data, []byte("\n"))
@@ -47,7 +118,6 @@ func scanHead(data []byte) (head requestHead, state headState) {
 	if head.route == nil {
 		return head, headOther
 	}
-	var host, length []byte
 	for {
 		if line, rest, isComplete = bytes.Cut(rest, []byte("\n")); !isComplete {
 			return head, headPartial
@@ -57,46 +127,17 @@ func scanHead(data []byte) (head requestHead, state headState) {
 		}
 		var nameBuffer [64]byte
 		name, value, isValid := splitHeaderLine(line, nameBuffer[:0])
-		var field *[]byte
-		switch string(name) {
-		case "host":
-			field = &host
-		case "content-length":
-			field = &length
-		case "authorization":
-			field = &head.authorization
-		case "x-api-key":
-			field = &head.apiKey
-		case "idempotency-key":
-			field = &head.idempotencyKey
-			isValid = len(value) > 0 && len(value) <= MaxIdempotencyKeyBytes && value[0] != '"'
-		case "last-event-id":
-			head.isResumption, isValid = true, false
-		case "connection":
-			isValid = bytes.EqualFold(value, []byte("keep-alive")) || string(value) == directory.InterimOption
-		case "transfer-encoding", "content-encoding", "expect", "upgrade", "origin", "sec-fetch-site":
-			isValid = false
-		}
-		if !isValid || field != nil && *field != nil {
-			return head, headOther
-		}
-		if field != nil {
-			*field = value
-		}
-	}
-	head.size = len(data) - len(rest)
-	for _, digit := range length {
-		if head.bodySize = 10*head.bodySize + int(digit-'0'); digit-'0' > 9 || head.bodySize > maxScreenedBytes {
+		if !isValid || !addField(&head, name, value) {
 			return head, headOther
 		}
 	}
-	if len(host) == 0 || head.bodySize == 0 {
+	if head.size = len(data) - len(rest); !head.hasHost || head.bodySize == 0 {
 		return head, headOther
 	}
 	return head, headOrdinary
 }
 
-// splitHeaderLine appends the name in lower case to nameBuffer. line ends before its "\n". A valid value is not nil.
+// splitHeaderLine appends the name in lower case to nameBuffer. line ends before its "\n".
 func splitHeaderLine(line, nameBuffer []byte) (name, value []byte, isValid bool) {
 	line, hasReturn := bytes.CutSuffix(line, []byte("\r"))
 	colonIndex := bytes.IndexByte(line, ':')
@@ -118,8 +159,5 @@ func splitHeaderLine(line, nameBuffer []byte) (name, value []byte, isValid bool)
 			return nil, nil, false
 		}
 	}
-	if value = bytes.Trim(value, " "); value == nil {
-		value = []byte{}
-	}
-	return nameBuffer, value, true
+	return nameBuffer, bytes.Trim(value, " "), true
 }

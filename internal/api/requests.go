@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"net/http"
 	"strings"
 
 	"lengthwise/internal/api/completion"
@@ -11,12 +12,14 @@ import (
 )
 
 type requestStatus struct {
-	ID              string          `json:"id"`
-	Object          string          `json:"object"`
-	Model           string          `json:"model"`
-	Status          string          `json:"status"`
-	OutputText      string          `json:"output_text"`
-	OutputTokens    int             `json:"output_tokens"`
+	ID           string `json:"id"`
+	Object       string `json:"object"`
+	Model        string `json:"model"`
+	Status       string `json:"status"`
+	OutputText   string `json:"output_text"`
+	OutputTokens int    `json:"output_tokens"`
+	// Estimated names OutputTokens unless a server has reported that count.
+	Estimated       []string        `json:"estimated,omitempty"`
 	FinishReason    *string         `json:"finish_reason"`
 	Error           *openai.Error   `json:"error"`
 	Usage           json.RawMessage `json:"usage"`
@@ -77,6 +80,15 @@ func cancelRequest(call *call) error {
 	return getRequest(call)
 }
 
+// releaseRequest returns no status, because a status call would count as reading.
+func releaseRequest(call *call) error {
+	if err := call.backend.Release(call.request.Context(), call.observation.Caller, call.observation.ID); err != nil {
+		return err
+	}
+	call.writeHeader(http.StatusNoContent)
+	return nil
+}
+
 func deleteRequest(call *call) error {
 	if err := call.backend.Delete(call.request.Context(), call.observation.Caller, call.observation.ID); err != nil {
 		return err
@@ -96,10 +108,14 @@ func EncodeDeletion(urlPath, requestID string) []byte {
 func buildRequestStatus(id request.ID, view request.View) requestStatus {
 	status := requestStatus{
 		ID: id.String(), Object: "request", Model: view.GetSpec().GetServedModel(),
-		Status:     strings.ToLower(view.Status.String()),
-		OutputText: openai.ExtractText(view.Output), OutputTokens: view.TokenCount,
+		Status:       strings.ToLower(view.Status.String()),
+		OutputText:   openai.ExtractText(view.Output),
 		AttemptCount: view.AttemptCount, PreemptionCount: view.PreemptionCount,
 		Timings: buildTimings(view.Summary),
+	}
+	var isExact bool
+	if status.OutputTokens, isExact = completion.CountFirstChoiceTokens(view); !isExact {
+		status.Estimated = []string{"output_tokens"}
 	}
 	if failure := view.Result.GetFailure(); failure != nil {
 		status.Error = openai.ConvertFailure(failure)
@@ -117,7 +133,7 @@ func buildTimings(summary *request.Summary) (timings requestTimings) {
 		if microseconds == 0 {
 			return nil, nil
 		}
-		elapsed := max(microseconds-summary.AcceptTime, 0) // Successive leaders' clocks may be skewed.
+		elapsed := max(microseconds-summary.GetQueueTime(), 0) // Successive leaders' clocks may be skewed.
 		return new(float64(microseconds) / 1e6), new(float64(elapsed) / 1e3)
 	}
 	timings.AcceptedAt, _ = convertTime(summary.AcceptTime)

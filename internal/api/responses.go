@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/tidwall/gjson"
-
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/api/fingerprint"
 	"lengthwise/internal/api/responses"
@@ -17,11 +15,12 @@ import (
 	"lengthwise/internal/request"
 )
 
-// responsesProtocol is the Responses API. Its presentation has InstructionSize as a varint, except in the legacy format, and then Settings.
+// responsesProtocol is the Responses API. Its presentation has InstructionSize as a varint from version 2 on, the
+// number of Ancestors and their IDs from version 4 on, and then Settings.
 type responsesProtocol struct{ openAIEnvelope }
 
 // responseFormats holds the format of each responses.Presentation.Version, from 1.
-var responseFormats = []byte{formatLegacyResponses, formatResponses, formatResponses3}
+var responseFormats = []byte{formatLegacyResponses, formatResponses, formatResponses3, formatResponses4}
 
 func (protocol responsesProtocol) ParseRequest(body []byte, options ParseOptions) (Submission, error) {
 	parsed, err := responses.ParseRequest(body, options.Responses)
@@ -31,20 +30,20 @@ func (protocol responsesProtocol) ParseRequest(body []byte, options ParseOptions
 	case len(parsed.Missing) > 0:
 		return Submission{Missing: parsed.Missing}, nil
 	}
-	format := formatResponses
-	if options.ClusterVersion >= 3 {
-		format = formatResponses3
+	prefix := binary.AppendUvarint([]byte{formatResponses4}, uint64(parsed.Presentation.InstructionSize))
+	prefix = binary.AppendUvarint(prefix, uint64(len(parsed.Presentation.Ancestors)))
+	for _, ancestor := range parsed.Presentation.Ancestors {
+		prefix = append(prefix, ancestor[:]...)
 	}
-	prefix := binary.AppendUvarint([]byte{format}, uint64(parsed.Presentation.InstructionSize))
 	return Submission{
-		Chat: parsed.Chat, Fingerprint: protocol.ComputeFingerprint(parsed.Body),
+		Chat: parsed.Chat, Fingerprint: protocol.ComputeFingerprint(parsed.Document),
 		Presentation: append(prefix, parsed.Presentation.Settings...), Background: parsed.Background, KeepsBody: !parsed.Chat.Transient,
 		AdditionalToolCount: parsed.Presentation.AdditionalToolCount,
 	}, nil
 }
 
-func (responsesProtocol) ComputeFingerprint(body []byte) []byte {
-	return fingerprint.Compute("RESPONSES", body)
+func (responsesProtocol) ComputeFingerprint(document openai.Document) []byte {
+	return fingerprint.Compute("RESPONSES", document.Root)
 }
 
 func (responsesProtocol) NewRenderer(id request.ID, spec *request.Spec) eventstream.Renderer {
@@ -63,10 +62,20 @@ func decodeResponsePresentation(spec *request.Spec) responses.Presentation {
 		return responses.Presentation{Version: version, Settings: parameters}
 	}
 	instructionSize, byteCount := binary.Uvarint(parameters)
-	return responses.Presentation{
+	presentation := responses.Presentation{
 		Version: version, InstructionSize: int(instructionSize), Settings: parameters[byteCount:],
 		AdditionalToolCount: spec.AdditionalToolCount,
 	}
+	if version >= 4 {
+		ancestorCount, byteCount := binary.Uvarint(presentation.Settings)
+		remainder := presentation.Settings[byteCount:]
+		for range ancestorCount {
+			presentation.Ancestors = append(presentation.Ancestors, request.ID(remainder))
+			remainder = remainder[len(request.ID{}):]
+		}
+		presentation.Settings = remainder
+	}
+	return presentation
 }
 
 func getResponse(call *call) error {
@@ -129,15 +138,18 @@ func checkIsResponse(spec *request.Spec) error {
 // parseRetrieveParameters also reads the body of the GET, where the official Go SDK sends stream.
 func (call *call) parseRetrieveParameters() (stream bool, resumeAfter int, err error) {
 	defer call.releaseBody()
+	var document openai.Document
 	body, err := call.readBody()
 	if err == nil && len(body) > 0 {
-		body, err = openai.ValidateJSON(body)
+		document, err = openai.ValidateJSON(body)
 	}
 	if err != nil {
 		return false, 0, err
 	}
 	query := call.request.URL.Query()
-	getParameter := func(name string) string { return cmp.Or(query.Get(name), gjson.GetBytes(body, name).String()) }
+	getParameter := func(name string) string {
+		return cmp.Or(query.Get(name), openai.GetParameter(document.Body, name).String())
+	}
 	streamText := cmp.Or(getParameter("stream"), "false")
 	if stream, err = strconv.ParseBool(streamText); err != nil {
 		return false, 0, openai.NewInvalidRequestError("stream", "invalid_value",

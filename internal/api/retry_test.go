@@ -87,6 +87,26 @@ func TestKeyedRetryOutlivesItsPreviousResponse(t *testing.T) {
 	}
 }
 
+func TestKeyedRetryDoesNotNeedAReadablePreviousResponse(t *testing.T) {
+	for readError, status := range map[error]int{
+		request.ErrResultLost: http.StatusGone, request.ErrUnavailable: http.StatusServiceUnavailable,
+	} {
+		runWithFixture(t, Options{}, func(f *fixture) {
+			f.backend.onSubmit = completeImmediately
+			f.sendPost(responsesPath, `{"model":"sim","input":"Hi"}`).readBody(http.StatusOK)
+			previousID := f.backend.getLatest().id
+			body := `{"model":"sim","input":"Hi","previous_response_id":"` + previousID.String() + `"}`
+			expected := f.sendPost(responsesPath, body, "Idempotency-Key: k").readBody(http.StatusOK)
+			f.backend.mutex.Lock()
+			f.backend.errorsByID = map[request.ID]error{previousID: readError}
+			f.backend.mutex.Unlock()
+			testutil.ExpectEqual(f, "retry", expected,
+				f.sendPost(responsesPath, body, "Idempotency-Key: k").readBody(http.StatusOK))
+			f.sendPost(responsesPath, body, "Idempotency-Key: other").readBody(status)
+		})
+	}
+}
+
 func TestKeyedRetryOutlivesItsModelName(t *testing.T) {
 	var aliases atomic.Pointer[alias.Table]
 	aliases.Store(alias.NewTable(&config.Config{Pools: []config.Pool{{Model: "sim", Adapters: []string{"old"}}}}))

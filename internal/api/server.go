@@ -5,12 +5,14 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"lengthwise/internal/base/httpserver"
 	"lengthwise/internal/base/overload"
@@ -29,14 +31,12 @@ type Server struct {
 	cancelCalls  context.CancelFunc
 	goroutines   sync.WaitGroup
 	idleScanner  *idleScanner
-	writeQueue   writeQueue
 	batchBuffers sync.Pool
 	uploadGate   *uploadGate
 	bodies       overload.Budget
 	readers      readerBudget
+	handshakeLog rate.Sometimes
 
-	// multiplexedCalls is read-locked by each HTTP/2 call, which can outlive its connection.
-	multiplexedCalls sync.RWMutex
 	// refusalCount counts the open connections over a limit.
 	refusalCount atomic.Int64
 
@@ -52,6 +52,7 @@ func NewServer(options Options) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	server := &Server{
 		options: options, ctx: ctx, cancelCalls: cancel, uploadGate: newUploadGate(),
+		handshakeLog: rate.Sometimes{Interval: time.Second},
 	}
 	server.bodies.Limit, server.readers.Limit = options.Limits.MaxBufferedBodyBytes, options.Limits.MaxReaderBytes
 	server.readers.outputs = map[request.ID]*sharedOutput{}
@@ -71,21 +72,19 @@ func NewServer(options Options) *Server {
 		ConnState:         server.trackConnection,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 	}
-	enableHTTP2(httpServer, options.Limits)
 	server.httpServer = httpserver.New(httpServer)
+	server.httpServer.EnableHTTP2(server.newHTTP2Server())
 	return server
 }
 
 // Serve accepts connections until Close, and then returns nil. It closes listener.
 func (server *Server) Serve(listener net.Listener) error {
-	listener = clientListener{Listener: listener, server: server}
-	if server.options.TLS != nil {
-		config := server.options.TLS.Clone()
+	config := server.options.TLS.Clone()
+	if config != nil {
 		config.NextProtos = []string{"h2", "http/1.1"}
 		config.DynamicRecordSizingDisabled = true // Otherwise a batch over 1.2 KB takes several writes.
-		listener = tls.NewListener(listener, config)
 	}
-	return server.httpServer.Serve(listener)
+	return server.httpServer.Serve(clientListener{Listener: listener, server: server, tlsConfig: config})
 }
 
 // BeginDrain makes each later response end the reuse of its connection, so that clients use another replica.
@@ -99,8 +98,6 @@ func (server *Server) Close() error {
 	server.httpServer.Close()
 	server.cancelCalls()
 	server.goroutines.Wait()
-	server.multiplexedCalls.Lock()
-	defer server.multiplexedCalls.Unlock()
 	return nil
 }
 

@@ -23,18 +23,19 @@ func (call *call) findStoredRequest(key string, body []byte, absenceError error)
 	if !isFound {
 		return nil, absenceError
 	}
-	if body, err = openai.ValidateJSON(body); err != nil {
+	document, err := openai.ValidateJSON(body)
+	if err != nil {
 		return nil, err
 	}
 	view, err := call.backend.Get(ctx, caller, id)
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(view.Spec.Fingerprint, call.protocol.ComputeFingerprint(body)) {
+	if !bytes.Equal(view.Spec.Fingerprint, call.protocol.ComputeFingerprint(document)) {
 		return nil, request.ErrKeyConflict
 	}
 	call.observation.Model = view.Spec.Model
-	call.observation.Stream = openai.ParseBody(body).GetMember("stream").Bool()
+	call.observation.Stream = document.GetRootField().GetMember("stream").Bool()
 	if err := call.admitNewReader(key, view.Spec); err != nil {
 		return nil, err
 	}
@@ -42,9 +43,9 @@ func (call *call) findStoredRequest(key string, body []byte, absenceError error)
 	return view.Spec.WithBody(nil), nil
 }
 
-// isInvalidRequest reports whether err rejects the content of a call. That content may have been valid earlier, before
-// the removal of a model, the expiry of a previous response or a change of version.
-func isInvalidRequest(err error) bool {
+// isContentError reports whether the content of a call has caused err. That content may have been accepted earlier,
+// before the removal of a model, the expiry, loss or outage of a previous response, or a change of version.
+func isContentError(err error) bool {
 	apiError, ok := errors.AsType[*openai.Error](err)
-	return ok && apiError.Status < http.StatusTooManyRequests
+	return ok && apiError.Status < http.StatusTooManyRequests || errors.Is(err, errHistoryUnreadable)
 }

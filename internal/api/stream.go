@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/api/eventstream"
+	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/panics"
 	"lengthwise/internal/request"
 )
@@ -14,18 +15,36 @@ import (
 // stream sends one request's events to one client.
 type stream struct {
 	*call
-	cursor   *eventstream.Cursor
+	cursor   eventstream.Cursor
 	activity *activity
 	// renderedByteCount is the size of the output that the cursor has passed.
 	renderedByteCount int
+	// isChunked is set over HTTP/1.1. It saves an update the cache miss on the request.
+	isChunked bool
 	// holdTimer is set while the headers wait for the server's answer.
 	holdTimer *time.Timer
 	// keepAliveBuffer saves an allocation, which during a collection costs a goroutine about 0.5 ms of marking.
 	keepAliveBuffer [32]byte
-	inlineState
-	multiplexedState
+	// inlinePanic continues on the stream's goroutine, where it ends only this call.
+	inlinePanic error
+	// output is the socket over HTTP/1, and http2Output over HTTP/2.
+	output      *nonblocking.DeferringWriter
+	http2Output nonblocking.DeferringWriter
 	// mutex is held by the stream's goroutine, except while it waits for an update.
 	mutex sync.Mutex
+}
+
+// newStream returns the call's stream, whose activity the caller must close.
+func (call *call) newStream(cursor *eventstream.Cursor) *stream {
+	stream := &stream{
+		call: call, cursor: *cursor, activity: call.server.idleScanner.addActivity(),
+		isChunked: !call.isMultiplexed() && call.request.ProtoAtLeast(1, 1),
+	}
+	if stream.output = &call.connection.socket.DeferringWriter; call.isMultiplexed() {
+		stream.output = &stream.http2Output
+		stream.output.SetDestination(call.multiplexed, call.multiplexed)
+	}
+	return stream
 }
 
 // followSubscription sends events until the stream ends. It makes no allocation, timer or deadline call for an update.
@@ -38,11 +57,8 @@ func (stream *stream) followSubscription(subscription request.Subscription) erro
 		stream.beginHeaderHold()
 		defer stream.endHeaderHold()
 	}
-	if stream.isMultiplexed() {
-		return stream.followMultiplexed(subscription)
-	}
-	stream.connection.socket.StartDeferring()
-	stream.setInlineReader(subscription)
+	stream.output.StartDeferring()
+	subscription.SetInlineReader(func() bool { return stream.tryWriteUpdate(subscription) })
 	err := stream.writeUntilEnd(subscription)
 	if err != nil && stream.observation.Status != 0 { // Otherwise an error response follows.
 		return err
@@ -51,7 +67,7 @@ func (stream *stream) followSubscription(subscription request.Subscription) erro
 		return errors.Join(err, flushError)
 	}
 	stream.extendWriteDeadline()
-	return errors.Join(err, stream.connection.socket.StopDeferring())
+	return errors.Join(err, stream.output.StopDeferring())
 }
 
 func (stream *stream) writeUntilEnd(subscription request.Subscription) error {
@@ -86,7 +102,7 @@ func (stream *stream) handleNextSignal(subscription request.Subscription) error 
 		return err
 	}
 	batch, interval := stream.keepAliveBuffer[:chunkHeaderBytes], stream.server.options.KeepAliveInterval
-	if err := stream.writeBatch(stream.cursor.AppendKeepAlive(batch, interval)); err != nil {
+	if err := stream.writeBatch(stream.cursor.AppendKeepAlive(batch, interval), false); err != nil {
 		return err
 	}
 	return stream.flushBacklog()
@@ -94,13 +110,10 @@ func (stream *stream) handleNextSignal(subscription request.Subscription) error 
 
 // flushBacklog blocks until a slow client has taken what was written, or has stalled for Limits.WriteTimeout.
 func (stream *stream) flushBacklog() error {
-	return stream.connection.socket.Flush(stream.extendWriteDeadline)
+	return stream.output.Flush(stream.extendWriteDeadline)
 }
 
 func (stream *stream) writeUpdate(subscription request.Subscription) error {
-	if stream.isMultiplexed() && stream.isUpdatePending.Swap(false) {
-		defer stream.connection.coalescer.endUpdate()
-	}
 	view, err := subscription.Read()
 	if err != nil {
 		return err
@@ -125,8 +138,9 @@ func (stream *stream) writeView(view request.View) error {
 
 // renderView writes the events that view adds, and calls flush after each batch.
 func (stream *stream) renderView(view request.View, flush func(hasMore bool) error) (err error) {
-	if len(view.Output) > stream.renderedByteCount {
-		stream.renderedByteCount, stream.lastWriteTime = len(view.Output), time.Now()
+	isUrgent := stream.renderedByteCount == 0
+	if view = hideRestartableOutput(view); len(view.Output) > stream.renderedByteCount {
+		stream.renderedByteCount = len(view.Output)
 	}
 	if err := stream.growStream(view); err != nil {
 		return err
@@ -137,11 +151,11 @@ func (stream *stream) renderView(view request.View, flush func(hasMore bool) err
 		if len(*batch) >= eventstream.MaxBatchBytes { // A blocked client keeps it, and a copy in the socket's backlog.
 			stream.countBatch(cap(*batch) + len(*batch))
 		}
-		if err = stream.writeBatch(*batch); err == nil {
+		if err = stream.writeBatch(*batch, isUrgent); err == nil {
 			err = flush(hasMore)
 		}
 	}
-	if !stream.connection.socket.HasBacklog() {
+	if !stream.output.HasBacklog() {
 		stream.countBatch(0)
 	}
 	if cap(*batch) <= 2*eventstream.MaxBatchBytes {

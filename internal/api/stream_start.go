@@ -44,12 +44,13 @@ func (call *call) streamStored(resumeAfter int, buildRenderer rendererBuilder) e
 	if err != nil {
 		return err
 	}
-	stream := &stream{call: call, cursor: eventstream.NewCursor(renderer, resumeAfter), activity: call.server.idleScanner.addActivity()}
+	stream := call.newStream(eventstream.NewCursor(renderer, resumeAfter))
 	defer stream.activity.isClosed.Store(true)
 	if call.request.Method == http.MethodPost && resumeAfter == eventstream.FromStart {
 		return stream.followSubscription(subscription)
 	}
-	if err := stream.writeFirstBatch(view, resumeAfter); err != nil || call.request.Method == http.MethodHead {
+	err = stream.writeFirstBatch(view, resumeAfter)
+	if err != nil || call.request.Method == http.MethodHead || call.observation.Status == http.StatusNoContent {
 		return err
 	}
 	return stream.followSubscription(subscription)
@@ -59,7 +60,7 @@ func (call *call) streamStored(resumeAfter int, buildRenderer rendererBuilder) e
 // it, a linearizable read tells a lagging replica from an invalid number.
 func (stream *stream) writeFirstBatch(view request.View, resumeAfter int) error {
 	stream.recordView(view)
-	batch, _ := stream.cursor.Advance(make([]byte, chunkHeaderBytes), view)
+	batch, _ := stream.cursor.Advance(make([]byte, chunkHeaderBytes), hideRestartableOutput(view))
 	if stream.cursor.GetLastNumber() < resumeAfter && !stream.cursor.HasEnded() {
 		latest, err := stream.getView()
 		if err != nil {
@@ -71,7 +72,16 @@ func (stream *stream) writeFirstBatch(view request.View, resumeAfter int) error 
 		return openai.NewInvalidRequestError(lastEventIDHeader, "invalid_event_id",
 			"Cannot resume after event %d: the stream's latest event is %d.", resumeAfter, lastNumber)
 	}
-	return stream.writeBatch(batch)
+	if stream.cursor.HasEnded() && stream.cursor.GetLastNumber() == resumeAfter && isReconnection(stream.request) {
+		stream.writeHeader(http.StatusNoContent) // After any 200, an EventSource reconnects again.
+		return nil
+	}
+	return stream.writeBatch(batch, true)
+}
+
+// isReconnection excludes the SDKs' starting_after, because OpenAI's for Node fails on a response without a body.
+func isReconnection(httpRequest *http.Request) bool {
+	return httpRequest.Method == http.MethodGet && httpRequest.Header.Get(lastEventIDHeader) != ""
 }
 
 // beginHeaderHold delays the headers until the first output, with which they share

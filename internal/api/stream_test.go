@@ -68,7 +68,8 @@ func TestResumeAfterEveryEventYieldsExactSuffix(t *testing.T) {
 				header := "Last-Event-ID: " + strings.Fields(event)[1]
 				expected := strings.Join(events[index+1:], "")
 				testutil.ExpectEqual(f, "POST with "+header, expected, f.sendPost(path, body, "Idempotency-Key: k", header).readBody(http.StatusOK))
-				testutil.ExpectEqual(f, "GET with "+header, expected, f.sendGet(f.getRequestPath()+"/stream", header).readBody(http.StatusOK))
+				status := map[bool]int{false: http.StatusOK, true: http.StatusNoContent}[index == len(events)-1]
+				testutil.ExpectEqual(f, "GET with "+header, expected, f.sendGet(f.getRequestPath()+"/stream", header).readBody(status))
 			}
 			f.sendGet(f.getRequestPath()+"/stream", "Last-Event-ID: 99").assertError(http.StatusBadRequest, "invalid_event_id")
 			testutil.ExpectEqual(f, "connections used", 1, f.listener.acceptCount.Load())

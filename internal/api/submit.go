@@ -1,12 +1,18 @@
 package api
 
 import (
+	"context"
 	"net/http"
+	"sync"
 	"sync/atomic"
+	"time"
 
+	"lengthwise/internal/alias"
 	"lengthwise/internal/api/eventstream"
 	"lengthwise/internal/api/responses"
+	"lengthwise/internal/base/deferral"
 	"lengthwise/internal/base/overload"
+	"lengthwise/internal/base/phasetrace"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -43,39 +49,47 @@ func createRequest(call *call) error {
 // submitRequest stores the call's request or finds it. It returns the spec without its body, which the call must not retain.
 func (call *call) submitRequest(key string) (*request.Spec, error) {
 	defer call.releaseBody()
-	defer call.leaveGate()
+	ctx, leaveGate := call.observeDeferral()
+	defer leaveGate()
 	body, err := call.readAdmittedBody(key)
 	if err != nil {
+		call.scheduleRetry(key, body, err)
 		return nil, err
 	}
 	if call.observation.Resumed { // The events of a new request would be spliced onto those that the client has.
 		return call.findStoredRequest(key, body, errResumptionKeyUnknown)
 	}
-	spec, err := call.submitBody(key, body)
-	if key != "" && isInvalidRequest(err) {
+	spec, err := call.submitBody(ctx, key, body)
+	if key != "" && isContentError(err) {
 		return call.findStoredRequest(key, body, err)
 	}
+	call.scheduleRetry(key, body, err)
 	return spec, err
 }
 
-func (call *call) submitBody(key string, body []byte) (*request.Spec, error) {
-	submitted, err := call.parseSubmission(key, body)
+// observeDeferral returns the context of a submission, and the function that must end its turn in the gate. A call
+// that waits for a slot uses no CPU, and its body is no backlog.
+func (call *call) observeDeferral() (ctx context.Context, leaveGate func()) {
+	leaveGate = sync.OnceFunc(call.leaveGate)
+	return deferral.WithObserver(call.request.Context(), func(time.Duration) {
+		leaveGate()
+		call.server.uploadGate.remove(call)
+	}), leaveGate
+}
+
+func (call *call) submitBody(ctx context.Context, key string, body []byte) (*request.Spec, error) {
+	spec, sequence, err := call.parseSpec(ctx, key, body)
 	if err != nil {
 		return nil, err
 	}
-	selection, err := call.selectModel(submitted.Chat)
+	maxWait, err := parseMaxWait(call.request.Header)
 	if err != nil {
 		return nil, err
 	}
-	call.observation.Stream = submitted.Chat.Stream
-	spec := call.buildSpec(submitted)
-	call.recordAttribution(spec, submitted.Chat, selection)
+	spec.MaxWait = maxWait.Microseconds()
 	retryCount, isSDK := parseRetryCount(call.request.Header)
-	spec.KeepsBody, spec.Retriable = submitted.KeepsBody, isSDK && key == ""
-	spec.LowPriority, spec.Transient = submitted.Chat.LowPriority, submitted.Chat.Transient
-	if size := spec.SizeVT(); size > maxSpecBytes {
-		return nil, newError(http.StatusRequestEntityTooLarge, "request_too_large",
-			"The request takes %d bytes in stored form; expected at most %d.", size, maxSpecBytes)
+	if spec.Retriable = isSDK && key == ""; spec.Retriable {
+		spec.CallTimeout = parseCallTimeout(call.request.Header).Microseconds()
 	}
 	if err := call.admitNewReader(key, spec); err != nil {
 		return nil, err
@@ -85,17 +99,43 @@ func (call *call) submitBody(key string, body []byte) (*request.Spec, error) {
 	if spec.Retriable && retryCount > 0 {
 		id, isAttached = call.backend.AttachRetry(call.request.Context(), spec)
 	}
+	parseTime := time.Now()
 	if !isAttached {
-		if id, err = call.backend.Submit(call.request.Context(), spec, key); err != nil {
+		submitSpec := func(spec *request.Spec) (request.ID, error) { return call.backend.Submit(ctx, spec, key) }
+		if spec, id, err = sequence.submit(ctx, spec, submitSpec); err != nil {
 			if retryCount == 0 { // A retry repeats demand that the first refusal has counted.
 				call.observation.UnservedSpec = spec.WithBody(nil)
 			}
 			return nil, err
 		}
 	}
+	phasetrace.RecordAt(id, phasetrace.Received, call.observation.StartTime)
+	phasetrace.RecordAt(id, phasetrace.Parsed, parseTime)
 	call.setRequestID(id)
 	call.isDelivering = spec.Retriable
 	return spec.WithBody(nil), nil
+}
+
+// parseSpec returns the request that body describes. sequence is nil unless its model has fallbacks.
+func (call *call) parseSpec(
+	ctx context.Context, key string, body []byte,
+) (spec *request.Spec, sequence *poolSequence, err error) {
+	submitted, err := call.parseSubmission(key, body)
+	if err != nil {
+		return nil, nil, err
+	}
+	target, targets, err := call.selectTarget(submitted.Chat)
+	if err != nil {
+		return nil, nil, err
+	}
+	call.observation.Stream = submitted.Chat.Stream
+	if targets == nil {
+		spec, err = call.buildSpec(submitted, target)
+		return spec, nil, err
+	}
+	sequence = &poolSequence{call: call, submitted: submitted, targets: targets}
+	spec, err = sequence.buildFirstSpec(ctx)
+	return spec, sequence, err
 }
 
 // endDelivery tells the backend, once, whether the client of a retriable request gets a response that an SDK does not retry.
@@ -133,8 +173,7 @@ func (call *call) readAdmittedBody(key string) ([]byte, error) {
 // parseSubmission parses body a second time if it refers to stored responses.
 func (call *call) parseSubmission(key string, body []byte) (Submission, error) {
 	options := ParseOptions{
-		ClusterVersion: call.backend.GetClusterVersion(),
-		Responses:      responses.Options{MaxBytes: int(call.server.options.Limits.MaxBodyBytes)},
+		Responses: responses.Options{MaxBytes: int(call.server.options.Limits.MaxBodyBytes)},
 	}
 	submitted, err := call.parseBody(body, int64(len(body)), options)
 	if err != nil || len(submitted.Missing) == 0 {
@@ -151,21 +190,35 @@ func (call *call) parseSubmission(key string, body []byte) (Submission, error) {
 	return call.parseBody(body, expandedSize, options)
 }
 
-func (call *call) buildSpec(submitted Submission) *request.Spec {
-	caller := call.observation.Caller
-	survival := call.server.options.Predict(submitted.Chat.Model, submitted.Chat.BuildPredictorInput(caller))
-	spec := submitted.Chat.BuildSpec(caller)
+// buildSpec returns the request as it runs on target. It leaves submitted unchanged.
+func (call *call) buildSpec(submitted Submission, target alias.Target) (*request.Spec, error) {
+	chat := submitted.Chat
+	spec := call.buildTargetSpec(chat, target)
 	spec.Fingerprint = submitted.Fingerprint
 	spec.Presentation, spec.AdditionalToolCount = submitted.Presentation, submitted.AdditionalToolCount
-	spec.Survival = survival[:]
-	spec.ReceiveTime = call.observation.StartTime.UnixMicro()
-	if spec.Traceparent = call.observation.Traceparent; spec.Traceparent != "" {
-		spec.Tracestate = parseTracestate(call.request.Header)
+	options, input := &call.server.options, chat.BuildPredictorInput(spec.Caller)
+	if options.Predict != nil {
+		survival := options.Predict(target.Pool, input)
+		spec.Survival = survival[:]
+	} else {
+		spec.PredictorInput = input.Encode()
 	}
 	if spec.Background = submitted.Background; spec.Background && openai.HasTrait(spec, openai.TraitUnstreamed) {
 		spec.Traits ^= uint32(openai.TraitUnstreamed | openai.TraitUnstreamedBackground)
 	}
-	return spec
+	if spec.OffersTools {
+		if err := applyStreamToolCalls(call.request.Header, spec); err != nil {
+			return nil, err
+		}
+	}
+	spec.KeepsBody = submitted.KeepsBody
+	spec.ServiceTier, spec.Transient = chat.ServiceTier, chat.Transient
+	spec.LowPriority = spec.ServiceTier == request.TierFlex
+	if size := spec.SizeVT(); size > maxSpecBytes {
+		return nil, newError(http.StatusRequestEntityTooLarge, "request_too_large",
+			"The request takes %d bytes in stored form; expected at most %d.", size, maxSpecBytes)
+	}
+	return spec, nil
 }
 
 // waitForSuccess returns the request's terminal view, or its failure as an error.

@@ -72,7 +72,8 @@ func IsLoopbackAddress(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-func isWildcardAddress(address string) bool {
+// IsWildcardAddress reports whether a host:port stands for every interface.
+func IsWildcardAddress(address string) bool {
 	host, _, _ := net.SplitHostPort(address)
 	return host == "" || net.ParseIP(host).IsUnspecified()
 }

@@ -16,6 +16,8 @@ type Alias struct {
 	// Model abbreviates a single target. After parsing it is empty.
 	Model   string        `yaml:"model,omitempty"`
 	Targets []AliasTarget `yaml:"targets,omitempty"`
+	// Fallbacks lists, in order, the models that take a request which its target refuses or cannot hold.
+	Fallbacks []string `yaml:"fallbacks,omitempty"`
 }
 
 // AliasTarget names a pool's model or one of its adapters.
@@ -51,6 +53,29 @@ func (d *document) validateModelNames(config *Config) {
 			alias.Model, alias.Targets = "", []AliasTarget{{Model: alias.Model, Weight: 1}}
 		default:
 			d.validateAliasTargets(key+".targets", alias.Targets, models)
+		}
+		keyByFallback := map[string]string{}
+		for index, fallback := range alias.Fallbacks {
+			d.checkModelExists(formatElementKey(key+".fallbacks", index), fallback, models)
+			d.checkUnique(keyByFallback, formatElementKey(key+".fallbacks", index), fallback)
+		}
+		d.checkSingleForwardedModel(key, alias, config.Pools)
+	}
+}
+
+// checkSingleForwardedModel keeps one name from yielding the vectors or scores of several models, which a client
+// would compare without any error.
+func (d *document) checkSingleForwardedModel(key string, alias *Alias, pools []Pool) {
+	models := slices.Clone(alias.Fallbacks)
+	for _, target := range alias.Targets {
+		if target.Weight > 0 {
+			models = append(models, target.Model)
+		}
+	}
+	for _, pool := range pools {
+		isInPool := func(model string) bool { return model == pool.Model || slices.Contains(pool.Adapters, model) }
+		if len(models) > 1 && pool.GetEndpoint().IsForwarded() && slices.ContainsFunc(models, isInPool) {
+			d.reportError(key, "expected %q as the only model, because its pool has type %s", pool.Model, pool.Type)
 		}
 	}
 }

@@ -48,6 +48,8 @@ type Replica struct {
 	Admin  string `yaml:"admin"`
 	// Zone names the machines that can fail together. After parsing it is in lower case.
 	Zone string `yaml:"zone,omitempty"`
+	// Partition names the replicas that share a log. After parsing it is in lower case.
+	Partition string `yaml:"partition,omitempty"`
 }
 
 func newDefaultConfig() *Config {
@@ -109,7 +111,7 @@ func (c *Config) CheckFiles() error {
 	_, err := c.TLS.LoadConfig()
 	for _, pool := range c.Pools {
 		_, tlsError := pool.TLS.LoadConfig()
-		_, serversError := pool.LoadServersFile()
+		_, serversError := pool.loadListedServers()
 		_, modelError := pool.Scheduler.LoadPredictor()
 		err = errors.Join(err, tlsError, serversError, modelError)
 	}
@@ -122,6 +124,9 @@ func (c *Config) resolvePaths(directory string) {
 		pool := &c.Pools[index]
 		paths = append(paths, &pool.ServersFile, &pool.TLS.CAFile, &pool.TLS.CertFile, &pool.TLS.KeyFile,
 			&pool.Scheduler.PredictorModel)
+		for index := range pool.Sources {
+			paths = append(paths, &pool.Sources[index].File, &pool.Sources[index].Kubernetes.Kubeconfig)
+		}
 	}
 	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {

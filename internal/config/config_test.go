@@ -54,7 +54,7 @@ func TestParseAppliesDefaults(t *testing.T) {
 	config := parseValidText(t, minimalFile)
 	pool := config.Pools[0]
 	checkEqual(t, "shards", 20, config.ShardCount)
-	checkEqual(t, "retention", Retention{time.Hour, 24 * time.Hour}, config.Retention)
+	checkEqual(t, "retention", Retention{time.Hour, 24 * time.Hour, 24 * time.Hour, 720 * time.Hour}, config.Retention)
 	checkEqual(t, "max_body_bytes", 32<<20, config.Limits.MaxBodyBytes)
 	checkEqual(t, "continuation", "auto", pool.Continuation)
 	expectedServers := []Server{{URL: "http://a:10001", Slots: 16}, {URL: "http://b:10002", Slots: 4}}
@@ -90,7 +90,7 @@ func TestRemovedSchedulerSettingsAreRefused(t *testing.T) {
 
 func TestDefaultRetentionFollowsExplicitPeriod(t *testing.T) {
 	for text, period := range map[string]time.Duration{"results: 48h": 48 * time.Hour, "keys: 1m": time.Minute} {
-		checkEqual(t, text, Retention{period, period}, parseValidText(t, minimalFile+"retention: {"+text+"}").Retention)
+		checkEqual(t, text, Retention{period, period, period, 720 * time.Hour}, parseValidText(t, minimalFile+"retention: {"+text+"}").Retention)
 	}
 }
 
@@ -114,6 +114,14 @@ func TestEquivalentSpellingsParseIdentically(t *testing.T) {
 func TestErrorsNameFileLineAndKey(t *testing.T) {
 	testCases := []struct{ text, expected string }{
 		{"", "1: replicas: at least one"},
+		{minimalFile + "    health_path: v1/models", `8: pools[0].health_path: expected a URL path`},
+		{minimalFile + "    type: embeddings", `8: pools[0].type: unknown value "embeddings"; did you mean "embedding"?`},
+		{minimalFile + "aliases: [{name: a, model: sim, fallbacks: [sin]}]", `8: aliases[0].fallbacks[0]: "sin" is neither`},
+		{
+			minimalFile + "  - {model: e, type: embedding, slots: 1, servers: [http://c]}\n" +
+				"aliases: [{name: a, model: sim, fallbacks: [e]}]",
+			`9: aliases[0]: expected "e" as the only model`,
+		},
 		{minimalFile + "schedular: {}", `8: schedular: unknown key "schedular"; did you mean "scheduler"?`},
 		{minimalFile + "scheduler:\n  maxWait: 1s", `9: scheduler.maxWait: unknown key "maxWait"; did you mean "max_wait"?`},
 		{minimalFile + "scheduler:\n  max_wait: 10", "9: scheduler.max_wait: expected a positive duration with a unit"},
@@ -133,6 +141,7 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		{minimalFile + "retention: {results: 2h, keys: 1h}", "8: retention.keys: expected at least"},
 		{minimalFile + "limits: &a {<<: *a}", "8: limits: merge keys are nested"},
 		{minimalFile + "limits: &a {<<: [*a, *a, *a, *a, *a, *a, *a]}", "8: limits: "},
+		{editMinimalFile("model: ", "model:\u00a0"), `5: invalid YAML: expected an ordinary space, found the Unicode space "\u00a0"`},
 		{minimalFile + "limits:\n\tmax_connections: 1", "9: invalid YAML"},
 		{editMinimalFile("slots: 16", "slots: 16:\t1"), `6: invalid YAML: mapping values are not allowed in this context, near "    slots: 16:\t1"`},
 		{minimalFile + "---\nshards: 1", "8: expected one YAML document"},

@@ -24,6 +24,9 @@ const (
 
 var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): (.*)`)
 
+// unicodeSpacePattern matches a space that YAML takes for text, in an indentation or after an unquoted key or a dash.
+var unicodeSpacePattern = regexp.MustCompile(`(?m)^(?:[ -]*|[^#"'\n]*:)([\x{a0}\x{2000}-\x{200b}\x{202f}\x{3000}])`)
+
 // zeroFractionPattern matches the end of an integer that a program wrote as a floating-point number.
 // Three zeros are excluded, because 8.000 is 8,000 in many countries.
 var zeroFractionPattern = regexp.MustCompile(`\.(0{1,2}|0{4,})$`)
@@ -60,6 +63,11 @@ func convertSyntaxError(fileName string, data []byte, err error) error {
 	if match := syntaxErrorPattern.FindStringSubmatch(err.Error()); match != nil {
 		line, _ = strconv.Atoi(match[1])
 		message = match[2]
+	}
+	// The parser fails only in a later line.
+	if match := unicodeSpacePattern.FindSubmatchIndex(data); match != nil {
+		line = 1 + bytes.Count(data[:match[2]], []byte("\n"))
+		message = fmt.Sprintf("expected an ordinary space, found the Unicode space %+q", data[match[2]:match[3]])
 	}
 	if lines := bytes.SplitN(data, []byte("\n"), line+1); line <= len(lines) {
 		message += fmt.Sprintf(", near %+.40q", lines[line-1])

@@ -27,16 +27,17 @@ func (d *document) validatePlacement(config *Config) {
 	hasZones := slices.ContainsFunc(config.Replicas, func(replica Replica) bool { return replica.Zone != "" })
 	for index := range config.Replicas {
 		key, zone := formatElementKey("replicas", index)+".zone", &config.Replicas[index].Zone
-		if d.validateZone(key, zone); hasZones && *zone == "" {
+		if d.validateGroupName(key, zone); hasZones && *zone == "" {
 			d.reportError(key, "a zone is required, because other replicas have one")
 		}
 	}
 }
 
-func (d *document) validateZone(key string, zone *string) {
-	*zone = strings.ToLower(*zone)
-	if *zone != "" && !replicaNamePattern.MatchString(*zone) {
-		d.reportError(key, "expected a name of 1 to 63 letters, digits, '.', '_' or '-', found %.70q", *zone)
+// validateGroupName checks the optional name of a zone or a partition.
+func (d *document) validateGroupName(key string, name *string) {
+	*name = strings.ToLower(*name)
+	if *name != "" && !replicaNamePattern.MatchString(*name) {
+		d.reportError(key, "expected a name of 1 to 63 letters, digits, '.', '_' or '-', found %.70q", *name)
 	}
 }
 
@@ -75,14 +76,25 @@ func ComputeZoneLoss(countByZone map[string]int, totalCount int) *ZoneLoss {
 	return loss
 }
 
+func computeReplicaLoss(replicas []Replica) *ZoneLoss {
+	countByZone := map[string]int{}
+	for _, replica := range replicas {
+		countByZone[replica.Zone]++
+	}
+	return ComputeZoneLoss(countByZone, len(replicas))
+}
+
 // DescribeReplicas returns a sentence that says whether a majority remains.
-func (l *ZoneLoss) DescribeReplicas() string {
+func (l *ZoneLoss) DescribeReplicas() string { return l.DescribeMajority("The cluster") }
+
+// DescribeMajority is DescribeReplicas with another subject.
+func (l *ZoneLoss) DescribeMajority(subject string) string {
 	verdict, quorum := "survives", l.TotalCount/2+1
 	if l.RemainingCount < quorum {
 		verdict = "does not survive"
 	}
-	return fmt.Sprintf("The cluster %s the loss of its largest zone, %s: %d of %d replicas remain, and it needs %d.",
-		verdict, l.Zone, l.RemainingCount, l.TotalCount, quorum)
+	return fmt.Sprintf("%s %s the loss of its largest zone, %s: %d of %d replicas remain, and it needs %d.",
+		subject, verdict, l.Zone, l.RemainingCount, l.TotalCount, quorum)
 }
 
 // DescribeSlots returns a sentence about the pool of model.
@@ -92,19 +104,17 @@ func (l *ZoneLoss) DescribeSlots(model string) string {
 }
 
 // DescribeZoneLosses returns a sentence for the replicas and one for each pool, as far as those have zones.
-// It omits the servers of servers_dns, which have none.
+// It omits the servers that DNS lists, whose number is unknown.
 func (c *Config) DescribeZoneLosses() (sentences []string) {
-	replicaCounts := map[string]int{}
-	for _, replica := range c.Replicas {
-		replicaCounts[replica.Zone]++
-	}
-	if loss := ComputeZoneLoss(replicaCounts, len(c.Replicas)); loss != nil {
+	if len(c.ListPartitions()) > 1 {
+		sentences = c.describePartitionLosses()
+	} else if loss := computeReplicaLoss(c.Replicas); loss != nil {
 		sentences = append(sentences, loss.DescribeReplicas())
 	}
 	for _, pool := range c.Pools {
-		fileServers, _ := pool.LoadServersFile() // CheckFiles reports the error.
+		servers, _ := pool.loadListedServers() // CheckFiles reports the error.
 		slotCounts, totalCount := map[string]int{}, 0
-		for _, server := range mergeServers(pool.Servers, fileServers) {
+		for _, server := range servers {
 			slotCounts[server.Zone] += server.Slots
 			totalCount += server.Slots
 		}

@@ -14,7 +14,8 @@ var (
 	}
 	reloadablePoolKeys = []string{
 		"slots", "servers", "servers_file", "servers_dns", "api_key_env", "max_attempts", "adapters",
-		"resume_timeout", "generation_timeout",
+		"resume_timeout", "generation_timeout", "cache_isolation", "sources", "served_models",
+		"server_token_limit",
 	}
 )
 

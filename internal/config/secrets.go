@@ -33,8 +33,8 @@ type Secrets struct {
 	// ReadToken admits only the reading calls of the admin API.
 	ReadToken string
 	// APIKeys maps each bearer key to its caller. A caller may have several keys.
-	APIKeys map[string]string
-	Sidecar SidecarSecrets
+	APIKeys           map[string]string
+	Sidecar, Frontend SecretPair
 }
 
 // ReadSecret returns the value of variable, or the content of the file that the variable with FileVariableSuffix names.
@@ -71,18 +71,22 @@ func readVariableOrFile(getenv func(string) string, variable string) (string, er
 // LoadSecrets reads the variables through getenv, usually os.Getenv, and the files that they name.
 // Its errors never contain a secret.
 func LoadSecrets(getenv func(string) string) (secrets Secrets, err error) {
-	var problems [5]error
+	var problems [6]error
 	secrets.ClusterSecret, problems[0] = ReadSecret(getenv, ClusterSecretVariable)
 	// The files of the optional secrets may be empty: that only removes access.
 	secrets.SecondarySecret, problems[1] = readVariableOrFile(getenv, SecondarySecretVariable)
 	secrets.ReadToken, problems[2] = readVariableOrFile(getenv, ReadTokenVariable)
 	secrets.APIKeys, problems[3] = loadAPIKeys(getenv)
 	secrets.Sidecar, problems[4] = LoadSidecarSecrets(getenv)
+	secrets.Frontend, problems[5] = loadSecretPair(getenv, FrontendSecretVariable, FrontendSecondarySecretVariable)
 	switch err := errors.Join(problems[:]...); {
 	case err != nil:
 		return Secrets{}, err
 	case secrets.Sidecar.containsAny(secrets.ClusterSecret, secrets.SecondarySecret, secrets.ReadToken):
 		return Secrets{}, fmt.Errorf("%s equals a secret of the cluster, which every sidecar's host would then have", SidecarSecretVariable)
+	case secrets.Frontend.containsAny(secrets.ClusterSecret, secrets.SecondarySecret, secrets.ReadToken),
+		secrets.Frontend.containsAny(secrets.Sidecar.Primary, secrets.Sidecar.Secondary):
+		return Secrets{}, fmt.Errorf("%s equals another secret, which every front end's host would then have", FrontendSecretVariable)
 	case secrets.ClusterSecret == "" && secrets.SecondarySecret+secrets.ReadToken != "":
 		return Secrets{}, fmt.Errorf("%s and %s require %s", SecondarySecretVariable, ReadTokenVariable, ClusterSecretVariable)
 	case secrets.ReadToken != "" && (secrets.ReadToken == secrets.ClusterSecret || secrets.ReadToken == secrets.SecondarySecret):

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"context"
 	"testing"
 
 	"lengthwise/internal/testing/testutil"
@@ -19,16 +18,6 @@ func TestSidecarURLIsNormalized(t *testing.T) {
 	}
 }
 
-func TestDNSDiscoversSidecars(t *testing.T) {
-	pool := Pool{ServersDNS: "sidecar://servers:7100", Slots: 1}
-	servers, err := pool.DiscoverServers(
-		t.Context(),
-		func(context.Context, string) ([]string, error) { return []string{"::1"}, nil },
-	)
-	testutil.RequireNoError(t, err)
-	testutil.ExpectEqual(t, "URL", "sidecar://[::1]:7100", servers.DNS[0].URL)
-}
-
 func TestInvalidSidecarSecretIsRefused(t *testing.T) {
 	const secret = "a secret of enough length"
 	for expected, variables := range map[string]map[string]string{
@@ -42,7 +31,7 @@ func TestInvalidSidecarSecretIsRefused(t *testing.T) {
 }
 
 func TestSidecarNeedsASecretOffLoopback(t *testing.T) {
-	testutil.RequireNoError(t, SidecarSecrets{}.CheckListener("127.0.0.1:7100"))
-	testutil.RequireNoError(t, SidecarSecrets{Primary: "secret"}.CheckListener(":7100"))
-	testutil.ExpectErrorContains(t, SidecarSecrets{}.CheckListener(":7100"), SidecarSecretVariable)
+	testutil.RequireNoError(t, SecretPair{}.CheckSidecarListener("127.0.0.1:7100"))
+	testutil.RequireNoError(t, SecretPair{Primary: "secret"}.CheckSidecarListener(":7100"))
+	testutil.ExpectErrorContains(t, SecretPair{}.CheckSidecarListener(":7100"), SidecarSecretVariable)
 }

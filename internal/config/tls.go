@@ -53,3 +53,15 @@ func (t UpstreamTLS) LoadConfig() (*tls.Config, error) {
 	}
 	return config, nil
 }
+
+// FollowListenerTLS returns a configuration whose handshakes each use the certificate that getLoaded then returns, or
+// nil if that returns nil at first.
+func FollowListenerTLS(getLoaded func() *tls.Config) *tls.Config {
+	initial := getLoaded()
+	if initial == nil {
+		return nil
+	}
+	return &tls.Config{MinVersion: initial.MinVersion, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return &getLoaded().Certificates[0], nil
+	}}
+}

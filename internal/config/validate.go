@@ -1,9 +1,7 @@
 package config
 
 import (
-	"cmp"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -23,6 +21,7 @@ var (
 func (d *document) validateConfig(config *Config) {
 	d.validateReplicas(config.Replicas)
 	d.validatePlacement(config)
+	d.validatePartitions(config)
 	if config.ShardCount > maxShardCount {
 		d.reportError("shards", "expected 1 to %d, found %d", maxShardCount, config.ShardCount)
 	}
@@ -62,7 +61,7 @@ func (d *document) validateReplicas(replicas []Replica) {
 			d.reportError(key+".name", "expected a name of 1 to 63 letters, digits, '.', '_' or '-', found %q", replica.Name)
 		}
 		d.validateAddress(keyByAddress, key+".listen", &replica.Listen)
-		if d.validateAddress(keyByAddress, key+".peer", &replica.Peer) && isWildcardAddress(replica.Peer) && len(replicas) > 1 {
+		if d.validateAddress(keyByAddress, key+".peer", &replica.Peer) && IsWildcardAddress(replica.Peer) && len(replicas) > 1 {
 			d.reportError(key+".peer", "other replicas cannot dial %q; name this replica's host and use --bind", replica.Peer)
 		}
 		d.validateAddress(keyByAddress, key+".admin", &replica.Admin)
@@ -81,7 +80,7 @@ func (d *document) validateAddress(keyByAddress map[string]string, key string, a
 		return false
 	}
 	*address = normalized
-	if !isWildcardAddress(normalized) {
+	if !IsWildcardAddress(normalized) {
 		d.checkUnique(keyByAddress, key, normalized)
 	}
 	return true
@@ -99,6 +98,11 @@ func (d *document) validateRetention(retention *Retention) {
 	default:
 		d.reportError("retention.keys", "expected at least retention.results (%s), found %s", retention.Results, retention.Keys)
 	}
+	// An operator who limits the retention of results expects no prompt to be kept for longer.
+	isLimited := d.hasKey("retention.results") || retention.Keys < retention.Responses
+	if isLimited && !d.hasKey("retention.responses") {
+		retention.Responses = retention.Results
+	}
 }
 
 func (d *document) validateKeyPair(key, certFile, keyFile string) {
@@ -114,31 +118,7 @@ func (d *document) validatePool(key string, pool *Pool) {
 	if pool.APIKeyEnv != "" && !variableNamePattern.MatchString(pool.APIKeyEnv) {
 		d.reportError(key+".api_key_env", "expected the name of an environment variable, without '$'")
 	}
-	if pool.ServersDNS != "" {
-		d.validateURL(key+".servers_dns", &pool.ServersDNS)
-	}
-	if len(pool.Servers) == 0 && !pool.HasDiscovery() {
-		d.reportError(key+".servers", "at least one of servers, servers_file and servers_dns is required")
-	}
-	d.validateSlots(key+".slots", pool.Slots)
-	d.validateServers(key+".servers", pool.Servers, pool.Slots)
-	hasNoSlots := func(server Server) bool { return server.Slots == 0 }
-	if pool.Slots == 0 && (pool.HasDiscovery() || slices.ContainsFunc(pool.Servers, hasNoSlots)) {
-		d.reportError(key+".slots", "the number of concurrent generations per server is required")
-	}
-}
-
-func (d *document) validateServers(key string, servers []Server, defaultSlots int) {
-	keyByURL := map[string]string{}
-	for index := range servers {
-		serverKey, server := formatElementKey(key, index), &servers[index]
-		if d.validateURL(serverKey, &server.URL) {
-			d.checkUnique(keyByURL, serverKey, server.URL)
-		}
-		d.validateSlots(serverKey+".slots", server.Slots)
-		d.validateZone(serverKey+".zone", &server.Zone)
-		server.Slots = cmp.Or(server.Slots, defaultSlots)
-	}
+	d.validateSources(key, pool)
 }
 
 func (d *document) validateSlots(key string, slots int) {

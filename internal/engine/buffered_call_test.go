@@ -20,7 +20,7 @@ import (
 
 // runBufferedCall runs a request whose server withholds 30 s of tokens, while it serves another stream.
 func runBufferedCall(t *testing.T, engine *adapter.Adapter) (*testRequest, Outcome) {
-	pool := startVirtualPool(t, Options{Adapter: engine}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+	pool := startVirtualPool(t, testOptions{Adapter: engine}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
 		body, _ := io.ReadAll(call.Body)
 		isBuffered, sendsIDs := gjson.GetBytes(body, "tools").Exists(), gjson.GetBytes(body, "return_token_ids").Bool()
 		if sendsIDs {
@@ -48,6 +48,13 @@ func TestLongBufferedCallOnBusyServerRunsOnce(t *testing.T) {
 		state, outcome := runBufferedCall(t, adapter.VLLM)
 		requireSuccess(t, outcome)
 		testutil.ExpectEqual(t, "events", strings.Repeat(" a|", 9)+" a", state.formatEvents())
+	})
+}
+
+func TestLongBufferedCallWithoutProgressEventsRunsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, outcome := runBufferedCall(t, adapter.Generic)
+		testutil.ExpectKnownBug(t, `generation stalled`, outcome.Err)
 	})
 }
 

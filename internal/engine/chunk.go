@@ -10,8 +10,10 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/engine/probe"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
+	"lengthwise/internal/scheduling/prefix"
 )
 
 // maxFinalFieldCount bounds the top-level fields kept for Result.FinalChunk.
@@ -29,6 +31,22 @@ type payload struct {
 	hasToolCalls bool
 	// isOpaque is set for other output, such as a second choice.
 	isOpaque bool
+	// lacksOutput is set if the payload only starts or ends choices.
+	lacksOutput bool
+	// outputByteCount is the size of all choices' text, reasoning and calls, if the chunk was fully parsed.
+	outputByteCount int
+}
+
+// estimateTokenCount returns 1 for a chunk with output. A whole response is estimated from its size.
+func (payload *payload) estimateTokenCount(isWholeResponse bool) int {
+	switch {
+	case payload.lacksOutput:
+		return 0
+	case isWholeResponse:
+		return max(1, payload.outputByteCount/prefix.BytesPerToken)
+	default:
+		return 1
+	}
 }
 
 func (payload *payload) isEmpty() bool { return payload.chunk == nil && payload.isMetadata() }
@@ -65,17 +83,19 @@ type chunkParser struct {
 
 	// reportedTokenCount is the server's running count of output tokens, or 0.
 	reportedTokenCount int
-	usage              gjson.Result
+	// latestTokenCount is the count in the last chunk that had one. With several choices, it is that chunk's choice's.
+	latestTokenCount int
+	// hasRunningCount is set once a count has come before the end, and hasFinalCount once one has come with or after it.
+	hasRunningCount, hasFinalCount bool
+	usage                          gjson.Result
 	// hasFinalUsage is set once usage is not a running count.
 	hasFinalUsage bool
 	// rawOutputIDs is the JSON array of each choice's token IDs, with which SGLang ends a stream, or "".
 	rawOutputIDs string
-	// unanswered has an entry for each choice. It is nil unless a parser may hide the answer of this stream.
-	unanswered map[int64]*unansweredChoice
-	// hasFinishedHiddenChoice is set once such a choice has ended in hidden tokens.
-	hasFinishedHiddenChoice bool
-	// hasAnswer is set once a chunk has had more than reasoning, whitespace and metadata.
-	hasAnswer bool
+	// checkModel is Attempt.CheckModel until a chunk has named a model.
+	checkModel func(name string) error
+	// observeChoice, if set, receives each choice of a chunk that does not match template.
+	observeChoice func(choice)
 	// promptDetails is the last prompt_tokens_details, which an engine may send only in its first and last chunks.
 	promptDetails string
 	// timedPromptTokenCount is the prompt size in llama.cpp's timings, or 0.
@@ -98,6 +118,9 @@ type parsedChunk struct {
 	// counter is the server's running token count, if the chunk has one.
 	counter  gjson.Result
 	hasUsage bool
+	// isProgress marks llama.cpp's report on the prefill, whose count is that of the slot's previous request.
+	isProgress      bool
+	outputByteCount int
 	// choicesEnd is the position in the source after the array of choices.
 	choicesEnd int
 	// choices is the bare list of stored choices.
@@ -110,9 +133,9 @@ type parsedChunk struct {
 // parseChunk fills the empty result, which is valid until the next call. An error frame yields an *openai.Error.
 func (parser *chunkParser) parseChunk(data []byte, result *payload) error {
 	if text, tokenCount, ok := parser.template.matchChunk(data); ok {
-		parser.reportedTokenCount = max(parser.reportedTokenCount, tokenCount)
+		parser.reportedTokenCount, parser.latestTokenCount = max(parser.reportedTokenCount, tokenCount), tokenCount
 		if kind := parser.template.kind; kind == request.TextEvent {
-			result.text, parser.hasAnswer = text, parser.hasAnswer || !isBlank(text)
+			result.text = text
 		} else {
 			result.reasoning, result.reasoningKind = text, kind
 		}
@@ -125,6 +148,14 @@ func (parser *chunkParser) parseChunk(data []byte, result *payload) error {
 	}
 	if source[0] != '{' || openai.ExceedsNestingDepth(data) || !gjson.Valid(source) {
 		return errors.New("an event is not a valid JSON object")
+	}
+	if check := parser.checkModel; check != nil {
+		if name := probe.ReadName(gjson.Get(source, "model")); name != "" {
+			parser.checkModel = nil
+			if err := check(name); err != nil {
+				return err
+			}
+		}
 	}
 	var chunk parsedChunk
 	hadUsage, wasFinished := parser.usage.Exists(), parser.finishReason != ""
@@ -148,8 +179,8 @@ func (parser *chunkParser) parseField(chunk *parsedChunk, key, value gjson.Resul
 		return nil
 	}
 	switch field := (rawField{key.Raw, value.Raw}); key.Str {
-	case "id", "object", "created", "model", "obfuscation":
-	case "system_fingerprint", "service_tier":
+	case "id", "object", "created", "model", "obfuscation", "service_tier":
+	case "system_fingerprint":
 		parser.setFinalField(field)
 	case "usage":
 		parser.usage, chunk.counter, chunk.hasUsage = value, value.Get("completion_tokens"), true
@@ -185,6 +216,7 @@ func (parser *chunkParser) parseField(chunk *parsedChunk, key, value gjson.Resul
 		}
 	default:
 		chunk.extraFields = append(chunk.extraFields, field)
+		chunk.isProgress = chunk.isProgress || key.Str == "prompt_progress"
 	}
 	return nil
 }
@@ -203,8 +235,10 @@ func (parser *chunkParser) extractOutputIDs(extension gjson.Result) string {
 }
 
 func (parser *chunkParser) buildPayload(source string, chunk *parsedChunk) payload {
-	if count := chunk.counter.Int(); count <= maxTokenCount {
-		parser.reportedTokenCount = max(parser.reportedTokenCount, int(count))
+	if count := chunk.counter.Int(); chunk.counter.Exists() && count <= maxTokenCount && !chunk.isProgress {
+		parser.reportedTokenCount, parser.latestTokenCount = max(parser.reportedTokenCount, int(count)), int(count)
+		parser.hasFinalCount = parser.isFinished()
+		parser.hasRunningCount = parser.hasRunningCount || parser.finishReason == ""
 	}
 	if len(chunk.choices) == 0 && parser.finishReason != "" {
 		for _, field := range chunk.extraFields {
@@ -215,6 +249,7 @@ func (parser *chunkParser) buildPayload(source string, chunk *parsedChunk) paylo
 	result := payload{
 		text: []byte(chunk.text.Str), reasoning: []byte(chunk.reasoning.Str), reasoningKind: chunk.reasoningKind,
 		reasoningChoiceIndex: chunk.reasoningChoiceIndex, hasToolCalls: chunk.hasToolCalls, isOpaque: chunk.isOpaque,
+		lacksOutput: chunk.outputByteCount == 0, outputByteCount: chunk.outputByteCount,
 	}
 	switch hasText, hasReasoning := len(result.text) > 0, len(result.reasoning) > 0; {
 	case chunk.isStructured || len(chunk.extraFields) > 0 && (len(chunk.choices) > 0 || !hasReasoning):
@@ -238,14 +273,18 @@ func (parser *chunkParser) parseChoice(chunk *parsedChunk, value gjson.Result) e
 	case choice.toolCalls.Exists():
 		choice.numberToolCalls(parser.getToolCallIndexer(choice.index))
 	}
-	if parser.unanswered != nil {
-		parser.recordTokenIDs(&choice)
+	if parser.observeChoice != nil {
+		parser.observeChoice(choice)
 	}
-	parser.hasAnswer = parser.hasAnswer || choice.hasAnswer()
-	if parser.omitsCallLogprobs && !choice.text.Exists() && parser.toolCallIndexers[choice.index].HasCalls() {
-		choice.extraFields = nil // Such an API shows none of the other fields either.
+	switch { // An API with omitsCallLogprobs shows none of the other fields either.
+	case !parser.omitsCallLogprobs:
+	case parser.isUnstreamed:
+		choice.extraFields = selectTextLogprobs(value.Get("logprobs"), choice.reasoning.Str, choice.text.Str)
+	case !choice.text.Exists() && parser.toolCallIndexers[choice.index].HasCalls():
+		choice.extraFields = nil
 	}
 	parser.hasFunctionCall[choice.index] = parser.hasFunctionCall[choice.index] || choice.hasFunctionCall
+	chunk.outputByteCount += len(choice.text.Str) + len(choice.reasoning.Str) + len(choice.deltaFields)
 	// A second choice 0 in one chunk is stored as it is.
 	isOpaque := choice.isOpaque || choice.index != 0 || chunk.text.Exists() || chunk.reasoning.Exists()
 	if choice.reasoning.Exists() && (choice.index == 0 || parser.hidesReasoning) {
@@ -295,7 +334,8 @@ func (parser *chunkParser) separateFinish(choice *choice) bool {
 		parser.finishReason = choice.finishReason
 	}
 	choice.role, choice.finishReason = "", ""
-	if parser.finishReason != "" && !choice.hasOutput() && len(choice.extraFields) > 0 {
+	// The fields of a whole response may be too large for the result's record.
+	if parser.finishReason != "" && !choice.hasOutput() && len(choice.extraFields) > 0 && !parser.isUnstreamed {
 		parser.finalChoiceFields, choice.extraFields = choice.extraFields, nil
 	}
 	if len(choice.stopFields) > 0 {
@@ -305,9 +345,14 @@ func (parser *chunkParser) separateFinish(choice *choice) bool {
 }
 
 func (parser *chunkParser) setFinalField(field rawField) {
-	if index := slices.IndexFunc(parser.finalFields, func(other rawField) bool { return other.key == field.key }); index >= 0 {
+	if index := slices.IndexFunc(
+		parser.finalFields,
+		func(other rawField) bool { return other.key == field.key },
+	); index >= 0 {
 		parser.finalFields[index] = field
-	} else if len(parser.finalFields) < maxFinalFieldCount {
+	} else if len(
+		parser.finalFields,
+	) < maxFinalFieldCount {
 		parser.finalFields = append(parser.finalFields, field)
 	}
 }

@@ -43,7 +43,7 @@ func TestMessagesPrefillFollowsClosedReasoningOnSGLang(t *testing.T) {
 		server := startScriptedServer(t, sendStream(encodeTokens(" b")+ending))
 		state := newRequest(t, request.Endpoint_CHAT, buildPrefillBody(testCase.templateArguments, testCase.rawContent))
 		state.Spec.Traits |= uint32(testCase.traits)
-		pool := newTestPool(t, Options{Adapter: testCase.engine, ReasoningContinuation: testCase.encoding})
+		pool := newTestPool(t, testOptions{Adapter: testCase.engine, ReasoningContinuation: testCase.encoding})
 		requireSuccess(t, state.runAttempt(t, pool, server.URL))
 		const path = "[messages.1.content,chat_template_kwargs.enable_thinking]"
 		testutil.ExpectEqual(t, testCase.name, fmt.Sprint(gjson.Parse(testCase.expected).Value()),
@@ -53,8 +53,7 @@ func TestMessagesPrefillFollowsClosedReasoningOnSGLang(t *testing.T) {
 
 func TestPrefillIsCountedAsSentOnSGLang(t *testing.T) {
 	server, pool := startScriptedServer(t, sendStream(`{"count":7}`)), newTestPool(t, sglangOptions)
-	pool.servers.Store(&[]string{server.URL})
-	tokenCount, _ := pool.CountPromptTokens(t.Context(), []byte(buildPrefillBody(openai.ThinkingEnabledArguments, `"A"`)))
+	tokenCount, _ := pool.CountPromptTokens(t.Context(), server.URL, pool.profile, []byte(buildPrefillBody(openai.ThinkingEnabledArguments, `"A"`)))
 	testutil.ExpectEqual(t, "token count", 7, tokenCount)
 	body := gjson.Parse(server.getLastBody())
 	testutil.ExpectEqual(t, "content", "<think>r</think>A", body.Get("messages.1.content").Str)
@@ -94,27 +93,47 @@ func TestMessagesWithoutThinkingKeepsQuotedMarker(t *testing.T) {
 	}
 }
 
-// SGLang sends nothing for the two tokens of a quoted empty block.
+// SGLang sends nothing for the two tokens of a quoted empty block, also to a direct call.
 func TestMessagesWithoutThinkingKeepsQuotedEmptyBlock(t *testing.T) {
 	events := encodeEvents(`{"choices":[{"delta":{"content":"Use"}}],"usage":{"completion_tokens":1}}`,
 		`{"choices":[{"delta":{"content":" now"}}],"usage":{"completion_tokens":4}}`)
-	var violation error
-	if state, _ := runMessagesRequest(t, bodyWithoutThinking, sendStream(events+ending)); state.getText() != "Use<think></think> now" {
-		violation = fmt.Errorf("expected both markers, actual text %q", state.getText())
-	}
-	testutil.ExpectKnownBug(t, violation)
+	state, _ := runMessagesRequest(t, bodyWithoutThinking, sendStream(events+ending))
+	directText := fetchDirectText(t, startScriptedServer(t, sendStream(events+ending)).URL, state)
+	testutil.ExpectEqual(t, "text", directText, state.getText())
 }
 
 // The template has already written an empty block, and SGLang labels the text after the quoted marker as reasoning.
 func TestMessagesWithoutThinkingKeepsPromptAfterCutAtQuotedMarker(t *testing.T) {
-	server := startScriptedServer(t, sendStream(encodeReasoning(" now")+ending), sendStream(encodeTokens("<think>", " now")+ending))
-	state := newRequest(t, request.Endpoint_CHAT, bodyWithoutThinking)
-	state.Spec.Traits |= uint32(openai.TraitLenientLimit)
-	state.Append(request.Output{}.Append(request.TextEvent, []byte("Use")), 1, false)
-	requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
-	var violation error
-	if prefix := gjson.Get(server.getLastBody(), "messages.1.content").Str; prefix != "Use" {
-		violation = fmt.Errorf("expected the prefix \"Use\", actual %q", prefix)
+	quoted := encodeEvents(`{"choices":[{"delta":{"reasoning_content":" now"}}],"usage":{"completion_tokens":2}}`)
+	for _, options := range []testOptions{sglangOptions, {Adapter: adapter.SGLang}} {
+		server := startScriptedServer(t, sendStream(quoted+ending))
+		state := newRequest(t, request.Endpoint_CHAT, strings.Replace(bodyWithoutThinking, "{", `{"stream":true,`, 1))
+		state.Spec.Traits |= uint32(openai.TraitLenientLimit)
+		state.Append(request.Output{}.Append(request.TextEvent, []byte("Use")), 1, false)
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, options), server.URL))
+		testutil.ExpectEqual(t, "prefix", "Use", gjson.Get(server.getLastBody(), "messages.1.content").Str)
+		testutil.ExpectEqual(t, "text", "Use<think> now", state.getText())
+		testutil.ExpectEqual(t, "pinned after the marker", true, state.pinned)
 	}
-	testutil.ExpectKnownBug(t, violation)
+}
+
+// With thinking enabled, SGLang's parser starts in reasoning unless the final message has the closing marker.
+func TestMessagesPrefillWithOwnTemplateArgumentsContinuesAsText(t *testing.T) {
+	server := startBodyServer(t, func(body gjson.Result) http.HandlerFunc {
+		if body.Get("chat_template_kwargs.enable_thinking").Bool() && body.Get("separate_reasoning").Raw != "false" &&
+			!strings.Contains(body.Get("messages.1.content").Str, "</think>") {
+			return sendStream(encodeReasoning(" b") + ending)
+		}
+		return sendStream(encodeTokens(" b") + ending)
+	})
+	generateChannels := func(templateArguments string) string {
+		state := newRequest(t, request.Endpoint_CHAT, buildPrefillBody(templateArguments, `"A"`))
+		state.Spec.Traits |= uint32(openai.TraitLenientLimit)
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
+		return state.getReasoning() + "|" + state.getText()
+	}
+	testutil.ExpectEqual(t, "reasoning and text with the gateway's arguments", "| b", generateChannels(openai.ThinkingEnabledArguments))
+	for _, arguments := range []string{`{"enable_thinking":true}`, `{"enable_thinking":true,"style":"brief"}`} {
+		testutil.ExpectEqual(t, "reasoning and text with "+arguments, "| b", generateChannels(arguments))
+	}
 }

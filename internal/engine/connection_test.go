@@ -25,7 +25,7 @@ func TestRejectedRequestsShareOneConnection(t *testing.T) {
 	handlers := slices.Repeat([]http.HandlerFunc{func(writer http.ResponseWriter, _ *http.Request) {
 		http.Error(writer, "invalid", http.StatusBadRequest)
 	}}, 50)
-	server, pool := startScriptedServer(t, append(handlers, sendStream(encodeTokens("a")+ending))...), newTestPool(t, Options{})
+	server, pool := startScriptedServer(t, append(handlers, sendStream(encodeTokens("a")+ending))...), newTestPool(t, testOptions{})
 	for range handlers {
 		testutil.ExpectEqual(t, "message", "invalid", newChatRequest(t, "").runAttempt(t, pool, server.URL).Result.GetFailure().GetMessage())
 	}
@@ -40,17 +40,26 @@ func sendWholeStream(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func TestStaleConnectionIsNotServerFailure(t *testing.T) {
-	closeOnArrival := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
-	server, pool := startScriptedServer(t, sendWholeStream, closeOnArrival, sendWholeStream), newTestPool(t, Options{})
-	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
+	server, pool := startScriptedServer(t, sendWholeStream), newTestPool(t, testOptions{})
 	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
 	server.CloseClientConnections()
 	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
-	testutil.ExpectEqual(t, "dial count", 3, pool.GetStatus().DialCount)
+	testutil.ExpectEqual(t, "dial count", 2, pool.GetStatus().DialCount)
+}
+
+func TestConnectionThatBreaksAfterRequestFailsAttempt(t *testing.T) {
+	closeOnArrival := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	server := startScriptedServer(t, sendWholeStream, closeOnArrival, sendWholeStream)
+	pool := newTestPool(t, testOptions{})
+	requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
+	outcome := newChatRequest(t, "").runAttempt(t, pool, server.URL)
+	requireReason(t, request.StopReason_SERVER_FAILED, outcome)
+	testutil.ExpectEqual(t, "unreached", false, outcome.Unreached)
+	testutil.ExpectEqual(t, "server requests", 2, len(server.getBodies()))
 }
 
 func TestRefusedDialIsUnreached(t *testing.T) {
-	pool := newTestPool(t, Options{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }})
+	pool := newTestPool(t, testOptions{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }})
 	outcome := newChatRequest(t, "").runAttempt(t, pool, "http://server:1")
 	requireReason(t, request.StopReason_SERVER_FAILED, outcome)
 	testutil.ExpectEqual(t, "unreached", true, outcome.Unreached)
@@ -58,7 +67,7 @@ func TestRefusedDialIsUnreached(t *testing.T) {
 }
 
 func TestCheckHealthRequiresStatus200(t *testing.T) {
-	server, pool := startScriptedServer(t, respondWith(http.StatusOK, "ok"), respondWith(http.StatusServiceUnavailable, "")), newTestPool(t, Options{})
+	server, pool := startScriptedServer(t, respondWith(http.StatusOK, "ok"), respondWith(http.StatusServiceUnavailable, "")), newTestPool(t, testOptions{})
 	testutil.ExpectEqual(t, "error with status 200", nil, pool.GetChecker().CheckHealth(t.Context(), server.URL, ""))
 	testutil.ExpectEqual(t, "fails with status 503", true, pool.GetChecker().CheckHealth(t.Context(), server.URL, "") != nil)
 }
@@ -85,9 +94,9 @@ func TestRequestOverTLSCarriesKeyAndIdentity(t *testing.T) {
 		testutil.ExpectEqual(t, "X-Lengthwise-Attempt", "1", httpRequest.Header.Get("X-Lengthwise-Attempt"))
 		sendWholeStream(writer, httpRequest)
 	})
-	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{GetAPIKey: func() string { return "secret\r\n" }, TLS: config}), url+"/base/v1/"))
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{GetAPIKey: func() string { return "secret\r\n" }, TLS: config}), url+"/base/v1/"))
 
-	untrusted := state.runAttempt(t, newTestPool(t, Options{GetAPIKey: func() string { return "secret" }}), url)
+	untrusted := state.runAttempt(t, newTestPool(t, testOptions{GetAPIKey: func() string { return "secret" }}), url)
 	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](untrusted.Err)
 	testutil.ExpectEqual(t, "untrusted certificate is refused", true, isCertificateError && untrusted.Unreached)
 }
@@ -97,26 +106,26 @@ func TestOversizedResponseHeaderFails(t *testing.T) {
 		writer.Header().Set("X-Padding", strings.Repeat("x", httpstream.MaxHeaderBytes))
 		sendWholeStream(writer, httpRequest)
 	})
-	requireReason(t, request.StopReason_SERVER_FAILED, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
+	requireReason(t, request.StopReason_SERVER_FAILED, newChatRequest(t, "").runAttempt(t, newTestPool(t, testOptions{}), server.URL))
 }
 
 // The server sends the last token only after the socket has been empty for
 // several intervals, so the test hangs if wake-ups stay suppressed.
 func TestCoalescedSocketWakesAfterSilence(t *testing.T) {
-	const interval = 5 * time.Millisecond
+	const interval = MinBatchInterval
 	handler := func(writer http.ResponseWriter, _ *http.Request) {
-		for range CoalescingThreshold + 50 {
+		for range EarlyTokenCount + 50 {
 			writeAndFlush(writer, encodeTokens("a"))
 		}
-		time.Sleep(20 * interval)
+		time.Sleep(8 * interval)
 		writeAndFlush(writer, encodeTokens("z")+ending)
 	}
 	tlsURL, config := startTLSServer(t, handler)
-	pool := newTestPool(t, Options{TLS: config, StallTimeout: time.Minute, FirstTokenTimeout: time.Minute})
-	pool.SetCoalescing(interval)
+	pool := newTestPool(t, testOptions{TLS: config, StallTimeout: time.Minute, FirstTokenTimeout: time.Minute})
 	for _, url := range slices.Repeat([]string{startScriptedServer(t, handler).URL, tlsURL}, 2) {
 		state := newChatRequest(t, "")
+		state.setBatchInterval(interval)
 		requireSuccess(t, state.runAttempt(t, pool, url))
-		testutil.ExpectEqual(t, "text", strings.Repeat("a", CoalescingThreshold+50)+"z", state.getText())
+		testutil.ExpectEqual(t, "text", strings.Repeat("a", EarlyTokenCount+50)+"z", state.getText())
 	}
 }

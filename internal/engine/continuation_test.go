@@ -38,7 +38,7 @@ func TestInterruptedStreamContinuesAtNextToken(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			usage := encodeEvents(`{"choices":[],"usage":{"prompt_tokens":47,"completion_tokens":20,"total_tokens":67,"prompt_tokens_details":{"cached_tokens":46}}}`)
 			server := startScriptedServer(t, firstHandler, sendStream(roleEvent+encodeTokens(tokens[40:]...)+stopEvent+usage+doneEvent))
-			pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"max_tokens":100`)
+			pool, state := newTestPool(t, testOptions{}), newChatRequest(t, `,"max_tokens":100`)
 			requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 			result := requireSuccess(t, state.runAttempt(t, pool, server.URL))
 
@@ -48,8 +48,9 @@ func TestInterruptedStreamContinuesAtNextToken(t *testing.T) {
 			testutil.ExpectEqual(t, "max_tokens", 60, continuation.Get("max_tokens").Int())
 			testutil.ExpectEqual(t, "prompt tokens", 7, result.Usage.PromptTokenCount)
 			testutil.ExpectEqual(t, "completion tokens", 60, result.Usage.CompletionTokenCount)
-			testutil.ExpectEqual(t, "usage details without the prefix", `{"prompt_tokens_details":{"cached_tokens":7}}`,
-				string(result.Usage.Details))
+			testutil.ExpectEqual(t, "usage details without the request's own cache entry",
+				`{"prompt_tokens_details":{"cached_tokens":0}}`, string(result.Usage.Details))
+			testutil.ExpectEqual(t, "cached_tokens is estimated", true, result.Usage.IsCachedEstimated)
 		})
 	}
 }
@@ -77,7 +78,7 @@ func TestCutNearWhitespaceOrStopString(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			server := startScriptedServer(t, sendAndDisconnect(encodeTokens(testCase.first...)), sendStream(encodeTokens(testCase.second...)+ending))
-			pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"stop":["END"]`)
+			pool, state := newTestPool(t, testOptions{}), newChatRequest(t, `,"stop":["END"]`)
 			requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 			testutil.ExpectEqual(t, "committed text", testCase.expectedPrefix, state.getText())
 			testutil.ExpectEqual(t, "finish reason", "stop", requireSuccess(t, state.runAttempt(t, pool, server.URL)).FinishReason)
@@ -109,7 +110,7 @@ func TestOutputBufferReleasesOnlyExactPrefixes(t *testing.T) {
 func TestRunningCountEndsContinuationLocally(t *testing.T) {
 	const chunk = `{"choices":[{"index":0,"delta":{"content":"%s"}}],"usage":{"prompt_tokens":3,"completion_tokens":%d}}`
 	server := startScriptedServer(t, sendAndDisconnect(encodeEvents(fmt.Sprintf(chunk, "a b c", 3), fmt.Sprintf(chunk, " d e f g h i j", 10))))
-	pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"max_tokens":10`)
+	pool, state := newTestPool(t, testOptions{}), newChatRequest(t, `,"max_tokens":10`)
 	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 	result := requireSuccess(t, state.runAttempt(t, pool, server.URL))
 	testutil.ExpectEqual(t, "finish reason", "length", result.FinishReason)
@@ -119,7 +120,7 @@ func TestRunningCountEndsContinuationLocally(t *testing.T) {
 
 func TestStructuredReplyIsNeverContinued(t *testing.T) {
 	server := startScriptedServer(t, sendAndDisconnect(encodeTokens(`{"name":`, `"Al`)))
-	pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"response_format":{"type":"json_schema"}`)
+	pool, state := newTestPool(t, testOptions{}), newChatRequest(t, `,"response_format":{"type":"json_schema"}`)
 	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 	testutil.ExpectEqual(t, "error code", "continuation_unsupported", state.runAttempt(t, pool, server.URL).Result.GetFailure().GetCode())
 	testutil.ExpectEqual(t, "text", `{"name":"Al`, state.getText())

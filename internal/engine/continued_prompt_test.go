@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -37,27 +36,11 @@ func TestTruncationCountsWhatChatEndpointRenders(t *testing.T) {
 	}
 }
 
-func TestProbeRejectsServerThatClosesTurn(t *testing.T) {
-	encodeReply := func(promptTokenCount int, tokens ...string) http.HandlerFunc {
-		usage := encodeEvents(fmt.Sprintf(`{"usage":{"prompt_tokens":%d}}`, promptTokenCount))
-		return sendStream(encodeTokens(tokens...) + stopEvent + usage + doneEvent)
-	}
-	for name, continued := range map[string]http.HandlerFunc{
-		"two more tokens": encodeReply(25, " d", " e"), "one more token": encodeReply(24, "x"), "no output": encodeReply(23),
-	} {
-		server := startScriptedServer(t, encodeReply(20, "a", " b", " c", " d", " e", " f"), continued)
-		pool := newTestPool(t, Options{Continuation: ContinuationAuto, Adapter: adapter.LlamaCpp})
-		pool.SetServers([]string{server.URL})
-		pool.WaitForProbe(t.Context(), time.Minute)
-		testutil.ExpectEqual(t, name, ContinuationNone, pool.GetStatus().Continuation)
-	}
-}
-
 func TestOverflowAfterMetadataIsRejection(t *testing.T) {
 	server := startScriptedServer(t, respondWith(http.StatusBadRequest, `{"message":"The prompt is too long."}`))
 	state := newChatRequest(t, "")
 	state.Append(request.Output{}.Append(request.ChunkEvent, []byte(`{"choices":[],"progress":1}`)), 0, false)
-	failure := state.runAttempt(t, newTestPool(t, Options{}), server.URL).Result.GetFailure()
+	failure := state.runAttempt(t, newTestPool(t, testOptions{}), server.URL).Result.GetFailure()
 	testutil.ExpectEqual(t, "code", openai.CodeContextExceeded, failure.GetCode())
 }
 
@@ -65,17 +48,6 @@ func TestChunkTemplateComparesIndexAfterArray(t *testing.T) {
 	const chunk = `{"choices":[{"delta":{"content":"a","tool_calls":[]},"index":%d}],"usage":{"completion_tokens":1}}`
 	server := startScriptedServer(t, sendAndDisconnect(encodeEvents(fmt.Sprintf(chunk, 0), fmt.Sprintf(chunk, 1))))
 	state := newChatRequest(t, `,"n":2`)
-	state.runAttempt(t, newTestPool(t, Options{}), server.URL)
+	state.runAttempt(t, newTestPool(t, testOptions{}), server.URL)
 	testutil.ExpectEqual(t, "text of choice 0", "a", state.getText())
-}
-
-func TestFailedProbeReportsNoPromptSize(t *testing.T) {
-	const chunk = `{"choices":[{"delta":{"content":"a"}}],"usage":{"prompt_tokens":28,"completion_tokens":1}}`
-	server := startScriptedServer(t, sendAndDisconnect(encodeEvents(chunk)))
-	pool, state := newTestPool(t, Options{Continuation: ContinuationAuto, DefersProbe: true}), newChatRequest(t, "")
-	pool.SetProbeResult(ProbeResult{Profile: Profile{Continuation: ContinuationPrefill, Reasoning: ContinuationNone}}, "peer")
-	state.Append(request.Output{}.Append(request.TextEvent, []byte("a")), 1, false)
-	outcome := state.runAttempt(t, pool, server.URL)
-	requireReason(t, request.StopReason_SERVER_FAILED, outcome)
-	testutil.ExpectEqual(t, "prompt tokens", 0, outcome.PromptTokenCount)
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/engine/interruption"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -19,7 +22,7 @@ func continueBeforeSampledCall(t *testing.T, engine *adapter.Adapter, fields str
 	const callChunk = `{"choices":[{"delta":{"tool_calls":[{"function":{"name":"f","arguments":"{}"}}]}}],` +
 		`"usage":{"completion_tokens":9}}`
 	// The first draw is a call, and every independent draw after it ends the reply.
-	pool := startVirtualPool(t, Options{Adapter: engine}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+	pool := startVirtualPool(t, testOptions{Adapter: engine}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
 		body, _ := io.ReadAll(call.Body)
 		seed := cmp.Or(max(0, gjson.GetBytes(body, "seed").Int()), -int64(len(seeds)))
 		switch seeds = append(seeds, seed); {
@@ -52,35 +55,35 @@ func TestNewTurnAfterAssistantMessageIsPinned(t *testing.T) {
 	server := startScriptedServer(t, sendStream(encodeTokens("a", " b")+ending))
 	for _, engine := range []*adapter.Adapter{adapter.VLLM, adapter.SGLang, adapter.Generic, adapter.LlamaCpp} {
 		for _, fields := range []string{"", `,"continue_final_message":true`} {
-			pool, state := newTestPool(t, Options{Adapter: engine}), newRequest(t, request.Endpoint_CHAT, start+fields+"}")
+			pool, state := newTestPool(t, testOptions{Adapter: engine}), newRequest(t, request.Endpoint_CHAT, start+fields+"}")
 			requireSuccess(t, state.runAttempt(t, pool, server.URL))
 			isPinned := fields == "" && engine != adapter.LlamaCpp
 			testutil.ExpectEqual(t, engine.Name+fields+": pinned", isPinned, state.pinned)
 			testutil.ExpectEqual(t, engine.Name+fields+": pinned by its parameters", isPinned,
-				pool.FindPinCause(state.Spec) == request.PinCauseParameters)
+				interruption.NewRules(pool.profile, state.Spec).GetObstacle() == request.PinCauseParameters)
 		}
 	}
 }
 
 func TestCutBeforeBracketKeepsTextOnStrictServer(t *testing.T) {
 	tokens := []string{"fox", "[", "1", "]", " jumps"}
-	for field, rejection := range map[string]string{
-		"seed":       `{"error":{"message":"Extra inputs","param":"seed"}}`,
-		"cache_salt": `{"error":{"message":"Extra inputs","param":"cache_salt"}}`,
-	} {
+	for _, field := range []string{"seed", "logprobs", "cache_salt"} {
 		for _, hasLogprobs := range []bool{true, false} {
 			synctest.Test(t, func(t *testing.T) {
-				engine := parsingEngine{tokens: tokens, hasLogprobs: hasLogprobs}
-				engine.selectField = func(_, output string) string { return map[bool]string{false: "content"}[output[0] == '['] }
-				options := Options{Adapter: map[string]*adapter.Adapter{"seed": adapter.VLLM, "cache_salt": adapter.Generic}[field]}
-				pool := startVirtualPool(t, options, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+				engine := parsingEngine{tokens: tokens, hasLogprobs: hasLogprobs, selectField: hideLeadingBracket}
+				rejection := fmt.Sprintf(`{"error":{"message":"Extra inputs","param":%q}}`, field)
+				handler := func(writer http.ResponseWriter, call *http.Request) {
 					body, _ := io.ReadAll(call.Body)
 					if call.Body = io.NopCloser(strings.NewReader(string(body))); gjson.GetBytes(body, field).Exists() {
 						respondWith(http.StatusBadRequest, rejection)(writer, call)
 					} else {
 						engine.ServeHTTP(writer, call)
 					}
-				}))
+				}
+				pool := startVirtualPool(t, testOptions{Adapter: adapter.VLLM}, http.HandlerFunc(handler))
+				if field == "cache_salt" { // The probe finds that out.
+					pool.profile.CacheIsolation = profile.IsolationNone
+				}
 				state := newChatRequest(t, "")
 				state.Append(request.Output{}.Append(request.TextEvent, []byte(tokens[0])), 1, false)
 				requireSuccess(t, state.runAttempt(t, pool, virtualServer))

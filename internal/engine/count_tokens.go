@@ -2,8 +2,11 @@ package engine
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
+
+	"lengthwise/internal/catalog/profile"
+	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/engine/httpstream"
 )
 
 const (
@@ -13,13 +16,11 @@ const (
 	countTimeout = 5 * time.Second
 )
 
-// CountPromptTokens asks one server for the size of a chat request's prompt. It returns false without an answer.
-func (pool *Pool) CountPromptTokens(ctx context.Context, chatBody []byte) (tokenCount int, isKnown bool) {
-	servers := pool.listActiveServers()
-	if len(servers) == 0 {
-		return 0, false
-	}
-	ctx, cancel := context.WithTimeout(ctx, countTimeout)
+// CountPromptTokens asks a server for the size of a chat request's prompt. It returns false without an answer.
+func (pool *Pool) CountPromptTokens(
+	ctx context.Context, server string, described profile.Profile, chatBody []byte,
+) (tokenCount int, isKnown bool) {
+	ctx, cancel := context.WithTimeout(httpstream.RequireFingerprint(ctx, described.Fingerprint), countTimeout)
 	defer cancel()
 	select {
 	case pool.countPermits <- struct{}{}:
@@ -27,11 +28,9 @@ func (pool *Pool) CountPromptTokens(ctx context.Context, chatBody []byte) (token
 	case <-ctx.Done():
 		return 0, false
 	}
-	server := servers[rand.N(len(servers))]
-	engine := pool.records.getAdapter(server)
-	if encoded := pool.closeReasoningBeforePrefill(chatBody, engine); encoded != nil {
+	if encoded := pool.closeReasoningBeforePrefill(chatBody, described); encoded != nil {
 		chatBody = encoded
 	}
-	tokenCount, err := engine.CountPromptTokens(chatBody, pool.newPostFunc(ctx, server))
+	tokenCount, err := adapter.FindForProfile(described).CountPromptTokens(chatBody, pool.newPostFunc(ctx, server))
 	return tokenCount, err == nil
 }

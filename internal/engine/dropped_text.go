@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -12,10 +11,29 @@ import (
 
 	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/engine/interruption"
 	"lengthwise/internal/request"
 )
 
 var errMissingTokenIDs = errors.New("the event stream ended between the finish_reason and the token IDs")
+
+// callFilter corrects SGLang's streaming tool parsers from a reply's token IDs. They complete a truncated call, and
+// discard text that shares a chunk with the start of a call. A nil filter corrects nothing.
+type callFilter struct {
+	model             string
+	parser            *chunkParser
+	prefix            adapter.Prefix
+	hasSeveralChoices bool
+	// received is indexed by choice.
+	received []*receivedOutput
+}
+
+func newCallFilter(model string, parser *chunkParser, plan *attemptPlan, body *adapter.Body) *callFilter {
+	if plan.adapter != adapter.SGLang || body.AddedEventBytes == 0 {
+		return nil
+	}
+	return &callFilter{model: model, parser: parser, prefix: plan.prefix, hasSeveralChoices: body.HasSeveralChoices}
+}
 
 // receivedOutput describes what one request's stream has held for a choice, for a comparison with its token IDs.
 type receivedOutput struct {
@@ -56,12 +74,15 @@ func (received *receivedOutput) addDelta(text []byte, hasReasoning bool, calls g
 	}
 }
 
-func (stream *stream) recordReceivedOutput(payload *payload) {
+func (filter *callFilter) recordPayload(payload *payload, buffer *outputBuffer) {
+	if filter == nil {
+		return
+	}
 	getReceived := func(choiceIndex int64) *receivedOutput {
-		for int64(len(stream.received)) <= choiceIndex {
-			stream.received = append(stream.received, &receivedOutput{hasReasoning: stream.plan.prefix.Reasoning != ""})
+		for int64(len(filter.received)) <= choiceIndex {
+			filter.received = append(filter.received, &receivedOutput{hasReasoning: filter.prefix.Reasoning != ""})
 		}
-		return stream.received[choiceIndex]
+		return filter.received[choiceIndex]
 	}
 	if len(payload.reasoning) > 0 { // The chunk lacks hidden reasoning.
 		getReceived(payload.reasoningChoiceIndex).addDelta(nil, true, gjson.Result{})
@@ -76,44 +97,45 @@ func (stream *stream) recordReceivedOutput(payload *payload) {
 		received.addDelta([]byte(choice.text.Str), choice.reasoning.Exists(), choice.toolCalls)
 		received.stopFields = choice.stopFields
 		// Restored text must precede its choice's finish_reason. SGLang sends all of those at the end of the stream.
-		stream.buffer.holdsAll = stream.buffer.holdsAll || choice.finishReason != ""
+		buffer.holdsAll = buffer.holdsAll || choice.finishReason != ""
 	}
 }
 
 // hasLostTokenIDs reports whether err has cut a finished reply before the IDs that repairCalls needs. They
 // precede the usage, if the server sends them at all.
-func (stream *stream) hasLostTokenIDs(err error) bool {
-	return stream.parser.rawOutputIDs == "" && !stream.parser.hasFinalUsage && stream.buffer.matchedStop == nil &&
-		!errors.Is(err, errDone) && slices.ContainsFunc(stream.received, (*receivedOutput).needsTokenIDs)
+func (filter *callFilter) hasLostTokenIDs(err error) bool {
+	return filter != nil && filter.parser.rawOutputIDs == "" && !filter.parser.hasFinalUsage &&
+		!errors.Is(err, errDone) && slices.ContainsFunc(filter.received, (*receivedOutput).needsTokenIDs)
 }
 
-// repairCalls corrects SGLang's streaming tool parsers. They complete a truncated call, and discard text that shares a
-// chunk with the start of a call. That text goes before the withheld calls, or else after the relayed ones.
-func (stream *stream) repairCalls(ctx context.Context, outcome *Outcome) {
-	if outcome.Result.GetFinishReason() == "" || len(stream.received) == 0 {
+// repairCalls corrects a finished reply, whose last output had policy. Restored text goes before the withheld calls, or
+// else after the relayed ones.
+func (filter *callFilter) repairCalls(outcome *Outcome, policy interruption.Policy, send adapter.PostFunc) {
+	if filter == nil || outcome.Result.GetFinishReason() == "" {
 		return
 	}
 	var err error
 	post := func(path string, body []byte) (response []byte, _ error) {
 		if err == nil { // Otherwise every choice could wait for a timeout.
-			response, err = stream.pool.newFinalPostFunc(ctx, stream.attempt.Server)(path, body)
+			response, err = send(path, body)
 		}
 		return response, err
 	}
-	for index, received := range stream.received {
+	for index, received := range filter.received {
 		var rawTokenIDs string
 		if received.needsTokenIDs() {
-			rawTokenIDs = gjson.Get(stream.parser.rawOutputIDs, strconv.Itoa(index)).Raw
+			rawTokenIDs = gjson.Get(filter.parser.rawOutputIDs, strconv.Itoa(index)).Raw
 		}
-		answer := stream.detokenizeAnswer(received, rawTokenIDs, post)
-		parsed := adapter.ParseCalls(answer, stream.attempt.Spec.Body, post)
+		answer := filter.detokenizeAnswer(received, rawTokenIDs, post)
+		parsed := adapter.ParseCalls(answer, filter.parser.clientBody, post)
 		switch {
-		case stream.mayHaveLostMarker(received, answer) && stream.replaceWithheldCalls(outcome, parsed.Get("calls").Array()):
-		case stream.hasLostMarkerInCall(index, answer, parsed),
-			received.endsInCall() && stream.endsInsideCall(index, rawTokenIDs, answer, parsed, post):
-			stream.endChoiceWithLength(outcome, index)
+		case policy == interruption.Regenerate && filter.mayHaveLostMarker(received, answer) &&
+			filter.replaceWithheldCalls(outcome, parsed.Get("calls").Array()):
+		case filter.hasLostMarkerInCall(index, answer, parsed),
+			received.endsInCall() && filter.endsInsideCall(index, rawTokenIDs, answer, parsed, post):
+			filter.endChoiceWithLength(outcome, index)
 		}
-		if text := stream.findDroppedText(received, answer, parsed); text != "" {
+		if text := filter.findDroppedText(received, answer, parsed); text != "" {
 			outcome.FinalOutput = insertTextBeforeCall(outcome.FinalOutput, int64(index), text)
 		}
 	}
@@ -147,11 +169,11 @@ func insertTextBeforeCall(events request.Output, choiceIndex int64, text string)
 }
 
 // detokenizeAnswer returns a choice's raw output after its reasoning, or "" if that is unknown.
-func (stream *stream) detokenizeAnswer(output *receivedOutput, rawTokenIDs string, post adapter.PostFunc) string {
+func (filter *callFilter) detokenizeAnswer(output *receivedOutput, rawTokenIDs string, post adapter.PostFunc) string {
 	if rawTokenIDs == "" {
 		return ""
 	}
-	answer, prefix := adapter.Detokenize(stream.pool.options.Model, rawTokenIDs, post), &stream.plan.prefix
+	answer, prefix := adapter.Detokenize(filter.model, rawTokenIDs, post), &filter.prefix
 	if prefix.HasAnswer() || prefix.IsReasoningClosed {
 		return answer
 	}
@@ -169,19 +191,22 @@ func removeReasoning(output string, hasReasoning bool, markers adapter.Markers) 
 	return output
 }
 
-// findDroppedText returns "" in doubt, so that neither reasoning nor markup becomes text.
-func (stream *stream) findDroppedText(output *receivedOutput, answer string, parsed gjson.Result) string {
+// findDroppedText returns what the stream lacks of the text before the first call, with the whitespace around it.
+// The result then does not depend on the boundaries of chunks, which a cut shifts. It returns "" in doubt, so that
+// neither reasoning nor markup becomes text.
+func (filter *callFilter) findDroppedText(output *receivedOutput, answer string, parsed gjson.Result) string {
+	text, isKnown := adapter.FindTextBeforeCall(answer, parsed)
+	trimmed := strings.TrimLeftFunc(text, unicode.IsSpace)
 	received := strings.TrimLeftFunc(string(output.textBeforeCall), unicode.IsSpace)
-	dropped, isPrefix := strings.CutPrefix(adapter.FindTextBeforeCall(answer, parsed), received)
+	dropped, isPrefix := strings.CutPrefix(trimmed, received)
 	switch {
-	case !isPrefix || dropped == "" || output.hasTextAfterCall:
+	case !isKnown || !isPrefix || output.hasTextAfterCall:
 		return ""
 	case received != "":
 		return dropped
-	case !stream.plan.prefix.HasAnswer() && markupPattern.MatchString(dropped): // It may be an empty block of reasoning.
+	case !filter.prefix.HasAnswer() && markupPattern.MatchString(dropped): // It may be an empty block of reasoning.
 		return ""
 	default: // The stream may also lack some of the leading whitespace.
-		whitespace, _, _ := strings.Cut(answer, dropped)
-		return whitespace[min(len(whitespace), len(output.textBeforeCall)):] + dropped
+		return text[min(len(text)-len(trimmed), len(output.textBeforeCall)):]
 	}
 }

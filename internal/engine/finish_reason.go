@@ -19,7 +19,7 @@ func (parser *chunkParser) resolveFinishReason(choiceIndex int64, reported strin
 		return "length"
 	case parser.hasMissingArguments(calls, reported):
 		return "length"
-	case gjson.GetBytes(parser.clientBody, "tool_choice").IsObject(): // OpenAI ends a named call with "stop".
+	case openai.GetParameter(parser.clientBody, "tool_choice").IsObject(): // OpenAI ends a named call with "stop".
 		return reported
 	default:
 		return "tool_calls"
@@ -39,7 +39,7 @@ func (parser *chunkParser) requiresArguments(name string) bool {
 
 // findParameters returns the schema of the client's function with the given name.
 func (parser *chunkParser) findParameters(name string) gjson.Result {
-	for _, tool := range gjson.GetBytes(parser.clientBody, "tools").ForEach {
+	for _, tool := range openai.GetParameter(parser.clientBody, "tools").ForEach {
 		if tool.Get("function.name").Str == name {
 			return tool.Get("function.parameters")
 		}

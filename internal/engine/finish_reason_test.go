@@ -30,7 +30,7 @@ func TestFinishReasonAgreesWithReply(t *testing.T) {
 	} {
 		finish := encodeEvents(`{"choices":[{"index":0,"delta":{},"finish_reason":"` + testCase.reported + `"}]}`)
 		server := startScriptedServer(t, sendStream(testCase.output+finish+doneEvent))
-		outcome := newChatRequest(t, testCase.fields).runAttempt(t, newTestPool(t, Options{}), server.URL)
+		outcome := newChatRequest(t, testCase.fields).runAttempt(t, newTestPool(t, testOptions{}), server.URL)
 		testutil.ExpectEqual(t, testCase.name, testCase.expected, requireSuccess(t, outcome).FinishReason)
 	}
 }
@@ -43,7 +43,7 @@ func TestContextOverflowHasOneCodeOnEveryEngine(t *testing.T) {
 		`{"error":{"message":"top_k must be positive","code":"invalid_value"}}`:         "invalid_value",
 	} {
 		server := startScriptedServer(t, respondWith(http.StatusBadRequest, body))
-		outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL)
+		outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, testOptions{}), server.URL)
 		testutil.ExpectEqual(t, body, expectedCode, outcome.Result.GetFailure().GetCode())
 	}
 }

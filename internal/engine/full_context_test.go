@@ -2,12 +2,12 @@ package engine
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 	"testing/synctest"
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/testing/testutil"
 )
@@ -15,11 +15,9 @@ import (
 func TestServerTokenLimitIsNotFullContext(t *testing.T) {
 	const finish = `{"choices":[{"finish_reason":"length"}],"usage":{"prompt_tokens":400,"completion_tokens":100}}`
 	for contextLength, expected := range map[int]bool{500: true, 506: true, 4096: false} {
-		router := http.NewServeMux()
-		router.Handle("POST /", sendStream(encodeTokens("a")+encodeEvents(finish)+doneEvent))
-		router.Handle("GET /", respondWith(http.StatusOK, fmt.Sprintf(`{"data":[{"max_model_len":%d}]}`, contextLength)))
+		handler := sendStream(encodeTokens("a") + encodeEvents(finish) + doneEvent)
 		synctest.Test(t, func(t *testing.T) {
-			outcome := newChatRequest(t, "").runAttempt(t, startVirtualPool(t, Options{}, router), virtualServer)
+			outcome := newChatRequest(t, "").setContextLength(contextLength).runAttempt(t, startVirtualPool(t, testOptions{}, handler), virtualServer)
 			testutil.ExpectEqual(t, fmt.Sprint("IsContextFull with a context of ", contextLength), expected, outcome.IsContextFull)
 		})
 	}
@@ -38,11 +36,9 @@ func TestAnyChoiceCanFillContext(t *testing.T) {
 	} {
 		finish := fmt.Sprintf(`{"choices":[{"index":0,"finish_reason":%q},{"index":1,"finish_reason":%q}],`+
 			`"usage":{"prompt_tokens":400,"completion_tokens":650}}`, testCase.firstReason, testCase.secondReason)
-		router := http.NewServeMux()
-		router.Handle("POST /", sendStream(encodeTokens("a")+encodeEvents(finish)+doneEvent))
-		router.Handle("GET /", respondWith(http.StatusOK, `{"data":[{"max_model_len":1000}]}`))
+		handler := sendStream(encodeTokens("a") + encodeEvents(finish) + doneEvent)
 		synctest.Test(t, func(t *testing.T) {
-			outcome := newChatRequest(t, `,"n":2`+testCase.fields).runAttempt(t, startVirtualPool(t, Options{}, router), virtualServer)
+			outcome := newChatRequest(t, `,"n":2`+testCase.fields).setContextLength(1000).runAttempt(t, startVirtualPool(t, testOptions{}, handler), virtualServer)
 			testutil.ExpectEqual(t, fmt.Sprintf("IsContextFull with %+v", testCase), testCase.expected, outcome.IsContextFull)
 		})
 	}
@@ -54,13 +50,11 @@ func TestAcceptedLenientLimitEndsAtContext(t *testing.T) {
 		contextLength, tokenLimit int
 		expected                  bool
 	}{{500, 200, true}, {500, 100, false}, {4096, 200, false}} {
-		router := http.NewServeMux()
-		router.Handle("POST /", sendStream(encodeTokens("a")+encodeEvents(finish)+doneEvent))
-		router.Handle("GET /", respondWith(http.StatusOK, fmt.Sprintf(`{"data":[{"max_model_len":%d}]}`, testCase.contextLength)))
+		handler := sendStream(encodeTokens("a") + encodeEvents(finish) + doneEvent)
 		synctest.Test(t, func(t *testing.T) {
-			state := newChatRequest(t, fmt.Sprintf(`,"max_tokens":%d`, testCase.tokenLimit))
+			state := newChatRequest(t, fmt.Sprintf(`,"max_tokens":%d`, testCase.tokenLimit)).setContextLength(testCase.contextLength)
 			state.Spec.Traits |= uint32(openai.TraitLenientLimit)
-			result := state.runAttempt(t, startVirtualPool(t, Options{}, router), virtualServer).Result
+			result := state.runAttempt(t, startVirtualPool(t, testOptions{}, handler), virtualServer).Result
 			isFilled := gjson.GetBytes(result.FinalChunk, "choices.0."+openai.ContextFilledField).Bool()
 			testutil.ExpectEqual(t, fmt.Sprintf("context filled with %+v", testCase), testCase.expected, isFilled)
 		})
@@ -68,21 +62,17 @@ func TestAcceptedLenientLimitEndsAtContext(t *testing.T) {
 }
 
 func TestUnknownContextUseIsNotReportedAsFilled(t *testing.T) {
-	for usage, status := range map[string]int{
-		`{"prompt_tokens":400,"completion_tokens":100}`: http.StatusInternalServerError,
-		`{"completion_tokens":100}`:                     http.StatusOK,
-	} {
-		finish := `{"choices":[{"finish_reason":"length"}],"usage":` + usage + `}`
-		router := http.NewServeMux()
-		router.Handle("POST /", sendStream(encodeTokens("a")+encodeEvents(finish)+doneEvent))
-		router.Handle("GET /", respondWith(status, `{"data":[{"max_model_len":4096}]}`))
-		synctest.Test(t, func(t *testing.T) {
-			state := newChatRequest(t, `,"max_tokens":200`)
-			state.Spec.Traits |= uint32(openai.TraitLenientLimit)
-			outcome := state.runAttempt(t, startVirtualPool(t, Options{}, router), virtualServer)
-			isFilled := gjson.GetBytes(outcome.Result.FinalChunk, "choices.0."+openai.ContextFilledField).Bool()
-			testutil.ExpectEqual(t, "context filled with "+usage, false, isFilled)
-			testutil.ExpectEqual(t, "IsContextFull with "+usage, true, outcome.IsContextFull)
-		})
-	}
+	const finish = `{"choices":[{"finish_reason":"length"}],"usage":{"completion_tokens":100}}`
+	server := startScriptedServer(t, sendStream(encodeTokens("a")+encodeEvents(finish)+doneEvent))
+	state := newChatRequest(t, `,"max_tokens":200`).setContextLength(4096)
+	state.Spec.Traits |= uint32(openai.TraitLenientLimit)
+	outcome := state.runAttempt(t, newTestPool(t, testOptions{}), server.URL)
+	isFilled := gjson.GetBytes(outcome.Result.FinalChunk, "choices.0."+openai.ContextFilledField).Bool()
+	testutil.ExpectEqual(t, "context filled", false, isFilled)
+	testutil.ExpectEqual(t, "IsContextFull", true, outcome.IsContextFull)
+}
+
+func (state *testRequest) setContextLength(contextLength int) *testRequest {
+	state.editProfile = func(server *profile.Profile) { server.ContextLength = contextLength }
+	return state
 }

@@ -38,9 +38,10 @@ func TestPlainTextPathDoesNotAllocate(t *testing.T) {
 			fragments = append(fragments, []byte(encodeEvents(fmt.Sprintf(format, []string{" word", `.\n`, `\u00e9`, " E", "x"}[index%5], 2*index+2))))
 		}
 		sink := &countingSink{}
-		pool, attempt := newTestPool(t, Options{ReasoningContinuation: "field"}), newChatRequest(t, "").Attempt
-		plan := attemptPlan{adapter: adapter.Generic, policy: pool.getCutPolicy(attempt.Spec, false)}
-		stream := newStream(pool, attempt, plan, adapter.Body{Stops: []string{"END"}}, new(stall.Stream), sink)
+		pool, attempt := newTestPool(t, testOptions{ReasoningContinuation: "field"}), newChatRequest(t, "").Attempt
+		attempt.Profile = pool.profile
+		plan := pool.newPlan(&attempt)
+		stream := newStream(pool.Pool, attempt, plan, adapter.Body{Stops: []string{"END"}}, new(stall.Stream), sink)
 		allocationCount := testing.AllocsPerRun(runCount, func() {
 			if stream.Consume(fragments[0]) != nil || stream.Flush() != nil {
 				t.Fatalf("%s: cannot relay %s", engine, fragments[0])

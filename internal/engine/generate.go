@@ -12,17 +12,15 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"lengthwise/internal/base/descriptor"
-	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/engine/stall"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/predictor"
 )
 
-const (
-	jsonHeader      = "Content-Type: application/json\r\n"
-	completionsPath = "/v1/completions"
-)
+const jsonHeader = "Content-Type: application/json\r\n"
 
 // Attempt describes one run of a request on one server.
 type Attempt struct {
@@ -30,7 +28,13 @@ type Attempt struct {
 	Number int
 	// Server is the server's base URL.
 	Server string
-	Spec   *request.Spec
+	// Profile describes that server.
+	Profile profile.Profile
+	// TokenLimit is what servers with that profile have shown of a limit that it lacks, or what the operator declares.
+	TokenLimit profile.TokenLimitBound
+	// DescribedPrefill is profile.Description.Prefill. Stall detection relies on it until it has observed a prefill.
+	DescribedPrefill time.Duration
+	Spec             *request.Spec
 	// Output holds the committed events of earlier attempts, and TokenCount their tokens.
 	Output     request.Output
 	TokenCount int
@@ -44,26 +48,33 @@ type Attempt struct {
 	Evidence     stall.Evidence
 	// PromptTokenCount is Outcome.PromptTokenCount of an earlier attempt, or 0.
 	PromptTokenCount uint32
+	// PromptCache, if set, is shared by a request's attempts.
+	PromptCache *PromptCache
 	// IsReadSuspended, if set, suspends reading and stall detection while it returns true. It must not block.
 	IsReadSuspended func() bool
+	// GetBatchInterval, if set, returns the time for which output may wait for its batch. It must not block.
+	GetBatchInterval func() time.Duration
 	// WaitForLeader, if set, is httpstream.Request.WaitBeforeWrite of each generation request.
 	WaitForLeader func(ctx context.Context)
+	// CheckModel, if set, receives the first model name in each response, before its output. An error ends the attempt.
+	CheckModel func(name string) error
+	// Preemption, if set, lets the caller ask for a cut.
+	Preemption *Preemption
 	// HeldByteCount, if set, receives the size of the events that the sink has not been given yet.
 	HeldByteCount *atomic.Int64
-	// AlternativeCount is the number of the pool's other servers, if SetServers has not listed them.
+	// AlternativeCount is the number of the pool's other servers.
 	AlternativeCount int
 
 	// requestCount counts the generation requests of all copies of this Attempt.
 	requestCount *int
 }
 
-func (attempt *Attempt) isProbe() bool { return attempt.ID == request.ID{} }
-
-// isLong reports whether the reply has passed CoalescingThreshold, or more likely than not will.
+// isLong reports whether the reply has passed EarlyTokenCount, or more likely than not will.
 func (attempt *Attempt) isLong() bool {
 	survival := attempt.Spec.Survival
-	return attempt.TokenCount > CoalescingThreshold ||
-		len(survival) == predictor.ThresholdCount && predictor.Distribution(survival).ComputeMedian() > CoalescingThreshold
+	return attempt.TokenCount > EarlyTokenCount ||
+		len(survival) == predictor.ThresholdCount &&
+			predictor.Distribution(survival).ComputeMedian() > EarlyTokenCount
 }
 
 // Sink receives an attempt's output. Its calls are sequential and end before
@@ -77,46 +88,33 @@ type Sink interface {
 	SetWithheldTokenCount(tokenCount int)
 }
 
-// attemptPlan holds the decisions that precede an attempt.
-type attemptPlan struct {
-	adapter           *adapter.Adapter
-	policy            cutPolicy
-	prefix            adapter.Prefix
-	ignoresTokenLimit bool
-	// omitsTemplateArguments is set once the server has rejected openai.ThinkingDisabledArguments.
-	omitsTemplateArguments bool
-	// omitsStream and omitsCacheSalt are set once the server has rejected that field.
-	omitsStream, omitsCacheSalt bool
-	// sampleTokenCount is adapter.Request.SampleTokenCount.
-	sampleTokenCount int
-	// seed is adapter.Request.Seed.
-	seed int
-	// stopsAtMarker is adapter.Request.StopsAtMarker.
-	stopsAtMarker bool
-	startChecks
-	// hasRepeatedProbe is set once errPossibleRestart has caused a probe.
-	hasRepeatedProbe bool
-}
-
 // Generate runs one attempt and blocks until it ends. Cancelling ctx closes the
 // connection, after relaying what has arrived, which stops the generation; that is done when Generate returns.
-func (pool *Pool) Generate(ctx context.Context, attempt Attempt, sink Sink) (outcome Outcome) {
-	plan := attemptPlan{adapter: pool.records.getAdapter(attempt.Server), policy: pool.getCutPolicy(attempt.Spec, false)}
-	plan.prefix.Markers, attempt.requestCount = pool.options.ReasoningMarkers, new(int)
-	if len(attempt.Output) == 0 {
-		outcome = pool.runAttempt(ctx, attempt, plan, sink)
+func (pool *Pool) Generate(ctx context.Context, attempt Attempt, sink Sink) Outcome {
+	attempt.requestCount = new(int)
+	ctx = httpstream.RequireFingerprint(ctx, attempt.Profile.Fingerprint)
+	var outcome Outcome
+	if len(attempt.Output) > 0 {
+		outcome = pool.continueReply(ctx, attempt, pool.newPlan(&attempt), sink)
 	} else {
-		outcome = pool.continueReply(ctx, attempt, plan, sink)
-		pool.addMissingReasoningCount(ctx, &attempt, outcome.Result)
+		outcome = pool.startReply(ctx, attempt, pool.newPlan(&attempt), sink)
 	}
-	needsProbe := outcome.hasReasoning || outcome.Result.GetFinishReason() != "" && pool.isProbeInconclusive()
-	if needsProbe && outcome.Result != nil && !outcome.Interrupted {
-		pool.prober.completePoolProfile(ctx, attempt.Server)
-	}
-	if outcome.Unreached && outcome.Err != nil { // Another engine may start at that address.
-		pool.records.forgetServer(attempt.Server)
+	if attempt.Profile.HidesTokenLimit {
+		return pool.checkHiddenLimit(ctx, &attempt, outcome, sink)
 	}
 	return outcome
+}
+
+// startReply runs an attempt without committed output.
+func (pool *Pool) startReply(ctx context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
+	server, spec := attempt.Profile, attempt.Spec
+	if !server.Engine.IsRecognized() && !server.IsOptedIn &&
+		openai.HasTrait(spec, openai.TraitNoPrefill) && openai.HasTrait(spec, openai.TraitFinalAssistantMessage) {
+		return newFinishedOutcome(&request.Result{Failure: openai.NewInvalidRequestError("input", "",
+			"The input ends in an assistant message, which this model's server may continue instead of starting a new "+
+				"turn. End the input with a user message.").BuildFailure()})
+	}
+	return pool.runAttempt(ctx, attempt, plan, sink)
 }
 
 func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
@@ -129,17 +127,18 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 	} else {
 		progress := pool.superviseAttempt(&attempt, &plan, body.OffersTools, cancel)
 		stream := newStream(pool, attempt, plan, body, progress, sink)
-		stream.cancel = func() { cancel(nil) }
+		stream.cancel, stream.parser.checkModel = func() { cancel(nil) }, attempt.CheckModel
 		outcome = stream.run(ctx, pool.buildHTTPRequest(attempt, body.Data))
 		progress.Close(parent.Err() != nil)
 		if errors.Is(outcome.Err, errHiddenAnswer) && stream.outputBytes == len(attempt.Output) {
-			plan.omitsStream = true // Nothing is committed, and the server's parser for whole replies hides no answer.
+			plan.omitStream(attempt.Spec) // The server's parser for whole replies hides no answer.
 			return pool.runAttempt(parent, attempt, plan, sink)
 		}
-		stream.repairCalls(parent, &outcome)
+		stream.calls.repairCalls(&outcome, stream.cuts.policy, pool.newFinalPostFunc(parent, attempt.Server))
 		stream.countPromptAfterStop(parent, outcome.Result)
 		stream.countPrefixReasoning(parent, outcome.Result)
-		isFull, isCertain := stream.hasFilledContext(parent, outcome.Result)
+		stream.addWeightMetadata(parent, outcome.Result)
+		isFull, isCertain := stream.hasFilledContext(outcome.Result)
 		outcome.IsContextFull = isFull
 		// Only the server's own count shows that the reply has ended below a limit that the server accepted.
 		if isCertain && !plan.ignoresTokenLimit && stream.parser.reportedTokenCount > 0 {
@@ -147,7 +146,7 @@ func (pool *Pool) runAttempt(parent context.Context, attempt Attempt, plan attem
 			outcome.Result.FinalChunk = stream.parser.buildFinalChunk()
 		}
 	}
-	if !attempt.isProbe() && pool.avoidRejection(parent, &attempt, &plan, &outcome) {
+	if plan.avoidRejection(&attempt, &outcome) {
 		return pool.runAttempt(parent, attempt, plan, sink)
 	}
 	if cause := context.Cause(ctx); outcome.Err != nil && errors.Is(cause, stall.ErrStalled) {
@@ -171,49 +170,17 @@ func attributeFailure(ctx context.Context, server string, outcome Outcome) Outco
 	return outcome
 }
 
-func (pool *Pool) buildBody(ctx context.Context, attempt *Attempt, plan *attemptPlan) (adapter.Body, error) {
-	input := adapter.Request{
-		Spec: pool.encodeClientPrefill(attempt.Spec, plan.adapter), Prefix: plan.prefix, IgnoresTokenLimit: plan.ignoresTokenLimit,
-		MayBeCut: plan.policy.continuesText || plan.policy.continuesReasoning,
-		// Without token IDs, only that count shows a hidden answer. Such a pool gets the option in its other requests too.
-		NeedsRunningCount: plan.adapter == adapter.Generic && pool.CanContinue(),
-
-		OmitsTemplateArguments: plan.omitsTemplateArguments,
-		OmitsStream:            plan.omitsStream, SampleTokenCount: plan.sampleTokenCount,
-		NeedsLogprobs: plan.omitsStream && plan.sampleTokenCount > 0, StopsAtMarker: plan.stopsAtMarker, Seed: plan.seed,
-	}
-	if !plan.omitsCacheSalt && attempt.Spec.Caller != request.AnonymousCaller {
-		input.CacheOwner = attempt.Spec.Caller
-	}
-	if pool.options.StreamInterval > 1 && attempt.isLong() {
-		input.StreamInterval = pool.options.StreamInterval
-	}
-	if pool.options.UsesNativePriority {
-		if input.Priority = adapter.PriorityHigh; attempt.isLong() && !pool.CanPreempt(attempt.Spec) {
-			input.Priority = adapter.PriorityLow
-		}
-	}
-	if input.MayBeCut && !attempt.isProbe() {
-		pool.prober.getSamplerProfile().applyTo(&input, plan.adapter)
-	}
-	return plan.adapter.BuildBody(input, func(path string, body []byte) ([]byte, error) {
-		if path == adapter.ChatPath {
-			return pool.fetchShortReply(ctx, attempt, *plan, body)
-		}
-		return pool.newPostFunc(ctx, attempt.Server)(path, body)
-	})
-}
-
 func (pool *Pool) buildHTTPRequest(attempt Attempt, body []byte) httpstream.Request {
-	path := adapter.ChatPath
-	if attempt.Spec.Endpoint == request.Endpoint_COMPLETIONS {
-		path = completionsPath
+	path, headers := attempt.Spec.Endpoint.GetPath(), jsonHeader+"Accept: text/event-stream\r\n"
+	if attempt.Spec.Endpoint.IsForwarded() {
+		headers = jsonHeader
 	}
-	headers := jsonHeader + "Accept: text/event-stream\r\n"
 	traceparent := attempt.Spec.Traceparent
-	if !attempt.isProbe() {
+	if attempt.ID != (request.ID{}) { // The gateway's own requests have no ID.
 		traceparent = pool.BuildTraceparent(attempt.ID, attempt.Number, attempt.Spec)
-		headers += "X-Request-Id: " + attempt.ID.String() + "\r\nX-Lengthwise-Attempt: " + strconv.Itoa(attempt.Number) + "\r\n"
+		headers += "X-Request-Id: " + attempt.ID.String() + "\r\nX-Lengthwise-Attempt: " + strconv.Itoa(
+			attempt.Number,
+		) + "\r\n"
 		if *attempt.requestCount > 0 {
 			headers += "X-Lengthwise-Step: " + strconv.Itoa(*attempt.requestCount) + "\r\n"
 		}

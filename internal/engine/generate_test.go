@@ -37,7 +37,7 @@ func TestServerErrorsAreClassified(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			server := startScriptedServer(t, respondWith(testCase.status, testCase.body))
-			outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL)
+			outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, testOptions{}), server.URL)
 			requireReason(t, testCase.expectedReason, outcome)
 			testutil.ExpectEqual(t, "unreached", false, outcome.Unreached)
 			testutil.ExpectEqual(t, "status", testCase.expectedStatus, outcome.Result.GetFailure().GetHttpStatus())
@@ -106,7 +106,7 @@ func TestChunksAreStoredInDocumentedForm(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			server, state := startScriptedServer(t, sendStream(encodeEvents(testCase.chunks...)+doneEvent)), newChatRequest(t, "")
-			result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{StreamsToolCalls: true}), server.URL))
+			result := requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{StreamsToolCalls: true}), server.URL))
 			testutil.ExpectEqual(t, "events", testCase.expectedEvents, state.formatEvents())
 			testutil.ExpectEqual(t, "final chunk", testCase.expectedFinal, string(result.FinalChunk))
 			testutil.ExpectEqual(t, "pinned", testCase.expectedPinned, state.pinned)
@@ -115,7 +115,7 @@ func TestChunksAreStoredInDocumentedForm(t *testing.T) {
 }
 
 func TestCutAfterFinishReason(t *testing.T) {
-	server, pool := startScriptedServer(t, sendAndDisconnect(encodeTokens("a", "b")+stopEvent)), newTestPool(t, Options{})
+	server, pool := startScriptedServer(t, sendAndDisconnect(encodeTokens("a", "b")+stopEvent)), newTestPool(t, testOptions{})
 	result := requireSuccess(t, newChatRequest(t, "").runAttempt(t, pool, server.URL))
 	testutil.ExpectEqual(t, "completion tokens", 2, result.Usage.CompletionTokenCount)
 	// The second choice has not even started.
@@ -124,7 +124,7 @@ func TestCutAfterFinishReason(t *testing.T) {
 
 func TestSizeLimitsEndInExplicitErrors(t *testing.T) {
 	server := startScriptedServer(t, sendStream(strings.Repeat(encodeTokens(strings.Repeat("x", 2000)), 3)+ending))
-	for expectedCode, options := range map[string]Options{
+	for expectedCode, options := range map[string]testOptions{
 		"output_too_large": {MaxOutputBytes: 5000},
 		"event_too_large":  {MaxEventBytes: 1000},
 	} {
@@ -151,14 +151,14 @@ func TestPreemptionClosesConnection(t *testing.T) {
 			}
 			return usesContext
 		}
-		requireReason(t, request.StopReason_PREEMPTED, newTestPool(t, Options{}).Generate(ctx, state.Attempt, state))
+		requireReason(t, request.StopReason_PREEMPTED, newTestPool(t, testOptions{}).Generate(ctx, state.Attempt, state))
 		<-disconnected
 		cancel()
 	}
 }
 
 func TestDescriptorExhaustionIsNoServerFailure(t *testing.T) {
-	pool := newTestPool(t, Options{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EMFILE }})
+	pool := newTestPool(t, testOptions{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EMFILE }})
 	requireReason(t, request.StopReason_PREEMPTED, newChatRequest(t, "").runAttempt(t, pool, virtualServer))
 	testutil.ExpectEqual(t, "health check error", nil, pool.GetChecker().CheckHealth(t.Context(), virtualServer, ""))
 }
@@ -166,7 +166,7 @@ func TestDescriptorExhaustionIsNoServerFailure(t *testing.T) {
 func TestLocalLengthFinishReportsServerPromptCount(t *testing.T) {
 	for _, counter := range []string{`"usage":{"prompt_tokens":77,"completion_tokens":1}`, `"timings":{"cache_n":70,"prompt_n":7,"predicted_n":1}`} {
 		server := startScriptedServer(t, sendAndDisconnect(encodeEvents(`{"choices":[{"delta":{"content":"a"}}],`+counter+`}`)))
-		pool, state := newTestPool(t, Options{}), newChatRequest(t, `,"max_tokens":1`)
+		pool, state := newTestPool(t, testOptions{}), newChatRequest(t, `,"max_tokens":1`)
 		state.PromptTokenCount = state.runAttempt(t, pool, server.URL).PromptTokenCount
 		testutil.ExpectEqual(t, "prompt tokens", 77, requireSuccess(t, state.runAttempt(t, pool, server.URL)).Usage.PromptTokenCount)
 	}

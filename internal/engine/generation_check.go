@@ -18,17 +18,16 @@ const generationRetryInterval = 2 * time.Second
 // ErrGenerationUnanswered means that a server was silent, or refused for lack of a slot.
 var ErrGenerationUnanswered = errors.New("the server passes its health check, but stays silent or busy for a small prompt")
 
-// CheckGeneration returns an error if server does not complete a reply of up to tokenCount tokens before the deadline
-// of ctx. One request may take all that time, for a slow server. Further ones find a server that has lost it.
-func (pool *Pool) CheckGeneration(ctx context.Context, server string, tokenCount int) error {
-	deadline, _ := ctx.Deadline()
+// CheckGeneration returns an error if server does not complete a reply of up to tokenCount tokens before ctx ends.
+// One request may take all of timeout, for a slow server. Further ones find a server that has lost it.
+func (pool *Pool) CheckGeneration(ctx context.Context, server string, tokenCount int, timeout time.Duration) error {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan error, 2)
-	isAnswered := func(timeout time.Duration) bool {
-		err := pool.generateOnAnyEndpoint(ctx, server, tokenCount, timeout)
+	isAnswered := func(requestTimeout time.Duration) bool {
+		err := pool.generateOnAnyEndpoint(ctx, server, tokenCount, requestTimeout)
 		if errors.Is(err, ErrGenerationUnanswered) {
 			return false
 		}
@@ -37,7 +36,7 @@ func (pool *Pool) CheckGeneration(ctx context.Context, server string, tokenCount
 	}
 	requests.Go(func() {
 		// The shorter interval finds a server's only slot free between two of the other requests.
-		for !isAnswered(time.Until(deadline)) {
+		for !isAnswered(timeout) {
 			if !timing.Sleep(ctx, generationRetryInterval/2) {
 				return
 			}

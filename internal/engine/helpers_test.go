@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -14,7 +13,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -58,23 +57,6 @@ func requireSuccess(t testing.TB, outcome Outcome) *request.Result {
 	return outcome.Result
 }
 
-// identifiedAdapter makes newTestPool ask the servers for their engine.
-var identifiedAdapter = &adapter.Adapter{}
-
-// newTestPool defaults to ContinuationPrefill and the generic adapter, so that no other request reaches a scripted server.
-func newTestPool(t testing.TB, options Options) *Pool {
-	if options.Continuation == "" {
-		options.Continuation = ContinuationPrefill
-	}
-	if options.Adapter = cmp.Or(options.Adapter, adapter.Generic); options.Adapter == identifiedAdapter {
-		options.Adapter = nil
-	}
-	options.Model, options.Logger = "sim", slog.New(slog.DiscardHandler)
-	pool := NewPool(options)
-	t.Cleanup(pool.Close)
-	return pool
-}
-
 // testRequest is a Sink that commits everything, and carries a request's state across attempts.
 type testRequest struct {
 	Attempt
@@ -83,8 +65,8 @@ type testRequest struct {
 	appendTimes  []time.Time
 	// withheldCounts lists the arguments of SetWithheldTokenCount.
 	withheldCounts []int
-	// asksForTokenLimits lets a continuation send those requests, which a scripted server does not expect.
-	asksForTokenLimits bool
+	// editProfile, if set, changes the profile of each attempt.
+	editProfile func(*profile.Profile)
 	// onAppend, if set, runs after each Append and gives its result.
 	onAppend func() bool
 }
@@ -116,13 +98,15 @@ func (state *testRequest) SetWithheldTokenCount(tokenCount int) {
 	state.withheldCounts = append(state.withheldCounts, tokenCount)
 }
 
-func (state *testRequest) runAttempt(t testing.TB, pool *Pool, server string) Outcome {
+func (state *testRequest) runAttempt(t testing.TB, pool *testPool, server string) Outcome {
 	state.Number++
 	state.Server = server
-	if !state.asksForTokenLimits {
-		pool.records.setTokenLimits(server, adapter.TokenLimits{})
+	attempt := state.Attempt
+	attempt.Profile = cmp.Or(attempt.Profile, pool.profile)
+	if state.editProfile != nil {
+		state.editProfile(&attempt.Profile)
 	}
-	outcome := pool.Generate(t.Context(), state.Attempt, state)
+	outcome := pool.Generate(t.Context(), attempt, state)
 	state.Output, state.TokenCount = append(state.Output, outcome.FinalOutput...), state.TokenCount+outcome.FinalTokenCount
 	if outcome.Reason == request.StopReason_SERVER_FAILED {
 		state.FailureCount++
@@ -197,4 +181,13 @@ func sendAndDisconnect(stream string) http.HandlerFunc {
 		writeAndFlush(writer, stream)
 		panic(http.ErrAbortHandler)
 	}
+}
+
+// startBodyServer passes each request's body to respond.
+func startBodyServer(t *testing.T, respond func(body gjson.Result) http.HandlerFunc) *scriptedServer {
+	var server *scriptedServer
+	server = startScriptedServer(t, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		respond(gjson.Parse(server.getLastBody()))(writer, httpRequest)
+	})
+	return server
 }

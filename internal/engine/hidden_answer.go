@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -12,15 +11,36 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
 // reasoningEndTokenCount covers the closing marker of reasoning and the whitespace after it, which parsers remove.
 const reasoningEndTokenCount = 2
 
-// errHiddenAnswer reports a finished reply whose whole answer the server has counted but not sent. vLLM's streaming tool
-// parsers, such as llama3_json, take a leading bracket for a call even in a request without tools.
+// errHiddenAnswer reports a finished reply whose answer the server has counted but not sent, and that is not restored.
 var errHiddenAnswer = errors.New("the server has generated an answer but not sent it")
+
+// hiddenAnswerFilter restores from token IDs the answers that vLLM's streaming tool parsers hide. Parsers such as
+// llama3_json take a leading bracket for a call, even in a request without tools. A nil filter restores nothing.
+type hiddenAnswerFilter struct {
+	model   string
+	markers adapter.Markers
+	spec    *request.Spec
+	// ownsTokenIDs is set if the gateway, and not the client, has asked for token IDs.
+	ownsTokenIDs bool
+	// start is nil unless a hidden start must be restored although text follows it. The server's own stream lacks that
+	// start too, but its unstreamed response has it.
+	start *hiddenStart
+
+	choices map[int64]*unansweredChoice
+	// hasAnswer is set once any choice has more than reasoning, whitespace and metadata.
+	hasAnswer bool
+	// hasFinishedHiddenChoice is set once a choice has ended in hidden tokens.
+	hasFinishedHiddenChoice bool
+	// isRestored is set once restoreAnswers has examined all hidden tokens.
+	isRestored bool
+}
 
 // unansweredChoice follows a choice of a chat's stream, until it has visible text or a call.
 type unansweredChoice struct {
@@ -30,34 +50,42 @@ type unansweredChoice struct {
 	hiddenCount                            int
 	matchedStop                            string
 	hasReasoning, hasWhitespace, hasAnswer bool
-	// hasRunningCount is set if the server has reported a token count before the choice's last chunk.
-	hasRunningCount bool
 }
 
-// newUnansweredChoices returns chunkParser.unanswered.
-func newUnansweredChoices(attempt *Attempt, plan *attemptPlan) map[int64]*unansweredChoice {
+func newHiddenAnswerFilter(model string, attempt *Attempt, plan *attemptPlan, body *adapter.Body) *hiddenAnswerFilter {
 	if attempt.Spec.Endpoint != request.Endpoint_CHAT || !plan.adapter.MayHideFirstTokens || plan.prefix.HasAnswer() ||
-		plan.omitsStream || attempt.isProbe() {
+		plan.omitsStream {
 		return nil
 	}
-	return map[int64]*unansweredChoice{}
+	filter := &hiddenAnswerFilter{
+		model: model, markers: plan.prefix.Markers, spec: attempt.Spec, ownsTokenIDs: body.AddedEventBytes > 0,
+		choices: map[int64]*unansweredChoice{},
+	}
+	if plan.rules.IsUnstreamed() {
+		filter.start = &hiddenStart{isDelayed: !body.OmitsStops && openai.GetParameter(body.Data, "stop").Exists()}
+	}
+	return filter
 }
 
-func (parser *chunkParser) recordTokenIDs(choice *choice) {
-	state := parser.unanswered[choice.index]
+// recordChoice receives each choice of a chunk that the parser reads in full.
+func (filter *hiddenAnswerFilter) recordChoice(choice choice) {
+	state := filter.choices[choice.index]
 	if state == nil {
 		state = new(unansweredChoice)
-		parser.unanswered[choice.index] = state
+		filter.choices[choice.index] = state
 	}
-	if state.hasAnswer || choice.hasAnswer() {
-		*state = unansweredChoice{hasAnswer: true}
+	if state.hasAnswer {
 		return
 	}
 	tokenIDs := choice.tokenIDs.Array()
-	if !parser.omitsTokenIDs { // The client may have asked for them.
+	if !filter.ownsTokenIDs { // The client may have asked for them.
 		tokenIDs = gjson.Get("{"+string(choice.extraFields)+"}", "token_ids").Array()
 	}
-	state.hasRunningCount = parser.reportedTokenCount > 0
+	if choice.hasAnswer() {
+		filter.start.recordFirstText(*state, &choice, tokenIDs)
+		*state, filter.hasAnswer = unansweredChoice{hasAnswer: true}, true
+		return
+	}
 	state.matchedStop = gjson.Get("{"+string(choice.stopFields)+"}", "stop_reason").Str
 	if choice.finishReason != "" && choice.finishReason != "length" && state.matchedStop == "" {
 		tokenIDs = tokenIDs[:max(0, len(tokenIDs)-1)]
@@ -70,84 +98,106 @@ func (parser *chunkParser) recordTokenIDs(choice *choice) {
 	}
 	state.hasReasoning = state.hasReasoning || choice.reasoning.Exists()
 	state.hasWhitespace = state.hasWhitespace || choice.text.Exists()
-	parser.hasFinishedHiddenChoice = parser.hasFinishedHiddenChoice || choice.finishReason != "" && state.hiddenCount > 0
+	if choice.finishReason != "" && state.hiddenCount > 0 {
+		filter.hasFinishedHiddenChoice = true
+	}
 }
 
-// restoreHiddenAnswers adds the answers that the server has sent only as token IDs.
-func (stream *stream) restoreHiddenAnswers(ctx context.Context) {
-	if !stream.parser.hasFinishedHiddenChoice || !stream.parser.isFinished() {
+// filterPayload precedes the buffer. It returns true if the reply must be withheld from payload on.
+func (filter *hiddenAnswerFilter) filterPayload(payload *payload, buffer *outputBuffer) bool {
+	if filter == nil {
+		return false
+	}
+	if !filter.hasAnswer && !isBlank(payload.text) { // The parser's fast path has no choice.
+		filter.choices[0], filter.hasAnswer = &unansweredChoice{hasAnswer: true}, true
+	}
+	// A restored answer must precede its choice's finish_reason.
+	buffer.holdsAll = buffer.holdsAll || filter.hasFinishedHiddenChoice
+	return filter.start.locateText(buffer)
+}
+
+// restoreAnswers adds to a finished stream the text that the server has sent only as token IDs.
+func (filter *hiddenAnswerFilter) restoreAnswers(stream *stream, post adapter.PostFunc) {
+	if filter == nil || !filter.hasFinishedHiddenChoice && !filter.start.isPending() ||
+		!stream.parser.isFinished() {
 		return
 	}
-	post, isComplete := stream.pool.newFinalPostFunc(ctx, stream.attempt.Server), true
-	for _, index := range slices.Sorted(maps.Keys(stream.parser.unanswered)) {
-		state, buffer := stream.parser.unanswered[index], &stream.buffer
+	buffer, isComplete := &stream.buffer, true
+	if filter.start.isPending() && !filter.restoreStart(buffer, post) {
+		return
+	}
+	for _, index := range slices.Sorted(maps.Keys(filter.choices)) {
+		state := filter.choices[index]
 		if state.hiddenCount == 0 || buffer.matchedStop != nil {
 			continue
 		}
-		output, ok := stream.detokenizeChoice(state, len(state.rawTokenIDs), post)
+		output, ok := filter.detokenizeChoice(state, len(state.rawTokenIDs), post)
 		if !ok {
 			return
 		}
-		switch text := stream.extractHiddenAnswer(state, output); {
+		switch text := filter.extractAnswer(state, output); {
 		case text == "": // Without tools, the server's parser for whole replies may take markup for text.
 			isEmpty := state.matchedStop != "" || strings.TrimSpace(strings.TrimRight(output, "\uFFFD")) == ""
-			isComplete = isComplete && (isEmpty || stream.attempt.Spec.OffersTools)
+			isComplete = isComplete && (isEmpty || filter.spec.OffersTools)
 		case index == 0:
-			tokenCount := stream.parser.reportedTokenCount - stream.tokenCount
-			if stream.containsStop(text) {
-				surplusCount := stream.countTokensAfterStop(state, post)
-				tokenCount -= surplusCount
-				stream.discardLastLogprobs(surplusCount)
-			}
-			stream.tokenCount += max(1, tokenCount)
-			if stream.addPayload(&payload{text: []byte(text)}, max(1, tokenCount)); buffer.matchedStop != nil {
-				_ = stream.endAtStop() // The server has already ended the reply.
-			}
+			filter.addAnswer(stream, text, post)
 		default:
 			buffer.releaseAll()
 			buffer.events = insertTextBeforeCall(buffer.events, index, text)
 			buffer.releasedLength = len(buffer.events)
 		}
 	}
-	stream.hasRestoredAnswers = isComplete
+	filter.isRestored = isComplete
 }
 
-// detokenizeChoice returns what follows the reasoning in the first tokenCount tokens of a choice, or false after an error.
-func (stream *stream) detokenizeChoice(state *unansweredChoice, tokenCount int, post adapter.PostFunc) (string, bool) {
-	output := adapter.Detokenize(stream.pool.options.Model, "["+strings.Join(state.rawTokenIDs[:tokenCount], ",")+"]", post)
-	return removeReasoning(output, state.hasReasoning, stream.plan.prefix.Markers), output != ""
+// addAnswer relays the whole answer of choice 0, up to its stop string.
+func (filter *hiddenAnswerFilter) addAnswer(stream *stream, text string, post adapter.PostFunc) {
+	tokenCount := stream.parser.reportedTokenCount - stream.tokenCount
+	if state := filter.choices[0]; stream.buffer.containsStop(text) {
+		surplusCount := filter.countTokensAfterStop(state, &stream.buffer, post)
+		if stream.parser.finishReason != "length" && state.matchedStop == "" {
+			surplusCount++ // The final stop token.
+		}
+		tokenCount -= surplusCount
+		discardLastLogprobs(&stream.parser, &stream.buffer, surplusCount)
+	}
+	stream.tokenCount += max(1, tokenCount)
+	if stream.addPayload(&payload{text: []byte(text)}, max(1, tokenCount)); stream.buffer.matchedStop != nil {
+		_ = stream.endAtStop() // The server has already ended the reply.
+	}
 }
 
-func (stream *stream) containsStop(text string) bool {
-	return slices.ContainsFunc(stream.buffer.stops, func(stop []byte) bool { return strings.Contains(text, string(stop)) })
+// detokenizeChoice returns what follows the reasoning in a choice's first tokenCount tokens, or false after an error.
+func (filter *hiddenAnswerFilter) detokenizeChoice(
+	state *unansweredChoice, tokenCount int, post adapter.PostFunc,
+) (string, bool) {
+	output := adapter.Detokenize(filter.model, "["+strings.Join(state.rawTokenIDs[:tokenCount], ",")+"]", post)
+	return removeReasoning(output, state.hasReasoning, filter.markers), output != ""
 }
 
-// countTokensAfterStop returns the number of tokens that the server generated after the one that completes the stop
-// string of a restored answer. After an error it may return fewer.
-func (stream *stream) countTokensAfterStop(state *unansweredChoice, post adapter.PostFunc) int {
+// countTokensAfterStop returns the number of hidden tokens after the one that completes the stop string of a restored
+// answer. After an error it may return fewer.
+func (filter *hiddenAnswerFilter) countTokensAfterStop(
+	state *unansweredChoice, buffer *outputBuffer, post adapter.PostFunc,
+) int {
 	ok := true
-	surplusCount := sort.Search(state.hiddenCount-1, func(removedCount int) bool {
+	return sort.Search(state.hiddenCount-1, func(removedCount int) bool {
 		var answer string
 		if ok {
-			answer, ok = stream.detokenizeChoice(state, len(state.rawTokenIDs)-removedCount-1, post)
+			answer, ok = filter.detokenizeChoice(state, len(state.rawTokenIDs)-removedCount-1, post)
 		}
-		return !stream.containsStop(answer)
+		return !buffer.containsStop(answer)
 	})
-	if stream.parser.finishReason != "length" && state.matchedStop == "" {
-		surplusCount++ // The final stop token.
-	}
-	return surplusCount
 }
 
 // mayFollowHiddenStop reports whether payload has only the logprobs of tokens that a hidden stop string may precede.
-func (stream *stream) mayFollowHiddenStop(payload *payload) bool {
-	return stream.parser.omitsTokenIDs && stream.parser.unanswered != nil && !stream.parser.hasAnswer &&
-		stream.buffer.isOnlyMatcher && payload.isMetadata() && payload.hasUnsentToken()
+func (filter *hiddenAnswerFilter) mayFollowHiddenStop(payload *payload, buffer *outputBuffer) bool {
+	return filter != nil && filter.ownsTokenIDs && !filter.hasAnswer && buffer.isOnlyMatcher &&
+		payload.isMetadata() && payload.hasUnsentToken()
 }
 
 // discardLastLogprobs removes the held chunks that have only the logprobs of the reply's last tokenCount tokens.
-func (stream *stream) discardLastLogprobs(tokenCount int) {
-	buffer, parser := &stream.buffer, &stream.parser
+func discardLastLogprobs(parser *chunkParser, buffer *outputBuffer, tokenCount int) {
 	if tokenCount -= int(gjson.Get("{"+string(parser.finalChoiceFields)+"}", "logprobs.content.#").Int()); tokenCount < 0 {
 		return
 	}
@@ -163,8 +213,8 @@ func (stream *stream) discardLastLogprobs(tokenCount int) {
 	}
 }
 
-// extractHiddenAnswer returns "" unless output, which follows the reasoning, starts with a bracket that is no markup.
-func (stream *stream) extractHiddenAnswer(state *unansweredChoice, output string) string {
+// extractAnswer returns "" unless output, which follows the reasoning, starts with a bracket that is no markup.
+func (filter *hiddenAnswerFilter) extractAnswer(state *unansweredChoice, output string) string {
 	start := strings.TrimLeftFunc(output, unicode.IsSpace)
 	if match := markupPattern.FindStringIndex(start); !hiddenStartPattern.MatchString(start) || match != nil && match[0] == 0 {
 		return ""
@@ -174,56 +224,42 @@ func (stream *stream) extractHiddenAnswer(state *unansweredChoice, output string
 	}
 	if state.matchedStop != "" {
 		output, _, _ = strings.Cut(output, state.matchedStop)
-		if gjson.GetBytes(stream.attempt.Spec.Body, "include_stop_str_in_output").Bool() {
+		if openai.GetParameter(filter.spec.Body, "include_stop_str_in_output").Bool() {
 			output += state.matchedStop
 		}
 	}
 	return output
 }
 
-// hasHiddenAnswer reports whether a finished chat lacks an answer, although it has more tokens than its reasoning and
-// its final token.
-func (stream *stream) hasHiddenAnswer() bool {
-	parser := &stream.parser
-	var hasTokenIDs, hasOutput, hasRunningCount bool
-	for _, state := range parser.unanswered {
+// lacksAnswer reports whether a finished stream still lacks a hidden answer or start. Without token IDs, the server's
+// count shows an answer if it exceeds, for each choice, its markup, its final token and its stop string.
+func (filter *hiddenAnswerFilter) lacksAnswer(stream *stream) bool {
+	if filter == nil || filter.start.isPending() {
+		return filter != nil
+	}
+	parser, hasTokenIDs := &stream.parser, false
+	for _, state := range filter.choices {
 		hasTokenIDs = hasTokenIDs || len(state.rawTokenIDs) > 0
-		hasOutput = hasOutput || state.hasReasoning || state.hasWhitespace
-		hasRunningCount = state.hasRunningCount && !stream.hasSeveralChoices
 	}
-	reasoningCount := int(parser.usage.Get("completion_tokens_details.reasoning_tokens").Int())
-	switch {
-	case parser.unanswered == nil, parser.hasAnswer, stream.hasRestoredAnswers, stream.buffer.matchedStop != nil:
+	switch reason := parser.finishReason; {
+	case filter.hasAnswer, filter.isRestored, stream.buffer.matchedStop != nil:
 		return false
-	case hasTokenIDs && !parser.hasFinishedHiddenChoice, parser.finishReason != "stop" && parser.finishReason != "length":
+	case reason != "stop" && (reason != "length" || filter.spec.OffersTools): // The tokens may be a truncated call.
 		return false
-	case parser.finishReason == "length" && stream.attempt.Spec.OffersTools: // The tokens may be a truncated call.
+	case hasTokenIDs && stream.tokenCount == 0:
+		return filter.hasFinishedHiddenChoice
+	case hasTokenIDs && !filter.hasFinishedHiddenChoice:
 		return false
-	case stream.tokenCount > 0: // Without a running count, merged chunks would look like hidden tokens.
-		isCountExact := stream.plan.adapter.CountsTokens || hasRunningCount || !hasOutput && reasoningCount == 0
-		return isCountExact && stream.hasUnexplainedTokens(stream.tokenCount)
-	case stream.outputBytes > len(stream.attempt.Output): // After committed logprobs, a wrong guess fails the attempt.
-		return stream.hasUnexplainedTokens(reasoningCount)
-	case parser.finishReason == "length":
-		return parser.reportedTokenCount > reasoningCount
-	default:
-		return parser.reportedTokenCount > reasoningCount+1
 	}
-}
-
-// hasUnexplainedTokens reports whether the server has counted more tokens after the first knownCount than empty answers
-// can have: for each choice, its markup, its final token and one for each byte of a stop string that the server matches.
-func (stream *stream) hasUnexplainedTokens(knownCount int) bool {
-	countPerChoice := reasoningEndTokenCount + 1 + stream.getMaxServerStopLength()
-	return stream.parser.reportedTokenCount-knownCount > len(stream.parser.unanswered)*countPerChoice
-}
-
-// getMaxServerStopLength returns the length of the longest stop string that the server has received, or 0.
-func (stream *stream) getMaxServerStopLength() (length int) {
+	countPerChoice := 1
 	if !stream.buffer.isOnlyMatcher {
-		for _, stop := range gjson.GetBytes(stream.attempt.Spec.Body, "stop").ForEach {
-			length = max(length, len(stop.Str))
+		for _, stop := range openai.GetParameter(filter.spec.Body, "stop").ForEach {
+			countPerChoice = max(countPerChoice, 1+len(stop.Str))
 		}
 	}
-	return length
+	if stream.tokenCount > 0 || len(filter.choices) > 1 {
+		countPerChoice += reasoningEndTokenCount
+	}
+	reasoningCount := int(parser.usage.Get("completion_tokens_details.reasoning_tokens").Int())
+	return parser.reportedTokenCount-max(stream.tokenCount, reasoningCount) > max(1, len(filter.choices))*countPerChoice
 }

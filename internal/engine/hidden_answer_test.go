@@ -84,7 +84,6 @@ func TestAnswerThatToolParserHidesIsRestored(t *testing.T) {
 		{adapter.VLLM, "Hm", "", `Hm|{"a":1}`, true},
 		{adapter.VLLM, "", `,"stop":":"`, `{"a"`, true},
 		{adapter.VLLM, "", `,"user":"no token IDs"`, `{"a":1}`, false},
-		{adapter.Generic, "", withSchema, `{"a":1}`, false},
 		{adapter.VLLM, "", withSchema, `{"a":1}`, true},
 		{adapter.VLLM, "[Hm", withSchema, `[Hm|{"a":1}`, true},
 		{adapter.VLLM, "", withTools + `,"stop":":"`, `{"a"`, true},
@@ -92,7 +91,7 @@ func TestAnswerThatToolParserHidesIsRestored(t *testing.T) {
 			`{"choices":[{"index":1,"delta":{},"finish_reason":"stop"}]}|{"a":1}`, true},
 	} {
 		server, state := startHidingServer(t, testCase.reasoning), newChatRequest(t, testCase.fields)
-		requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: testCase.engine}), server.URL))
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: testCase.engine}), server.URL))
 		label := testCase.engine.Name + testCase.fields
 		testutil.ExpectEqual(t, label+": events", testCase.expected, state.formatEvents())
 		searchCount := 2 * strings.Count(testCase.fields, `"stop"`) // These requests locate the stop string's token.
@@ -102,7 +101,7 @@ func TestAnswerThatToolParserHidesIsRestored(t *testing.T) {
 }
 
 func TestHiddenAnswerAfterCommittedReasoningFailsAttempt(t *testing.T) {
-	pool := newTestPool(t, Options{Adapter: adapter.VLLM})
+	pool := newTestPool(t, testOptions{Adapter: adapter.VLLM})
 	stream := encodeReasoning("Hm") + stopEvent + encodeEvents(`{"usage":{"completion_tokens":6}}`) + doneEvent // No token IDs.
 	outcome := newChatRequest(t, "").runAttempt(t, pool, startScriptedServer(t, sendStream(stream)).URL)
 	requireReason(t, request.StopReason_SERVER_FAILED, outcome)
@@ -116,7 +115,7 @@ func TestEmptyAnswerIsGeneratedOnce(t *testing.T) {
 	} {
 		for _, engine := range []*adapter.Adapter{adapter.VLLM, adapter.Generic} {
 			server := startScriptedServer(t, sendStream(stream+doneEvent))
-			requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{Adapter: engine}), server.URL))
+			requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, testOptions{Adapter: engine}), server.URL))
 			testutil.ExpectEqual(t, "requests", 1, len(server.getBodies()))
 		}
 	}
@@ -153,53 +152,12 @@ func TestEmptyChoiceIsNoHiddenAnswer(t *testing.T) {
 					continue
 				}
 				server := startScriptedServer(t, sendStream(events), sendStream(fmt.Sprintf(`{"prompt":%q}`, testCase.rawOutput)))
-				pool := newTestPool(t, Options{Adapter: engine})
+				pool := newTestPool(t, testOptions{Adapter: engine})
 				requireSuccess(t, newChatRequest(t, testCase.fields).runAttempt(t, pool, server.URL))
 				testutil.ExpectEqual(t, engine.Name+": generations", 1, strings.Count(strings.Join(server.getBodies(), ""), `"messages"`))
 			}
 		})
 	}
-}
-
-// findEmptyAnswer returns an error if a streamed request succeeds although the generic server has hidden an answer.
-func findEmptyAnswer(t *testing.T, reasoning, fields string) error {
-	state := newChatRequest(t, fields)
-	outcome := state.runAttempt(t, newTestPool(t, Options{}), startHidingServer(t, reasoning).URL)
-	if outcome.Result.GetFinishReason() != "" && state.getText() != `{"a":1}` {
-		return fmt.Errorf("fields %s: expected the answer or a failed attempt, actual text %q", fields, state.getText())
-	}
-	return nil
-}
-
-func TestHiddenAnswerIsNotEmptyOnGenericServer(t *testing.T) {
-	for fields, reasoning := range map[string]string{
-		"": "Hm", `,"response_format":{"type":"json_object"}`: "Hm", `,"n":2`: "",
-	} {
-		if err := findEmptyAnswer(t, reasoning, fields); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
-func TestHiddenAnswerAfterReasoningIsNotEmptyWithoutRunningCount(t *testing.T) {
-	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "Hm", `,"user":"no running count"`))
-}
-
-func TestHiddenAnswersAfterReasoningOfSeveralChoicesAreNotEmpty(t *testing.T) {
-	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "Hm", `,"n":2`))
-}
-
-func TestHiddenAnswersWithStopStringAreNotEmpty(t *testing.T) {
-	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "", `,"n":2,"stop":"Observation"`))
-}
-
-func TestHiddenAnswerBesideVisibleChoiceIsNotEmpty(t *testing.T) {
-	testutil.ExpectKnownBug(t, findEmptyAnswer(t, "", `,"n":2,"user":"visible first choice"`))
-}
-
-func TestHiddenAnswerOfPinnedStreamOnGenericServerCompletes(t *testing.T) {
-	outcome := newChatRequest(t, `,"n":2`).runAttempt(t, newTestPool(t, Options{}), startHidingServer(t, "").URL)
-	testutil.ExpectKnownBug(t, outcome.Err)
 }
 
 func TestRestoredAnswerEndsAtStopString(t *testing.T) {
@@ -208,7 +166,7 @@ func TestRestoredAnswerEndsAtStopString(t *testing.T) {
 			for _, limit := range []string{"", fmt.Sprintf(`,"max_tokens":%d`, reasoningTokenCount+3)} {
 				fields := fmt.Sprintf(`,"logprobs":true,"stop":%q%s`, stop, limit)
 				state, label := newChatRequest(t, fields), reasoning+fields+": "
-				pool := newTestPool(t, Options{Adapter: adapter.VLLM})
+				pool := newTestPool(t, testOptions{Adapter: adapter.VLLM})
 				result := requireSuccess(t, state.runAttempt(t, pool, startHidingServer(t, reasoning).URL))
 				text, _, _ := strings.Cut(`{"a":1}`, stop)
 				testutil.ExpectEqual(t, label+"text and finish reason", text+"/stop", state.getText()+"/"+result.FinishReason)
@@ -221,18 +179,16 @@ func TestRestoredAnswerEndsAtStopString(t *testing.T) {
 }
 
 func TestUnstreamedRepetitionHasStopStrings(t *testing.T) {
-	server, state := startHidingServer(t, ""), newChatRequest(t, `,"stop":":"`)
-	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{}), server.URL))
+	server, state := startHidingServer(t, ""), newChatRequest(t, `,"stop":"END","user":"no token IDs"`)
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL))
 	body := gjson.Parse(server.getLastBody())
-	testutil.ExpectEqual(t, "stream and stop", ":", body.Get("stream").Raw+body.Get("stop").Str)
-	// This server leaves the stop string in its reply.
-	testutil.ExpectEqual(t, "text and finish reason", `{"a"/stop`, state.getText()+"/"+result.FinishReason)
+	testutil.ExpectEqual(t, "stream and stop", "END", body.Get("stream").Raw+body.Get("stop").Str)
 }
 
 func TestHiddenAnswerIsRestoredWithClientsTokenIDParameter(t *testing.T) {
 	for value, expectedIDCount := range map[string]int{"true": 6, "false": 0, "null": 0} {
 		state, server := newChatRequest(t, `,"return_token_ids":`+value), startHidingServer(t, "Hm")
-		result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+		result := requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL))
 		testutil.ExpectEqual(t, value+": text", `{"a":1}`, state.getText())
 		idCount := strings.Count(state.formatEvents()+string(result.FinalChunk), "token_ids")
 		testutil.ExpectEqual(t, value+": token IDs", expectedIDCount, idCount)
@@ -245,7 +201,7 @@ func TestHiddenMarkupOfPlainChatIsNoEmptyAnswer(t *testing.T) {
 	server := startScriptedServer(t, sendStream(stream+doneEvent), sendStream(`{"prompt":"<tool_call>a"}`),
 		sendStream(`{"choices":[{"message":{"content":"<tool_call>a"},"finish_reason":"stop"}]}`))
 	state := newChatRequest(t, "")
-	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL))
 	testutil.ExpectEqual(t, "text", "<tool_call>a", state.getText())
 }
 
@@ -254,19 +210,19 @@ func TestMergedReasoningOfSeveralChoicesIsNoHiddenAnswer(t *testing.T) {
 	stream := encodeEvents(fmt.Sprintf(format, 0), fmt.Sprintf(format, 1), `{"usage":{"completion_tokens":8}}`)
 	server := startScriptedServer(t, sendStream(stream+doneEvent))
 	for _, engine := range []*adapter.Adapter{adapter.VLLM, adapter.Generic} {
-		requireSuccess(t, newChatRequest(t, `,"n":2`).runAttempt(t, newTestPool(t, Options{Adapter: engine}), server.URL))
+		requireSuccess(t, newChatRequest(t, `,"n":2`).runAttempt(t, newTestPool(t, testOptions{Adapter: engine}), server.URL))
 	}
 }
 
 func TestMergedReasoningIsNoHiddenAnswer(t *testing.T) {
 	stream := encodeReasoning("One two three four five six") + stopEvent + encodeEvents(`{"usage":{"completion_tokens":8}}`)
 	server := startScriptedServer(t, sendStream(stream+doneEvent))
-	requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
+	requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, testOptions{}), server.URL))
 }
 
 func TestHiddenAnswerOfPlainChatIsGeneratedOnce(t *testing.T) {
 	server := startHidingServer(t, "")
-	requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+	requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL))
 	for _, body := range server.getBodies()[1:] {
 		testutil.ExpectEqual(t, "messages of a later request", "", gjson.Get(body, "messages").Raw)
 	}
@@ -298,14 +254,13 @@ func serveLongHiddenAnswer(writer http.ResponseWriter, call *http.Request) {
 	}
 }
 
-func runLongHiddenAnswer(t *testing.T, engine *adapter.Adapter) (text string, outcome Outcome) {
+func runLongHiddenAnswer(t *testing.T, options testOptions, state *testRequest) (text string, outcome Outcome) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := startVirtualPool(t, Options{Adapter: engine}, http.HandlerFunc(serveLongHiddenAnswer))
+		pool := startVirtualPool(t, options, http.HandlerFunc(serveLongHiddenAnswer))
 		var neighbor sync.WaitGroup
 		defer neighbor.Wait()
 		neighbor.Go(func() { newChatRequest(t, `,"user":"neighbor"`).runAttempt(t, pool, virtualServer) })
 		time.Sleep(time.Second) // The neighbor provides a prefill sample.
-		state := newChatRequest(t, "")
 		state.AlternativeCount, state.MaxAttemptCount, state.RemainingWait = 1, 3, 10*time.Second
 		outcome = state.runAttempt(t, pool, virtualServer)
 		text = state.getText()
@@ -314,70 +269,70 @@ func runLongHiddenAnswer(t *testing.T, engine *adapter.Adapter) (text string, ou
 }
 
 func TestLongHiddenAnswerOfPlainChatIsNoStall(t *testing.T) {
-	text, outcome := runLongHiddenAnswer(t, adapter.VLLM)
+	text, outcome := runLongHiddenAnswer(t, testOptions{Adapter: adapter.VLLM}, newChatRequest(t, ""))
 	requireSuccess(t, outcome)
 	testutil.ExpectEqual(t, "text", "{}", text)
 }
 
-func TestLongHiddenAnswerOnGenericServerIsNoStall(t *testing.T) {
-	_, outcome := runLongHiddenAnswer(t, adapter.Generic)
-	testutil.ExpectKnownBug(t, outcome.Err)
-}
-
-func TestHiddenAnswerOnGenericServerIsGeneratedOnce(t *testing.T) {
-	server := startHidingServer(t, "")
-	requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
-	var violation error
-	if requestCount := len(server.getBodies()); requestCount != 1 {
-		violation = fmt.Errorf("expected 1 request, actual %d", requestCount)
-	}
-	testutil.ExpectKnownBug(t, violation)
-}
-
-func TestAnswerThatStopStringEmptiesOnGenericServerIsGeneratedOnce(t *testing.T) {
-	server := startScriptedServer(t, sendStream(stopEvent+encodeEvents(`{"usage":{"completion_tokens":3}}`)+doneEvent))
-	newChatRequest(t, `,"stop":"a b c","min_tokens":1`).runAttempt(t, newTestPool(t, Options{}), server.URL)
-	var violation error
-	if requestCount := len(server.getBodies()); requestCount != 1 {
-		violation = fmt.Errorf("expected 1 request, actual %d", requestCount)
-	}
-	testutil.ExpectKnownBug(t, violation)
-}
-
-// runWithHiddenStart streams the tokens of "{1}" without output after a prefill, and then "{2}". As with vLLM's
-// deepseek_r1 parser, an unstreamed reply has the whole answer as reasoning.
-func runWithHiddenStart(t *testing.T) (text string, requestCount int) {
+// startServerWithHiddenStart streams the tokens of hiddenText without output, and then "{2}".
+func startServerWithHiddenStart(t *testing.T, hiddenText string) *scriptedServer {
 	events := strings.Repeat(encodeEvents(`{"choices":[{"token_ids":[1]}]}`), 3) +
 		encodeEvents(`{"choices":[{"delta":{"content":"{"},"token_ids":[2]}]}`) + encodeTokens("2", "}")
-	server := startScriptedServer(t, sendStream(events+ending),
-		sendStream(`{"prompt":"{1}","choices":[{"message":{"reasoning":"{1}{2}"},"finish_reason":"stop"}]}`))
-	state := newRequest(t, request.Endpoint_CHAT, `{"model":"sim","stream":true,"continue_final_message":true,`+
-		`"add_generation_prompt":false,"messages":[{"role":"user","content":"Hi"},{"role":"assistant","content":"A"}]}`)
-	requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
-	for _, body := range server.getBodies() {
-		if gjson.Get(body, "messages").Exists() {
-			requestCount++
+	return startBodyServer(t, func(body gjson.Result) http.HandlerFunc {
+		switch {
+		case body.Get("tokens").Exists():
+			return sendStream(fmt.Sprintf(`{"prompt":%q}`, hiddenText+"{"))
+		case body.Get("stream").Bool():
+			return sendStream(events + ending)
+		default:
+			return sendStream(encodeResponse(hiddenText+"{2}", ""))
 		}
-	}
-	return state.getText(), requestCount
+	})
 }
 
 func TestTextAfterHiddenStartIsStreamed(t *testing.T) {
-	text, requestCount := runWithHiddenStart(t)
-	testutil.ExpectEqual(t, "text after the hidden start", "{2}", strings.TrimPrefix(text, "{1}"))
-	testutil.ExpectEqual(t, "generation requests", 1, requestCount)
+	server, state := startServerWithHiddenStart(t, "{1}"), newChatRequest(t, "")
+	outcome := state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL)
+	testutil.ExpectEqual(t, "text, and bytes that waited for the result", "{2} 0", fmt.Sprint(state.getText(), " ", len(outcome.FinalOutput)))
+	testutil.ExpectEqual(t, "requests", 1, len(server.getBodies()))
 }
 
+// The server's stream lacks the start, and its unstreamed response has it.
 func TestHiddenStartOfAnswerIsRestored(t *testing.T) {
-	var violation error
-	if text, _ := runWithHiddenStart(t); text != "{1}{2}" {
-		violation = fmt.Errorf("expected the hidden start, actual text %q", text)
+	for expected, state := range map[string]*testRequest{"{2}": newChatRequest(t, ""), "{1}{2}": newUnstreamedRequest(t, "")} {
+		server := startServerWithHiddenStart(t, "{1}")
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL))
+		testutil.ExpectEqual(t, "generations", 1, strings.Count(strings.Join(server.getBodies(), ""), `"messages"`))
+		testutil.ExpectEqual(t, "direct text", expected, fetchDirectText(t, server.URL, state))
+		testutil.ExpectEqual(t, "text", expected, state.getText())
 	}
-	testutil.ExpectKnownBug(t, violation)
+}
+
+func TestStopStringMayBeginInHiddenStart(t *testing.T) {
+	server, state := startServerWithHiddenStart(t, "{1}"), newUnstreamedRequest(t, `,"stop":"END"`)
+	requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL))
+	testutil.ExpectEqual(t, "text", "{1}{2}", state.getText())
+	testutil.ExpectEqual(t, "stop of the last request", "END", gjson.Get(server.getLastBody(), "stop").Str)
+}
+
+func TestLateTextIsNoHiddenStart(t *testing.T) {
+	for name, testCase := range map[string]struct{ fields, generated, firstText, laterText string }{
+		"incomplete character":    {"", "é", "é", " a"},
+		"parser that delays text": {"", "[1] a", "[1] a", " b"},
+		"lag for a stop string":   {`,"stop":"[none]"`, `{"city"`, `{"`, `city":1}`},
+		"stop within the lag":     {`,"stop":"[none]"`, `{"a[none`, `{"`, `a`},
+	} {
+		first := fmt.Sprintf(`{"choices":[{"delta":{"content":%q},"token_ids":[2]}]}`, testCase.firstText)
+		events := encodeEvents(`{"choices":[{"token_ids":[1,1]}]}`, first) + encodeTokens(testCase.laterText) + ending
+		server := startScriptedServer(t, sendStream(events), sendStream(fmt.Sprintf(`{"prompt":%q}`, testCase.generated)))
+		state := newUnstreamedRequest(t, testCase.fields)
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL))
+		testutil.ExpectEqual(t, name, testCase.firstText+testCase.laterText, state.getText())
+	}
 }
 
 func TestHiddenAnswerIsRestoredWithoutOpeningMarker(t *testing.T) {
-	options, state := Options{Adapter: adapter.VLLM, ReasoningMarkers: adapter.Markers{Closing: "</think>"}}, newChatRequest(t, "")
+	options, state := testOptions{Adapter: adapter.VLLM, ReasoningMarkers: adapter.Markers{Closing: "</think>"}}, newChatRequest(t, "")
 	requireSuccess(t, state.runAttempt(t, newTestPool(t, options), startHidingServer(t, "").URL))
 	testutil.ExpectEqual(t, "text", `{"a":1}`, state.getText())
 }

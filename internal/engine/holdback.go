@@ -68,10 +68,17 @@ type outputBuffer struct {
 	// trimmedWhitespace ends the committed text, and the template may have removed it. The continuation must not repeat it.
 	trimmedWhitespace []byte
 
+	// editEvent, if set, changes each event before it is stored.
+	editEvent func(request.Event) request.Event
+
 	channel channel
 	stops   [][]byte
 	// isOnlyMatcher is set if the server has not received the stop strings.
 	isOnlyMatcher bool
+	// matchesReasoning is set if the buffer looks for stop strings in reasoning, and isAnswerOnly if nobody does.
+	matchesReasoning, isAnswerOnly bool
+	// skipsLineFeeds is set between the reasoning and the answer if isAnswerOnly is. Those line feeds are the template's.
+	skipsLineFeeds bool
 	// matchedStop is the stop string at which the text was truncated, or nil.
 	matchedStop []byte
 	// recentText is the channel's last maxStopLength bytes of released text, and then its held text. It is empty without stops.
@@ -111,11 +118,19 @@ func (buffer *outputBuffer) addEvent(event outputEvent) {
 		}
 		event.Data = event.text
 	}
-	buffer.holdEvent(event)
+	held := event
+	if buffer.editEvent != nil {
+		held.Event = buffer.editEvent(event.Event)
+	}
+	held.text = buffer.selectMatchedText(event.channel, event.text)
+	if event.channel == channelText && len(held.text) > 0 {
+		buffer.skipsLineFeeds = false
+	}
+	buffer.holdEvent(held)
 	if len(buffer.stops) > 0 {
-		buffer.recentText = append(buffer.recentText, event.text...)
-		if buffer.channel == channelText || buffer.isOnlyMatcher {
-			buffer.truncateAtStop(len(event.text))
+		buffer.recentText = append(buffer.recentText, held.text...)
+		if buffer.channel == channelText || buffer.matchesReasoning {
+			buffer.truncateAtStop(len(held.text))
 		}
 	}
 	if buffer.holdsAll || event.isIncomplete || buffer.matchedStop != nil {
@@ -195,7 +210,7 @@ func (buffer *outputBuffer) measurePartialStop() (length int) {
 
 // removeFinalStop removes a stop string at which the server has ended the reasoning. Not every engine matches them there.
 func (buffer *outputBuffer) removeFinalStop() {
-	if buffer.channel == channelReasoning && buffer.matchedStop == nil {
+	if buffer.channel == channelReasoning && buffer.matchedStop == nil && !buffer.isAnswerOnly {
 		buffer.truncateAtStop(1)
 	}
 }

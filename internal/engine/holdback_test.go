@@ -32,7 +32,7 @@ func TestStopStringIsRemovedByGateway(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			state := newChatRequest(t, `,"stop":"`+testCase.stop+`"`)
-			outcome := state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.SGLang}), startScriptedServer(t, sendStream(testCase.stream)).URL)
+			outcome := state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.SGLang}), startScriptedServer(t, sendStream(testCase.stream)).URL)
 			result := requireSuccess(t, outcome)
 			testutil.ExpectEqual(t, "reasoning and text", testCase.expected, state.getReasoning()+"/"+state.getText())
 			testutil.ExpectEqual(t, "stop reason", testCase.stop, gjson.GetBytes(result.FinalChunk, "choices.0.stop_reason").Str)
@@ -67,7 +67,7 @@ func checkGatewayAloneMatchesStopStrings(t *testing.T, selected *adapter.Adapter
 		t.Run(testCase.name, func(t *testing.T) {
 			server := startScriptedServer(t, sendStream(testCase.stream))
 			state := newChatRequest(t, `,"stop":"`+testCase.stop+`"`)
-			outcome := state.runAttempt(t, newTestPool(t, Options{Adapter: selected}), server.URL)
+			outcome := state.runAttempt(t, newTestPool(t, testOptions{Adapter: selected}), server.URL)
 			testutil.ExpectEqual(t, "finish reason", "stop", requireSuccess(t, outcome).FinishReason)
 			testutil.ExpectEqual(t, "reasoning and text", testCase.expected, state.getReasoning()+"/"+state.getText())
 			testutil.ExpectEqual(t, "interrupted", testCase.isInterrupted, outcome.Interrupted)
@@ -80,14 +80,14 @@ func checkGatewayAloneMatchesStopStrings(t *testing.T, selected *adapter.Adapter
 
 func TestTokenThatStopStringMayHaveCutIsNotCommitted(t *testing.T) {
 	state := newChatRequest(t, `,"stop":"een tea"`)
-	state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.LlamaCpp}), startScriptedServer(t, sendAndDisconnect(encodeTokens("a", " Gr"))).URL)
+	state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.LlamaCpp}), startScriptedServer(t, sendAndDisconnect(encodeTokens("a", " Gr"))).URL)
 	testutil.ExpectEqual(t, "committed text", "a", state.getText())
 }
 
 func TestLegacyContinuationKeepsGeneratedWhitespace(t *testing.T) {
 	for _, tokens := range [][2][]string{{{"第一段", "。\n"}, {"\n", "第二段"}}, {{"```", "python\n"}, {"\n", "import"}}} {
 		server := startScriptedServer(t, sendAndDisconnect(encodeTokens(tokens[0]...)), sendStream(encodeTokens(tokens[1]...)+ending))
-		pool, state := newTestPool(t, Options{}), newRequest(t, request.Endpoint_COMPLETIONS, `{"model":"sim","prompt":"Hi"}`)
+		pool, state := newTestPool(t, testOptions{}), newRequest(t, request.Endpoint_COMPLETIONS, `{"model":"sim","prompt":"Hi"}`)
 		requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 		requireSuccess(t, state.runAttempt(t, pool, server.URL))
 		testutil.ExpectEqual(t, "text", strings.Join(tokens[0], "")+strings.Join(tokens[1], ""), state.getText())

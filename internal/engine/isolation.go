@@ -9,12 +9,8 @@ import (
 )
 
 // GenerateIsolated is Generate, except that a panic outside sink becomes the request's terminal failure.
-// Afterwards it repeats a failed probe in the attempt's slot, if that is due.
 func (pool *Pool) GenerateIsolated(ctx context.Context, attempt Attempt, sink Sink) (outcome Outcome) {
-	err := panics.Catch(func() {
-		outcome = pool.Generate(ctx, attempt, sink)
-		pool.prober.repeatFailedProbe(ctx, attempt.Server, &outcome)
-	})
+	err := panics.Catch(func() { outcome = pool.Generate(ctx, attempt, sink) })
 	if err != nil {
 		pool.options.Logger.Error("an attempt panicked", "id", attempt.ID, "error", err)
 		outcome = newFinishedOutcome(&request.Result{Failure: openai.NewInternalFailure()})

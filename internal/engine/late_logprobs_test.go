@@ -27,7 +27,7 @@ func TestLogprobsInNextChunkStayWithTheirText(t *testing.T) {
 		fmt.Sprintf(textFormat, "a", 1), fmt.Sprintf(logprobsFormat, "a", 1),
 		fmt.Sprintf(textFormat, "b", 2), fmt.Sprintf(logprobsFormat, "b", 2), fmt.Sprintf(logprobsFormat, "<tool_call>", 3),
 	}
-	pool := newTestPool(t, Options{Adapter: adapter.SGLang})
+	pool := newTestPool(t, testOptions{Adapter: adapter.SGLang})
 	for index, expected := range []string{"/", "a/a", "a/a", "ab/ab", "ab/ab"} {
 		state := newChatRequest(t, toolsAndLogprobs)
 		state.runAttempt(t, pool, startScriptedServer(t, sendAndDisconnect(encodeEvents(events[:index+1]...))).URL)
@@ -47,6 +47,6 @@ func TestLogprobsInNextChunkStayWithTheirText(t *testing.T) {
 func TestLogprobsAheadOfTheirTextPinReply(t *testing.T) {
 	stream := encodeEvents(`{"choices":[{"delta":{"content":"a"},"logprobs":{"content":[{"token":"b"}]}}]}`)
 	state := newChatRequest(t, toolsAndLogprobs+`,"stop":"</answer>"`)
-	state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), startScriptedServer(t, sendAndDisconnect(stream)).URL)
+	state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), startScriptedServer(t, sendAndDisconnect(stream)).URL)
 	testutil.ExpectEqual(t, "pinned", true, state.pinned)
 }

@@ -14,29 +14,30 @@ import (
 
 // mayHaveLostMarker reports whether SGLang has taken an opening marker in answer for the start of reasoning. It does so
 // with the first one of a reply without reasoning, and then completes the arguments that precede it.
-func (stream *stream) mayHaveLostMarker(received *receivedOutput, answer string) bool {
-	marker := stream.plan.prefix.Markers.Opening
+func (filter *callFilter) mayHaveLostMarker(received *receivedOutput, answer string) bool {
+	marker := filter.prefix.Markers.Opening
 	return !received.hasReasoning && marker != "" && strings.Contains(answer, marker)
 }
 
 // hasLostMarkerInCall reports whether the streamed arguments of a choice lack such a marker. parsed is the response of
 // SGLang's parser for whole replies to answer.
-func (stream *stream) hasLostMarkerInCall(choiceIndex int, answer string, parsed gjson.Result) bool {
-	received, marker := stream.received[choiceIndex], stream.plan.prefix.Markers.Opening
+func (filter *callFilter) hasLostMarkerInCall(choiceIndex int, answer string, parsed gjson.Result) bool {
+	received, marker := filter.received[choiceIndex], filter.prefix.Markers.Opening
 	if received.hasReasoning {
 		return false
 	}
 	// A marker in the text before the calls damages none of them.
-	rawCalls := strings.TrimPrefix(strings.TrimSpace(answer), adapter.FindTextBeforeCall(answer, parsed))
+	text, _ := adapter.FindTextBeforeCall(answer, parsed)
+	rawCalls := answer[len(text):]
 	return received.hasReasoningAfterCall ||
 		marker != "" && strings.Count(rawCalls, marker) > strings.Count(string(received.arguments), marker)
 }
 
 // replaceWithheldCalls replaces the events from the first call on with the calls of SGLang's parser for whole replies.
-// It returns false if the client has seen a call, or if parsedCalls lacks one.
-func (stream *stream) replaceWithheldCalls(outcome *Outcome, parsedCalls []gjson.Result) bool {
-	streamedCalls := stream.parser.toolCallIndexers[0]
-	if stream.continuity != outputWithheld || stream.hasSeveralChoices || !streamedCalls.HasCalls() ||
+// It returns false if parsedCalls lacks one.
+func (filter *callFilter) replaceWithheldCalls(outcome *Outcome, parsedCalls []gjson.Result) bool {
+	streamedCalls := filter.parser.toolCallIndexers[0]
+	if filter.hasSeveralChoices || !streamedCalls.HasCalls() ||
 		len(parsedCalls) < streamedCalls.CountCalls() {
 		return false
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"testing"
 
+	"lengthwise/internal/engine/probe"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -16,12 +17,12 @@ func TestTextThatStartsWithReasoningMarkerIsPinned(t *testing.T) {
 		{"marker in parts after whitespace", "field", []string{"\n", " <th", "ink>a"}, true},
 		{"other markup", "field", []string{"<th", "ead>"}, false},
 		{"marker inside the text", "field", []string{"a", "<think>"}, true},
-		{"closing marker in parts", ContinuationNone, []string{"a </", "think", "> b"}, true},
-		{"server without a reasoning parser", ContinuationNone, []string{"<think>", "a"}, false},
+		{"closing marker in parts", probe.ContinuationNone, []string{"a </", "think", "> b"}, true},
+		{"server without a reasoning parser", probe.ContinuationNone, []string{"<think>", "a"}, false},
 	} {
 		server := startScriptedServer(t, sendAndDisconnect(encodeTokens(testCase.tokens...)))
 		state := newChatRequest(t, "")
-		state.runAttempt(t, newTestPool(t, Options{ReasoningContinuation: testCase.reasoningContinuation}), server.URL)
+		state.runAttempt(t, newTestPool(t, testOptions{ReasoningContinuation: testCase.reasoningContinuation}), server.URL)
 		testutil.ExpectEqual(t, testCase.name+": pinned", testCase.expectedPinned, state.pinned)
 	}
 }

@@ -27,7 +27,7 @@ func TestStopStringEndsReplyInsideMixedChunk(t *testing.T) {
 	} {
 		server := startScriptedServer(t, sendStream(encodeEvents(`{"choices":[{`+fields+`}]}`)+ending))
 		state := newChatRequest(t, `,"stop":"END"`)
-		result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+		result := requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL))
 		testutil.ExpectEqual(t, fields, expected+"/stop", state.formatEvents()+"/"+result.FinishReason)
 	}
 }
@@ -36,7 +36,7 @@ func TestVLLMReceivesStopStringThatMayBeMarkup(t *testing.T) {
 	server := startScriptedServer(t, sendStream(encodeTokens("a")+ending))
 	for _, stop := range []string{"<|im_start|>", "[INST]", ">\n\n"} {
 		state := newChatRequest(t, fmt.Sprintf(`,"stop":%q`, stop))
-		requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.VLLM}), server.URL))
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: adapter.VLLM}), server.URL))
 		testutil.ExpectEqual(t, "stop", stop, gjson.Get(server.getLastBody(), "stop").Str)
 	}
 }
@@ -49,7 +49,7 @@ func TestMergedChunkThatEndsInSpaceIsNotCommitted(t *testing.T) {
 		}
 		for _, engine := range []*adapter.Adapter{adapter.VLLM, adapter.Generic} {
 			state, server := newChatRequest(t, ""), startScriptedServer(t, sendAndDisconnect(stream))
-			state.runAttempt(t, newTestPool(t, Options{Adapter: engine}), server.URL)
+			state.runAttempt(t, newTestPool(t, testOptions{Adapter: engine}), server.URL)
 			testutil.ExpectEqual(t, engine.Name+": committed text", "1", state.getText())
 		}
 	}
@@ -79,37 +79,19 @@ func hideLeadingBracket(_, output string) string {
 	return map[bool]string{false: "content"}[strings.HasPrefix(strings.TrimSpace(output), "[")]
 }
 
-// continueBeforeDraw returns the text of a continuation on a generic drawingEngine. One that rejects a seed can repeat
-// its draw only with isGreedy.
-func continueBeforeDraw(t *testing.T, rejectsSeed, isGreedy bool) (text string) {
+func TestUncheckedContinuationRepeatsItsSample(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var engine drawingEngine
-		pool := startVirtualPool(t, Options{}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+		handler := func(writer http.ResponseWriter, call *http.Request) {
 			body, _ := io.ReadAll(call.Body)
-			if call.Body = io.NopCloser(bytes.NewReader(body)); isGreedy {
-				engine.drawCount = 0
-			}
-			if rejectsSeed && gjson.GetBytes(body, "seed").Exists() {
-				respondWith(http.StatusBadRequest, `{"error":{"message":"Unknown field"}}`)(writer, call)
-			} else {
-				engine.serveChat(writer, call, gjson.ParseBytes(body))
-			}
-		}))
-		state := newChatRequest(t, "")
-		state.Append(request.Output{}.Append(request.TextEvent, []byte("ab")), 2, false)
+			call.Body = io.NopCloser(bytes.NewReader(body))
+			engine.serveChat(writer, call, gjson.ParseBytes(body))
+		}
+		pool, state := startVirtualPool(t, testOptions{Adapter: adapter.VLLM}, http.HandlerFunc(handler)), newChatRequest(t, "")
+		state.Append(request.Output{}.Append(request.TextEvent, []byte("abc")), 3, false)
 		requireSuccess(t, state.runAttempt(t, pool, virtualServer))
-		text = state.getText()
+		testutil.ExpectEqual(t, "text", "abcx1]d", state.getText())
 	})
-	return text
-}
-
-func TestUncheckedContinuationRepeatsItsSampleOnGenericServer(t *testing.T) {
-	testutil.ExpectEqual(t, "text with a seed", "abcx1]d", continueBeforeDraw(t, false, false))
-	testutil.ExpectEqual(t, "text at temperature 0", "abcx1]d", continueBeforeDraw(t, true, true))
-}
-
-func TestUncheckedContinuationWithoutSeedKeepsText(t *testing.T) {
-	expectKnownDifference(t, "the text is complete", true, strings.HasSuffix(continueBeforeDraw(t, true, false), "1]d"))
 }
 
 func TestCutShortlyBeforeBracketKeepsText(t *testing.T) {
@@ -119,7 +101,6 @@ func TestCutShortlyBeforeBracketKeepsText(t *testing.T) {
 		mergesFirstTokens, hasMessage bool
 	}{
 		{adapter.VLLM, false, false}, {adapter.VLLM, true, false}, {adapter.VLLM, true, true},
-		{adapter.Generic, false, true}, {adapter.Generic, true, true},
 	} {
 		for cutIndex := 1; cutIndex < len(tokens)-1; cutIndex++ {
 			if isBlank([]byte(tokens[cutIndex-1])) {
@@ -130,7 +111,7 @@ func TestCutShortlyBeforeBracketKeepsText(t *testing.T) {
 					tokens: tokens, selectField: hideLeadingBracket, mergesFirstTokens: testCase.mergesFirstTokens,
 					hasLogprobs: true, hasMessage: testCase.hasMessage,
 				}
-				state, outcome := engine.continueText(t, Options{Adapter: testCase.engine}, "", tokens[:cutIndex])
+				state, outcome := engine.continueText(t, testOptions{Adapter: testCase.engine}, "", tokens[:cutIndex])
 				requireSuccess(t, outcome)
 				label := fmt.Sprintf("%s, mergesFirstTokens=%t, hasMessage=%t, cutIndex=%d",
 					testCase.engine.Name, testCase.mergesFirstTokens, testCase.hasMessage, cutIndex)

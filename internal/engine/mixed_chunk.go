@@ -4,19 +4,25 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"lengthwise/internal/request"
 )
 
 // wouldMatchStop reports whether adding text to channel would complete a stop string.
 func (buffer *outputBuffer) wouldMatchStop(channel channel, text []byte) bool {
-	if len(text) == 0 || len(buffer.stops) == 0 || channel != channelText && !buffer.isOnlyMatcher {
+	text = buffer.selectMatchedText(channel, text)
+	if len(text) == 0 || len(buffer.stops) == 0 || channel != channelText && !buffer.matchesReasoning {
 		return false
 	}
 	if channel == buffer.channel {
 		text = slices.Concat(buffer.recentText, text)
 	}
 	return slices.ContainsFunc(buffer.stops, func(stop []byte) bool { return bytes.Contains(text, stop) })
+}
+
+func (buffer *outputBuffer) containsStop(text string) bool {
+	return slices.ContainsFunc(buffer.stops, func(stop []byte) bool { return strings.Contains(text, string(stop)) })
 }
 
 // splitChunkAtStop reduces a chunk with several kinds of output to its reasoning and text, if a stop string ends the

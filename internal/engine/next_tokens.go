@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/base/sse"
 	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/engine/interruption"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -33,19 +33,16 @@ var (
 	markupPattern = regexp.MustCompile(`^\s*<|\[/?[A-Z_]+\]`)
 )
 
-// sampledToken is one token or event of a continuation, which no parser has removed.
-type sampledToken struct {
-	text, rawLogprobs string
-	// runningCount is the number of sampled tokens up to the end of an event, or 0 for a single token.
-	runningCount int
-}
+var errNoSample = errors.New("the server gives no logprobs for the tokens that its parser may have removed")
+
+// sampledToken is one token of a continuation, which no parser has removed.
+type sampledToken struct{ text, rawLogprobs string }
 
 // commitNextTokens moves a cut past the tokens that a parser removes from the start of an attempt. It commits them as
 // text, adds them to attempt and plan, and returns them. The text is empty if plain text, markup or the reply's end
-// follows the cut. With mayCommitPlainText, it also commits plain text that no seed would repeat. An Outcome with a
-// Reason ends the attempt.
+// follows the cut. An Outcome with a Reason ends the attempt.
 func (pool *Pool) commitNextTokens(
-	ctx context.Context, attempt *Attempt, plan *attemptPlan, sink Sink, mayCommitPlainText bool,
+	ctx context.Context, attempt *Attempt, plan *attemptPlan, sink Sink,
 ) (string, Outcome) {
 	samplePlan := *plan
 	samplePlan.startChecks, samplePlan.omitsStream, samplePlan.sampleTokenCount = startChecks{}, true, sampleTokenCount
@@ -54,32 +51,36 @@ func (pool *Pool) commitNextTokens(
 	}
 	samplePlan.ignoresTokenLimit = false
 	body, response, err := pool.fetchSample(ctx, attempt, &samplePlan)
-	plan.omitsCacheSalt = samplePlan.omitsCacheSalt
-	keepsLogprobs := gjson.GetBytes(attempt.Spec.Body, "logprobs").Bool()
+	keepsLogprobs := openai.GetParameter(attempt.Spec.Body, "logprobs").Bool()
 	tokens, hasLogprobs := readSampledTokens(response)
-	if rejection, isRejected := errors.AsType[*openai.Error](err); ctx.Err() != nil {
+	switch failure := pool.classifyError(attempt, err, false); {
+	case ctx.Err() != nil:
 		return "", Outcome{Reason: request.StopReason_PREEMPTED}
-	} else if err != nil && (!isRejected || rejection.Status/100 != 4 || rejection.Status == http.StatusTooManyRequests) {
-		return "", pool.classifyError(attempt, err, false)
-	} else if !hasLogprobs && !keepsLogprobs {
-		tokens = pool.resampleLastEvent(ctx, *attempt, *plan)
+	case err != nil && !failure.IsRejected && !errors.Is(failure.Err, errContinuationRejected):
+		return "", failure
+	case !hasLogprobs:
+		if !keepsLogprobs {
+			tokens = pool.resampleFromEarlierEvent(ctx, attempt, samplePlan)
+		}
+		if len(tokens) == 0 { // A rejection of the gateway's own request is not the client's result.
+			return "", newFailedOutcome(errors.Join(errNoSample, err))
+		}
 	}
 
 	// This stream only finds a position for the next cut. Nothing flushes or supervises it.
 	scanner := newStream(pool, *attempt, samplePlan, body, new(stall.Stream), nil)
-	scanner.splitsTokens = false
+	scanner.words, scanner.cuts.splitsTokens = nil, false
 	for _, token := range tokens {
 		err := scanner.consumeEvent(&sse.Event{Data: token.encodeChunk(keepsLogprobs)})
 		events, tokenCount := scanner.buffer.getReleased()
 		switch {
 		case scanner.buffer.matchedStop != nil:
 			return "", scanner.finishReply()
-		case err != nil, scanner.continuity != outputContinuable:
+		case err != nil, scanner.cuts.policy != interruption.Continue:
 			return "", Outcome{}
 		case len(events) == 0:
 			continue
-		case (!mayCommitPlainText || hasLogprobs && samplePlan.seed != 0) && !isBlank([]byte(tokens[0].text)) &&
-			!hiddenStartPattern.MatchString(openai.ExtractText(events)):
+		case !isBlank([]byte(tokens[0].text)) && !hiddenStartPattern.MatchString(openai.ExtractText(events)):
 			return "", Outcome{} // The next request repeats this harmless start. Nothing is known about a later one.
 		case !sink.Append(events, tokenCount, false):
 			return "", Outcome{Reason: request.StopReason_PREEMPTED}
@@ -88,7 +89,7 @@ func (pool *Pool) commitNextTokens(
 		attempt.Output, attempt.TokenCount = slices.Concat(attempt.Output, events), attempt.TokenCount+tokenCount
 		plan.prefix.Text, plan.prefix.TokenCount = plan.prefix.Text+text, attempt.TokenCount
 		if attempt.TokenCount == plan.adapter.GetTokenLimit(attempt.Spec) {
-			return text, newLengthOutcome(attempt)
+			return text, pool.endAtPrefix(ctx, attempt, plan)
 		}
 		return text, Outcome{}
 	}
@@ -105,7 +106,7 @@ func (pool *Pool) fetchSample(ctx context.Context, attempt *Attempt, plan *attem
 		plan.ignoresTokenLimit = true // The context has room for fewer tokens.
 		return pool.fetchSample(ctx, attempt, plan)
 	}
-	if err != nil && pool.avoidRejection(ctx, attempt, plan, new(pool.classifyError(attempt, err, false))) {
+	if err != nil && plan.avoidRejection(attempt, new(pool.classifyError(attempt, err, false))) {
 		return pool.fetchSample(ctx, attempt, plan)
 	}
 	return body, response, err
@@ -116,7 +117,7 @@ func (token sampledToken) encodeChunk(keepsLogprobs bool) []byte {
 	if keepsLogprobs {
 		data = fmt.Appendf(data, `,"logprobs":{"content":[%s]}`, token.rawLogprobs)
 	}
-	return fmt.Appendf(data, `}],"usage":{"completion_tokens":%d}}`, token.runningCount)
+	return append(data, "}]}"...)
 }
 
 // readSampledTokens returns the first tokens of a response that are known to be text. Logprobs bypass the parsers, but
@@ -168,38 +169,4 @@ func readTokenBytes(entry gjson.Result) (text []byte) {
 		text = append(text, byte(value.Int()))
 	}
 	return text
-}
-
-// resampleLastEvent is for a server without logprobs. It continues from before the last event that no parser removes,
-// and returns the following tokens if the server repeats the committed ones.
-func (pool *Pool) resampleLastEvent(ctx context.Context, attempt Attempt, plan attemptPlan) (tokens []sampledToken) {
-	repeatedText, eventCount := "", 0
-	for _, text := range slices.Backward(listTexts(attempt.Output)) {
-		repeatedText, eventCount = text+repeatedText, eventCount+1
-		if !hiddenStartPattern.MatchString(repeatedText) || eventCount == probeTokenCount {
-			break
-		}
-	}
-	var isSuffix bool
-	if plan.prefix.Text, isSuffix = strings.CutSuffix(plan.prefix.Text, repeatedText); !isSuffix {
-		return nil
-	}
-	attempt.TokenCount = max(0, attempt.TokenCount-eventCount)
-	plan.startChecks, plan.prefix.TokenCount, plan.sampleTokenCount = startChecks{}, attempt.TokenCount, probeTokenCount
-	plan.seed = 0 // It reproduces nothing after another prefix, and the server may reject it.
-	plan.ignoresTokenLimit = false
-	sample := &probeSample{}
-	attempt.ID = request.ID{} // A probe reports each position for a cut.
-	pool.runAttempt(ctx, attempt, plan, sample)
-	runningCount := 0
-	for _, piece := range sample.pieces {
-		var isRepeated bool
-		if repeatedText == "" && piece.Reasoning == "" {
-			runningCount += piece.TokenCount
-			tokens = append(tokens, sampledToken{text: piece.Text, runningCount: runningCount})
-		} else if repeatedText, isRepeated = strings.CutPrefix(repeatedText, piece.Text); !isRepeated || piece.Reasoning != "" {
-			break
-		}
-	}
-	return tokens
 }

@@ -22,7 +22,7 @@ func TestOneTokenProbeNeedsAFinishedReply(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		server := startScriptedServer(t, testCase.handler)
-		err := newTestPool(t, Options{}).generateToken(t.Context(), server.URL, true)
+		err := newTestPool(t, testOptions{}).generateToken(t.Context(), server.URL, true)
 		testutil.ExpectEqual(t, "answered after "+testCase.name, testCase.isAnswered, err == nil)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/openai"
@@ -34,7 +35,7 @@ type Outcome struct {
 	// IsRejected marks a Result that is this server's refusal of the request, which another server may not share.
 	// IsMisconfigured is set too if the refusal concerns the gateway's key or path.
 	IsRejected, IsMisconfigured bool
-	// CannotContinue marks a SERVER_BUSY attempt on a server that does not continue replies, while others may.
+	// CannotContinue marks a SERVER_FAILED attempt on a server that does not continue replies as its profile says.
 	CannotContinue bool
 	// Interrupted marks an attempt that the gateway ended before the server did, so its slot may be freed late.
 	Interrupted bool
@@ -42,8 +43,8 @@ type Outcome struct {
 	IsContextFull bool
 	// PromptTokenCount is the size of the client's prompt by the server's count, or 0 if it reported none.
 	PromptTokenCount uint32
-
-	hasReasoning bool
+	// TokenLimit is what the attempt has shown of a server with profile.Profile.HidesTokenLimit.
+	TokenLimit profile.TokenLimitBound
 }
 
 // classifyError maps a connection error, an error response or an error frame to an outcome.

@@ -25,20 +25,20 @@ func TestRejectedContinuationIsNotClientError(t *testing.T) {
 	for _, testCase := range testCases {
 		state := newChatRequest(t, testCase.fields)
 		state.Append(request.Output{}.Append(request.TextEvent, []byte("a")), 1, false)
-		outcome := state.runAttempt(t, newTestPool(t, Options{}), startScriptedServer(t, testCase.handlers...).URL)
+		outcome := state.runAttempt(t, newTestPool(t, testOptions{}), startScriptedServer(t, testCase.handlers...).URL)
 		testutil.ExpectEqual(t, testCase.name, testCase.expected, fmt.Sprintf("%s %s %s", outcome.Reason, outcome.Result.GetFinishReason(), state.getText()))
 	}
 }
 
 func TestRepetitionEndsWithLength(t *testing.T) {
 	server := startScriptedServer(t, sendStream(encodeTokens("a")+strings.Replace(ending, "stop", "repetition", 1)))
-	result := requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
+	result := requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, testOptions{}), server.URL))
 	testutil.ExpectEqual(t, "finish reason", "length", result.FinishReason)
 }
 
 func TestRefusedKeyOrPathIsMarkedAsMisconfigured(t *testing.T) {
 	for status, expectedStatus := range map[int]uint32{401: 502, 403: 502, 404: 404, 405: 405} {
-		server, pool, state := startScriptedServer(t, respondWith(status, `{"error":"key secret"}`)), newTestPool(t, Options{}), newChatRequest(t, "")
+		server, pool, state := startScriptedServer(t, respondWith(status, `{"error":"key secret"}`)), newTestPool(t, testOptions{}), newChatRequest(t, "")
 		outcome := state.runAttempt(t, pool, server.URL)
 		failure := outcome.Result.GetFailure()
 		testutil.ExpectEqual(t, "is rejected and misconfigured", true, outcome.IsRejected && outcome.IsMisconfigured)

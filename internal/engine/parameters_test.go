@@ -16,18 +16,18 @@ import (
 )
 
 func TestEngineSpecificParametersPreventPreemption(t *testing.T) {
-	pool := newTestPool(t, Options{})
+	pool := newTestPool(t, testOptions{})
 	for _, field := range []string{
 		`"input_ids":[1,2]`, `"prompt_embeds":"AA=="`, `"return_prompt_token_ids":true`, `"n_cmpl":2`,
 		`"repeat_penalty":1.1`, `"dry_multiplier":0.8`, `"reasoning_budget_tokens":9`, `"adaptive_target":0.5`,
 	} {
-		testutil.ExpectEqual(t, "CanPreempt with "+field, false, pool.CanPreempt(newChatRequest(t, ","+field).Spec))
+		testutil.ExpectEqual(t, "CanPreempt with "+field, false, pool.canPreempt(newChatRequest(t, ","+field).Spec))
 	}
 }
 
 func TestTokenLimitAliasCoversAllAttempts(t *testing.T) {
 	server := startScriptedServer(t, sendAndDisconnect(encodeTokens("a", " b")))
-	pool, state := newTestPool(t, Options{Adapter: adapter.LlamaCpp}), newChatRequest(t, `,"n_predict":2`)
+	pool, state := newTestPool(t, testOptions{Adapter: adapter.LlamaCpp}), newChatRequest(t, `,"n_predict":2`)
 	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 	testutil.ExpectEqual(t, "finish reason", "length", requireSuccess(t, state.runAttempt(t, pool, server.URL)).FinishReason)
 	testutil.ExpectEqual(t, "text", "a b", state.getText())
@@ -35,7 +35,7 @@ func TestTokenLimitAliasCoversAllAttempts(t *testing.T) {
 
 func TestParameterThatNeedsNoStreamIsServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := startVirtualPool(t, Options{}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+		pool := startVirtualPool(t, testOptions{}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
 			if body, _ := io.ReadAll(call.Body); strings.Contains(string(body), `"stream`) {
 				respondWith(http.StatusBadRequest, `{"message":"logprobs is not supported with tools + stream"}`)(writer, call)
 				return
@@ -47,7 +47,7 @@ func TestParameterThatNeedsNoStreamIsServed(t *testing.T) {
 		state := newRequest(t, request.Endpoint_CHAT, `{"model":"sim","messages":[{"role":"user","content":"Hi"}]}`)
 		result := requireSuccess(t, state.runAttempt(t, pool, virtualServer))
 		testutil.ExpectEqual(t, "completion tokens", 2, result.Usage.CompletionTokenCount)
-		testutil.ExpectEqual(t, "withholds over 64 tokens", true, state.withheldCounts[0] > 64)
+		testutil.ExpectEqual(t, "counts as started", true, state.withheldCounts[0] > 0)
 		const expected = `{"choices":[{"index":0,"delta":{"content":"a b"},"logprobs":{"content":[{}]},"finish_reason":null}],` +
 			`"prompt_logprobs":[1]}`
 		testutil.ExpectEqual(t, "events", expected, state.formatEvents())
@@ -57,7 +57,7 @@ func TestParameterThatNeedsNoStreamIsServed(t *testing.T) {
 
 func TestCacheSaltSeparatesCallers(t *testing.T) {
 	server := startScriptedServer(t, sendStream(encodeTokens("a")+ending))
-	pool := newTestPool(t, Options{Adapter: adapter.VLLM})
+	pool := newTestPool(t, testOptions{Adapter: adapter.VLLM})
 	getSalt := func(caller, fields string) string {
 		state := newChatRequest(t, fields)
 		state.Spec.Caller = caller
@@ -72,13 +72,6 @@ func TestCacheSaltSeparatesCallers(t *testing.T) {
 	}
 	testutil.ExpectEqual(t, "distinct salts", 5, len(salts))
 	testutil.ExpectEqual(t, "salt without API keys", "a", getSalt(request.AnonymousCaller, `,"cache_salt":"a"`))
-}
-
-func TestGenericServerMayRejectCacheSalt(t *testing.T) {
-	reject := respondWith(http.StatusBadRequest, `{"message":"unknown field: cache_salt"}`)
-	server := startScriptedServer(t, reject, reject, sendStream(encodeTokens("a")+ending))
-	requireSuccess(t, newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{}), server.URL))
-	testutil.ExpectEqual(t, "cache_salt is sent", false, gjson.Get(server.getLastBody(), "cache_salt").Exists())
 }
 
 func TestCountedMessagesHaveBothReasoningFields(t *testing.T) {

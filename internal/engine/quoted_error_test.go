@@ -30,7 +30,7 @@ func TestQuotedInputDoesNotClassifyError(t *testing.T) {
 		"Unknown role '" + input + "'":                                                       false,
 	} {
 		server := startScriptedServer(t, respondWith(http.StatusBadRequest, fmt.Sprintf(`{"message":%q}`, message)))
-		pool := newTestPool(t, Options{})
+		pool := newTestPool(t, testOptions{})
 		state := newChatRequest(t, `,"chat_template_kwargs":`+openai.ThinkingDisabledArguments)
 		code := state.runAttempt(t, pool, server.URL).Result.GetFailure().GetCode()
 		testutil.ExpectEqual(t, message+": is an overflow", isOverflow, code == openai.CodeContextExceeded)

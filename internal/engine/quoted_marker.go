@@ -49,7 +49,7 @@ func (pool *Pool) continuePastQuotedMarkers(ctx context.Context, attempt Attempt
 		return pool.runContinuation(ctx, attempt, plan, sink)
 	}
 	// No request can follow a stop inside a call, or an answer under a grammar, that the client has seen.
-	plan.policy.withholdsToolCalls, plan.policy.neverPins = true, !attempt.Spec.Continuable
+	plan.defersCalls, plan.defersAll = true, !attempt.Spec.Continuable
 	recorder := &recordingSink{Sink: sink, tokenCount: attempt.TokenCount}
 	for {
 		switch outcome := pool.runContinuation(ctx, attempt, plan, recorder); {
@@ -72,7 +72,7 @@ func (pool *Pool) continuePastQuotedMarkers(ctx context.Context, attempt Attempt
 		// The callers remedy a startError from their own prefix, which is now outdated.
 		plan.prefix.TokenCount, plan.startChecks, recorder.events = attempt.TokenCount, startChecks{}, nil
 		if limit := plan.adapter.GetTokenLimit(attempt.Spec); limit > 0 && attempt.TokenCount >= limit {
-			return newLengthOutcome(&attempt)
+			return pool.endAtPrefix(ctx, &attempt, &plan)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"lengthwise/internal/testing/testutil"
 )
 
-var sglangOptions = Options{Adapter: adapter.SGLang, ReasoningContinuation: string(adapter.EncodingMarkers)}
+var sglangOptions = testOptions{Adapter: adapter.SGLang, ReasoningContinuation: string(adapter.EncodingMarkers)}
 
 // serveLikeSGLang continues tokens with SGLang's stop strings, and its parser's removal of the first opening marker.
 func serveLikeSGLang(tokens []string) http.HandlerFunc {
@@ -113,19 +113,17 @@ func TestMarkerQuotedUnderGrammarSurvivesCut(t *testing.T) {
 
 func TestMarkerQuotedUnderGrammarKeepsLogprobs(t *testing.T) {
 	tokens := []string{" b", "\n", "</think>", `{"`, "<think>", "</think>", `":1}`}
-	for _, fields := range []string{`"logprobs":true`, `"logprobs":true,"stream":true`} {
-		synctest.Test(t, func(t *testing.T) {
-			state, outcome := continueUnderGrammar(t, fields, tokens...)
-			requireSuccess(t, outcome)
-			testutil.ExpectEqual(t, fields+": reasoning", "a b\n", state.getReasoning())
-			testutil.ExpectEqual(t, fields+": text", `{"<think></think>":1}`, state.getText())
-			logprobTokens := ""
-			for event := range state.Output.Events() {
-				logprobTokens += gjson.GetBytes(event.Data, "choices.0.logprobs.content.0.token").Str
-			}
-			testutil.ExpectEqual(t, fields+": tokens with logprobs", strings.Join(tokens, ""), logprobTokens)
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		state, outcome := continueUnderGrammar(t, `"logprobs":true,"stream":true`, tokens...)
+		requireSuccess(t, outcome)
+		testutil.ExpectEqual(t, "reasoning", "a b\n", state.getReasoning())
+		testutil.ExpectEqual(t, "text", `{"<think></think>":1}`, state.getText())
+		logprobTokens := ""
+		for event := range state.Output.Events() {
+			logprobTokens += gjson.GetBytes(event.Data, "choices.0.logprobs.content.0.token").Str
+		}
+		testutil.ExpectEqual(t, "tokens with logprobs", strings.Join(tokens, ""), logprobTokens)
+	})
 }
 
 func TestSeparatedReasoningEndsAtMarkerThatSpansEvents(t *testing.T) {

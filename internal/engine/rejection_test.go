@@ -27,7 +27,7 @@ func TestLenientLimitEndsAtContext(t *testing.T) {
 	} {
 		server, state := startScriptedServer(t, reject, testCase.second), newChatRequest(t, `,"max_tokens":9000`)
 		state.Spec.Traits |= uint32(testCase.trait)
-		result := state.runAttempt(t, newTestPool(t, Options{}), server.URL).Result
+		result := state.runAttempt(t, newTestPool(t, testOptions{}), server.URL).Result
 		var limits []string
 		for _, body := range server.getBodies() {
 			limits = append(limits, gjson.Get(body, "max_tokens").Raw)
@@ -43,7 +43,7 @@ func TestRejectedThinkingSwitchIsOmitted(t *testing.T) {
 	reject := respondWith(http.StatusBadRequest, `{"error":{"message":"chat_template is not supported"}}`)
 	server := startScriptedServer(t, reject, sendAndDisconnect(encodeTokens("a")), reject,
 		sendStream(encodeTokens(" b")+ending), reject)
-	pool := newTestPool(t, Options{})
+	pool := newTestPool(t, testOptions{})
 	state := newChatRequest(t, `,"chat_template_kwargs":`+openai.ThinkingDisabledArguments)
 	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 	requireSuccess(t, state.runAttempt(t, pool, server.URL))

@@ -181,7 +181,7 @@ func measureStreams(b *testing.B, getCPUTime func() time.Duration, runStream fun
 }
 
 // BenchmarkRelay measures reading vLLM-format streams at 30 ms a token, alone and with a
-// write to a client per read. In the reference workload 71% of tokens are past CoalescingThreshold.
+// write to a client per read. In the reference workload 71% of tokens are past EarlyTokenCount.
 // The other streams reach it after 7 s, so -benchtime must be at most 5s.
 func BenchmarkRelay(b *testing.B) {
 	for _, writes := range []bool{false, true} {
@@ -195,14 +195,14 @@ func BenchmarkRelay(b *testing.B) {
 
 func measureRelay(b *testing.B, writes bool, coalescedPercent int64) {
 	serverAddress, clientAddress := startBenchmarkPeer(b)
-	pool := newTestPool(b, Options{})
-	pool.SetCoalescing(200 * time.Millisecond)
+	pool := newTestPool(b, testOptions{})
 	var startedCount atomic.Int64
 	measureStreams(b, getOwnCPUTime, func(ctx context.Context, sink *countingSink) {
 		attempt := newChatRequest(b, "").Attempt
 		attempt.Server = "http://" + serverAddress
 		if startedCount.Add(1)%100 < coalescedPercent {
-			attempt.TokenCount = CoalescingThreshold
+			attempt.TokenCount = EarlyTokenCount + 1
+			attempt.GetBatchInterval = func() time.Duration { return MaxBatchInterval }
 		}
 		if writes {
 			client, err := net.Dial("tcp", clientAddress)

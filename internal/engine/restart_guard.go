@@ -11,13 +11,12 @@ import (
 // guardEventCount is the number of a continuation's text events that are compared with the reply's opening.
 const guardEventCount = 4
 
-// restartGuard is the Sink of a continuation on a server that no probe could verify, or that may have been replaced.
-// It withholds the first events, and ends the attempt if they start the reply again.
+// restartGuard is the Sink of a continuation on a server that may have been replaced. It withholds the first events
+// while they equal the reply's opening, and ends the attempt if they start the reply again.
 type restartGuard struct {
 	Sink
 	committed request.Output
-	// opening, unless it is empty, limits the withholding to output that equals its start.
-	opening string
+	opening   string
 
 	held           request.Output
 	heldTokenCount int
@@ -26,8 +25,8 @@ type restartGuard struct {
 	hasRestarted   bool
 }
 
-// newOpeningGuard returns the guard for a verified server. A healthy one repeats a shorter opening too often by chance.
-func newOpeningGuard(sink Sink, committed request.Output) *restartGuard {
+// newRestartGuard passes everything after a short prefix, which a correct continuation repeats too often by chance.
+func newRestartGuard(sink Sink, committed request.Output) *restartGuard {
 	texts := listTexts(committed)
 	if len(texts) < guardEventCount {
 		return &restartGuard{Sink: sink, isReleased: true}
@@ -53,7 +52,7 @@ func (guard *restartGuard) Append(events request.Output, tokenCount int, pinned 
 	guard.heldTokenCount += tokenCount
 	guard.isPinned = pinned
 	texts := listTexts(guard.held)
-	mayRepeat := guard.opening == "" || strings.HasPrefix(guard.opening, joinTrimmed(texts))
+	mayRepeat := strings.HasPrefix(guard.opening, joinTrimmed(texts))
 	return !pinned && mayRepeat && len(texts) < guardEventCount || guard.releaseHeld()
 }
 

@@ -5,7 +5,6 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"lengthwise/internal/testing/testutil"
@@ -34,7 +33,7 @@ func newSimulatedRequest(t *testing.T, reply simtext.Reply) *testRequest {
 }
 
 // completeAndVerify runs attempts until one finishes, and verifies the text and its token count.
-func (state *testRequest) completeAndVerify(t *testing.T, pool *Pool, server string, reply simtext.Reply) {
+func (state *testRequest) completeAndVerify(t *testing.T, pool *testPool, server string, reply simtext.Reply) {
 	var outcome Outcome
 	for outcome.Result == nil && state.Number <= reply.TokenCount {
 		outcome = state.runAttempt(t, pool, server)
@@ -57,7 +56,7 @@ func TestNonDeterministicReplySurvivesEveryCut(t *testing.T) {
 				server := serveSimulatedServer(t, simserver.Options{Quirks: quirks, Faults: simserver.Faults{CutAfterTokenCount: 16, CutMode: mode}})
 				reply := simtext.Reply{Nonce: 1, TokenCount: 60}
 				state := newSimulatedRequest(t, reply)
-				state.completeAndVerify(t, newTestPool(t, Options{}), server, reply)
+				state.completeAndVerify(t, newTestPool(t, testOptions{}), server, reply)
 				testutil.ExpectEqual(t, "at least 3 failed attempts", true, state.FailureCount >= 3)
 			})
 		}
@@ -67,16 +66,15 @@ func TestNonDeterministicReplySurvivesEveryCut(t *testing.T) {
 // Streams move between a poll loop and their own goroutine at every change of coalescing, and when the pool closes.
 func TestConcurrentStreamsSurviveReadModeChanges(t *testing.T) {
 	const concurrentCount = 32
-	server, pool := serveSimulatedServer(t, simserver.Options{SlotCount: concurrentCount}), newTestPool(t, Options{})
+	server, pool := serveSimulatedServer(t, simserver.Options{SlotCount: concurrentCount}), newTestPool(t, testOptions{})
 	var streams sync.WaitGroup
 	for index := range concurrentCount {
-		reply := simtext.Reply{Nonce: uint64(index), TokenCount: 3 * CoalescingThreshold}
+		reply := simtext.Reply{Nonce: uint64(index), TokenCount: 3 * EarlyTokenCount}
 		state := newSimulatedRequest(t, reply)
+		state.GetBatchInterval = func() time.Duration { return time.Duration(len(state.appendTimes)/4%2) * MinBatchInterval }
 		closePool := sync.OnceFunc(func() { streams.Go(pool.Close) })
 		state.onAppend = func() bool {
-			if index == 0 {
-				pool.SetCoalescing(time.Duration(len(state.appendTimes)/4%2) * time.Millisecond)
-			} else if state.TokenCount > reply.TokenCount-50 {
+			if state.TokenCount > reply.TokenCount-50 {
 				closePool()
 			}
 			return len(state.appendTimes)%100 != 0
@@ -84,20 +82,4 @@ func TestConcurrentStreamsSurviveReadModeChanges(t *testing.T) {
 		streams.Go(func() { state.completeAndVerify(t, pool, server, reply) })
 	}
 	streams.Wait()
-}
-
-func TestProbeClassifiesSimulatedServers(t *testing.T) {
-	for mode, expected := range map[simserver.ContinuationMode]string{
-		simserver.ContinuationHonor:  ContinuationPrefill,
-		simserver.ContinuationReject: ContinuationNone,
-		simserver.ContinuationIgnore: ContinuationNone,
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			server := newSimulatedServer(t, simserver.Options{Quirks: simserver.Quirks{Continuation: mode}})
-			pool := startVirtualPool(t, Options{Continuation: ContinuationAuto}, server)
-			pool.SetServers([]string{virtualServer})
-			pool.WaitForProbe(t.Context(), time.Minute)
-			testutil.ExpectEqual(t, "continuation with mode "+string(mode), expected, pool.GetStatus().Continuation)
-		})
-	}
 }

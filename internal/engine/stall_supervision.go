@@ -6,31 +6,32 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/engine/interruption"
 	"lengthwise/internal/engine/stall"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
-// smallPromptTokenCount is about the size of the probe's prompt. Replicas share their prefill estimate for it.
+// smallPromptTokenCount is about the size of the prompts of a description.
 const smallPromptTokenCount = 32
+
+// tokenTimeout bounds the request with which the stall detector tests a silent server.
+const tokenTimeout = 10 * time.Second
 
 // superviseAttempt starts stall detection.
 func (pool *Pool) superviseAttempt(
 	attempt *Attempt, plan *attemptPlan, offersTools bool, abort context.CancelCauseFunc,
 ) *stall.Stream {
-	// An abort restarts a withheld reply and resets a sampler's state, so those get the longer timeout too.
-	isAbortCostly := plan.policy.isUnstreamed && !plan.policy.continuesText ||
-		!attempt.isProbe() && pool.losesSamplerState(attempt.Spec, attempt.TokenCount)
+	// An abort restarts a withheld reply, so that gets the longer timeout too.
+	isAbortCostly := plan.rules.IsUnstreamed() && !plan.rules.Continues(interruption.Answer)
 	supervised := stall.Attempt{
 		Server:           attempt.Server,
 		PromptTokenCount: int(attempt.Spec.PromptTokenCount) + attempt.TokenCount,
 		HasOutput:        len(attempt.Output) > 0,
 		RemainingWait:    attempt.RemainingWait,
-		AlternativeCount: max(attempt.AlternativeCount, len(*pool.servers.Load())-1),
+		AlternativeCount: attempt.AlternativeCount,
 		MaxAttemptCount:  attempt.MaxAttemptCount,
-		IsProbe:          attempt.isProbe(),
 		IsChat:           attempt.Spec.Endpoint == request.Endpoint_CHAT,
 		IsUnstreamed:     plan.omitsStream,
 		IsLast:           attempt.IsLast,
@@ -43,10 +44,7 @@ func (pool *Pool) superviseAttempt(
 		IsReadSuspended:  attempt.isReadSuspended,
 		Abort:            abort,
 	}
-	if attempt.isProbe() { // Aborting a probe costs nothing.
-		supervised.FirstTokenTimeout = attempt.RemainingWait
-		supervised.PromptTokenCount = max(supervised.PromptTokenCount, smallPromptTokenCount)
-	}
+	pool.stalls.AddFirstPrefillSample(smallPromptTokenCount, attempt.DescribedPrefill)
 	return pool.stalls.AddStream(supervised)
 }
 
@@ -55,7 +53,7 @@ const maxTokensPerChunk = 4096
 
 // countTokensPerChunk returns the stream_interval that the attempt sends, or 0. The client's replaces the pool's.
 func (pool *Pool) countTokensPerChunk(attempt *Attempt) int {
-	if requested := gjson.GetBytes(attempt.Spec.Body, "stream_interval"); requested.Exists() {
+	if requested := openai.GetParameter(attempt.Spec.Body, "stream_interval"); requested.Exists() {
 		return int(min(requested.Int(), maxTokensPerChunk))
 	}
 	if attempt.isLong() {
@@ -69,10 +67,13 @@ var finishedReplyPattern = regexp.MustCompile(`"finish_reason"\s*:\s*"(length|st
 
 // generateToken uses the silent stream's endpoint, because a base model has no chat template.
 func (pool *Pool) generateToken(ctx context.Context, server string, isChat bool) error {
-	return pool.generateTokens(ctx, server, isChat, 1, maxProbeWait)
+	return pool.generateTokens(ctx, server, isChat, 1, tokenTimeout)
 }
 
 func (pool *Pool) generateTokens(ctx context.Context, server string, isChat bool, tokenCount int, timeout time.Duration) error {
+	if pool.options.ForwardedEndpoint.IsForwarded() {
+		return pool.checkForwarding(ctx, server, timeout)
+	}
 	text := `"Hi"`
 	if tokenCount > 1 {
 		text = `"Count from 1 to 100: 1, 2,"`

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/engine/adapter"
-	"lengthwise/internal/openai"
+	"lengthwise/internal/engine/probe"
 	"lengthwise/internal/request"
 )
 
@@ -38,26 +38,38 @@ type startChecks struct {
 	checksChannel, checksTokenCount bool
 }
 
-// checkStart precedes the relay of a payload with tokens.
-func (stream *stream) checkStart(payload *payload) error {
-	checks, prefix := &stream.plan.startChecks, &stream.plan.prefix
-	if stream.hasPassedStart {
+// startFilter applies startChecks to one stream.
+type startFilter struct {
+	startChecks
+	// hasClosedBlock is set if the prompt has a closed block of reasoning, so that an opening marker is a quotation.
+	hasClosedBlock bool
+	// hasPassed is set once the checks no longer apply.
+	hasPassed bool
+}
+
+func newStartFilter(attempt *Attempt, plan *attemptPlan) startFilter {
+	return startFilter{startChecks: plan.startChecks, hasClosedBlock: plan.prefix.Reasoning != "" ||
+		plan.prefix.HasEmptyReasoning || plan.checksChannel && hasDisabledThinking(attempt.Spec, plan.adapter)}
+}
+
+// checkPayload precedes the relay of a payload with tokens.
+func (filter *startFilter) checkPayload(stream *stream, payload *payload) error {
+	if filter.hasPassed {
 		return nil
 	}
 	// A parser may relay whitespace before it decides on the start. The buffer holds that, unless the reply is pinned.
 	isFirst := stream.tokenCount == 0
-	stream.hasPassedStart = !isBlank(payload.text) || len(payload.text) == 0 || payload.hasToolCalls
+	filter.hasPassed = !isBlank(payload.text) || len(payload.text) == 0 || payload.hasToolCalls
 	// Each word is at least one token, so a higher count means merged tokens or ones that a parser has removed.
 	wordCount := len(bytes.Fields(payload.text)) + len(bytes.Fields(payload.reasoning))
 	mayHideTokens := stream.parser.reportedTokenCount-stream.tokenCount > max(1, wordCount)
-	hasClosedBlock := prefix.Reasoning != "" || prefix.HasEmptyReasoning
 	growth := int(stream.getPromptTokenCount()) - int(stream.resolvePromptTokenCount())
 	switch {
-	case isFirst && checks.checksPromptSize && (growth >= minTurnMarkerTokenCount || stream.getPromptTokenCount() == 0):
+	case isFirst && filter.checksPromptSize && (growth >= probe.MinTurnMarkerTokenCount || stream.getPromptTokenCount() == 0):
 		return errPossibleRestart
-	case isFirst && checks.checksChannel && len(payload.reasoning) > 0 && (!hasClosedBlock || !mayHideTokens):
+	case isFirst && filter.checksChannel && len(payload.reasoning) > 0 && (!filter.hasClosedBlock || !mayHideTokens):
 		return errReasoningAfterAnswer
-	case checks.checksTokenCount && mayHideTokens:
+	case filter.checksTokenCount && mayHideTokens:
 		return errHiddenTokens
 	default:
 		return nil
@@ -66,9 +78,9 @@ func (stream *stream) checkStart(payload *payload) error {
 
 // hasHiddenAllTokens reports whether a finished continuation has sent at most whitespace, but generated more than
 // that and its final token.
-func (stream *stream) hasHiddenAllTokens() bool {
+func (filter *startFilter) hasHiddenAllTokens(stream *stream) bool {
 	hiddenCount := stream.parser.reportedTokenCount - stream.tokenCount
-	return stream.plan.checksTokenCount && !stream.hasPassedStart && stream.buffer.matchedStop == nil &&
+	return filter.checksTokenCount && !filter.hasPassed && stream.buffer.matchedStop == nil &&
 		(hiddenCount > 1 || hiddenCount == 1 && stream.parser.finishReason == "length")
 }
 
@@ -77,9 +89,8 @@ func (stream *stream) hasHiddenAllTokens() bool {
 func (pool *Pool) runCheckedContinuation(ctx context.Context, attempt Attempt, plan attemptPlan, sink Sink) Outcome {
 	plan.checksChannel = plan.prefix.HasAnswer()
 	plan.checksTokenCount = plan.prefix.HasAnswer() && plan.adapter.MayHideFirstTokens
-	for hasCommittedPlainText := false; ; plan.checksPromptSize = false {
-		// A generic server may reject a seed, so it gets one only when an unchecked request may follow.
-		if plan.checksTokenCount && (plan.adapter != adapter.Generic || hasCommittedPlainText) {
+	for ; ; plan.checksPromptSize = false {
+		if plan.checksTokenCount {
 			// The requests that replace a discarded start must repeat its sample. A second draw would make every start
 			// that looks like hidden tokens, such as a tool call, less likely than the model has it. For that reason
 			// a later attempt from the same prefix has the same seed too.
@@ -94,15 +105,14 @@ func (pool *Pool) runCheckedContinuation(ctx context.Context, attempt Attempt, p
 			return Outcome{Reason: request.StopReason_PREEMPTED}
 		case cause == errReasoningAfterAnswer && plan.prefix.Reasoning == "" && !plan.prefix.HasEmptyReasoning:
 			plan.prefix.HasEmptyReasoning, plan.prefix.Encoding = true, adapter.EncodingMarkers
-			if pool.prober.getProfile().Reasoning == string(adapter.EncodingClosingMarker) {
+			if attempt.Profile.ReasoningEncoding == profile.EncodingClosingMarker {
 				plan.prefix.Encoding = adapter.EncodingClosingMarker
 			}
 		case cause == errHiddenTokens:
-			text, failure := pool.commitNextTokens(ctx, &attempt, &plan, sink, !hasCommittedPlainText)
+			text, failure := pool.commitNextTokens(ctx, &attempt, &plan, sink)
 			if failure.Reason != request.StopReason_NOT_STOPPED {
 				return failure
 			}
-			hasCommittedPlainText = hasCommittedPlainText || !hiddenStartPattern.MatchString(text)
 			plan.checksTokenCount = text != "" // Nothing is known about the position after committed text.
 		default:
 			return outcome
@@ -113,38 +123,4 @@ func (pool *Pool) runCheckedContinuation(ctx context.Context, attempt Attempt, p
 // waitForSlotRelease separates a closed stream from the next request in its slot. It returns false when ctx ends.
 func (pool *Pool) waitForSlotRelease(ctx context.Context) bool {
 	return timing.Sleep(ctx, 2*pool.stalls.GetStatus().TokenInterval+slotReleaseMargin)
-}
-
-// restoreQuotedMarker relabels the text after an opening marker in a continued answer. SGLang takes the first opening
-// marker of each attempt for the start of the reasoning, and the reply's own marker is in the prefix. Only a request
-// that does not stop at the marker needs this.
-func (stream *stream) restoreQuotedMarker(payload *payload) {
-	markers := &stream.plan.prefix.Markers
-	var text []byte
-	if !stream.isInQuotedBlock {
-		text = append(text, markers.Opening...)
-	}
-	text = append(text, payload.reasoning...)
-	if stream.isInQuotedBlock = len(payload.text) == 0; !stream.isInQuotedBlock {
-		text = append(append(text, markers.Closing...), payload.text...)
-	}
-	if payload.text, payload.reasoning = text, nil; payload.chunk != nil {
-		payload.chunk = relabelChunk(payload.chunk, string(text))
-	}
-}
-
-func (stream *stream) hasQuotedMarker(payload *payload) bool {
-	if len(payload.reasoning) == 0 && (!stream.isInQuotedBlock || len(payload.text) == 0) || stream.attempt.isProbe() {
-		return false
-	}
-	return stream.hasAnswer && stream.plan.prefix.HasOpeningMarker() ||
-		stream.hasText && !stream.hasToolCalls && stream.hasDisabledThinking()
-}
-
-// hasDisabledThinking reports whether the gateway has switched SGLang's reasoning off for a Messages request. Its parser
-// then sees no opening marker before a quoted one, and the client would not receive what follows.
-func (stream *stream) hasDisabledThinking() bool {
-	spec := stream.attempt.Spec
-	return stream.plan.adapter == adapter.SGLang && openai.HasTrait(spec, openai.TraitLenientLimit) &&
-		gjson.GetBytes(spec.Body, "chat_template_kwargs").Raw == openai.ThinkingDisabledArguments
 }

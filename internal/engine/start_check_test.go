@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,7 +66,7 @@ func (engine *parsingEngine) ServeHTTP(writer http.ResponseWriter, call *http.Re
 	}
 }
 
-func (engine *parsingEngine) continueText(t *testing.T, options Options, fields string, committed []string) (*testRequest, Outcome) {
+func (engine *parsingEngine) continueText(t *testing.T, options testOptions, fields string, committed []string) (*testRequest, Outcome) {
 	state := newChatRequest(t, fields)
 	for _, token := range committed {
 		state.Append(request.Output{}.Append(request.TextEvent, []byte(token)), 1, false)
@@ -83,25 +82,50 @@ func TestCutBeforeTokenThatParserRemovesKeepsText(t *testing.T) {
 		"line feeds":  func(output string) bool { return strings.Trim(output, "\n") == "" },
 	} {
 		selectField := func(_, output string) string { return map[bool]string{false: "content"}[isRemoved(output)] }
-		for _, hasLogprobs := range []bool{true, false} {
-			for cutIndex := 1; cutIndex < len(tokens); cutIndex++ {
-				synctest.Test(t, func(t *testing.T) {
-					engine := parsingEngine{tokens: tokens, selectField: selectField, hasLogprobs: hasLogprobs}
-					state, outcome := engine.continueText(t, Options{Adapter: adapter.VLLM}, "", tokens[:cutIndex])
-					label := fmt.Sprintf("%s, hasLogprobs=%t, cutIndex=%d: ", name, hasLogprobs, cutIndex)
-					testutil.ExpectEqual(t, label+"text", strings.Join(tokens, ""), state.getText())
-					testutil.ExpectEqual(t, label+"tokens", len(tokens)+1, int(requireSuccess(t, outcome).Usage.CompletionTokenCount))
-					testutil.ExpectEqual(t, label+"pinned", false, state.pinned)
-				})
-			}
+		for cutIndex := 1; cutIndex < len(tokens); cutIndex++ {
+			synctest.Test(t, func(t *testing.T) {
+				engine := parsingEngine{tokens: tokens, selectField: selectField, hasLogprobs: true}
+				state, outcome := engine.continueText(t, testOptions{Adapter: adapter.VLLM}, "", tokens[:cutIndex])
+				label := fmt.Sprintf("%s, cutIndex=%d: ", name, cutIndex)
+				testutil.ExpectEqual(t, label+"text", strings.Join(tokens, ""), state.getText())
+				testutil.ExpectEqual(t, label+"tokens", len(tokens)+1, int(requireSuccess(t, outcome).Usage.CompletionTokenCount))
+				testutil.ExpectEqual(t, label+"pinned", false, state.pinned)
+			})
 		}
 		for fields, expected := range map[string]string{`,"max_tokens":4`: "Half is frac{/length", `,"stop":"{1"`: "Half is frac/stop"} {
 			synctest.Test(t, func(t *testing.T) {
 				engine := parsingEngine{tokens: tokens, selectField: selectField, hasLogprobs: true}
-				state, outcome := engine.continueText(t, Options{Adapter: adapter.VLLM}, fields, tokens[:3])
+				state, outcome := engine.continueText(t, testOptions{Adapter: adapter.VLLM}, fields, tokens[:3])
 				testutil.ExpectEqual(t, name+fields, expected, state.getText()+"/"+requireSuccess(t, outcome).FinishReason)
 			})
 		}
+	}
+}
+
+func TestCutBeforeBracketKeepsTextWithoutLogprobs(t *testing.T) {
+	tokens := []string{"Half", " of", " items", "[", "[", "0", "]"}
+	for _, lastToken := range []string{" items", " others"} {
+		synctest.Test(t, func(t *testing.T) {
+			engine := parsingEngine{tokens: tokens, selectField: hideLeadingBracket}
+			state := newChatRequest(t, "")
+			for _, token := range []string{"Half", " of", lastToken} {
+				state.Append(request.Output{}.Append(request.TextEvent, []byte(token)), 1, false)
+			}
+			// The server continues either prefix with the bracket, but repeats only the first.
+			handler := http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+				body, _ := io.ReadAll(call.Body)
+				call.Body = io.NopCloser(strings.NewReader(strings.ReplaceAll(string(body), " others", " items")))
+				engine.ServeHTTP(writer, call)
+			})
+			outcome := state.runAttempt(t, startVirtualPool(t, testOptions{Adapter: adapter.VLLM}, handler), virtualServer)
+			if lastToken == " items" {
+				testutil.ExpectEqual(t, "tokens", len(tokens)+1, int(requireSuccess(t, outcome).Usage.CompletionTokenCount))
+				testutil.ExpectEqual(t, "text", strings.Join(tokens, ""), state.getText())
+			} else {
+				requireReason(t, request.StopReason_SERVER_FAILED, outcome)
+				testutil.ExpectEqual(t, "text", "Half of others", state.getText())
+			}
+		})
 	}
 }
 
@@ -120,7 +144,7 @@ func selectSGLangField(prefix, output string) string {
 
 func TestContinuedAnswerIsNeverReasoning(t *testing.T) {
 	tokens := []string{"<think>", "</think>", "Hello", " and", "<think>", " is", "</think>", " markup"}
-	options := Options{Adapter: adapter.SGLang, ReasoningContinuation: string(adapter.EncodingMarkers)}
+	options := testOptions{Adapter: adapter.SGLang, ReasoningContinuation: string(adapter.EncodingMarkers)}
 	synctest.Test(t, func(t *testing.T) {
 		engine := parsingEngine{tokens: tokens, selectField: selectSGLangField}
 		state, outcome := engine.continueText(t, options, "", tokens[2:3])
@@ -135,28 +159,9 @@ func TestContinuedAnswerIsNeverReasoning(t *testing.T) {
 	})
 }
 
-func TestReplacedServerIsProbedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var engine atomic.Pointer[wordEngine]
-		engine.Store(&wordEngine{selectWord: selectLetterWord})
-		// A generic server without counts would be probed before its continuation in any case.
-		pool := startVirtualPool(t, Options{Continuation: ContinuationAuto, Adapter: adapter.LlamaCpp}, http.HandlerFunc(
-			func(writer http.ResponseWriter, call *http.Request) { engine.Load().ServeHTTP(writer, call) }))
-		pool.SetServers([]string{virtualServer})
-		time.Sleep(time.Minute)
-		engine.Store(&wordEngine{selectWord: selectLetterWord, startsNewTurn: true})
-		state := newChatRequest(t, `,"max_tokens":9`)
-		for index := range guardEventCount {
-			state.Append(request.Output{}.Append(request.TextEvent, []byte(selectLetterWord(index, 0))), 1, false)
-		}
-		code := state.runAttempt(t, pool, virtualServer).Result.GetFailure().GetCode()
-		testutil.ExpectEqual(t, "code and text", "continuation_unsupported a b c d", code+state.getText())
-	})
-}
-
 func TestHungSampleStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := startVirtualPool(t, Options{}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+		pool := startVirtualPool(t, testOptions{Adapter: adapter.VLLM}, http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
 			if body, _ := io.ReadAll(call.Body); gjson.GetBytes(body, "logprobs").Bool() {
 				<-call.Context().Done()
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simserver"
@@ -16,7 +17,7 @@ func TestRequestsOfOneAttemptAreNumbered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var attemptLog bytes.Buffer
 		server := newSimulatedServer(t, simserver.Options{Quirks: simserver.Quirks{BuffersToolCalls: true}, Log: simserver.NewAttemptLog(&attemptLog)})
-		pool := startVirtualPool(t, Options{}, server)
+		pool := startVirtualPool(t, testOptions{Adapter: adapter.VLLM}, server)
 		state := newSimulatedRequest(t, simtext.Reply{Nonce: 1, TokenCount: 12, CallTokenCount: 10})
 		state.onAppend = func() bool { return state.TokenCount != 2 }
 		requireReason(t, request.StopReason_PREEMPTED, state.runAttempt(t, pool, virtualServer))

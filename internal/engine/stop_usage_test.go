@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/testing/testutil"
 )
@@ -25,7 +24,7 @@ func TestPromptIsCountedAfterStopWithoutRunningCount(t *testing.T) {
 		})
 		synctest.Test(t, func(t *testing.T) {
 			state := newChatRequest(t, `,"stop":["END"]`)
-			result := requireSuccess(t, state.runAttempt(t, startVirtualPool(t, Options{}, handler), virtualServer))
+			result := requireSuccess(t, state.runAttempt(t, startVirtualPool(t, testOptions{}, handler), virtualServer))
 			expected := state.Spec.PromptTokenCount
 			if status == http.StatusOK {
 				expected = 29
@@ -52,31 +51,7 @@ func TestPromptCountAfterRejectedLimitAsksForOneToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		state := newChatRequest(t, `,"stop":["END"],"max_tokens":32000`)
 		state.Spec.Traits |= uint32(openai.TraitLenientLimit)
-		requireSuccess(t, state.runAttempt(t, startVirtualPool(t, Options{}, handler), virtualServer))
+		requireSuccess(t, state.runAttempt(t, startVirtualPool(t, testOptions{}, handler), virtualServer))
 		testutil.ExpectEqual(t, "max_tokens of the samples", "[1]", fmt.Sprint(sampleLimits))
-	})
-}
-
-func TestStopStringThatLlamaCppMatchesIsNamed(t *testing.T) {
-	var server *scriptedServer
-	server = startScriptedServer(t, func(writer http.ResponseWriter, httpRequest *http.Request) {
-		if gjson.Get(server.getLastBody(), "stop").Exists() {
-			sendStream(encodeTokens("a")+ending)(writer, httpRequest)
-		} else {
-			sendStream(encodeTokens("a", "[3]", " b")+ending)(writer, httpRequest)
-		}
-	})
-	state := newChatRequest(t, `,"stop":["[3]"],"tools":[{"type":"function","function":{"name":"f"}}]`)
-	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: adapter.LlamaCpp}), server.URL))
-	expectKnownDifference(t, "stop_reason", "[3]", gjson.GetBytes(result.FinalChunk, "choices.0.stop_reason").Str)
-}
-
-func TestOutputIsCountedAfterStopWithoutRunningCount(t *testing.T) {
-	// The server generates two markers that its parser removes, and then one token for each chunk.
-	events := encodeTokens("a", " END") + stopEvent + encodeEvents(`{"usage":{"completion_tokens":4}}`) + doneEvent
-	synctest.Test(t, func(t *testing.T) {
-		pool := startVirtualPool(t, Options{}, sendStream(events))
-		result := requireSuccess(t, newChatRequest(t, `,"stop":["END"]`).runAttempt(t, pool, virtualServer))
-		expectKnownDifference(t, "completion tokens", 4, result.Usage.CompletionTokenCount)
 	})
 }

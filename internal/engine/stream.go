@@ -1,18 +1,15 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"time"
-
-	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/sse"
 	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/httpstream"
+	"lengthwise/internal/engine/interruption"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
@@ -25,23 +22,11 @@ const (
 )
 
 var (
-	errSinkClosed     = errors.New("the sink closed the attempt")
+	errPreempted      = errors.New("the gateway has ended the attempt")
 	errOutputTooLarge = errors.New("output too large")
 	// errDone reports the [DONE] event, and errStopMatched a generation that continues after a stop string.
 	errDone        = errors.New("[DONE] event")
 	errStopMatched = errors.New("stop string matched")
-)
-
-// continuity tells what becomes of a stream's next output. A stream leaves outputContinuable at most once.
-type continuity uint8
-
-const (
-	// outputContinuable is committed, and a later attempt can continue from it.
-	outputContinuable continuity = iota
-	// outputWithheld is committed with the result, and generated again after a cut.
-	outputWithheld
-	// outputPinned is committed, and a cut ends the request in an error.
-	outputPinned
 )
 
 // stream relays one attempt's response to its sink.
@@ -66,34 +51,27 @@ type stream struct {
 	withheldTokenCount int
 	// outputBytes is the size of the request's committed output.
 	outputBytes int
-	// maxCutTokenCount is the last tokenCount at which a cut keeps the sampler's state.
-	maxCutTokenCount int
-
-	continuity continuity
-	// hasReasoning and hasAnswer are set once the reply has output on that channel.
-	hasReasoning, hasAnswer bool
-	hasToolCalls            bool
-	// hasText is set once the reply has more than whitespace as text. Unlike hasAnswer, it also follows a pinned reply.
-	hasText bool
-	// hasPassedStart is set once checkStart no longer applies.
-	hasPassedStart bool
-	// hasRestoredAnswers is set once restoreHiddenAnswers has examined all hidden tokens.
-	hasRestoredAnswers bool
 	// hasSeveralChoices is set if a choice that has not started could be missing from a cut stream.
 	hasSeveralChoices bool
-
-	openingMatcher, closingMatcher markerMatcher
+	hasToolCalls      bool
+	// hasServerReportedLength is set if "length" is the server's own finish_reason.
+	hasServerReportedLength bool
+	// mayHavePassedStop is set if the chunk with a stop string had several tokens, some of which may follow it.
+	mayHavePassedStop bool
 	// stopsAtMarker is adapter.Body.StopsAtMarker.
 	stopsAtMarker bool
-	// hasLateLogprobs is set if a text's logprobs follow in the next chunk. pending applies only with it.
-	hasLateLogprobs bool
-	pending         pendingText
-	// received is indexed by choice. It is filled only on SGLang, for a request with tools.
-	received []*receivedOutput
-	// isInQuotedBlock is set between the markers that restoreQuotedMarker restores.
-	isInQuotedBlock bool
-	// splitsTokens is adapter.Body.SplitsTokens. With it, endsInWord is set after a letter or a digit.
-	splitsTokens, endsInWord bool
+
+	// earlierCache is Attempt.PromptCache before this request.
+	earlierCache PromptCache
+
+	cuts  cutTracker
+	start startFilter
+	// Each of these filters repairs one defect of an engine, and is nil where that cannot occur.
+	hiddenAnswers *hiddenAnswerFilter
+	calls         *callFilter
+	quotedMarkers *quotedMarkerFilter
+	lateLogprobs  *lateLogprobsFilter
+	words         *wordSplitter
 
 	// finishTimer calls cancel if the stream stays open after the reply has finished.
 	finishTimer *time.Timer
@@ -102,36 +80,42 @@ type stream struct {
 
 func newStream(pool *Pool, attempt Attempt, plan attemptPlan, body adapter.Body, progress *stall.Stream, sink Sink) *stream {
 	isChat := attempt.Spec.Endpoint == request.Endpoint_CHAT
-	buffer := newOutputBuffer(&plan, body.Stops, isChat)
-	buffer.isOnlyMatcher = body.OmitsStops
-	unanswered := newUnansweredChoices(&attempt, &plan)
-	return &stream{
+	created := &stream{
 		pool: pool, attempt: attempt, plan: plan, sink: sink, progress: progress,
 		decoder: sse.Decoder{MaxEventBytes: pool.options.MaxEventBytes + body.AddedEventBytes},
 		parser: chunkParser{
 			isChat: isChat, keepsTimings: body.KeepsTimings, omitsTokenIDs: body.AddedEventBytes > 0,
 			hidesReasoning: body.HidesReasoning, omitsCallLogprobs: openai.HasTrait(attempt.Spec, openai.TraitTextLogprobs),
-			clientBody: attempt.Spec.Body, mayOmitArguments: plan.adapter == adapter.Generic, unanswered: unanswered,
+			clientBody: attempt.Spec.Body, mayOmitArguments: plan.adapter == adapter.Generic,
 		},
-		buffer:       buffer,
-		outputBytes:  len(attempt.Output),
-		hasReasoning: plan.prefix.Reasoning != "", hasAnswer: plan.prefix.HasAnswer(), hasText: plan.prefix.HasAnswer(),
-		hasLateLogprobs: plan.adapter == adapter.SGLang && body.OffersTools && plan.policy.continuesText &&
-			gjson.GetBytes(attempt.Spec.Body, "logprobs").Bool(),
-		hasSeveralChoices: body.HasSeveralChoices,
-		openingMatcher:    newMarkerMatcher(plan.policy.refusesMarkedText, plan.prefix.Markers.Opening, plan.prefix.Text),
-		closingMatcher: newMarkerMatcher(plan.policy.refusesClosingMarker, plan.prefix.Markers.Closing,
-			cmp.Or(plan.prefix.Text, plan.prefix.Reasoning)),
-		splitsTokens: body.SplitsTokens, stopsAtMarker: body.StopsAtMarker,
-		maxCutTokenCount: pool.getMaxRestorableTokenCount(attempt.Spec) - attempt.TokenCount,
+		buffer:      newOutputBuffer(&plan, body.Stops, isChat),
+		outputBytes: len(attempt.Output), hasSeveralChoices: body.HasSeveralChoices, stopsAtMarker: body.StopsAtMarker,
+		earlierCache:  attempt.getPromptCache(),
+		cuts:          newCutTracker(&attempt, &plan, &body),
+		start:         newStartFilter(&attempt, &plan),
+		hiddenAnswers: newHiddenAnswerFilter(pool.options.Model, &attempt, &plan, &body),
+		quotedMarkers: newQuotedMarkerFilter(&attempt, &plan),
+		lateLogprobs:  newLateLogprobsFilter(&attempt, &plan, &body),
 	}
+	created.buffer.setStopScope(&plan, &body)
+	if body.KeepsRunningUsage {
+		created.buffer.editEvent = created.addRunningUsage
+	}
+	created.calls = newCallFilter(pool.options.Model, &created.parser, &plan, &body)
+	if created.hiddenAnswers != nil {
+		created.parser.observeChoice = created.hiddenAnswers.recordChoice
+	}
+	if body.SplitsTokens {
+		created.words = new(wordSplitter)
+	}
+	return created
 }
 
 func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) Outcome {
-	if stream.plan.omitsStream { // Nothing will show the first token, so the request counts as started.
-		stream.sink.SetWithheldTokenCount(request.UnknownWithheldTokenCount)
+	response, err := stream.sendRequest(ctx, httpRequest)
+	if err == nil && response.Status == http.StatusOK || err != nil && !errors.Is(err, httpstream.ErrUnreached) {
+		defer stream.recordPromptRead()
 	}
-	response, err := stream.pool.client.Send(ctx, stream.attempt.Server, httpRequest)
 	if err != nil {
 		return newFailedOutcome(err)
 	}
@@ -141,8 +125,9 @@ func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) O
 	}
 	if stream.plan.omitsStream {
 		defer response.Close()
-		return stream.consumeResponse(response.ReadBodyUpTo(stream.pool.options.MaxOutputBytes))
+		return stream.consumeResponse(ctx, response)
 	}
+	stream.attempt.Preemption.setResponse(response)
 	if err = response.Relay(ctx, stream); stream.finishTimer != nil {
 		stream.finishTimer.Stop()
 	}
@@ -151,9 +136,9 @@ func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) O
 	} else {
 		defer response.Close()
 	}
-	stream.restoreHiddenAnswers(ctx)
+	stream.hiddenAnswers.restoreAnswers(stream, stream.pool.newFinalPostFunc(ctx, stream.attempt.Server))
 	outcome := stream.buildOutcome(err)
-	outcome.PromptTokenCount, outcome.hasReasoning = stream.getPromptTokenCount(), stream.hasReasoning
+	outcome.PromptTokenCount = stream.getPromptTokenCount()
 	outcome.Interrupted = outcome.Result != nil &&
 		(errors.Is(err, errStopMatched) || errors.Is(err, errOutputTooLarge) || errors.Is(err, sse.ErrEventTooLarge))
 	return outcome
@@ -163,11 +148,7 @@ func (stream *stream) run(ctx context.Context, httpRequest httpstream.Request) O
 func (stream *stream) Consume(fragment []byte) error {
 	stream.decoder.Feed(fragment)
 	for stream.decoder.Next() {
-		err := stream.consumeEvent(stream.decoder.Event())
-		if err == nil && stream.attempt.isProbe() { // A probe needs every position at which the reply can be cut.
-			err = stream.Flush()
-		}
-		if err != nil {
+		if err := stream.consumeEvent(stream.decoder.Event()); err != nil {
 			return err
 		}
 	}
@@ -187,10 +168,11 @@ func (stream *stream) consumeEvent(event *sse.Event) error {
 	if err := stream.parser.parseChunk(event.Data, &payload); err != nil {
 		return err
 	}
-	// A restored answer must precede its choice's finish_reason.
-	stream.buffer.holdsAll = stream.buffer.holdsAll || stream.parser.hasFinishedHiddenChoice
-	if stream.hasLateLogprobs {
-		return stream.joinLateLogprobs(&payload)
+	if stream.hiddenAnswers.filterPayload(&payload, &stream.buffer) {
+		stream.advancePosition(interruption.Deferrable)
+	}
+	if stream.lateLogprobs != nil {
+		return stream.lateLogprobs.joinLogprobs(stream, &payload)
 	}
 	return stream.consumePayload(&payload)
 }
@@ -205,23 +187,23 @@ func (stream *stream) consumePayload(payload *payload) error {
 	}
 	tokenCount := 0
 	if !payload.isMetadata() {
-		if err := stream.checkStart(payload); err != nil {
+		if stream.buffer.isReleaseDue && stream.isPreemptionDue() { // The cut precedes payload, whatever it holds.
+			stream.buffer.releaseAll()
+			return errPreempted
+		}
+		if err := stream.start.checkPayload(stream, payload); err != nil {
 			return err
 		}
-		if stream.hasQuotedMarker(payload) {
-			stream.restoreQuotedMarker(payload)
-		}
-		stream.hasText = stream.hasText || !isBlank(payload.text)
+		stream.quotedMarkers.filterPayload(payload)
+		stream.buffer.recordReasoning(payload.reasoning)
 		stream.splitChunkAtStop(payload)
-		tokenCount = max(1, stream.parser.reportedTokenCount-stream.tokenCount)
+		tokenCount = max(payload.estimateTokenCount(stream.parser.isUnstreamed && stream.parser.reportedTokenCount == 0),
+			stream.parser.reportedTokenCount-stream.tokenCount)
 	}
 	stream.tokenCount += tokenCount
-	if stream.parser.omitsTokenIDs && stream.plan.adapter == adapter.SGLang {
-		stream.recordReceivedOutput(payload)
-	}
+	stream.calls.recordPayload(payload, &stream.buffer)
 	if stream.parser.hidesReasoning && len(payload.reasoning) > 0 {
-		// The reasoning is not stored, so nothing after it can be continued.
-		payload.reasoning, stream.plan.policy.continuesText = nil, false
+		payload.reasoning, stream.cuts.hasHiddenReasoning = nil, true
 	}
 	if tokenCount += stream.hiddenTokenCount; payload.isEmpty() {
 		stream.hiddenTokenCount = tokenCount
@@ -233,10 +215,11 @@ func (stream *stream) consumePayload(payload *payload) error {
 			stream.buffer.discardTrailingMetadata() // It has the logprobs of the call's markup.
 		}
 	}
-	if stream.continuity == outputContinuable && !stream.acceptsCutAfter(payload) {
-		stream.endContinuity(payload)
+	if stream.cuts.policy == interruption.Continue {
+		stream.advancePosition(stream.cuts.classifyPayload(payload))
 	}
 	if stream.addPayload(payload, tokenCount); stream.buffer.matchedStop != nil {
+		stream.mayHavePassedStop = tokenCount > 1 && stream.buffer.isOnlyMatcher && !stream.parser.isUnstreamed
 		return stream.endAtStop()
 	}
 	return nil
@@ -254,45 +237,29 @@ func (stream *stream) endAtStop() error {
 	return nil
 }
 
-// acceptsCutAfter reports whether a later attempt can continue from the reply with payload, and notes its channels.
-func (stream *stream) acceptsCutAfter(payload *payload) bool {
-	policy := &stream.plan.policy
-	// Text that is split inside tokens lags its logprobs, which a continuation would repeat.
-	if payload.hasToolCalls || payload.isOpaque || stream.splitsTokens && gjson.GetBytes(payload.chunk, "choices.0.logprobs").Exists() {
-		return false
-	}
-	if len(payload.reasoning) > 0 {
-		isFirst := !stream.hasReasoning
-		stream.hasReasoning = true
-		if !policy.continuesReasoning || stream.hasAnswer || isFirst && !stream.plan.adapter.CanContinueReasoning(stream.attempt.Spec) {
-			return false
-		}
-	}
-	if stream.tokenCount > stream.maxCutTokenCount && !stream.attempt.isProbe() {
-		return false
-	}
-	if stream.openingMatcher.addText(payload.text) ||
-		stream.closingMatcher.addText(payload.reasoning) || stream.closingMatcher.addText(payload.text) {
-		return false
-	}
-	if stream.hasAnswer = stream.hasAnswer || !isBlank(payload.text); stream.hasAnswer {
-		return policy.continuesText
-	}
-	if payload.isMetadata() { // The buffer holds a marker's logprobs, so they need not pin a stream before its answer.
-		return policy.continuesText || policy.continuesReasoning && !policy.isUnstreamed && payload.hasUnsentToken()
-	}
-	return true // The buffer holds leading whitespace until the next event decides.
-}
-
-func (stream *stream) endContinuity(payload *payload) {
-	policy := &stream.plan.policy
-	stream.hasPassedStart = true
-	if policy.isUnstreamed || policy.neverPins || payload.hasToolCalls && policy.withholdsToolCalls && !stream.hasSeveralChoices {
-		stream.continuity, stream.buffer.holdsAll = outputWithheld, true
+// advancePosition applies the interruption policy to the next output, which has the given content.
+func (stream *stream) advancePosition(content interruption.Content) {
+	cuts := &stream.cuts
+	if cuts.policy != interruption.Continue {
 		return
 	}
-	stream.continuity, stream.buffer.holdsWhitespace = outputPinned, false
-	stream.progress.Pin()
+	if cuts.position.Uncommitted == 0 && content != 0 {
+		cuts.position.PromptTokenCount = int(stream.resolvePromptTokenCount())
+	}
+	switch cuts.addContent(content, stream.attempt.TokenCount+stream.tokenCount); cuts.policy {
+	case interruption.Continue:
+	case interruption.Regenerate:
+		stream.start.hasPassed, stream.buffer.holdsAll = true, true
+	case interruption.Fail:
+		stream.start.hasPassed, stream.buffer.holdsWhitespace = true, false
+		stream.progress.Pin()
+	}
+}
+
+// isPreemptionDue reports whether the attempt must end at its next position for a cut.
+func (stream *stream) isPreemptionDue() bool {
+	return stream.attempt.Preemption.IsDue() && stream.cuts.policy == interruption.Continue &&
+		stream.parser.finishReason == ""
 }
 
 func (stream *stream) addPayload(payload *payload, tokenCount int) {
@@ -313,12 +280,13 @@ func (stream *stream) addPayload(payload *payload, tokenCount int) {
 	// Some of vLLM's parsers withhold the whitespace at the end of the reasoning, also that of a token such as ".\n".
 	event.mayEndInsideToken = event.channel == channelReasoning && stream.plan.adapter == adapter.VLLM &&
 		endsInPunctuation(event.text)
+	mayBeCut := stream.cuts.policy == interruption.Continue
 	if payload.chunk != nil {
 		event.Event = request.Event{Kind: request.ChunkEvent, Data: payload.chunk}
-		event.mayEndInsideToken = event.mayEndInsideToken || stream.continuity == outputContinuable && payload.hasUnsentToken()
-		event.isIncomplete = stream.mayFollowHiddenStop(payload)
-	} else if stream.splitsTokens && stream.continuity == outputContinuable {
-		stream.addUnalignedEvent(event)
+		event.mayEndInsideToken = event.mayEndInsideToken || mayBeCut && payload.hasUnsentToken()
+		event.isIncomplete = stream.hiddenAnswers.mayFollowHiddenStop(payload, &stream.buffer)
+	} else if stream.words != nil && mayBeCut {
+		stream.words.addEvent(&stream.buffer, event)
 		return
 	}
 	stream.buffer.addEvent(event)
@@ -334,7 +302,7 @@ func (stream *stream) Flush() error {
 		stream.restartFinishTimer()
 	}
 	withheldTokenCount := stream.hiddenTokenCount
-	if stream.continuity == outputWithheld || stream.buffer.heldTokenCount > maxHeldEventCount {
+	if stream.cuts.policy == interruption.Regenerate || stream.buffer.heldTokenCount > maxHeldEventCount {
 		withheldTokenCount += stream.buffer.heldTokenCount
 	}
 	if withheldTokenCount != stream.withheldTokenCount {
@@ -342,16 +310,26 @@ func (stream *stream) Flush() error {
 		stream.sink.SetWithheldTokenCount(withheldTokenCount)
 	}
 	events, tokenCount := stream.buffer.getReleased()
+	// A tool parser may buffer a call without any sign.
+	mayHoldTokens := stream.attempt.Spec.OffersTools || len(stream.buffer.held) > 0 ||
+		stream.parser.reportedTokenCount > stream.tokenCount
+	stream.attempt.Preemption.setMayHoldTokens(mayHoldTokens)
 	if heldByteCount := stream.attempt.HeldByteCount; heldByteCount != nil {
 		heldByteCount.Store(int64(len(stream.buffer.events) - len(events)))
 	}
 	if len(events) == 0 {
+		if !mayHoldTokens && stream.isPreemptionDue() {
+			return errPreempted
+		}
 		return nil
 	}
-	if stream.outputBytes += len(events); !stream.sink.Append(events, tokenCount, stream.continuity == outputPinned) {
-		return errSinkClosed
+	stream.outputBytes += len(events)
+	if !stream.sink.Append(events, tokenCount, stream.cuts.policy == interruption.Fail) {
+		return errPreempted
 	}
-	stream.buffer.discardReleased()
+	if stream.buffer.discardReleased(); len(stream.buffer.held) == 0 && stream.isPreemptionDue() {
+		return errPreempted
+	}
 	return nil
 }
 
@@ -365,54 +343,4 @@ func (stream *stream) restartFinishTimer() {
 	} else {
 		stream.finishTimer.Reset(timeout)
 	}
-}
-
-// buildOutcome interprets the error that ended the stream. After its
-// finish_reason a single choice is complete, however the stream then ends.
-func (stream *stream) buildOutcome(err error) Outcome {
-	options := &stream.pool.options
-	switch _, isStartError := errors.AsType[startError](err); {
-	case isStartError:
-		return newFailedOutcome(err)
-	case errors.Is(err, errSinkClosed):
-		return Outcome{Reason: request.StopReason_PREEMPTED}
-	case errors.Is(err, errOutputTooLarge):
-		return newGatewayErrorOutcome("output_too_large", "The reply exceeds the output limit of %d bytes.", options.MaxOutputBytes)
-	case errors.Is(err, sse.ErrEventTooLarge):
-		return newGatewayErrorOutcome("event_too_large", "The server sent an event over the limit of %d bytes.", options.MaxEventBytes)
-	case stream.hasStoppedAtMarker():
-		return stream.endAtMarker()
-	case stream.parser.isFinished() && stream.hasHiddenAllTokens():
-		return newFailedOutcome(errHiddenTokens)
-	case stream.parser.isFinished() && stream.hasHiddenAnswer():
-		return newFailedOutcome(errHiddenAnswer)
-	case stream.parser.isFinished() && stream.hasLostTokenIDs(err):
-		return newFailedOutcome(errMissingTokenIDs)
-	case stream.parser.isFinished() && (!stream.hasSeveralChoices || errors.Is(err, errDone)):
-		return stream.finishReply()
-	case errors.Is(err, errDone), errors.Is(err, io.EOF):
-		return newFailedOutcome(errors.New("the event stream ended without a finish_reason"))
-	default:
-		return stream.pool.classifyError(&stream.attempt, err, stream.tokenCount > 0)
-	}
-}
-
-func (stream *stream) finishReply() Outcome {
-	if stream.parser.finishReason != "length" {
-		stream.buffer.removeFinalStop()
-	}
-	if stop := stream.buffer.matchedStop; stop != nil {
-		stream.parser.setStopReason(string(stop))
-	}
-	stream.correctFinishReason()
-	outcome := newFinishedOutcome(&request.Result{
-		FinishReason: stream.parser.finishReason, Usage: stream.buildUsage(), FinalChunk: stream.parser.buildFinalChunk(),
-	})
-	// Whatever is still held is no position to continue from, so it commits with the result.
-	if stream.buffer.releaseAll(); stream.attempt.isProbe() {
-		_ = stream.Flush() // The sample tells whether it has had too much.
-	} else {
-		outcome.FinalOutput, outcome.FinalTokenCount = stream.buffer.getReleased()
-	}
-	return outcome
 }

@@ -13,7 +13,7 @@ func TestStallTimeoutAllowsForStreamInterval(t *testing.T) {
 	const fields = `,"stream_interval":64`
 	for _, isWarm := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			_, runAtPace := startPacedPool(t, Options{}, isWarm)
+			_, runAtPace := startPacedPool(t, testOptions{}, isWarm)
 			chunked := pace{tokenCount: 3, prefill: referencePace.prefill, interval: 64 * 50 * time.Millisecond}
 			hang := chunked.changeInterval(1, 2*time.Minute)
 			if outcome := runAtPace(newChatRequest(t, fields), hang); !errors.Is(outcome.Err, stall.ErrStalled) {

@@ -18,7 +18,7 @@ import (
 const virtualServer = "http://server:80"
 
 // startVirtualPool serves handler at virtualServer, on an in-memory network inside a synctest bubble.
-func startVirtualPool(t *testing.T, options Options, handler http.Handler) *Pool {
+func startVirtualPool(t *testing.T, options testOptions, handler http.Handler) *testPool {
 	network := memnet.New(memnet.Options{})
 	listener, err := network.Listen(strings.TrimPrefix(virtualServer, "http://"))
 	if err != nil {
@@ -74,11 +74,11 @@ func (server pacedServer) ServeHTTP(writer http.ResponseWriter, httpRequest *htt
 
 // startPacedPool returns a pool and a function that runs one attempt at a given pace.
 // A warm pool has observed replies at referencePace.
-func startPacedPool(t *testing.T, options Options, warm bool) (*Pool, func(*testRequest, pace) Outcome) {
+func startPacedPool(t *testing.T, options testOptions, warm bool) (*testPool, func(*testRequest, pace) Outcome) {
 	server := make(pacedServer, 1)
 	pool := startVirtualPool(t, options, server)
-	pool.SetServers([]string{virtualServer, "http://other:80"})
 	runAtPace := func(state *testRequest, pace pace) Outcome {
+		state.AlternativeCount = max(1, state.AlternativeCount)
 		server <- pace
 		return state.runAttempt(t, pool, virtualServer)
 	}
@@ -91,7 +91,7 @@ func startPacedPool(t *testing.T, options Options, warm bool) (*Pool, func(*test
 func TestStallIsDetectedInTime(t *testing.T) {
 	testCases := []struct {
 		name, fields string
-		options      Options
+		options      testOptions
 		warm         bool
 		pace         pace
 		limit        time.Duration
@@ -99,8 +99,8 @@ func TestStallIsDetectedInTime(t *testing.T) {
 		{name: "hang", warm: true, pace: referencePace.changeInterval(2, time.Hour), limit: 2400 * time.Millisecond},
 		{name: "hang in the pool's first request", pace: referencePace.changeInterval(2, time.Hour), limit: 2400 * time.Millisecond},
 		{name: "hang before the first token", warm: true, pace: pace{tokenCount: 1, prefill: time.Hour}, limit: 2200 * time.Millisecond},
-		{name: "configured stall timeout", options: Options{StallTimeout: time.Second / 2}, pace: referencePace.changeInterval(2, time.Hour), limit: time.Second},
-		{name: "configured first token timeout", options: Options{FirstTokenTimeout: time.Second / 2}, pace: pace{tokenCount: 1, prefill: time.Hour}, limit: time.Second},
+		{name: "configured stall timeout", options: testOptions{StallTimeout: time.Second / 2}, pace: referencePace.changeInterval(2, time.Hour), limit: time.Second},
+		{name: "configured first token timeout", options: testOptions{FirstTokenTimeout: time.Second / 2}, pace: pace{tokenCount: 1, prefill: time.Hour}, limit: time.Second},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -116,26 +116,4 @@ func TestStallIsDetectedInTime(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestCoalescingDelaysOnlyLongReplies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const interval = 200 * time.Millisecond
-		pool, runAtPace := startPacedPool(t, Options{}, false)
-		pool.SetCoalescing(interval)
-		state, pace, startTime := newChatRequest(t, ""), referencePace, time.Now()
-		pace.tokenCount = CoalescingThreshold + 600
-		requireSuccess(t, runAtPace(state, pace))
-		testutil.ExpectEqual(t, "token count", pace.tokenCount, state.TokenCount)
-		for index, appendTime := range state.appendTimes {
-			if index < CoalescingThreshold {
-				testutil.ExpectEqual(t, "arrival time", pace.prefill+time.Duration(index)*pace.interval, appendTime.Sub(startTime))
-			} else if gap := appendTime.Sub(state.appendTimes[index-1]); gap > interval {
-				t.Errorf("gap before read %d: expected at most %s, actual %s", index, interval, gap)
-			}
-		}
-		if readCount := len(state.appendTimes) - CoalescingThreshold; readCount > 100 {
-			t.Errorf("reads for 600 coalesced tokens: expected at most 100, actual %d", readCount)
-		}
-	})
 }

@@ -43,7 +43,7 @@ func TestTruncatedCallOfEveryChoiceEndsWithLength(t *testing.T) {
 		stream := encodeCallFragments(0, testCase.fragments...) + encodeCallFragments(1, testCase.fragments...) +
 			encodeEvents(fmt.Sprintf(`{"choices":[{"finish_reason":%q},{"index":1,"finish_reason":%[1]q}]}`, testCase.reported))
 		server, state := startScriptedServer(t, sendStream(stream+doneEvent)), newChatRequest(t, fields)
-		result := requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{Adapter: testCase.engine}), server.URL))
+		result := requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{Adapter: testCase.engine}), server.URL))
 		var secondReason string
 		for event := range state.Output.Events() {
 			secondReason = gjson.GetBytes(event.Data, "choices.0.finish_reason").Str
@@ -71,7 +71,7 @@ func TestCallBoundariesSurviveUnstableIDs(t *testing.T) {
 	} {
 		server := startScriptedServer(t, sendStream(encodeCallFragments(0, testCase.fragments...)+ending))
 		state := newChatRequest(t, "")
-		requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{}), server.URL))
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{}), server.URL))
 		var indexer openai.ToolCallIndexer // The renderers read stored calls in this way.
 		var calls []string
 		for event := range state.Output.Events() {
@@ -93,7 +93,7 @@ func TestTextLogprobsExcludeCalls(t *testing.T) {
 	for trait, expected := range map[openai.Traits]string{0: "a<f>", openai.TraitTextLogprobs: "a"} {
 		state, actual := newChatRequest(t, ""), ""
 		state.Spec.Traits |= uint32(trait)
-		requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{}), server.URL))
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{}), server.URL))
 		for event := range state.Output.Events() {
 			actual += gjson.GetBytes(event.Data, "choices.0.logprobs.content.0.token").Str
 		}

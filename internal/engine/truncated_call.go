@@ -21,11 +21,13 @@ var callArrayPattern = regexp.MustCompile(`^\s*\[\s*\{`)
 // endsInsideCall reports whether a choice's last call is malformed, or has been ended by a client's stop string or stop
 // token. SGLang's streaming parsers then close the arguments themselves, while its parser for whole replies omits the
 // call. answer is the text of rawTokenIDs, and parsed is that parser's response to it.
-func (stream *stream) endsInsideCall(choiceIndex int, rawTokenIDs, answer string, parsed gjson.Result, post adapter.PostFunc) bool {
-	received, body := stream.received[choiceIndex], gjson.ParseBytes(stream.attempt.Spec.Body)
-	calls, stopFields := stream.parser.toolCallIndexers[int64(choiceIndex)], received.stopFields
+func (filter *callFilter) endsInsideCall(
+	choiceIndex int, rawTokenIDs, answer string, parsed gjson.Result, post adapter.PostFunc,
+) bool {
+	received, body := filter.received[choiceIndex], gjson.ParseBytes(filter.parser.clientBody)
+	calls, stopFields := filter.parser.toolCallIndexers[int64(choiceIndex)], received.stopFields
 	if choiceIndex == 0 {
-		stopFields = stream.parser.finalStopFields
+		stopFields = filter.parser.finalStopFields
 	}
 	stop := gjson.Get("{"+string(stopFields)+"}", "matched_stop")
 	isForced := body.Get("tool_choice").IsObject() || body.Get("tool_choice").Str == "required"
@@ -45,27 +47,29 @@ func (stream *stream) endsInsideCall(choiceIndex int, rawTokenIDs, answer string
 		return false
 	case stop.Type == gjson.String:
 		return true
-	case !slices.ContainsFunc(body.Get("stop_token_ids").Array(), isMatched) && !stream.lacksRequiredArgument(received, calls):
+	case !slices.ContainsFunc(body.Get("stop_token_ids").Array(), isMatched) &&
+		!filter.lacksRequiredArgument(received, calls):
 		return false
 	}
 	// The final token may close the call, or be no part of it.
 	rawTokenIDs = rawTokenIDs[:max(1, strings.LastIndexByte(rawTokenIDs, ','))] + "]"
-	return lacksCall(adapter.ParseCalls(stream.detokenizeAnswer(received, rawTokenIDs, post), stream.attempt.Spec.Body, post))
+	answer = filter.detokenizeAnswer(received, rawTokenIDs, post)
+	return lacksCall(adapter.ParseCalls(answer, filter.parser.clientBody, post))
 }
 
-func (stream *stream) lacksRequiredArgument(received *receivedOutput, calls *openai.ToolCallIndexer) bool {
+func (filter *callFilter) lacksRequiredArgument(received *receivedOutput, calls *openai.ToolCallIndexer) bool {
 	name, _ := calls.EndsBeforeArguments()
 	arguments := gjson.ParseBytes(received.arguments[received.lastCallOffset:]).Map()
-	return slices.ContainsFunc(stream.parser.findParameters(name).Get("required").Array(), func(key gjson.Result) bool {
+	return slices.ContainsFunc(filter.parser.findParameters(name).Get("required").Array(), func(key gjson.Result) bool {
 		return !arguments[key.Str].Exists()
 	})
 }
 
 // endChoiceWithLength replaces the finish_reason of a choice in a finished outcome.
-func (stream *stream) endChoiceWithLength(outcome *Outcome, choiceIndex int) {
+func (filter *callFilter) endChoiceWithLength(outcome *Outcome, choiceIndex int) {
 	if choiceIndex == 0 {
-		stream.parser.finishReason = "length"
-		outcome.Result.FinishReason, outcome.Result.FinalChunk = "length", stream.parser.buildFinalChunk()
+		filter.parser.finishReason = "length"
+		outcome.Result.FinishReason, outcome.Result.FinalChunk = "length", filter.parser.buildFinalChunk()
 		return
 	}
 	var events request.Output

@@ -64,11 +64,12 @@ func TestStopTokenInsideForcedCallEndsWithLength(t *testing.T) {
 	}
 }
 
+// Without /detokenize, nothing shows more than the stream does, so the reply is that of a direct call.
 func TestStopTokenInsideCallEndsWithLengthWithoutDetokenize(t *testing.T) {
 	stream := encodeCall(`{"a":"Lyon in"}`) +
 		encodeEvents(`{"choices":[{"finish_reason":"tool_calls","matched_stop":680}]}`, `{"sglext":{"output_ids":[[1,680]]}}`)
 	server := startScriptedServer(t, sendStream(stream+doneEvent), http.NotFound)
 	state := newChatRequest(t, `,"tools":[{"type":"function"}],"stop_token_ids":[680]`)
 	result := requireSuccess(t, state.runAttempt(t, newTestPool(t, sglangOptions), server.URL))
-	expectKnownDifference(t, "finish reason", "length", result.FinishReason)
+	testutil.ExpectEqual(t, "arguments and finish reason", `{"a":"Lyon in"} tool_calls`, state.getArguments()+" "+result.FinishReason)
 }

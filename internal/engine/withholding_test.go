@@ -8,6 +8,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/engine/interruption"
+	"lengthwise/internal/engine/probe"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -39,7 +41,7 @@ func TestToolCallIsGeneratedAgainAfterCut(t *testing.T) {
 	server := startScriptedServer(t,
 		sendAndDisconnect(encodeTokens("Let", " me", ".\n")+encodeToolCalls(`{"index":0,"id":"lost","function":{"name":"old"}}`)),
 		sendStream(encodeTokens(".\n")+encodeToolCalls(`{"index":0,"id":"a","function":{"name":"new"}}`, `{"index":0,"function":{"arguments":"{}"}}`)+toolCallsEnding))
-	pool, state := newTestPool(t, Options{}), newChatRequest(t, "")
+	pool, state := newTestPool(t, testOptions{}), newChatRequest(t, "")
 	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 	testutil.ExpectEqual(t, "committed events", "Let| me", state.formatEvents())
 	testutil.ExpectEqual(t, "withheld tokens", 2, state.withheldCounts[len(state.withheldCounts)-1])
@@ -56,27 +58,27 @@ func TestNewToolCallIDStartsNewCall(t *testing.T) {
 			`{`+index+`"id":"a","function":{"name":"get_weather"}}`, `{`+index+`"function":{"arguments":"{1}"}}`,
 			`{`+index+`"id":"b","function":{"name":"get_time"}}`, `{`+index+`"function":{"arguments":"{2}"}}`)
 		state := newChatRequest(t, "")
-		requireSuccess(t, state.runAttempt(t, newTestPool(t, Options{}), startScriptedServer(t, sendStream(stream+toolCallsEnding)).URL))
+		requireSuccess(t, state.runAttempt(t, newTestPool(t, testOptions{}), startScriptedServer(t, sendStream(stream+toolCallsEnding)).URL))
 		testutil.ExpectEqual(t, "calls with "+index, "0:get_weather 0:{1} 1:get_time 1:{2}", state.formatToolCalls())
 	}
 }
 
 func TestUnstreamedReplyThatCannotContinueRestarts(t *testing.T) {
-	for fields, continuation := range map[string]string{withSchema: ContinuationPrefill, `,"grammar":"g"`: ContinuationPrefill, "": ContinuationNone} {
+	for fields, continuation := range map[string]string{withSchema: probe.ContinuationPrefill, `,"grammar":"g"`: probe.ContinuationPrefill, "": probe.ContinuationNone} {
 		server := startScriptedServer(t, sendAndDisconnect(encodeTokens(`{"a":`, `1`)), sendStream(encodeTokens(`{"b":`, `2}`)+ending))
-		pool := newTestPool(t, Options{Continuation: continuation})
+		pool := newTestPool(t, testOptions{Continuation: continuation, Adapter: adapter.VLLM})
 		state := newRequest(t, request.Endpoint_CHAT, `{"model":"sim","messages":[{"role":"user","content":"Hi"}]`+fields+`}`)
 		requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 		requireSuccess(t, state.runAttempt(t, pool, server.URL))
 		testutil.ExpectEqual(t, "text with "+fields, `{"b":2}`, state.getText())
 		testutil.ExpectEqual(t, "second request", server.getBodies()[0], server.getBodies()[1])
-		testutil.ExpectEqual(t, "CanRecover and CanPreempt", "true false", fmt.Sprint(pool.CanRecover(state.Spec), pool.CanPreempt(state.Spec)))
+		testutil.ExpectEqual(t, "policy", interruption.Regenerate, interruption.DecideForRequest(pool.profile, state.Spec))
 	}
 }
 
 func TestWithheldOutputIsBounded(t *testing.T) {
 	server := startScriptedServer(t, sendStream(strings.Repeat(encodeToolCalls(`{"function":{"arguments":"0123456789"}}`), 100)))
-	outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, Options{MaxOutputBytes: 1000}), server.URL)
+	outcome := newChatRequest(t, "").runAttempt(t, newTestPool(t, testOptions{MaxOutputBytes: 1000}), server.URL)
 	testutil.ExpectEqual(t, "error code", "output_too_large", outcome.Result.GetFailure().GetCode())
 }
 
@@ -84,7 +86,7 @@ func TestHiddenReasoningIsProgressButNoOutput(t *testing.T) {
 	const withLogprobs = `{"choices":[{"index":0,"delta":{"reasoning":"secret"},"logprobs":{"content":[{"token":"secret"}]}}]}`
 	server := startScriptedServer(t, sendAndDisconnect(encodeReasoning("a", " b")),
 		sendStream(encodeReasoning("c", " d")+encodeEvents(withLogprobs, `{"choices":[{"delta":{"reasoning":"e","content":"Yes"}}]}`)+ending))
-	pool, state := newTestPool(t, Options{ReasoningContinuation: "field"}), newChatRequest(t, `,"include_reasoning":false`)
+	pool, state := newTestPool(t, testOptions{ReasoningContinuation: "field"}), newChatRequest(t, `,"include_reasoning":false`)
 	requireReason(t, request.StopReason_SERVER_FAILED, state.runAttempt(t, pool, server.URL))
 	testutil.ExpectEqual(t, "withheld tokens", 2, state.withheldCounts[len(state.withheldCounts)-1])
 	testutil.ExpectEqual(t, "completion tokens", 4, requireSuccess(t, state.runAttempt(t, pool, server.URL)).Usage.CompletionTokenCount)
@@ -96,14 +98,14 @@ func TestHiddenReasoningIsProgressButNoOutput(t *testing.T) {
 func TestOutputThatPinsReply(t *testing.T) {
 	testCases := []struct {
 		name, fields, stream string
-		options              Options
+		options              testOptions
 		expectedPinned       bool
 	}{
 		{name: "reasoning and text", stream: encodeReasoning("a") + encodeTokens("b")},
 		{name: "reasoning after text", stream: encodeTokens("b") + encodeReasoning("a"), expectedPinned: true},
 		{name: "reasoning under a schema", fields: withSchema, stream: encodeReasoning("a") + encodeTokens("\n\n")},
 		{name: "text under a schema", fields: withSchema, stream: encodeReasoning("a") + encodeTokens("{"), expectedPinned: true},
-		{name: "text under a schema on llama.cpp", fields: withSchema, stream: encodeTokens("{"), options: Options{Adapter: adapter.LlamaCpp}},
+		{name: "text under a schema on llama.cpp", fields: withSchema, stream: encodeTokens("{"), options: testOptions{Adapter: adapter.LlamaCpp}},
 		{name: "whitespace before a forced call", fields: `,"tool_choice":"required"`, stream: encodeTokens("\n") + encodeToolCalls(`{"id":"a"}`)},
 		{name: "call with several choices", fields: `,"n":2`, stream: encodeToolCalls(`{"id":"a"}`), expectedPinned: true},
 		{name: "unknown delta", stream: encodeDeltas("refusal", "No"), expectedPinned: true},
@@ -114,7 +116,7 @@ func TestOutputThatPinsReply(t *testing.T) {
 			pool, state := newTestPool(t, testCase.options), newChatRequest(t, testCase.fields)
 			state.runAttempt(t, pool, startScriptedServer(t, sendAndDisconnect(testCase.stream)).URL)
 			testutil.ExpectEqual(t, "pinned", testCase.expectedPinned, state.pinned)
-			testutil.ExpectEqual(t, "resumable", true, state.pinned || pool.CanResume(state.Spec, state.Output))
+			testutil.ExpectEqual(t, "resumable", true, state.pinned || pool.canResume(state.Spec, state.Output))
 		})
 	}
 }
@@ -128,7 +130,7 @@ func TestHistoryDependentSamplingIsNotPreempted(t *testing.T) {
 	} {
 		var actual []any
 		for _, engine := range []*adapter.Adapter{adapter.Generic, adapter.VLLM, adapter.SGLang, adapter.LlamaCpp} {
-			actual = append(actual, newTestPool(t, Options{Adapter: engine}).CanPreempt(newChatRequest(t, fields).Spec))
+			actual = append(actual, newTestPool(t, testOptions{Adapter: engine}).canPreempt(newChatRequest(t, fields).Spec))
 		}
 		testutil.ExpectEqual(t, "CanPreempt on generic, vLLM, SGLang and llama.cpp with "+fields, expected, fmt.Sprint(actual...))
 	}

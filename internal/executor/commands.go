@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"lengthwise/internal/base/phasetrace"
 	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
 )
@@ -13,32 +14,51 @@ import (
 // executeCommand runs a command from the replica named sender.
 func (leader *leader) executeCommand(ctx context.Context, sender string, command *Command) *Reply {
 	var (
-		id  []byte
-		err error
+		id        []byte
+		keyStatus *request.KeyStatus
+		forwarded *request.ForwardedResult
+		err       error
 	)
 	switch operation := command.Operation.(type) {
 	case *Command_Submit:
 		id, err = leader.submit(ctx, sender, command)
+	case *Command_Forward:
+		forwarded, err = leader.forwardCall(ctx, operation.Forward)
 	case *Command_FindKey:
 		id, err = leader.findKey(ctx, operation.FindKey)
+	case *Command_LookUpKey:
+		keyStatus, err = leader.lookUpKey(ctx, operation.LookUpKey.KeyDigest, request.KeyLayout(operation.LookUpKey.Layout))
+	case *Command_ClaimKey:
+		err = leader.claimKey(ctx, sender, operation.ClaimKey)
 	case *Command_Cancel:
-		if command.Poll != nil {
-			err = leader.recordPoll(ctx, sender, command.Poll)
-		} else {
-			err = leader.cancelRequest(ctx, sender, operation.Cancel)
-		}
-	case *Command_ClaimDelivery:
-		claim := &request.Stop{Serial: operation.ClaimDelivery, DeliveryClaimant: sender + command.ClaimSuffix}
-		err = leader.commit(ctx, &request.Record{Operation: &request.Record_Stop{Stop: claim}}, sender)
+		err = leader.cancelRequest(ctx, sender, operation.Cancel)
+	case *Command_Poll:
+		err = leader.recordPoll(ctx, sender, operation.Poll)
+	case *Command_ConfirmRead:
+		err = leader.commitRead(ctx, sender, request.ID(operation.ConfirmRead))
+	case *Command_Claim:
+		err = leader.commit(ctx, &request.Record{Operation: &request.Record_Claim{Claim: operation.Claim}}, sender)
+	case *Command_ClientAddress:
+		record := &request.Record{Operation: &request.Record_ClientAddress{ClientAddress: operation.ClientAddress}}
+		err = leader.commit(ctx, record, sender)
+	case *Command_WriteObjects:
+		record := &request.Record{Operation: &request.Record_WriteObjects{WriteObjects: operation.WriteObjects}}
+		err = leader.commit(ctx, record, sender)
 	case *Command_Settings:
 		err = leader.commit(ctx, &request.Record{Operation: &request.Record_Settings{Settings: operation.Settings}}, sender)
 	default:
 		return &Reply{Status: ReplyStatus_NOT_LEADER}
 	}
 	var refusal *request.RefusedError
+	outdated, isOutdated := errors.AsType[*request.OutdatedRouteError](err)
 	switch {
+	case isOutdated:
+		return &Reply{Status: ReplyStatus_OUTDATED_ROUTE, KeyStatus: &request.KeyStatus{Layout: []byte(outdated.Layout)}}
 	case err == nil:
-		return &Reply{Status: ReplyStatus_OK, Id: id, AppliedIndex: leader.state.GetAppliedIndex()}
+		return &Reply{
+			Status: ReplyStatus_OK, Id: id, KeyStatus: keyStatus, Forwarded: forwarded,
+			AppliedIndex: leader.state.GetAppliedIndex(),
+		}
 	case errors.As(err, &refusal):
 		return newRefusalReply(refusal)
 	case errors.Is(err, request.ErrKeyConflict):
@@ -51,21 +71,22 @@ func (leader *leader) executeCommand(ctx context.Context, sender string, command
 // submit returns the ID of the stored request: duplicate check, admission, commit, in that order.
 func (leader *leader) submit(ctx context.Context, sender string, command *Command) ([]byte, error) {
 	accept := command.GetSubmit()
-	unlockKey, err := leader.lockKey(ctx, accept)
+	phasetrace.Record(request.ID(accept.Id), phasetrace.Submitted)
+	lock, err := leader.lockKey(ctx, accept)
 	if err != nil {
 		return nil, err
 	}
 	if id, err := leader.findDuplicate(sender, command); id != nil || err != nil {
-		unlockKey()
+		lock.release()
 		return id, err
 	}
-	job, err := leader.admit(ctx, sender, command)
+	job, err := leader.admit(lock.shareDeferral(ctx), sender, command)
 	if err != nil {
-		unlockKey()
+		lock.releaseAfterError(err)
 		return nil, err
 	}
 	if !leader.addJob(job) {
-		unlockKey()
+		lock.release()
 		return nil, errLeadershipLost
 	}
 	// From here the request no longer depends on the client: once proposed, it must run.
@@ -73,7 +94,7 @@ func (leader *leader) submit(ctx context.Context, sender string, command *Comman
 	var storeError error
 	job.submission = &submission{accept: accept, onStored: func(err error) {
 		storeError = err
-		unlockKey()
+		lock.release()
 		close(stored)
 	}}
 	job.queue.start(func() { job.step(lifecycle.Admitted{}) })
@@ -83,46 +104,21 @@ func (leader *leader) submit(ctx context.Context, sender string, command *Comman
 	return accept.Id, storeError
 }
 
-// lockKey serializes the submissions of one key, or of one ID without a key, so
-// that a duplicate check also covers proposals that are not applied yet.
-func (leader *leader) lockKey(ctx context.Context, accept *request.Accept) (release func(), err error) {
-	name := string(accept.KeyDigest)
-	if name == "" {
-		name = string(accept.Id)
-	}
-	released := make(chan struct{})
-	for {
-		leader.mutex.Lock()
-		holder := leader.keyLocks[name]
-		if holder == nil {
-			leader.keyLocks[name] = released
-		}
-		leader.mutex.Unlock()
-		if holder == nil {
-			break
-		}
-		if err := leader.waitFor(ctx, holder); err != nil {
-			return nil, err
-		}
-	}
-	return func() {
-		leader.mutex.Lock()
-		defer leader.mutex.Unlock()
-		delete(leader.keyLocks, name)
-		close(released)
-	}, nil
-}
-
 // findDuplicate returns the ID under which the command's request is already stored, or nil.
 func (leader *leader) findDuplicate(sender string, command *Command) ([]byte, error) {
 	accept := command.GetSubmit()
 	if len(accept.KeyDigest) > 0 {
 		accept.KeyLookupIndex = leader.state.GetAppliedIndex()
 		record, err := leader.state.FindKey(request.KeyDigest(accept.KeyDigest))
-		if record != nil && !bytes.Equal(record.Fingerprint, accept.Spec.Fingerprint) {
+		switch {
+		case err != nil:
+			return nil, err
+		case len(record.GetId()) == 0:
+			return nil, leader.checkRoute(accept.Route, record.GetClaim())
+		case !bytes.Equal(record.Fingerprint, accept.Spec.Fingerprint):
 			return nil, request.ErrKeyConflict
 		}
-		return record.GetId(), err
+		return record.Id, nil
 	}
 	// A peer's command can be overtaken by its own repetition.
 	if !command.Repeated && sender == leader.service.name {
@@ -155,26 +151,31 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 	switch {
 	case pool == nil:
 		return nil, fmt.Errorf("model %q is not configured on this replica", accept.Spec.Model)
+	case leader.state.GetKeyLayout().IsLeaving(request.ID(accept.Id).Partition()):
+		return nil, errPartitionDraining
 	case command.SenderDiskFull || disks.isLocalFull.Load() || disks.isMajorityFull.Load():
 		return nil, errDiskFull
 	case leader.proposer.isBacklogged(pool.MaxWait) || !leader.service.options.Bodies.CanCommit(accept.Spec):
 		return nil, errBacklog
+	case accept.Spec.LowPriority && 2*leader.service.sumLiveBytes() > leader.service.liveMemory.Limit:
+		return nil, errNoSpareMemory
 	case leader.service.options.Descriptors.IsNearlyExhausted():
 		return nil, errFileLimit
-	case !pool.EnginePool.WaitForProbe(ctx, operationTimeout/2):
-		return nil, errProbing
-	case leader.service.options.Node.IsLeaving() && !pool.EnginePool.CanRecover(accept.Spec):
+	case leader.service.options.Node.IsLeaving() && leader.service.mayFailOnLoss(accept.Spec):
 		return nil, errDraining
 	}
 	// The command may be repeated, so its spec stays unchanged.
 	spec := accept.Spec.WithBody(accept.Spec.Body)
 	spec.MaxWait = pool.MaxWait.Microseconds()
+	if requested := accept.Spec.MaxWait; requested > 0 { // It shortens the wait before the acceptance.
+		spec.MaxWait = min(spec.MaxWait, requested)
+	}
 	entry := &request.Entry{Clock: leader.proposer.readClock()}
 	view := request.NewView(entry, &request.Accept{Id: accept.Id, Spec: spec, KeyDigest: accept.KeyDigest}, 0)
 	job := leader.newJob(view)
 	job.machine = lifecycle.New(job, view)
 	job.reader.Store(&sender)
-	slotRequest := job.buildSlotRequest(lifecycle.ClaimSlot{CanPreempt: job.CanPreempt(spec)})
+	slotRequest := job.buildSlotRequest(lifecycle.ClaimSlot{})
 	reservation, err := leader.session.Reserve(ctx, slotRequest, job)
 	if err != nil {
 		job.cancel()
@@ -182,12 +183,16 @@ func (leader *leader) reserve(ctx context.Context, sender string, command *Comma
 	}
 	// While a change of max_wait spreads, the cell's host has another bound than this replica.
 	spec.MaxWait = reservation.GetMaxWait().Microseconds()
+	if spec.LowPriority { // It waits for spare slots for as long as any request may live.
+		spec.MaxWait = pool.GenerationTimeout.Microseconds()
+	}
+	spec.AcceptanceDelay = reservation.GetAcceptanceDelay().Microseconds()
 	job.reservation.Store(reservation)
 	return job, nil
 }
 
 func (leader *leader) confirmLeadership(ctx context.Context) error {
-	if err := leader.service.waitForBarrier(ctx, leader.shard); err != nil {
+	if err := leader.service.WaitForBarrier(ctx, leader.shard); err != nil {
 		return err
 	}
 	if _, term := leader.service.options.Node.GetLeader(leader.shard); term != leader.term {
@@ -197,8 +202,15 @@ func (leader *leader) confirmLeadership(ctx context.Context) error {
 }
 
 func (leader *leader) cancelRequest(ctx context.Context, sender string, cancel *Cancel) error {
+	if cancel.Release {
+		return leader.releaseRequest(ctx, sender, request.ID(cancel.Id))
+	}
 	if job := leader.findJob(request.ID(cancel.Id)); job != nil {
-		job.post(lifecycle.Aborted{Failure: lifecycle.NewCancelledFailure()})
+		// A successor that found the attempt stopped without this record would take its server for lost.
+		operation := &request.Record_Cancellation{Cancellation: &request.Cancellation{Id: cancel.Id}}
+		leader.proposer.addRecords([]*request.Record{{Operation: operation}}, sender, urgent, func() {
+			job.post(lifecycle.Aborted{Failure: lifecycle.NewCancelledFailure()})
+		})
 		if err := leader.waitFor(ctx, job.ctx.Done()); err != nil {
 			return err
 		}
@@ -207,18 +219,9 @@ func (leader *leader) cancelRequest(ctx context.Context, sender string, cancel *
 	if err := context.Cause(leader.ctx); err != nil || !cancel.Delete {
 		return err
 	}
-	record := &request.Delete{Id: cancel.Id, Caller: cancel.Caller, Retention: leader.service.options.ResultRetention.Microseconds()}
+	// The tombstone must outlast the later turns of a Response, which may still be running.
+	options := &leader.service.options
+	retention := max(options.ResultRetention, options.ResponseRetention) + options.KeyRetention
+	record := &request.Delete{Id: cancel.Id, Caller: cancel.Caller, Retention: retention.Microseconds()}
 	return leader.commit(ctx, &request.Record{Operation: &request.Record_Delete{Delete: record}}, sender)
-}
-
-func (leader *leader) findKey(ctx context.Context, digest []byte) ([]byte, error) {
-	unlockKey, err := leader.lockKey(ctx, &request.Accept{KeyDigest: digest})
-	if err != nil {
-		return nil, err
-	}
-	record, err := leader.state.FindKey(request.KeyDigest(digest))
-	if unlockKey(); record != nil || err != nil {
-		return record.GetId(), err
-	}
-	return nil, leader.confirmLeadership(ctx)
 }

@@ -24,7 +24,7 @@ type diskTracker struct {
 	isOutputPaused bool
 }
 
-// diskReport is a received kindDiskFull message, which has a payload if the disk is exhausted.
+// diskReport is a received transport.KindDiskFull message, which has a payload if the disk is exhausted.
 type diskReport struct {
 	receiveTime time.Time
 	isExhausted bool
@@ -35,6 +35,14 @@ type diskReport struct {
 func (service *Service) SetDiskFull(isFull, isExhausted bool) {
 	service.disks.isLocalFull.Store(isFull)
 	service.disks.isLocalExhausted.Store(isExhausted)
+}
+
+// IsDiskFull reports whether this replica's disk is nearly full.
+func (service *Service) IsDiskFull() bool { return service.disks.isLocalFull.Load() }
+
+// IsStorageFull reports whether the disk of this replica, or those of a majority, are nearly full.
+func (service *Service) IsStorageFull() bool {
+	return service.disks.isLocalFull.Load() || service.disks.isMajorityFull.Load()
 }
 
 func (disks *diskTracker) handleReport(from string, payload []byte) {
@@ -53,7 +61,7 @@ func (service *Service) exchangeDiskReports() {
 	}
 	if disks.isLocalFull.Load() {
 		for _, member := range members {
-			peers.Send(member.Name, kindDiskFull, payload)
+			peers.Send(member.Name, transport.KindDiskFull, payload)
 		}
 	}
 	voters := service.options.Node.GetVoters()

@@ -34,23 +34,27 @@ const (
 	ReplyStatus_NOT_LEADER   ReplyStatus = 2
 	ReplyStatus_REFUSED      ReplyStatus = 3
 	ReplyStatus_KEY_CONFLICT ReplyStatus = 4
+	// See request.OutdatedRouteError. Reply.key_status has only the layout.
+	ReplyStatus_OUTDATED_ROUTE ReplyStatus = 40
 )
 
 // Enum value maps for ReplyStatus.
 var (
 	ReplyStatus_name = map[int32]string{
-		0: "INDETERMINATE",
-		1: "OK",
-		2: "NOT_LEADER",
-		3: "REFUSED",
-		4: "KEY_CONFLICT",
+		0:  "INDETERMINATE",
+		1:  "OK",
+		2:  "NOT_LEADER",
+		3:  "REFUSED",
+		4:  "KEY_CONFLICT",
+		40: "OUTDATED_ROUTE",
 	}
 	ReplyStatus_value = map[string]int32{
-		"INDETERMINATE": 0,
-		"OK":            1,
-		"NOT_LEADER":    2,
-		"REFUSED":       3,
-		"KEY_CONFLICT":  4,
+		"INDETERMINATE":  0,
+		"OK":             1,
+		"NOT_LEADER":     2,
+		"REFUSED":        3,
+		"KEY_CONFLICT":   4,
+		"OUTDATED_ROUTE": 40,
 	}
 )
 
@@ -96,12 +100,15 @@ type Command struct {
 	//	*Command_Cancel
 	//	*Command_Settings
 	//	*Command_FindKey
-	//	*Command_ClaimDelivery
-	Operation isCommand_Operation `protobuf_oneof:"operation"`
-	// If set, it replaces the cancel operation, which only a leader of an earlier release executes.
-	Poll *Poll `protobuf:"bytes,13,opt,name=poll,proto3" json:"poll,omitempty"`
-	// With claim_delivery, it follows the sender's name in Summary.delivery_claimant, and makes each claim unique.
-	ClaimSuffix   string `protobuf:"bytes,14,opt,name=claim_suffix,json=claimSuffix,proto3" json:"claim_suffix,omitempty"`
+	//	*Command_Claim
+	//	*Command_Poll
+	//	*Command_ConfirmRead
+	//	*Command_ClientAddress
+	//	*Command_LookUpKey
+	//	*Command_ClaimKey
+	//	*Command_WriteObjects
+	//	*Command_Forward
+	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,27 +214,76 @@ func (x *Command) GetFindKey() []byte {
 	return nil
 }
 
-func (x *Command) GetClaimDelivery() uint64 {
+func (x *Command) GetClaim() *request.Claim {
 	if x != nil {
-		if x, ok := x.Operation.(*Command_ClaimDelivery); ok {
-			return x.ClaimDelivery
+		if x, ok := x.Operation.(*Command_Claim); ok {
+			return x.Claim
 		}
-	}
-	return 0
-}
-
-func (x *Command) GetPoll() *Poll {
-	if x != nil {
-		return x.Poll
 	}
 	return nil
 }
 
-func (x *Command) GetClaimSuffix() string {
+func (x *Command) GetPoll() *Poll {
 	if x != nil {
-		return x.ClaimSuffix
+		if x, ok := x.Operation.(*Command_Poll); ok {
+			return x.Poll
+		}
 	}
-	return ""
+	return nil
+}
+
+func (x *Command) GetConfirmRead() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ConfirmRead); ok {
+			return x.ConfirmRead
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClientAddress() *request.ClientAddress {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ClientAddress); ok {
+			return x.ClientAddress
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLookUpKey() *KeyLookup {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_LookUpKey); ok {
+			return x.LookUpKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClaimKey() *request.ClaimKey {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ClaimKey); ok {
+			return x.ClaimKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetWriteObjects() *request.ObjectTransaction {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_WriteObjects); ok {
+			return x.WriteObjects
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetForward() *request.ForwardedCall {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Forward); ok {
+			return x.Forward
+		}
+	}
+	return nil
 }
 
 type isCommand_Operation interface {
@@ -251,9 +307,39 @@ type Command_FindKey struct {
 	FindKey []byte `protobuf:"bytes,8,opt,name=find_key,json=findKey,proto3,oneof"`
 }
 
-type Command_ClaimDelivery struct {
-	// The serial of a request whose Summary.delivery_claimant the sender becomes, unless it has ended.
-	ClaimDelivery uint64 `protobuf:"varint,12,opt,name=claim_delivery,json=claimDelivery,proto3,oneof"`
+type Command_Claim struct {
+	Claim *request.Claim `protobuf:"bytes,12,opt,name=claim,proto3,oneof"`
+}
+
+type Command_Poll struct {
+	Poll *Poll `protobuf:"bytes,13,opt,name=poll,proto3,oneof"`
+}
+
+type Command_ConfirmRead struct {
+	// The ID of a request whose Summary.unread_duration a read resets.
+	ConfirmRead []byte `protobuf:"bytes,15,opt,name=confirm_read,json=confirmRead,proto3,oneof"`
+}
+
+type Command_ClientAddress struct {
+	ClientAddress *request.ClientAddress `protobuf:"bytes,14,opt,name=client_address,json=clientAddress,proto3,oneof"`
+}
+
+type Command_LookUpKey struct {
+	LookUpKey *KeyLookup `protobuf:"bytes,40,opt,name=look_up_key,json=lookUpKey,proto3,oneof"`
+}
+
+type Command_ClaimKey struct {
+	// The leader sets the retention, and the nonce of a renewal.
+	ClaimKey *request.ClaimKey `protobuf:"bytes,41,opt,name=claim_key,json=claimKey,proto3,oneof"`
+}
+
+type Command_WriteObjects struct {
+	// A majority has its chunks. The reply does not tell whether it has had an effect.
+	WriteObjects *request.ObjectTransaction `protobuf:"bytes,50,opt,name=write_objects,json=writeObjects,proto3,oneof"`
+}
+
+type Command_Forward struct {
+	Forward *request.ForwardedCall `protobuf:"bytes,60,opt,name=forward,proto3,oneof"`
 }
 
 func (*Command_Submit) isCommand_Operation() {}
@@ -264,7 +350,74 @@ func (*Command_Settings) isCommand_Operation() {}
 
 func (*Command_FindKey) isCommand_Operation() {}
 
-func (*Command_ClaimDelivery) isCommand_Operation() {}
+func (*Command_Claim) isCommand_Operation() {}
+
+func (*Command_Poll) isCommand_Operation() {}
+
+func (*Command_ConfirmRead) isCommand_Operation() {}
+
+func (*Command_ClientAddress) isCommand_Operation() {}
+
+func (*Command_LookUpKey) isCommand_Operation() {}
+
+func (*Command_ClaimKey) isCommand_Operation() {}
+
+func (*Command_WriteObjects) isCommand_Operation() {}
+
+func (*Command_Forward) isCommand_Operation() {}
+
+// KeyLookup seals the key's shard with a layout, and then asks for the key's Reply.key_status.
+type KeyLookup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyDigest     []byte                 `protobuf:"bytes,1,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	Layout        []byte                 `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyLookup) Reset() {
+	*x = KeyLookup{}
+	mi := &file_internal_executor_executor_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyLookup) ProtoMessage() {}
+
+func (x *KeyLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_executor_executor_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyLookup.ProtoReflect.Descriptor instead.
+func (*KeyLookup) Descriptor() ([]byte, []int) {
+	return file_internal_executor_executor_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyLookup) GetKeyDigest() []byte {
+	if x != nil {
+		return x.KeyDigest
+	}
+	return nil
+}
+
+func (x *KeyLookup) GetLayout() []byte {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
 
 // Poll reports a status call for an abandonable request.
 type Poll struct {
@@ -278,7 +431,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_executor_executor_proto_msgTypes[1]
+	mi := &file_internal_executor_executor_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +443,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[1]
+	mi := &file_internal_executor_executor_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +456,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{1}
+	return file_internal_executor_executor_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Poll) GetId() []byte {
@@ -326,14 +479,16 @@ type Cancel struct {
 	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Caller string                 `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Also erase the result.
-	Delete        bool `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	Delete bool `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	// Cancel the request only once it has no reader.
+	Release       bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_internal_executor_executor_proto_msgTypes[2]
+	mi := &file_internal_executor_executor_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +500,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[2]
+	mi := &file_internal_executor_executor_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +513,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{2}
+	return file_internal_executor_executor_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Cancel) GetId() []byte {
@@ -382,6 +537,13 @@ func (x *Cancel) GetDelete() bool {
 	return false
 }
 
+func (x *Cancel) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
 type Reply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status ReplyStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=lengthwise.executor.ReplyStatus" json:"status,omitempty"`
@@ -390,15 +552,17 @@ type Reply struct {
 	Id            []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	RefusalReason string `protobuf:"bytes,4,opt,name=refusal_reason,json=refusalReason,proto3" json:"refusal_reason,omitempty"`
 	// Nanoseconds.
-	RetryAfter    int64  `protobuf:"varint,5,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
-	RefusalCause  string `protobuf:"bytes,6,opt,name=refusal_cause,json=refusalCause,proto3" json:"refusal_cause,omitempty"`
+	RetryAfter    int64                    `protobuf:"varint,5,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	RefusalCause  string                   `protobuf:"bytes,6,opt,name=refusal_cause,json=refusalCause,proto3" json:"refusal_cause,omitempty"`
+	KeyStatus     *request.KeyStatus       `protobuf:"bytes,40,opt,name=key_status,json=keyStatus,proto3" json:"key_status,omitempty"`
+	Forwarded     *request.ForwardedResult `protobuf:"bytes,60,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_executor_executor_proto_msgTypes[3]
+	mi := &file_internal_executor_executor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +574,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[3]
+	mi := &file_internal_executor_executor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +587,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{3}
+	return file_internal_executor_executor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetStatus() ReplyStatus {
@@ -468,6 +632,20 @@ func (x *Reply) GetRefusalCause() string {
 	return ""
 }
 
+func (x *Reply) GetKeyStatus() *request.KeyStatus {
+	if x != nil {
+		return x.KeyStatus
+	}
+	return nil
+}
+
+func (x *Reply) GetForwarded() *request.ForwardedResult {
+	if x != nil {
+		return x.Forwarded
+	}
+	return nil
+}
+
 // ReaderReport lists the abandonable requests of one shard that had a reader since the sender's last report.
 type ReaderReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -479,7 +657,7 @@ type ReaderReport struct {
 
 func (x *ReaderReport) Reset() {
 	*x = ReaderReport{}
-	mi := &file_internal_executor_executor_proto_msgTypes[4]
+	mi := &file_internal_executor_executor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +669,7 @@ func (x *ReaderReport) String() string {
 func (*ReaderReport) ProtoMessage() {}
 
 func (x *ReaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_executor_proto_msgTypes[4]
+	mi := &file_internal_executor_executor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +682,7 @@ func (x *ReaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderReport.ProtoReflect.Descriptor instead.
 func (*ReaderReport) Descriptor() ([]byte, []int) {
-	return file_internal_executor_executor_proto_rawDescGZIP(), []int{4}
+	return file_internal_executor_executor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReaderReport) GetShard() uint32 {
@@ -525,7 +703,7 @@ var File_internal_executor_executor_proto protoreflect.FileDescriptor
 
 const file_internal_executor_executor_proto_rawDesc = "" +
 	"\n" +
-	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/record.proto\"\xc7\x03\n" +
+	" internal/executor/executor.proto\x12\x13lengthwise.executor\x1a\x1dinternal/request/object.proto\x1a\x1dinternal/request/record.proto\x1a\x1einternal/request/request.proto\"\xad\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -534,18 +712,28 @@ const file_internal_executor_executor_proto_rawDesc = "" +
 	"\x06submit\x18\x05 \x01(\v2\x1a.lengthwise.request.AcceptH\x00R\x06submit\x125\n" +
 	"\x06cancel\x18\x06 \x01(\v2\x1b.lengthwise.executor.CancelH\x00R\x06cancel\x12:\n" +
 	"\bsettings\x18\a \x01(\v2\x1c.lengthwise.request.SettingsH\x00R\bsettings\x12\x1b\n" +
-	"\bfind_key\x18\b \x01(\fH\x00R\afindKey\x12'\n" +
-	"\x0eclaim_delivery\x18\f \x01(\x04H\x00R\rclaimDelivery\x12-\n" +
-	"\x04poll\x18\r \x01(\v2\x19.lengthwise.executor.PollR\x04poll\x12!\n" +
-	"\fclaim_suffix\x18\x0e \x01(\tR\vclaimSuffixB\v\n" +
-	"\toperation\".\n" +
+	"\bfind_key\x18\b \x01(\fH\x00R\afindKey\x121\n" +
+	"\x05claim\x18\f \x01(\v2\x19.lengthwise.request.ClaimH\x00R\x05claim\x12/\n" +
+	"\x04poll\x18\r \x01(\v2\x19.lengthwise.executor.PollH\x00R\x04poll\x12#\n" +
+	"\fconfirm_read\x18\x0f \x01(\fH\x00R\vconfirmRead\x12J\n" +
+	"\x0eclient_address\x18\x0e \x01(\v2!.lengthwise.request.ClientAddressH\x00R\rclientAddress\x12@\n" +
+	"\vlook_up_key\x18( \x01(\v2\x1e.lengthwise.executor.KeyLookupH\x00R\tlookUpKey\x12;\n" +
+	"\tclaim_key\x18) \x01(\v2\x1c.lengthwise.request.ClaimKeyH\x00R\bclaimKey\x12L\n" +
+	"\rwrite_objects\x182 \x01(\v2%.lengthwise.request.ObjectTransactionH\x00R\fwriteObjects\x12=\n" +
+	"\aforward\x18< \x01(\v2!.lengthwise.request.ForwardedCallH\x00R\aforwardB\v\n" +
+	"\toperation\"B\n" +
+	"\tKeyLookup\x12\x1d\n" +
+	"\n" +
+	"key_digest\x18\x01 \x01(\fR\tkeyDigest\x12\x16\n" +
+	"\x06layout\x18\x02 \x01(\fR\x06layout\".\n" +
 	"\x04Poll\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"H\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"b\n" +
 	"\x06Cancel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06caller\x18\x02 \x01(\tR\x06caller\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xe3\x01\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x18\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\"\xe4\x02\n" +
 	"\x05Reply\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .lengthwise.executor.ReplyStatusR\x06status\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x0e\n" +
@@ -553,17 +741,21 @@ const file_internal_executor_executor_proto_rawDesc = "" +
 	"\x0erefusal_reason\x18\x04 \x01(\tR\rrefusalReason\x12\x1f\n" +
 	"\vretry_after\x18\x05 \x01(\x03R\n" +
 	"retryAfter\x12#\n" +
-	"\rrefusal_cause\x18\x06 \x01(\tR\frefusalCause\"6\n" +
+	"\rrefusal_cause\x18\x06 \x01(\tR\frefusalCause\x12<\n" +
+	"\n" +
+	"key_status\x18( \x01(\v2\x1d.lengthwise.request.KeyStatusR\tkeyStatus\x12A\n" +
+	"\tforwarded\x18< \x01(\v2#.lengthwise.request.ForwardedResultR\tforwarded\"6\n" +
 	"\fReaderReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\fR\x03ids*W\n" +
+	"\x03ids\x18\x02 \x03(\fR\x03ids*k\n" +
 	"\vReplyStatus\x12\x11\n" +
 	"\rINDETERMINATE\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10\x02\x12\v\n" +
 	"\aREFUSED\x10\x03\x12\x10\n" +
-	"\fKEY_CONFLICT\x10\x04B\x1eZ\x1clengthwise/internal/executorb\x06proto3"
+	"\fKEY_CONFLICT\x10\x04\x12\x12\n" +
+	"\x0eOUTDATED_ROUTE\x10(B\x1eZ\x1clengthwise/internal/executorb\x06proto3"
 
 var (
 	file_internal_executor_executor_proto_rawDescOnce sync.Once
@@ -578,28 +770,44 @@ func file_internal_executor_executor_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_executor_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_executor_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_executor_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_executor_executor_proto_goTypes = []any{
-	(ReplyStatus)(0),         // 0: lengthwise.executor.ReplyStatus
-	(*Command)(nil),          // 1: lengthwise.executor.Command
-	(*Poll)(nil),             // 2: lengthwise.executor.Poll
-	(*Cancel)(nil),           // 3: lengthwise.executor.Cancel
-	(*Reply)(nil),            // 4: lengthwise.executor.Reply
-	(*ReaderReport)(nil),     // 5: lengthwise.executor.ReaderReport
-	(*request.Accept)(nil),   // 6: lengthwise.request.Accept
-	(*request.Settings)(nil), // 7: lengthwise.request.Settings
+	(ReplyStatus)(0),                  // 0: lengthwise.executor.ReplyStatus
+	(*Command)(nil),                   // 1: lengthwise.executor.Command
+	(*KeyLookup)(nil),                 // 2: lengthwise.executor.KeyLookup
+	(*Poll)(nil),                      // 3: lengthwise.executor.Poll
+	(*Cancel)(nil),                    // 4: lengthwise.executor.Cancel
+	(*Reply)(nil),                     // 5: lengthwise.executor.Reply
+	(*ReaderReport)(nil),              // 6: lengthwise.executor.ReaderReport
+	(*request.Accept)(nil),            // 7: lengthwise.request.Accept
+	(*request.Settings)(nil),          // 8: lengthwise.request.Settings
+	(*request.Claim)(nil),             // 9: lengthwise.request.Claim
+	(*request.ClientAddress)(nil),     // 10: lengthwise.request.ClientAddress
+	(*request.ClaimKey)(nil),          // 11: lengthwise.request.ClaimKey
+	(*request.ObjectTransaction)(nil), // 12: lengthwise.request.ObjectTransaction
+	(*request.ForwardedCall)(nil),     // 13: lengthwise.request.ForwardedCall
+	(*request.KeyStatus)(nil),         // 14: lengthwise.request.KeyStatus
+	(*request.ForwardedResult)(nil),   // 15: lengthwise.request.ForwardedResult
 }
 var file_internal_executor_executor_proto_depIdxs = []int32{
-	6, // 0: lengthwise.executor.Command.submit:type_name -> lengthwise.request.Accept
-	3, // 1: lengthwise.executor.Command.cancel:type_name -> lengthwise.executor.Cancel
-	7, // 2: lengthwise.executor.Command.settings:type_name -> lengthwise.request.Settings
-	2, // 3: lengthwise.executor.Command.poll:type_name -> lengthwise.executor.Poll
-	0, // 4: lengthwise.executor.Reply.status:type_name -> lengthwise.executor.ReplyStatus
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7,  // 0: lengthwise.executor.Command.submit:type_name -> lengthwise.request.Accept
+	4,  // 1: lengthwise.executor.Command.cancel:type_name -> lengthwise.executor.Cancel
+	8,  // 2: lengthwise.executor.Command.settings:type_name -> lengthwise.request.Settings
+	9,  // 3: lengthwise.executor.Command.claim:type_name -> lengthwise.request.Claim
+	3,  // 4: lengthwise.executor.Command.poll:type_name -> lengthwise.executor.Poll
+	10, // 5: lengthwise.executor.Command.client_address:type_name -> lengthwise.request.ClientAddress
+	2,  // 6: lengthwise.executor.Command.look_up_key:type_name -> lengthwise.executor.KeyLookup
+	11, // 7: lengthwise.executor.Command.claim_key:type_name -> lengthwise.request.ClaimKey
+	12, // 8: lengthwise.executor.Command.write_objects:type_name -> lengthwise.request.ObjectTransaction
+	13, // 9: lengthwise.executor.Command.forward:type_name -> lengthwise.request.ForwardedCall
+	0,  // 10: lengthwise.executor.Reply.status:type_name -> lengthwise.executor.ReplyStatus
+	14, // 11: lengthwise.executor.Reply.key_status:type_name -> lengthwise.request.KeyStatus
+	15, // 12: lengthwise.executor.Reply.forwarded:type_name -> lengthwise.request.ForwardedResult
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_executor_executor_proto_init() }
@@ -612,7 +820,14 @@ func file_internal_executor_executor_proto_init() {
 		(*Command_Cancel)(nil),
 		(*Command_Settings)(nil),
 		(*Command_FindKey)(nil),
-		(*Command_ClaimDelivery)(nil),
+		(*Command_Claim)(nil),
+		(*Command_Poll)(nil),
+		(*Command_ConfirmRead)(nil),
+		(*Command_ClientAddress)(nil),
+		(*Command_LookUpKey)(nil),
+		(*Command_ClaimKey)(nil),
+		(*Command_WriteObjects)(nil),
+		(*Command_Forward)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -620,7 +835,7 @@ func file_internal_executor_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_executor_executor_proto_rawDesc), len(file_internal_executor_executor_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

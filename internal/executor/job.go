@@ -13,10 +13,6 @@ import (
 	"lengthwise/internal/scheduling/cellservice"
 )
 
-// readerlessStopClusterVersion is the first cluster version in which every replica applies Stop.IsReaderless and
-// Stop.ResetsSuspectFailures. Below it, those flags would give the replicas different counts.
-const readerlessStopClusterVersion = 4
-
 // job connects one live request's lifecycle.Machine to the log, the cell and the runner. It decides nothing itself:
 // it turns what they report into events, and carries out the machine's effects. Tokens bypass the machine.
 type job struct {
@@ -40,8 +36,6 @@ type job struct {
 	subscribers subscriberState
 	// confirmation is nil before the first dispatch.
 	confirmation atomic.Pointer[leadershipConfirmation]
-	// isPinned is set once the output rules out a continuation.
-	isPinned atomic.Bool
 	// unloadedByteCount is the size of an inherited request's chunks until the bodyGate admits them.
 	unloadedByteCount atomic.Int64
 
@@ -64,7 +58,6 @@ func (leader *leader) newJob(view request.View) *job {
 	created := &job{leader: leader, id: request.ID(view.Id), spec: view.Spec}
 	created.subscribers.initialize(view.Summary)
 	created.tokenCount.Store(int64(view.TokenCount))
-	created.isPinned.Store(view.Pinned)
 	created.ctx, created.cancel = context.WithCancel(context.Background())
 	return created
 }
@@ -93,14 +86,15 @@ func (job *job) step(event lifecycle.Event) {
 func (job *job) applyEffect(effect lifecycle.Effect) {
 	switch effect := effect.(type) {
 	case lifecycle.StoreRequest:
-		job.storeRequest(effect.Server)
+		job.storeRequest(effect)
 	case lifecycle.CommitStart:
 		job.commitStart(effect)
 	case lifecycle.CommitStop:
-		if job.leader.service.GetClusterVersion() < readerlessStopClusterVersion {
-			effect.Stop.IsReaderless, effect.Stop.ResetsSuspectFailures = false, false
-		}
-		job.commit(effect.IsUrgent, &request.Record{Operation: &request.Record_Stop{Stop: effect.Stop}})
+		job.commit(selectUrgency(effect.IsUrgent), &request.Record{Operation: &request.Record_Stop{Stop: effect.Stop}})
+	case lifecycle.CommitRestart:
+		job.tokenCount.Store(0)
+		job.history = nil
+		job.commit(urgent, &request.Record{Operation: &request.Record_Restart{Restart: effect.Restart}})
 	case lifecycle.CommitFinish:
 		job.commitFinish(effect)
 	case lifecycle.Recover:
@@ -112,11 +106,7 @@ func (job *job) applyEffect(effect lifecycle.Effect) {
 	case lifecycle.AttachAttempt:
 		job.attachAttempt()
 	case lifecycle.PreemptAttempt:
-		if job.tokenCount.Load() > 0 && !job.hasServerForOutput() { // A sidecar does not know which servers are in service.
-			job.post(lifecycle.Pinned{})
-		} else {
-			job.attempt.Load().handle.Preempt()
-		}
+		job.attempt.Load().handle.Preempt()
 	case lifecycle.StopAttempt:
 		job.attempt.Load().isStopping.Store(true)
 		job.attempt.Load().handle.Stop()
@@ -126,6 +116,8 @@ func (job *job) applyEffect(effect lifecycle.Effect) {
 		job.leaveAttempt(runner.Handle.Detach)
 	case lifecycle.ClaimSlot:
 		job.reservation.Store(job.leader.session.Enqueue(job.buildSlotRequest(effect), job))
+	case lifecycle.BindSlot:
+		job.reservation.Load().Bind(effect.Profile)
 	case lifecycle.PinSlot:
 		job.reservation.Load().Pin()
 	case lifecycle.ReturnSlot:

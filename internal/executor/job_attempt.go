@@ -8,6 +8,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/overload"
+	"lengthwise/internal/base/phasetrace"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
@@ -27,39 +29,46 @@ type followedAttempt struct {
 	// growth has the size of the proposed output. isStopping is set once the request is to end without more of it.
 	growth     overload.Growth
 	isStopping atomic.Bool
+	// acknowledgedOffset is the last argument of Handle.Acknowledge.
+	acknowledgedOffset atomic.Int64
 	// pacedUpdates is nil until the first large update. Only receiveUpdate uses the field.
 	pacedUpdates *serialQueue
+	model        replyModelCheck
 
 	// Only handleUpdate uses the remaining fields.
 	// urgency applies to the next output. A client is waiting for the first, except after a preemption.
 	urgency urgency
 	// hasStarted is set once the request has a FirstTokenTime, hasProgressed once this attempt has a token.
-	hasStarted, hasProgressed, isPinned bool
+	hasStarted, hasProgressed, isPinned, hasRefusedPreemption, isLeaving bool
+	// hasOutput is set once any attempt has proposed output that is not staged.
+	hasOutput bool
 	// isStaging is set while the proposed output ends in staged parts, which have stagedTokenCount tokens.
-	canStage, isStaging bool
-	stagedTokenCount    uint32
+	isStaging        bool
+	stagedTokenCount uint32
 }
 
 func (job *job) startAttempt(remainingWait time.Duration) {
+	phasetrace.Record(job.id, phasetrace.Started)
 	view, pool := job.machine.GetView(), job.getPool()
 	limits, spec := job.GetLimits(), view.Spec
-	if len(spec.BodyChunks) > 0 {
+	if spec.IsBodyChunked() {
 		spec = spec.WithBody(job.body)
 	}
 	start := &runner.Start{
 		Target: job.buildTarget(view), Spec: spec, Output: view.Output, TokenCount: uint32(view.TokenCount),
 		MaxAttemptCount:          uint32(min(limits.MaxAttemptCount, math.MaxInt32)),
-		IsLast:                   view.CountSuspectFailures()+1 >= limits.MaxAttemptCount,
+		IsLast:                   lifecycle.CountBlamedFailures(view)+1 >= limits.MaxAttemptCount,
 		RemainingWaitNanoseconds: int64(remainingWait), AlternativeCount: uint32(max(limits.ServerCount-1, 0)),
 		QuantumTokenCount: uint32(min(pool.QuantumTokenCount, math.MaxInt32)), History: job.history,
-		NeedsHealthCheck: view.CountSuspectFailures() > 0,
+		NeedsHealthCheck: view.FailureCount+view.LossCount > 0,
 	}
-	if limits.MaxAttemptCount > 1 && job.leader.service.GetClusterVersion() >= readerlessStopClusterVersion {
+	job.describeServer(start, profile.ID(view.GetLastAttempt().ProfileId))
+	if limits.MaxAttemptCount > 1 {
 		start.FailureResetTokenCount = lifecycle.FailureResetTokenCount
 	}
 	wasPreempted := len(view.Output) > 0 && len(view.Attempts) > 1 &&
 		view.Attempts[len(view.Attempts)-2].StopReason == request.StopReason_PREEMPTED
-	job.followAttempt(view, urgency(!wasPreempted), func(observer runner.Observer) runner.Handle {
+	job.followAttempt(view, selectUrgency(!wasPreempted), func(observer runner.Observer) runner.Handle {
 		return job.leader.service.options.Runners.Start(start, observer)
 	})
 }
@@ -87,23 +96,18 @@ func (job *job) followAttempt(view request.View, urgency urgency, open func(runn
 		job: job, reservation: job.reservation.Load(), subscription: job.subscription, serial: view.Serial,
 		number: view.AttemptCount, urgency: urgency, hasStarted: view.FirstTokenTime != 0, isPinned: view.Pinned,
 		isStaging: view.StagedOutput != nil, stagedTokenCount: view.StagedOutput.GetTokenCount(),
-		server: view.GetLastAttempt().Server,
+		server: view.GetLastAttempt().Server, hasOutput: view.IsBound(),
 	}
-	// This replica may learn of the cluster version later than the leader that staged the output.
-	attempt.canStage = attempt.isStaging || job.leader.service.GetClusterVersion() >= stagingClusterVersion
 	attempt.growth.ByteCount.Store(int64(view.CountReceivedBytes()))
 	job.tokenCount.Store(int64(view.TokenCount) + int64(attempt.stagedTokenCount))
+	if server := job.findServer(attempt.server); server != nil && server.IsLeaving {
+		job.Evict()
+	}
 	attempt.handle = open(runner.Observer{
 		OnUpdate: attempt.receiveUpdate, Evidence: attempt.reservation, IsFull: &job.leader.proposer.isFull,
 		IsOverBudget: &attempt.growth.IsSuspended, ConfirmLeadership: job.renewConfirmation,
 	})
 	job.attempt.Store(attempt)
-}
-
-// isOnInactiveServer reports whether the attempt runs on a draining or removed server.
-func (job *job) isOnInactiveServer() bool {
-	attempt, pool := job.attempt.Load(), job.getPool()
-	return attempt != nil && pool != nil && !pool.EnginePool.IsServerActive(attempt.server)
 }
 
 func (job *job) leaveAttempt(leave func(runner.Handle)) {
@@ -115,7 +119,8 @@ func (job *job) leaveAttempt(leave func(runner.Handle)) {
 // handleUpdate calls onApplied, unless it is nil, once update.Events are applied.
 func (attempt *followedAttempt) handleUpdate(update *runner.Update, onApplied func()) {
 	job, hasProgress := attempt.job, len(update.Events) > 0 || update.WithheldTokenCount > 0
-	if len(update.Events) > 0 || hasProgress && !attempt.hasStarted { // An empty fragment records that the reply has started.
+	if len(update.Events) > 0 ||
+		hasProgress && !attempt.hasStarted { // An empty fragment records that the reply has started.
 		attempt.proposeOutput(update, onApplied)
 	}
 	if update.End == nil {
@@ -125,13 +130,23 @@ func (attempt *followedAttempt) handleUpdate(update *runner.Update, onApplied fu
 		attempt.hasProgressed = true
 		attempt.reservation.ReportProgress()
 	}
-	if (update.Pinned || update.RefusesPreemption) && !attempt.isPinned {
+	if update.Pinned && !attempt.isPinned {
 		attempt.isPinned = true
 		job.post(lifecycle.Pinned{})
+	} else if update.RefusesPreemption && !attempt.hasRefusedPreemption {
+		attempt.hasRefusedPreemption = true
+		job.post(lifecycle.PreemptionRefused{})
+	}
+	if (update.IsServerLeaving || update.IsRunnerLeaving) && !attempt.isLeaving && update.End == nil {
+		if attempt.isLeaving = true; update.IsServerLeaving {
+			job.Evict()
+		} else {
+			job.queue.post(job.leaveRunner)
+		}
 	}
 	if end := update.End; end != nil {
 		job.tokenCount.Add(-int64(attempt.stagedTokenCount)) // They are discarded, or the result's usage counts them.
-		job.queue.post(func() { job.endAttempt(end) })
+		job.queue.post(func() { job.endAttempt(end, attempt.hasOutput) })
 	}
 }
 
@@ -144,21 +159,34 @@ func (attempt *followedAttempt) proposeOutput(update *runner.Update, onApplied f
 		Serial: attempt.serial, Attempt: attempt.number, TokenCount: int(update.TokenCount), Pinned: update.Pinned,
 		Events: update.Events,
 	}
+	if phasetrace.IsEnabled && !attempt.hasOutput && onApplied == nil {
+		phasetrace.Record(job.id, phasetrace.OutputReceived)
+		onApplied = func() { phasetrace.Record(job.id, phasetrace.OutputCommitted) }
+	}
 	if records := attempt.stageParts(update, &fragment); records != nil {
 		job.leader.proposer.addRecords(records, job.getReader(), urgent, onApplied)
 	} else if onApplied == nil {
-		job.leader.proposer.addFragment(fragment, job.getReader(), urgency)
+		var reader string
+		if urgency == urgent { // Only then does the proposer use it, and loading it misses the cache.
+			reader = job.getReader()
+		}
+		job.leader.proposer.addFragment(fragment, reader, urgency)
 	} else {
-		job.leader.proposer.addRecords([]*request.Record{newOutputsRecord(fragment)}, job.getReader(), urgent, onApplied)
+		job.leader.proposer.addRecords(
+			[]*request.Record{newOutputsRecord(fragment)},
+			job.getReader(),
+			urgent,
+			onApplied,
+		)
 	}
-	if job.tokenCount.Add(int64(update.TokenCount)); fragment.Pinned {
-		job.isPinned.Store(true)
-	}
+	job.tokenCount.Add(int64(update.TokenCount))
+	attempt.hasOutput = attempt.hasOutput || len(update.Events) > 0 && !attempt.isStaging
 	attempt.growth.ByteCount.Add(int64(len(update.Events)))
 	attempt.hasStarted = true
 }
 
-func (job *job) endAttempt(end *runner.End) {
+func (job *job) endAttempt(end *runner.End, hasOutput bool) {
+	job.reportServerEvidence(end)
 	if leader := job.leader; end.SupersedingTerm > leader.term {
 		leader.service.options.Node.AdoptTerm(leader.shard, end.SupersedingTerm)
 	}
@@ -175,18 +203,24 @@ func (job *job) endAttempt(end *runner.End) {
 	tokenCount := int(job.tokenCount.Load())
 	job.withheldTokenCount.Store(0)
 	job.tokenCount.Add(int64(end.FinalTokenCount))
-	ended := lifecycle.AttemptEnded{End: end, TokenCount: tokenCount, IsPinned: job.isPinned.Load()}
-	if end.IsContextFull || end.Result.GetFinishReason() == "length" {
-		ended.Context = job.compareContext()
-	}
-	job.step(ended)
+	reservation := job.reservation.Load()
+	job.step(lifecycle.AttemptEnded{
+		End: end, TokenCount: tokenCount, HasOutput: hasOutput,
+		IsServerSuspected: reservation != nil && reservation.IsServerSuspected(),
+	})
 }
+
+// minAcknowledgedBytes is the output that a runner may as well keep, because an acknowledgement costs more.
+const minAcknowledgedBytes = 4 << 10
 
 // acknowledgeOutput lets the runner drop the output that has committed.
 func (job *job) acknowledgeOutput() {
-	if attempt := job.attempt.Load(); attempt != nil {
-		if view, err := attempt.subscription.Read(); err == nil {
-			attempt.handle.Acknowledge(uint64(view.CountReceivedBytes()))
-		}
+	attempt := job.attempt.Load()
+	if attempt == nil || attempt.growth.ByteCount.Load() < attempt.acknowledgedOffset.Load()+minAcknowledgedBytes {
+		return
+	}
+	if view, err := attempt.subscription.Read(); err == nil {
+		attempt.acknowledgedOffset.Store(int64(view.CountReceivedBytes()))
+		attempt.handle.Acknowledge(uint64(view.CountReceivedBytes()))
 	}
 }

@@ -12,7 +12,8 @@ const (
 	// maxUnconfirmedCommitDelay is the silence after which the other replicas replace a leader.
 	maxUnconfirmedCommitDelay = 700 * time.Millisecond
 	// minConfirmationLifetime lets an attempt start on links whose round trip exceeds maxUnconfirmedCommitDelay.
-	minConfirmationLifetime = 100 * time.Millisecond
+	minConfirmationLifetime   = 100 * time.Millisecond
+	confirmationRetryInterval = 5 * time.Millisecond
 )
 
 // leadershipConfirmation is a period in which no successor can have replaced this leader. A majority has answered a
@@ -39,7 +40,7 @@ func (job *job) renewConfirmation(ctx context.Context) bool {
 		if job.leader.confirmLeadership(ctx) == nil {
 			lifetime := max(maxUnconfirmedCommitDelay, time.Since(startTime)+minConfirmationLifetime)
 			job.confirmation.Store(&leadershipConfirmation{startTime, startTime.Add(lifetime)})
-		} else if job.leader.ctx.Err() != nil || !timing.Sleep(ctx, retryInterval) {
+		} else if job.leader.ctx.Err() != nil || !timing.Sleep(ctx, confirmationRetryInterval) {
 			return false
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"lengthwise/internal/base/phasetrace"
+	"lengthwise/internal/base/stack"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/executor/lifecycle"
@@ -19,21 +21,24 @@ type submission struct {
 	onStored func(error)
 }
 
-// storeRequest makes a new request durable on a majority, with its first attempt if server is set.
-func (job *job) storeRequest(server string) {
+// storeRequest makes a new request durable on a majority, with its first attempt if effect has a server.
+func (job *job) storeRequest(effect lifecycle.StoreRequest) {
+	phasetrace.Record(job.id, phasetrace.Admitted)
 	leader, submitted := job.leader, job.submission
 	accept := &request.Accept{
-		Id: submitted.accept.Id, Spec: job.spec, KeyDigest: submitted.accept.KeyDigest,
-		KeyLookupIndex: submitted.accept.KeyLookupIndex, Server: server,
+		Id: submitted.accept.Id, Spec: job.spec, KeyDigest: submitted.accept.KeyDigest, Route: submitted.accept.Route,
+		KeyLookupIndex: submitted.accept.KeyLookupIndex, Server: effect.Server, ProfileId: uint64(effect.Profile),
 	}
-	if job.submission, job.body = nil, job.spec.Body; server != "" {
-		accept.Runner, accept.ContextLength = job.prepareRunner(server), job.findContextLength(server)
+	if job.submission, job.body = nil, job.spec.Body; effect.Server != "" {
+		accept.Runner = job.prepareRunner(effect.Server)
 	}
 	leader.service.workers.Go(func() {
-		subscription, err := job.commitAcceptance(accept)
-		switch {
+		stack.Grow()
+		err := job.commitAcceptance(accept)
+		switch _, isOutdated := errors.AsType[*request.OutdatedRouteError](err); {
 		case err == nil:
-			job.queue.run(func() { job.resume(subscription, newCommittedEvent) })
+		case isOutdated:
+			job.post(lifecycle.NotStored{})
 		case errors.Is(err, bodystore.ErrNotStored):
 			leader.service.options.Logger.Warn("request was not accepted", "id", job.id, "error", err)
 			job.post(lifecycle.NotStored{})
@@ -48,25 +53,43 @@ func (job *job) storeRequest(server string) {
 // that slot, and counts on it for the requests that it has admitted since.
 const maxUploadSlotTime = 2 * time.Second
 
-func (job *job) commitAcceptance(accept *request.Accept) (*store.Subscription, error) {
+// commitAcceptance lets the job go on once the log has its record. The last confirmation of a large body delays only
+// the ID, and overlaps the server's prefill.
+func (job *job) commitAcceptance(accept *request.Accept) error {
 	leader := job.leader
-	var proposalTime time.Time
 	slotTimer := time.AfterFunc(maxUploadSlotTime, func() { job.post(lifecycle.UploadDelayed{}) })
 	defer slotTimer.Stop()
-	err := leader.service.options.Bodies.Commit(leader.ctx, accept.Spec, func(logged *request.Spec) error {
+	waitForClaim := leader.startClaim(accept)
+	return leader.service.options.Bodies.Commit(leader.ctx, accept.Spec, func(logged *request.Spec) error {
+		if err := waitForClaim(); err != nil {
+			return err
+		}
 		if accept.Spec = logged; !slotTimer.Stop() {
 			accept.Server, accept.Runner = "", nil
 		}
-		proposalTime = time.Now()
-		return leader.commit(leader.ctx, &request.Record{Operation: &request.Record_Accept{Accept: accept}}, job.getReader())
+		proposalTime := time.Now()
+		record := &request.Record{Operation: &request.Record_Accept{Accept: accept}}
+		if err := leader.commit(leader.ctx, record, job.getReader()); err != nil {
+			return err
+		}
+		return job.resumeAfterAcceptance(accept, proposalTime)
 	})
+}
+
+func (job *job) resumeAfterAcceptance(accept *request.Accept, proposalTime time.Time) error {
+	err := job.leader.checkAccepted(accept)
 	if err == nil && accept.Server != "" {
 		err = job.confirmLateCommit(proposalTime)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return job.subscribe(math.MaxInt64)
+	phasetrace.Record(job.id, phasetrace.Stored)
+	subscription, err := job.subscribe(math.MaxInt64)
+	if err == nil {
+		job.queue.run(func() { job.resume(subscription, newCommittedEvent) })
+	}
+	return err
 }
 
 // prepareRunner lets the handshake with server overlap the commit of an attempt, and returns that record's runner.
@@ -78,22 +101,10 @@ func (job *job) prepareRunner(server string) *request.Runner {
 	return &request.Runner{Replica: leader.service.name, Term: leader.term}
 }
 
-// contextLengthClusterVersion is the first cluster version in which every replica applies Start.ContextLength.
-const contextLengthClusterVersion = 4
-
-// findContextLength returns Start.ContextLength for an attempt on server.
-func (job *job) findContextLength(server string) uint32 {
-	if job.leader.service.GetClusterVersion() < contextLengthClusterVersion {
-		return 0
-	}
-	return uint32(job.leader.session.CompareContext(job.spec.Model, server).Length)
-}
-
 func (job *job) commitStart(effect lifecycle.CommitStart) {
 	effect.Start.Runner = job.prepareRunner(effect.Start.Server)
-	effect.Start.ContextLength = job.findContextLength(effect.Start.Server)
 	records, proposalTime := []*request.Record{{Operation: &request.Record_Start{Start: effect.Start}}}, time.Now()
-	job.leader.proposer.addRecords(records, job.getReader(), urgency(effect.IsUrgent), func() {
+	job.leader.proposer.addRecords(records, job.getReader(), selectUrgency(effect.IsUrgent), func() {
 		go func() {
 			if job.confirmLateCommit(proposalTime) == nil {
 				job.queue.run(func() { job.stepWithView(newCommittedEvent) })
@@ -104,9 +115,19 @@ func (job *job) commitStart(effect lifecycle.CommitStart) {
 
 func (job *job) commitFinish(effect lifecycle.CommitFinish) {
 	options := &job.leader.service.options
-	effect.Finish.ResultRetention = options.getResultRetention(job.spec).Microseconds()
+	effect.Finish.ResultRetention = job.leader.service.getResultRetention(job.spec).Microseconds()
 	effect.Finish.KeyRetention = options.KeyRetention.Microseconds()
-	job.commit(effect.IsUrgent, listFinalRecords(effect)...)
+	resultUrgency := selectUrgency(effect.IsUrgent)
+	if effect.IsUrgent && effect.Finish.Result.Failure == nil {
+		resultUrgency = computeResultUrgency(job.leader.proposer.measureSince(job.machine.GetView().AcceptClock))
+	}
+	job.commit(resultUrgency, listFinalRecords(effect)...)
+}
+
+// computeResultUrgency lets the result of a reply of the given age share a round, for 0.4% of that age.
+func computeResultUrgency(age time.Duration) urgency {
+	const agePerDelay = 256
+	return urgency((max(age, 0) / agePerDelay).Truncate(time.Millisecond)) // A timer has no finer resolution.
 }
 
 func listFinalRecords(effect lifecycle.CommitFinish) (records []*request.Record) {
@@ -123,8 +144,8 @@ func newOutputsRecord(fragment request.Fragment) *request.Record {
 }
 
 // commit proposes records in one entry. The machine gets Committed once that is applied.
-func (job *job) commit(isUrgent bool, records ...*request.Record) {
-	job.leader.proposer.addRecords(records, job.getReader(), urgency(isUrgent), func() {
+func (job *job) commit(urgency urgency, records ...*request.Record) {
+	job.leader.proposer.addRecords(records, job.getReader(), urgency, func() {
 		job.queue.post(func() { job.stepWithView(newCommittedEvent) })
 	})
 }

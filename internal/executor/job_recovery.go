@@ -25,15 +25,12 @@ const (
 // recoverState reads an inherited request from the local store.
 func (job *job) recoverState(isAttaching bool) {
 	service, view := job.leader.service, job.machine.GetView()
-	waitDuration := lifecycle.MeasureWait(view, job.leader.proposer.readElapsed())
 	service.workers.Go(func() {
 		var releasePermit func()
 		if pool := job.getPool(); pool != nil && !isAttaching && view.TokenCount >= pool.QuantumTokenCount {
 			releasePermit = service.acquireRecoveryPermit(job.ctx)
-		} else if pool != nil && view.TokenCount == 0 {
-			job.waitForProbe(pool, waitDuration)
 		}
-		timeout := operationTimeout
+		timeout := OperationTimeout
 		if pool := job.getPool(); pool != nil {
 			timeout = pool.ResumeTimeout
 		}
@@ -52,16 +49,6 @@ func (job *job) recoverState(isAttaching bool) {
 			job.returnRecoveryPermit()
 		})
 	})
-}
-
-// waitForProbe delays an inherited request, because reasoning that starts before the probe has verified it pins the
-// request for good. A slow probe may use half of what waitDuration has left of max_wait.
-func (job *job) waitForProbe(pool *Pool, waitDuration time.Duration) {
-	const minTimeout = operationTimeout / 2
-	enginePool := pool.EnginePool
-	if !enginePool.WaitForProbe(job.ctx, minTimeout) && enginePool.IsProbingReasoning() {
-		enginePool.WaitForProbe(job.ctx, (pool.MaxWait-waitDuration)/2-minTimeout)
-	}
 }
 
 // acquireRecoveryPermit returns nil if it has waited too long for one.
@@ -83,11 +70,11 @@ func (job *job) returnRecoveryPermit() {
 }
 
 // subscribe keeps the request in memory on the leader. It repeats a failed disk read
-// for operationTimeout, and for repairTimeout while the store repairs a record from a peer.
+// for OperationTimeout, and for repairTimeout while the store repairs a record from a peer.
 func (job *job) subscribe(repairTimeout time.Duration) (*store.Subscription, error) {
 	for start := time.Now(); ; {
 		subscription, err := job.leader.state.SubscribeWithoutPresentation(job.spec.Caller, job.id)
-		isFinal := err == nil || time.Since(start) > operationTimeout && !errors.Is(err, request.ErrUnavailable) ||
+		isFinal := err == nil || time.Since(start) > OperationTimeout && !errors.Is(err, request.ErrUnavailable) ||
 			time.Since(start) > repairTimeout && errors.Is(err, packfile.ErrDamaged)
 		if isFinal {
 			return subscription, err

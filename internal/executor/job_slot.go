@@ -3,11 +3,12 @@ package executor
 import (
 	"time"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
-	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/cellservice"
+	"lengthwise/internal/scheduling/fit"
 )
 
 // buildSlotRequest returns the request as a cell schedules it.
@@ -17,29 +18,24 @@ func (job *job) buildSlotRequest(claim lifecycle.ClaimSlot) cellservice.Job {
 	slotRequest := cellservice.Job{
 		ID:                 job.id,
 		Spec:               view.Spec,
-		Continuable:        claim.CanPreempt,
+		Binding:            fit.Binding{IsBound: view.IsBound(), Profile: profile.ID(view.ProfileId)},
+		IsPinned:           claim.IsPinned,
 		LowPriority:        view.Spec.LowPriority,
 		TokenCount:         view.TokenCount,
 		Started:            view.FirstTokenTime != 0,
 		Age:                now - time.Duration(view.AcceptClock)*time.Microsecond,
 		PreviousServer:     lastAttempt.GetServer(),
+		PreviousProfile:    profile.ID(lastAttempt.GetProfileId()),
 		PreviousStopReason: lastAttempt.GetStopReason(),
 		IsRunning:          claim.IsRunning,
-
-		NeedsLongestContext: job.machine.NeedsLongestContext(),
+		MinContextLength:   job.machine.GetMinContextLength(),
 	}
-	if !claim.IsRunning {
-		slotRequest.Waited = lifecycle.MeasureWait(view, now)
-		if view.Status == request.Status_RUNNING {
-			slotRequest.LostAttempt = lastAttempt
-		}
+	if slotRequest.Waited = lifecycle.MeasureWait(view, now); claim.IsRunning {
+		slotRequest.GrantTokenCount = int(lastAttempt.PrefixTokenCount)
+	} else if view.Status == request.Status_RUNNING {
+		slotRequest.LostAttempt = lastAttempt
 	}
 	return slotRequest
-}
-
-// compareContext applies to the server of the last attempt.
-func (job *job) compareContext() cell.ContextComparison {
-	return job.leader.session.CompareContext(job.spec.Model, job.machine.GetView().GetLastAttempt().Server)
 }
 
 // OnGrant implements cellservice.Claimant.

@@ -13,6 +13,9 @@ const (
 	// unknownModelTimeout is the time for which a leader that lacks a request's model waits for a replica that has it to
 	// take the shard.
 	unknownModelTimeout = 30 * time.Second
+	// lossWaveGap is the time without the loss of a server that ends a wave of losses. A reply waits for that for
+	// maxLossWaveWait at most, because a large pool may never be that quiet.
+	lossWaveGap, maxLossWaveWait = 8 * time.Second, 45 * time.Second
 )
 
 // FindUnknownModel returns the model of a live request, of any shard, that this replica lacks, or "". Such a replica
@@ -49,10 +52,18 @@ func (job *job) checkTimeouts() {
 		job.beginRecovery()
 	case now-time.Duration(view.AcceptClock)*time.Microsecond >= pool.GenerationTimeout:
 		job.step(lifecycle.Aborted{Failure: lifecycle.NewGenerationTimeoutFailure(pool.GenerationTimeout)})
-	case job.machine.IsEndDeferred():
-		job.step(lifecycle.ContextCompared{Context: job.compareContext()})
-	case (state == lifecycle.Waiting || state == lifecycle.Loading) && view.FirstTokenTime != 0 &&
+	case (state == lifecycle.Waiting || state == lifecycle.Loading) && view.FirstTokenTime != 0 && !view.Spec.LowPriority &&
 		now-time.Duration(view.WaitClock)*time.Microsecond >= pool.ResumeTimeout:
 		job.step(lifecycle.Aborted{Failure: lifecycle.NewResumeTimeoutFailure(view.Spec.Model, pool.ResumeTimeout)})
+	case state == lifecycle.Waiting && view.IsBound():
+		job.replaceLostProfile()
+	case job.machine.IsStrandedOnLeavingServer():
+		job.leaveServer()
+	case job.machine.IsAwaitingEndOfLosses():
+		waited := now - time.Duration(view.WaitClock)*time.Microsecond
+		quietDuration := min(waited, time.Since(job.leader.session.GetLastLossTime(view.Spec.Model)))
+		if quietDuration >= lossWaveGap || waited >= maxLossWaveWait {
+			job.step(lifecycle.LossesEnded{})
+		}
 	}
 }

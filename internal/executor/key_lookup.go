@@ -2,120 +2,21 @@ package executor
 
 import (
 	"context"
-	"sync"
-	"time"
 
-	"lengthwise/internal/cluster/replication"
-	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
 )
 
-// kindFindKeys carries concatenated key digests. The reply has one keyState for each. It needs cluster version 3.
-const kindFindKeys transport.Kind = 78
+// KeyState is a leader's answer about one key. The values are part of the peer format.
+type KeyState byte
 
-// keyBatchTimeout bounds the time for which one shard without a majority delays the keys of the others.
-const keyBatchTimeout = time.Second
-
-// keyState is a leader's answer about one key. The values are part of the peer format.
-type keyState byte
-
+// A transport.KindFindKeys call returns one of these for each key.
 const (
-	keyUndecided keyState = iota
-	keyUnused
-	keyUsed
+	KeyUndecided KeyState = iota
+	KeyUnused
+	KeyUsed
 )
 
-// keyBatch is the keys of one kindFindKeys call.
-type keyBatch struct {
-	digests []byte
-	// done is closed once states is set, or has stayed nil because the call failed.
-	done   chan struct{}
-	states []byte
-}
-
-// keyBatcher sends one batch at a time to one replica. An overloaded replica refuses several times as many requests
-// as it accepts, so a command for each refused key would take much of its CPU. See journal/overload.md.
-type keyBatcher struct {
-	mutex     sync.Mutex
-	next      *keyBatch
-	isSending bool
-}
-
-// IsKeyUnused returns true if nothing is stored or pending under caller's idempotency key, so that a refusal may
-// claim it.
-func (service *Service) IsKeyUnused(ctx context.Context, caller, idempotencyKey string) (bool, error) {
-	if _, isID := request.ParseID(idempotencyKey); isID {
-		return false, nil
-	}
-	digest := request.DigestKey(caller, idempotencyKey)
-	shard := digest.Shard(len(service.shards))
-	if service.GetClusterVersion() >= replication.ClusterVersion3 && service.isShardAvailable(shard) {
-		name, _ := service.options.Node.GetLeader(shard)
-		if state := service.findKeyInBatch(ctx, name, digest); state != keyUndecided {
-			return state == keyUnused, nil
-		}
-	}
-	_, isFound, err := service.FindKey(ctx, caller, idempotencyKey)
-	return err == nil && !isFound, err
-}
-
-// FindKey asks the leader for the ID that caller's idempotency key names. A key in ID form names itself.
-func (service *Service) FindKey(ctx context.Context, caller, idempotencyKey string) (request.ID, bool, error) {
-	if id, isID := request.ParseID(idempotencyKey); isID {
-		return id, true, nil
-	}
-	digest := request.DigestKey(caller, idempotencyKey)
-	reply, err := service.runCommand(ctx, &Command{
-		Shard: uint32(digest.Shard(len(service.shards))), Operation: &Command_FindKey{FindKey: digest[:]},
-	})
-	if err != nil || len(reply.Id) == 0 {
-		return request.ID{}, false, err
-	}
-	return request.ID(reply.Id), true, nil
-}
-
-// findKeyInBatch adds digest to the next batch for the replica with the given name.
-func (service *Service) findKeyInBatch(ctx context.Context, name string, digest request.KeyDigest) keyState {
-	value, _ := service.keyBatchers.LoadOrStore(name, &keyBatcher{})
-	batcher := value.(*keyBatcher)
-	batcher.mutex.Lock()
-	if batcher.next == nil {
-		batcher.next = &keyBatch{done: make(chan struct{})}
-	}
-	batch, index := batcher.next, len(batcher.next.digests)/len(digest)
-	batch.digests = append(batch.digests, digest[:]...)
-	if !batcher.isSending {
-		batcher.isSending = true
-		service.workers.Go(func() { service.sendKeyBatches(name, batcher) })
-	}
-	batcher.mutex.Unlock()
-	select {
-	case <-batch.done:
-		if index < len(batch.states) {
-			return keyState(batch.states[index])
-		}
-	case <-ctx.Done():
-	}
-	return keyUndecided
-}
-
-func (service *Service) sendKeyBatches(name string, batcher *keyBatcher) {
-	for {
-		batcher.mutex.Lock()
-		batch := batcher.next
-		batcher.next, batcher.isSending = nil, batch != nil
-		batcher.mutex.Unlock()
-		if batch == nil {
-			return
-		}
-		ctx, cancel := context.WithTimeout(service.ctx, 2*keyBatchTimeout)
-		batch.states, _ = service.options.Transport.Call(ctx, name, kindFindKeys, batch.digests)
-		cancel()
-		close(batch.done)
-	}
-}
-
-// handleFindKeys confirms the leadership of each shard once, after its lookups: a deposed leader may lack a key.
+// handleFindKeys appends a replication.TermReport, with which the caller must confirm each KeyUnused.
 func (service *Service) handleFindKeys(ctx context.Context, _ string, payload []byte) ([]byte, error) {
 	const digestSize = len(request.KeyDigest{})
 	states := make([]byte, len(payload)/digestSize)
@@ -129,29 +30,77 @@ func (service *Service) handleFindKeys(ctx context.Context, _ string, payload []
 			continue
 		}
 		// The batch does not wait for a pending submission. That key stays undecided.
-		unlockKey, err := leader.lockKey(expired, &request.Accept{KeyDigest: digest[:]})
+		lock, err := leader.lockKey(expired, &request.Accept{KeyDigest: digest[:]})
 		if err != nil {
 			continue
 		}
 		record, err := leader.state.FindKey(digest)
-		if unlockKey(); record != nil {
-			states[index] = byte(keyUsed)
-		} else if err == nil {
+		if lock.release(); len(record.GetId()) > 0 {
+			states[index] = byte(KeyUsed)
+		} else if record == nil && err == nil && service.isSoleHome(leader.state.GetKeyLayout(), digest) {
 			absentIndexes[leader] = append(absentIndexes[leader], index)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, keyBatchTimeout)
-	defer cancel()
-	var confirmations sync.WaitGroup
+	terms, err := service.options.Node.ReportTerms(ctx)
 	for leader, indexes := range absentIndexes {
-		confirmations.Go(func() {
-			if leader.confirmLeadership(ctx) == nil {
-				for _, index := range indexes {
-					states[index] = byte(keyUnused)
-				}
+		// The end of a term releases the keys of submissions that a successor may still commit.
+		if terms.GetTerm(leader.shard) == leader.term && leader.ctx.Err() == nil {
+			for _, index := range indexes {
+				states[index] = byte(KeyUnused)
 			}
-		})
+		}
 	}
-	confirmations.Wait()
-	return states, nil
+	return terms.AppendTo(states), err
+}
+
+// isSoleHome reports whether a key is unused if this partition has nothing under it.
+func (service *Service) isSoleHome(layout request.KeyLayout, digest request.KeyDigest) bool {
+	number, hasNumber := service.partitions.GetNumber()
+	return hasNumber && layout.IsSoleHome(number, digest)
+}
+
+// findKey returns the ID of the key's request, or nil if no partition has one. If that depends on another partition,
+// it returns a request.OutdatedRouteError.
+func (leader *leader) findKey(ctx context.Context, digest []byte) ([]byte, error) {
+	status, err := leader.lookUpKey(ctx, digest, "")
+	if err != nil || len(status.Id) > 0 {
+		return status.GetId(), err
+	}
+	if status.Claim != nil || !leader.service.isSoleHome(request.KeyLayout(status.Layout), request.KeyDigest(digest)) {
+		return nil, leader.rejectRoute()
+	}
+	return nil, nil
+}
+
+// lookUpKey seals the shard with layout, waits for a pending submission of the key, and returns the key's status.
+// Afterwards the shard stores the key only for a router whose layout covers the given one.
+func (leader *leader) lookUpKey(ctx context.Context, digest []byte, layout request.KeyLayout) (*request.KeyStatus, error) {
+	if !leader.state.GetKeyLayout().Covers(layout) {
+		if err := leader.commit(ctx, newSealRecord(layout), ""); err != nil {
+			return nil, err
+		}
+	}
+	lock, err := leader.lockKey(ctx, &request.Accept{KeyDigest: digest})
+	if err != nil {
+		return nil, err
+	}
+	record, err := leader.state.FindKey(request.KeyDigest(digest))
+	if lock.release(); err == nil && len(record.GetId()) == 0 { // A deposed leader may lack a key, or have a replaced claim.
+		err = leader.confirmLeadership(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &request.KeyStatus{
+		Id: record.GetId(), Fingerprint: record.GetFingerprint(), Claim: record.GetClaim(),
+		Layout: []byte(leader.state.GetKeyLayout()),
+	}, nil
+}
+
+// checkRoute returns nil if route may store a key that has no request in this shard. claim is the key's, or nil.
+func (leader *leader) checkRoute(route *request.KeyRoute, claim *request.KeyClaim) error {
+	if claim != nil && !route.MayReplace(claim) || !request.KeyLayout(route.GetLayout()).Covers(leader.state.GetKeyLayout()) {
+		return leader.rejectRoute()
+	}
+	return nil
 }

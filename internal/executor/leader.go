@@ -31,6 +31,8 @@ type leader struct {
 	cancel context.CancelCauseFunc
 	// isRecovered is set once every live request of earlier terms has a job.
 	isRecovered atomic.Bool
+	// isSealing is set while a record of sealShards is pending.
+	isSealing atomic.Bool
 	// unloadedByteCount is the sum of that field of the jobs.
 	unloadedByteCount atomic.Int64
 	// done is closed once every job has ended and the session is closed.
@@ -38,8 +40,8 @@ type leader struct {
 
 	mutex sync.Mutex
 	jobs  map[request.ID]*job
-	// keyLocks maps each key or ID that is being submitted to a channel that is closed afterwards.
-	keyLocks map[string]chan struct{}
+	// keyLocks maps each key or ID that is being submitted to its lock.
+	keyLocks map[string]*keyLock
 }
 
 func newLeader(service *Service, shard int, term uint64) *leader {
@@ -54,10 +56,10 @@ func newLeader(service *Service, shard int, term uint64) *leader {
 		},
 		done:     make(chan struct{}),
 		jobs:     map[request.ID]*job{},
-		keyLocks: map[string]chan struct{}{},
+		keyLocks: map[string]*keyLock{},
 	}
 	created.proposer.requestReplication = func(urgency urgency) {
-		service.options.Node.RequestReplication(shard, term, created.proposer, bool(urgency))
+		service.options.Node.RequestReplication(shard, term, created.proposer, time.Duration(urgency))
 	}
 	created.ctx, created.cancel = context.WithCancelCause(context.Background())
 	return created
@@ -66,6 +68,9 @@ func newLeader(service *Service, shard int, term uint64) *leader {
 // run resumes the shard's live requests and returns after the term has ended.
 func (leader *leader) run() {
 	defer close(leader.done)
+	if outage := leader.state.BuildOutage(leader.proposer.clockOrigin); outage != nil {
+		leader.proposer.addRecords([]*request.Record{outage}, "", urgent, nil)
+	}
 	leader.session = leader.service.options.Cells.OpenSession(leader.shard, leader.term)
 	defer leader.session.Close()
 	views := leader.state.ListLive()
@@ -94,7 +99,7 @@ func (leader *leader) inherit(view request.View) {
 	if job.machine = lifecycle.NewInherited(job, view); !leader.addJob(job) {
 		return
 	}
-	if len(view.Spec.BodyChunks) > 0 {
+	if view.Spec.IsBodyChunked() {
 		job.setUnloadedBytes(int64(view.Spec.ChunkedByteCount))
 	}
 	job.queue.start(func() {

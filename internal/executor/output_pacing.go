@@ -51,7 +51,7 @@ func countEventBytes(update *runner.Update) int {
 // whose length the runner's send window bounds.
 func (attempt *followedAttempt) receiveUpdate(update *runner.Update) {
 	if attempt.pacedUpdates == nil {
-		if countEventBytes(update) <= maxUnpacedBytes {
+		if countEventBytes(update) <= maxUnpacedBytes && update.ReplyModel == "" {
 			attempt.handleUpdate(update, nil)
 			return
 		}
@@ -61,12 +61,14 @@ func (attempt *followedAttempt) receiveUpdate(update *runner.Update) {
 		Events: bytes.Clone(update.Events), TokenCount: update.TokenCount, Pinned: update.Pinned,
 		WithheldTokenCount: update.WithheldTokenCount, RefusesPreemption: update.RefusesPreemption, End: update.End,
 		ByteOffset: update.ByteOffset, IsPartial: update.IsPartial, IsPinnedByParts: update.IsPinnedByParts,
+		IsServerLeaving: update.IsServerLeaving, IsRunnerLeaving: update.IsRunnerLeaving, ReplyModel: update.ReplyModel,
 	}
 	attempt.pacedUpdates.post(func() { attempt.paceUpdate(queued) })
 }
 
 // paceUpdate drops update only if the job has ended, and then drops every later one too.
 func (attempt *followedAttempt) paceUpdate(update *runner.Update) {
+	update = attempt.model.filterUpdate(attempt, update)
 	job, byteCount := attempt.job, countEventBytes(update)
 	if job.ctx.Err() != nil {
 		return

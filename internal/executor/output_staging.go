@@ -5,16 +5,9 @@ import (
 	"lengthwise/internal/runner"
 )
 
-// stagingClusterVersion is the first cluster version in which every replica applies Stage records. Below it, the parts
-// of a large output are visible at once, and pin the reply.
-const stagingClusterVersion = 4
-
 // stageParts returns the records that commit update as staged output, or nil if fragment commits by itself. It also
 // removes from fragment a pin that staging makes unnecessary.
 func (attempt *followedAttempt) stageParts(update *runner.Update, fragment *request.Fragment) []*request.Record {
-	if !attempt.canStage {
-		return nil
-	}
 	fragment.Pinned = update.Pinned && !update.IsPinnedByParts
 	stage := func(isComplete bool) *request.Record {
 		return &request.Record{Operation: &request.Record_Stage{Stage: &request.Stage{

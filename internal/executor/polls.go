@@ -13,38 +13,8 @@ const maxPollCommitWait = time.Second
 // pollCommitsPerGracePeriod is the number of a request's status calls that are committed per AbandonAfter, at most.
 const pollCommitsPerGracePeriod = 4
 
-// RecordPoll waits until the shard's leader counts a status call as reading, so that a crash of this replica
-// cannot shorten the request's AbandonAfter. summary is from a preceding Get, and stays valid if no leader answers.
-func (service *Service) RecordPoll(ctx context.Context, summary *request.Summary) {
-	if !summary.IsAbandonable() {
-		return
-	}
-	command := buildPollCommand(summary, service.isPollCommitDue(summary))
-	report := &ReaderReport{Shard: command.Shard, Ids: [][]byte{summary.Id}}
-	service.sendReaderReports(kindPollReport, map[int]*ReaderReport{int(command.Shard): report})
-	_, _ = service.runCommand(ctx, command)
-}
-
-// buildPollCommand returns a command that a leader without Command.Poll reads as the cancellation of no request.
-// Its reply then acknowledges the report that precedes the command.
-func buildPollCommand(summary *request.Summary, isCommitDue bool) *Command {
-	poll := &Poll{Id: summary.Id}
-	if isCommitDue {
-		poll.Serial = summary.Serial
-	}
-	var zeroID request.ID
-	return &Command{
-		Shard: uint32(request.ID(summary.Id).Shard()), Poll: poll, Operation: &Command_Cancel{Cancel: &Cancel{Id: zeroID[:]}},
-	}
-}
-
-func (service *Service) isPollCommitDue(summary *request.Summary) bool {
-	shardClock := time.Since(service.shards[request.ID(summary.Id).Shard()].GetClockOrigin())
-	return !summary.WasPolled || shardClock-time.Duration(summary.PollClock)*time.Microsecond > service.getPollCommitInterval()
-}
-
-// getPollCommitInterval returns the time by which a status call can be newer than Summary.PollClock.
-func (service *Service) getPollCommitInterval() time.Duration {
+// GetPollCommitInterval returns the time by which a status call can be newer than Summary.PollClock.
+func (service *Service) GetPollCommitInterval() time.Duration {
 	return service.options.AbandonAfter / pollCommitsPerGracePeriod
 }
 
@@ -53,7 +23,7 @@ func (service *Service) getPollCommitInterval() time.Duration {
 func (job *job) expireInheritedPoll() {
 	subscribers, service := &job.subscribers, job.leader.service
 	if clock := subscribers.inheritedPollClock; clock != 0 &&
-		job.leader.proposer.measureSince(clock)-service.getPollCommitInterval() > service.options.AbandonAfter {
+		job.leader.proposer.measureSince(clock)-service.GetPollCommitInterval() > service.options.AbandonAfter {
 		subscribers.isPolled, subscribers.inheritedPollClock = false, 0
 	}
 }
@@ -68,8 +38,7 @@ func (leader *leader) recordPoll(ctx context.Context, sender string, poll *Poll)
 	if poll.Serial != 0 {
 		ctx, cancel := context.WithTimeout(ctx, maxPollCommitWait)
 		defer cancel()
-		stop := &request.Stop{Serial: poll.Serial, WasPolled: true}
-		record := &request.Record{Operation: &request.Record_Stop{Stop: stop}}
+		record := &request.Record{Operation: &request.Record_Poll{Poll: &request.Poll{Serial: poll.Serial}}}
 		if err := leader.commit(ctx, record, sender); ctx.Err() == nil {
 			return err
 		}

@@ -1,19 +1,21 @@
 package executor
 
 import (
+	"slices"
 	"time"
 
-	"lengthwise/internal/engine"
+	"lengthwise/internal/catalog"
+	"lengthwise/internal/catalog/profile"
+	"lengthwise/internal/engine/interruption"
 	"lengthwise/internal/executor/lifecycle"
 	"lengthwise/internal/request"
 )
 
 // Pool is what the executor needs to run one model's requests.
 type Pool struct {
-	EnginePool *engine.Pool
 	// MaxWait bounds the time from acceptance to the start.
 	MaxWait time.Duration
-	// MaxAttempts bounds Summary.CountSuspectFailures.
+	// MaxAttempts bounds lifecycle.CountBlamedFailures.
 	MaxAttempts int
 	// MaxCrashCount is lifecycle.Limits.MaxCrashCount.
 	MaxCrashCount int
@@ -21,6 +23,8 @@ type Pool struct {
 	ResumeTimeout, GenerationTimeout time.Duration
 	// QuantumTokenCount is the length up to which a reply counts as short.
 	QuantumTokenCount int
+	// TokenLimit is the servers' token limit as the operator declares it, or the zero value.
+	TokenLimit profile.TokenLimitBound
 }
 
 // getPool returns nil for an inherited request whose model this replica does not know. Such a job starts nothing.
@@ -32,33 +36,24 @@ func (job *job) GetLimits() lifecycle.Limits {
 	if pool == nil {
 		return lifecycle.Limits{}
 	}
+	cells := job.leader.service.options.Cells
 	return lifecycle.Limits{
-		MaxWait: pool.MaxWait, MaxAttemptCount: pool.MaxAttempts, ServerCount: pool.EnginePool.CountServers(),
-		MaxCrashCount: pool.MaxCrashCount,
+		MaxWait: pool.MaxWait, MaxAttemptCount: pool.MaxAttempts, MaxCrashCount: pool.MaxCrashCount,
+		ServerCount: cells.FindPool(job.spec.Model).CountServers(), MaxContextLength: cells.GetMaxContextLength(job.spec.Model),
 	}
 }
 
-// CanPreempt implements lifecycle.Pool.
-func (job *job) CanPreempt(spec *request.Spec) bool {
-	pool := job.getPool()
-	return pool != nil && pool.EnginePool.CanPreempt(spec)
+// mayFailOnLoss reports whether the loss of an attempt ends the request on any active server of its pool.
+func (service *Service) mayFailOnLoss(spec *request.Spec) bool {
+	return slices.ContainsFunc(service.options.Cells.FindPool(spec.Model).ListProfiles(), func(server *catalog.Profile) bool {
+		return server.SlotCount > 0 && interruption.DecideForRequest(server.Profile, spec) == interruption.Fail
+	})
 }
 
-// hasServerForOutput reports whether a server in service may continue the committed output of the running attempt.
-func (job *job) hasServerForOutput() bool {
-	view, _ := job.subscription.Read() // After an error, view has no output, and the job is about to end.
-	pool := job.getPool()
-	return pool == nil || pool.EnginePool.HasServerForOutput(view.Output)
-}
-
-// CanResume implements lifecycle.Pool.
-func (job *job) CanResume(spec *request.Spec, output request.Output) bool {
-	pool := job.getPool()
-	return pool != nil && pool.EnginePool.CanResume(spec, output)
-}
-
-// canRecover reports whether the request would survive the loss of its attempt.
-func (job *job) canRecover() bool {
-	pool := job.getPool()
-	return pool != nil && !job.isPinned.Load() && pool.EnginePool.CanRecover(job.spec)
+// failsOnLoss reports whether a running request would not survive the loss of its attempt. Without a profile, or
+// without a server to continue on, that must be assumed.
+func (service *Service) failsOnLoss(view request.View) bool {
+	server := service.options.Cells.FindPool(view.Spec.Model).FindProfile(profile.ID(view.GetLastAttempt().ProfileId))
+	return view.Pinned || server == nil || server.SlotCount == 0 ||
+		interruption.DecideForRequest(server.Profile, view.Spec) == interruption.Fail
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/request"
 )
 
@@ -27,20 +28,27 @@ const (
 	lateDecayDivisor = 4
 )
 
-// urgency tells who waits for a record.
-type urgency bool
+// urgency is the time for which a record waits for another's round before it starts one.
+type urgency time.Duration
 
 const (
 	// deferred records wait for the next flush of the replication, which takes up to about 50 ms.
-	deferred urgency = false
+	deferred = urgency(replication.UntilFlush)
 	// urgent records start a round.
-	urgent urgency = true
+	urgent urgency = 0
 )
+
+func selectUrgency(isUrgent bool) urgency {
+	if isUrgent {
+		return urgent
+	}
+	return deferred
+}
 
 // proposer is the replication.ProposalSource of one shard leader in one term. It has no timer: its records accumulate
 // until a round takes them. They are applied in the order of the calls, and the applied ones form a prefix.
 type proposer struct {
-	// requestReplication ensures a later call of TakeEntries. It must not block.
+	// requestReplication ensures a call of TakeEntries, possibly before it returns. It must not block.
 	requestReplication func(urgency)
 	clockOrigin        time.Time
 	// isFull is set while the uncommitted proposals exceed maxUnappliedBytes, or isPaused is set.
@@ -49,13 +57,14 @@ type proposer struct {
 	mutex    sync.Mutex
 	batch    batch
 	isPaused bool
-	// entries, readers, isRequested and isUrgent describe what has been added since the last TakeEntries.
-	entries               [][]byte
-	readers               []string
-	isRequested, isUrgent bool
-	lastSequence          uint64
-	lastClock             int64
-	codec                 request.EntryCodec
+	// entries, readers, isRequested and urgency describe what has been added since the last TakeEntries.
+	entries      [][]byte
+	readers      []string
+	isRequested  bool
+	urgency      urgency
+	lastSequence uint64
+	lastClock    int64
+	codec        request.EntryCodec
 	// unapplied lists the proposed batches, oldest first.
 	unapplied          []proposal
 	unappliedByteCount int
@@ -84,7 +93,7 @@ type proposal struct {
 // if leadership is lost, it may never be.
 func (proposer *proposer) addRecords(records []*request.Record, reader string, urgency urgency, onApplied func()) {
 	proposer.mutex.Lock()
-	defer proposer.mutex.Unlock()
+	defer proposer.unlockAndRequestRound(reader, urgency)
 	batch := &proposer.batch
 	if batch.records = append(batch.records, records...); onApplied != nil {
 		batch.onApplied = append(batch.onApplied, onApplied)
@@ -92,13 +101,12 @@ func (proposer *proposer) addRecords(records []*request.Record, reader string, u
 	for _, record := range records {
 		batch.byteCount += record.SizeVT()
 	}
-	proposer.requestRound(reader, urgency)
 }
 
 // addFragment adds output to the batch.
 func (proposer *proposer) addFragment(fragment request.Fragment, reader string, urgency urgency) {
 	proposer.mutex.Lock()
-	defer proposer.mutex.Unlock()
+	defer proposer.unlockAndRequestRound(reader, urgency)
 	batch := &proposer.batch
 	if len(batch.records) == 0 || batch.records[len(batch.records)-1].GetOutputs() == nil {
 		outputs := &request.Outputs{Fragments: proposer.fragmentBuffer}
@@ -107,19 +115,21 @@ func (proposer *proposer) addFragment(fragment request.Fragment, reader string, 
 	}
 	batch.records[len(batch.records)-1].GetOutputs().Append(fragment)
 	batch.byteCount += len(fragment.Events)
-	proposer.requestRound(reader, urgency)
 }
 
-// requestRound follows each addition to the batch.
-func (proposer *proposer) requestRound(reader string, urgency urgency) {
+// unlockAndRequestRound follows each addition to the batch.
+func (proposer *proposer) unlockAndRequestRound(reader string, urgency urgency) {
 	if proposer.batch.byteCount >= fullBatchBytes {
 		proposer.encodeBatch()
 	}
-	if urgency == urgent && reader != "" && !slices.Contains(proposer.readers, reader) {
+	if urgency != deferred && reader != "" && !slices.Contains(proposer.readers, reader) {
 		proposer.readers = append(proposer.readers, reader)
 	}
-	if !proposer.isRequested || urgency == urgent && !proposer.isUrgent {
-		proposer.isRequested, proposer.isUrgent = true, urgency == urgent
+	needsRequest := !proposer.isRequested || urgency < proposer.urgency
+	if needsRequest {
+		proposer.isRequested, proposer.urgency = true, urgency
+	}
+	if proposer.mutex.Unlock(); needsRequest {
 		proposer.requestReplication(urgency)
 	}
 }
@@ -132,7 +142,7 @@ func (proposer *proposer) TakeEntries() (entries [][]byte, readers []string) {
 		proposer.encodeBatch()
 	}
 	entries, readers = proposer.entries, proposer.readers
-	proposer.entries, proposer.readers, proposer.isRequested, proposer.isUrgent = nil, nil, false, false
+	proposer.entries, proposer.readers, proposer.isRequested = nil, nil, false
 	return entries, readers
 }
 
@@ -140,11 +150,12 @@ func (proposer *proposer) TakeEntries() (entries [][]byte, readers []string) {
 // maxAge. Results and keys expire by the applied shard clock, which only entries advance.
 func (proposer *proposer) advanceClock(maxAge time.Duration) {
 	proposer.mutex.Lock()
-	defer proposer.mutex.Unlock()
-	if proposer.measureSince(proposer.lastClock) > maxAge {
-		proposer.encodeBatch()
-		proposer.requestRound("", deferred)
+	if proposer.measureSince(proposer.lastClock) <= maxAge {
+		proposer.mutex.Unlock()
+		return
 	}
+	proposer.encodeBatch()
+	proposer.unlockAndRequestRound("", deferred)
 }
 
 // encodeBatch turns the batch into the next entry. The caller holds mutex.

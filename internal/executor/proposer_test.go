@@ -86,7 +86,7 @@ func TestRoundTakesOneEntryWithTheRecordsInCallOrder(t *testing.T) {
 		if serial%7 == 0 {
 			recorder.addRecord(newStopRecord(serial), "", urgent)
 		} else {
-			recorder.addFragment(request.Fragment{Serial: serial}, "", serial%3 == 0)
+			recorder.addFragment(request.Fragment{Serial: serial}, "", selectUrgency(serial%3 == 0))
 		}
 		if (serial+1)%recordsPerRound == 0 {
 			recorder.runRound()
@@ -187,31 +187,17 @@ func TestSustainedOverloadKeepsCommitDelayBounded(t *testing.T) {
 	})
 }
 
-func TestClosedReaderIsReportedOnce(t *testing.T) {
-	readers := readerSet{counts: map[request.ID]int{}}
-	polled, streaming := request.NewID(1, time.Now()), request.NewID(2, time.Now())
-	readers.adjustCount(streaming, 1)
-	readers.adjustCount(polled, 1)
-	readers.adjustCount(polled, -1)
-	if reports := readers.collectReports(); len(reports) != 2 {
-		t.Errorf("expected reports for shards 1 and 2, actual %v", reports)
-	}
-	if reports := readers.collectReports(); len(reports) != 1 || reports[2] == nil {
-		t.Errorf("expected a report for shard 2 only, actual %v", reports)
-	}
-}
-
 func TestOnlyUrgentRecordsStartARoundAndNameReaders(t *testing.T) {
 	recorder := newRecordingProposer(t)
 	recorder.addFragment(request.Fragment{Serial: 1}, "gw1", deferred)
 	recorder.addRecord(newStopRecord(2), "gw1", deferred)
 	recorder.addFragment(request.Fragment{Serial: 3}, "gw2", urgent)
 	recorder.addRecord(newStopRecord(4), "gw3", urgent)
-	testutil.ExpectEqual(t, "urgency of the requests", "[false true]", fmt.Sprint(recorder.requests))
+	testutil.ExpectEqual(t, "urgency of the requests", fmt.Sprint([]urgency{deferred, urgent}), fmt.Sprint(recorder.requests))
 	testutil.ExpectEqual(t, "readers", "[gw2 gw3]", fmt.Sprint(recorder.runRound()))
 
 	recorder.addRecord(newStopRecord(5), "gw1", deferred)
-	testutil.ExpectEqual(t, "urgency of the requests after the round", "[false]", fmt.Sprint(recorder.requests))
+	testutil.ExpectEqual(t, "urgency of the requests after the round", fmt.Sprint([]urgency{deferred}), fmt.Sprint(recorder.requests))
 	testutil.ExpectEqual(t, "readers of a deferred record", 0, len(recorder.runRound()))
 }
 
@@ -240,4 +226,12 @@ func TestWithheldOutputSharesEntryWithResult(t *testing.T) {
 		entries := recorder.listEntries()
 		testutil.ExpectEqual(t, "one entry with two records", true, len(entries) == 1 && len(entries[0].Records) == 2)
 	})
+}
+
+func TestResultWaitsForASmallPartOfTheReplysAge(t *testing.T) {
+	for age, expected := range map[time.Duration]time.Duration{
+		-time.Second: 0, 200 * time.Millisecond: 0, 700 * time.Millisecond: 2 * time.Millisecond, 4 * time.Second: 15 * time.Millisecond,
+	} {
+		testutil.ExpectEqual(t, fmt.Sprint("delay at age ", age), expected, time.Duration(computeResultUrgency(age)))
+	}
 }

@@ -15,15 +15,19 @@ var (
 		Cause: "draining", RetryAfter: 2 * time.Second,
 		Reason: "the replica that would run it is shutting down, and it cannot be continued on another",
 	}
+	errPartitionDraining = &request.RefusedError{
+		Cause: "draining", Reason: "the partition that has the model's servers is being drained", RetryAfter: 2 * time.Second,
+	}
 	errFileLimit = &request.RefusedError{
 		Cause: "open_files", Reason: "gateway is near its limit of open files", RetryAfter: 2 * time.Second,
-	}
-	errProbing = &request.RefusedError{
-		Cause: "probing", Reason: "no server has answered the continuation probe yet", RetryAfter: time.Second,
 	}
 	errLiveMemory = &request.RefusedError{
 		Cause: "live_memory_full", RetryAfter: 2 * time.Second,
 		Reason: "the gateway replica that would run it has reached limits.max_live_bytes",
+	}
+	errNoSpareMemory = &request.RefusedError{
+		Cause: request.CauseNoSpareSlot, RetryAfter: 30 * time.Second,
+		Reason: "low-priority requests may use only half of limits.max_live_bytes",
 	}
 	errBacklog = &request.RefusedError{
 		Cause: "replication_backlog", RetryAfter: time.Second,

@@ -1,7 +1,6 @@
-// Package executor runs requests. On every replica it routes client operations
-// to the shard leaders and reads from the local store. On a shard's leader it
-// admits each request, and drives its lifecycle: it obtains slots from the
-// cells, has runners run the attempts, and proposes their records.
+// Package executor runs the requests of the shards that a replica leads. It executes
+// the commands of the routers, admits each request, and drives its lifecycle: it obtains
+// slots from the cells, has runners run the attempts, and proposes their records.
 //
 // Nothing reaches a server or a client before its record is committed. A new leader
 // attaches to the attempts that the log shows as open. Preemption and the loss of a
@@ -24,10 +23,12 @@ import (
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cellservice"
@@ -41,14 +42,7 @@ const (
 	maxClockStep = 30 * time.Second
 )
 
-const (
-	kindCommand transport.Kind = 64 + iota
-	kindReaderReport
-	kindDiskFull
-	// Cluster version 2 used the next two kinds.
-)
-
-// monitorInterval bounds the time that a stream outlives its replica's contact with the shard.
+// monitorInterval is the period of the checks of disks, load and clocks.
 const monitorInterval = 100 * time.Millisecond
 
 // clockStepsPerRetention is the number of entries per ResultRetention with which an idle shard advances its clock.
@@ -64,44 +58,52 @@ type Options struct {
 	Runners   *runner.Directory
 	// Descriptors is the budget that the local runner charges.
 	Descriptors *descriptor.Budget
-	// Gate admits the submissions that other replicas forward. Nil admits all.
+	// Gate admits the submissions that other replicas forward, and is told the accepted load. Nil admits all.
 	Gate *overload.Gate
 	// MaxLiveBytes bounds the live requests of the shards that this replica leads. The default is 512 MiB.
 	MaxLiveBytes int64
 	// GetPool returns nil for an unknown model.
 	GetPool func(model string) *Pool
+	// ReportReply receives what a reply has shown about its server: a model's name or "", and a bound. It must not block.
+	ReportReply func(model, serverURL, name string, limit profile.TokenLimitBound)
+	// GetEnginePool returns the client of a model that GetPool knows.
+	GetEnginePool func(model string) *engine.Pool
+	// RecordForwardedCall receives each embedding or rerank call that has a result.
+	RecordForwardedCall func(*request.Summary)
 	// ResultRetention and KeyRetention are counted from the end of a request.
 	ResultRetention time.Duration
 	KeyRetention    time.Duration
+	// ResponseRetention replaces ResultRetention for a request with Spec.KeepsBody.
+	ResponseRetention time.Duration
 	// AbandonAfter is the time without a reader after which a request with no key is cancelled.
 	AbandonAfter time.Duration
 	Logger       *slog.Logger
 }
 
-// Service is one replica's executor. It implements api.Backend and replication.LeadershipObserver.
+// Service is one replica's executor. It implements replication.LeadershipObserver.
 type Service struct {
-	options   Options
-	name      string
-	startTime time.Time
-	shards    []*store.Shard
+	// responseRetention is 0 before SetResponseRetention.
+	responseRetention atomic.Int64
+
+	options Options
+	name    string
+	shards  []*store.Shard
 	// leaders holds each shard's most recent local leader, which may have been deposed.
 	leaders     []atomic.Pointer[leader]
-	readers     readerSet
-	retries     retryState
+	readerCount atomic.Int64
 	disks       diskTracker
+	cpus        cpuTracker
 	liveMemory  overload.Budget
 	outputPacer outputPacer
 	bodyGate    bodyGate
 	// isolationTime is when the connections to a majority were last lost or restored, or nil.
-	isolationTime atomic.Pointer[time.Time]
-	// keyBatchers maps a replica to its *keyBatcher.
-	keyBatchers sync.Map
-	// bulkPermits maps a peer to the *semaphore.Weighted of the large submissions that are forwarded to it.
-	bulkPermits     sync.Map
+	isolationTime   atomic.Pointer[time.Time]
 	recoveryPermits *semaphore.Weighted
-	ctx             context.Context
-	stop            context.CancelFunc
-	workers         sync.WaitGroup
+	// partitions is nil in a cluster without partitions.
+	partitions Partitions
+	ctx        context.Context
+	stop       context.CancelFunc
+	workers    sync.WaitGroup
 
 	failures chan error
 }
@@ -111,12 +113,11 @@ func New(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	shards := options.Store.GetShards()
 	service := &Service{
-		options:   options,
-		name:      options.Transport.GetName(),
-		startTime: time.Now(),
-		shards:    shards,
-		failures:  make(chan error, 1),
-		leaders:   make([]atomic.Pointer[leader], len(shards)),
+		options:  options,
+		name:     options.Transport.GetName(),
+		shards:   shards,
+		failures: make(chan error, 1),
+		leaders:  make([]atomic.Pointer[leader], len(shards)),
 
 		recoveryPermits: semaphore.NewWeighted(maxLongRecoveryCount),
 		outputPacer:     newOutputPacer(),
@@ -124,15 +125,16 @@ func New(options Options) *Service {
 	service.liveMemory.Limit = cmp.Or(options.MaxLiveBytes, overload.DefaultLiveBytes)
 	service.liveMemory.GetOtherBytes = service.sumLiveBytes
 	service.disks.reports = map[string]diskReport{}
-	options.Transport.HandleCall(kindCommand, service.handleCommand)
-	options.Transport.HandleCall(kindFindKeys, service.handleFindKeys)
-	options.Transport.HandleMessage(kindDiskFull, service.disks.handleReport)
+	service.cpus.reportTimes = map[string]time.Time{}
+	options.Transport.HandleCall(transport.KindCommand, service.handleCommand)
+	options.Transport.HandleCall(transport.KindFindKeys, service.handleFindKeys)
+	options.Transport.HandleMessage(transport.KindDiskFull, service.disks.handleReport)
+	options.Transport.HandleMessage(transport.KindCPUOverload, service.cpus.handleReport)
 	options.Transport.WatchPeers(service.recordIsolation)
 
 	ctx, stop := context.WithCancel(context.Background())
 	service.ctx, service.stop = ctx, stop
 	service.startReaderTracking(ctx)
-	service.startRetryTracking(ctx)
 	service.workers.Go(func() { service.runMonitor(ctx) })
 	service.workers.Go(func() { timing.RunPeriodically(ctx, timeoutCheckInterval, service.checkJobTimeouts) })
 	return service
@@ -192,23 +194,12 @@ func (service *Service) listLeaders(yield func(*leader) bool) {
 	}
 }
 
-// IsTransferSafe reports whether every generation of shard would survive a leader change. From cluster
-// version 3 on the successor attaches to all of them. An earlier release can only continue them.
-func (service *Service) IsTransferSafe(shard int) bool {
-	isSafe := true
-	if leader := service.getLeader(shard); leader != nil && service.GetClusterVersion() < replication.ClusterVersion3 {
-		leader.visitJobs(func(job *job) { isSafe = isSafe && job.canRecover() })
-	}
-	return isSafe
-}
-
 // HasUnrecoverableRequest reports whether a running request of any shard, submitted until latestTime, would not survive
 // the loss of its attempt.
 func (service *Service) HasUnrecoverableRequest(latestTime time.Time) bool {
 	isUnrecoverable := func(view request.View) bool {
-		pool := service.options.GetPool(view.Spec.Model)
 		return view.Status == request.Status_RUNNING && !request.ID(view.Id).Time().After(latestTime) &&
-			(view.Pinned || pool != nil && !pool.EnginePool.CanRecover(view.Spec))
+			service.failsOnLoss(view)
 	}
 	return slices.ContainsFunc(service.shards, func(shard *store.Shard) bool {
 		return slices.ContainsFunc(shard.ListLive(), isUnrecoverable)
@@ -243,23 +234,24 @@ func (service *Service) CheckRoutable() error {
 		return errDiskFull
 	}
 	if service.options.Node.IsBeingRemoved() {
-		return errBeingRemoved
+		return ErrBeingRemoved
 	}
 	for shard := range service.shards {
 		if !service.options.Node.IsCurrent(shard) {
-			return fmt.Errorf("shard %d: %w", shard, errNotCurrent)
+			return fmt.Errorf("shard %d: %w", shard, ErrNotCurrent)
 		}
 	}
 	return service.options.Bodies.CheckReady()
 }
 
 func (service *Service) runMonitor(ctx context.Context) {
+	var isOverBudget bool
 	timing.RunPeriodically(ctx, monitorInterval, func() {
-		service.abortStaleStreams()
 		service.advanceIdleClocks()
-		service.limitOutputGrowth()
+		isOverBudget = service.limitOutputGrowth(isOverBudget)
 		service.admitWaitingBodies()
 		service.exchangeDiskReports()
+		service.exchangeStreamLoad()
 	})
 }
 
@@ -267,18 +259,9 @@ func (service *Service) advanceIdleClocks() {
 	for leader := range service.listLeaders {
 		step := minClockStep
 		if !leader.state.HasUnexpiredResults() {
-			step = min(max(service.options.ResultRetention/clockStepsPerRetention, minClockStep), maxClockStep)
+			step = min(max(min(service.options.ResultRetention, service.options.ResponseRetention)/clockStepsPerRetention, minClockStep), maxClockStep)
 		}
 		leader.proposer.advanceClock(step)
-	}
-}
-
-// abortStaleStreams wakes the subscriptions of shards that this replica no longer follows, whose Read then fails.
-func (service *Service) abortStaleStreams() {
-	for index, shard := range service.shards {
-		if !service.options.Node.IsCurrent(index) {
-			shard.WakeSubscribers()
-		}
 	}
 }
 
@@ -288,14 +271,23 @@ func (service *Service) Close() {
 	service.workers.Wait()
 }
 
-func (options *Options) getResultRetention(spec *request.Spec) time.Duration {
-	if spec.Transient {
+// SetResponseRetention lowers Options.ResponseRetention for the Responses that end from now on.
+func (service *Service) SetResponseRetention(retention time.Duration) {
+	service.responseRetention.Store(int64(retention))
+}
+
+func (service *Service) getResultRetention(spec *request.Spec) time.Duration {
+	switch options := &service.options; {
+	case spec.Transient:
 		return min(options.ResultRetention, transientRetention)
+	case spec.KeepsBody:
+		return cmp.Or(time.Duration(service.responseRetention.Load()), options.ResponseRetention)
+	default:
+		return options.ResultRetention
 	}
-	return options.ResultRetention
 }
 
 // WaitUntilBodiesReplicated returns once a majority of the voters has every accepted body. It precedes a membership change.
 func (service *Service) WaitUntilBodiesReplicated(ctx context.Context) error {
-	return wrapUnavailable(service.options.Bodies.WaitUntilReplicated(ctx))
+	return request.WrapUnavailable(service.options.Bodies.WaitUntilReplicated(ctx))
 }

@@ -5,8 +5,10 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/admin/dashboard"
+	"lengthwise/internal/backup"
 	"lengthwise/internal/base/version"
 	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/engine/interruption"
 	"lengthwise/internal/request"
 	"lengthwise/internal/telemetry"
 )
@@ -28,10 +30,14 @@ func (replica *replica) startTelemetry() error {
 }
 
 // recordProgress is the store's Options.OnProgress. Every replica applies every record, so only the shard's leader
-// passes it to the recorder.
+// adds it to the statistics that are summed over the replicas.
 func (replica *replica) recordProgress(progress store.Progress) {
 	replica.pools.recordProgress(progress)
 	summary, spec := progress.Summary, progress.Summary.Spec
+	if progress.IsAcceptance() {
+		replica.bodies.RecordAcceptance(request.ID(summary.Id).Shard(), spec)
+	}
+	replica.recorder.RecordLoad(summary, progress.FromTokenCount, progress.TokenCount)
 	switch {
 	case !replica.isLeader(request.ID(summary.Id).Shard()):
 	case summary.IsFinished():
@@ -41,17 +47,19 @@ func (replica *replica) recordProgress(progress store.Progress) {
 		}
 	case progress.IsAcceptance():
 		replica.recorder.RecordAcceptance(spec, replica.FindPinCause(spec))
-	default:
-		replica.recorder.RecordGrowth(spec, progress.FromTokenCount, progress.TokenCount)
 	}
 }
 
-// FindPinCause implements admin.Replica.
-func (replica *replica) FindPinCause(spec *request.Spec) string {
-	if found := replica.pools.findPool(spec.Model); found != nil {
-		return found.enginePool.FindPinCause(spec)
+// FindPinCause implements admin.Replica. A request counts as pinned only if no profile with a server preempts it.
+func (replica *replica) FindPinCause(spec *request.Spec) (cause string) {
+	for _, listed := range replica.catalog.GetCatalog().FindPool(spec.Model).ListProfiles() {
+		if listed.ServerCount > 0 {
+			if cause = interruption.NewRules(listed.Profile, spec).GetObstacle(); cause == "" {
+				break
+			}
+		}
 	}
-	return ""
+	return cause
 }
 
 func (replica *replica) isLeader(shard int) bool {
@@ -74,11 +82,25 @@ func (replica *replica) startAdminAPI() error {
 		Node:      replica.node,
 		Store:     replica.store,
 		Bodies:    replica.bodies,
+		Catalog:   replica.catalog,
 		Cells:     replica.cells,
 		Executor:  replica.executor,
+		Router:    replica.router,
+		Frontends: replica.frontends,
 		ClientAPI: replica.clientAPI,
 		Recorder:  replica.recorder,
 		Registry:  replica.registry,
+
+		Backup: backup.Source{
+			Node: replica.node, Store: replica.store, Bodies: replica.bodies,
+			FS: replica.directory.fs, Directory: replica.directory.getReplicaPath(""),
+		},
+
+		Partitions: replica.partitions,
+		Links:      replica.links,
+
+		Registrations:         replica.startRegistrationRelay(),
+		GetRegistrationTokens: func() []string { return replica.reloads.credentials.Load().registrationTokens },
 
 		MaxConnections: replica.options.Descriptors.GetAdminLimit(),
 	})

@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"lengthwise/internal/cluster/bodystore"
+	"lengthwise/internal/cluster/datadirectory"
 	"lengthwise/internal/request"
 )
 
-const bodyDirectoryName = "bodies"
-
 func (replica *replica) openBodies() (err error) {
 	options := replica.options.Bodies
-	options.Directory, options.FS = replica.directory.getReplicaPath(bodyDirectoryName), replica.directory.fs
+	options.Directory, options.FS = replica.directory.getReplicaPath(datadirectory.Bodies), replica.directory.fs
 	options.Transport, options.Cluster, options.Logger = replica.transport, replica.node, replica.options.Logger
 	for _, shard := range replica.store.GetShards() {
 		options.Shards = append(options.Shards, shard)

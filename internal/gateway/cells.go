@@ -1,16 +1,19 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"time"
 
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/engine/health"
 	"lengthwise/internal/scheduling/capacity"
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/cellservice"
 )
+
+var errServerReplaced = errors.New("another process answers at the address")
 
 func (replica *replica) newCellService() *cellservice.Service {
 	return cellservice.New(cellservice.Options{
@@ -20,9 +23,12 @@ func (replica *replica) newCellService() *cellservice.Service {
 		GetLeader:           replica.node.GetLeader,
 		CheckServer:         replica.checkServer,
 		IsReachable:         replica.isServerReachable,
+		IsReceivingFrom:     replica.runners.IsReceivingFrom,
 		PingHost:            replica.pingHost,
 		WarmConnection:      replica.runners.Warm,
 		HasDetachedAttempts: replica.runners.HasDetachedAttempts,
+		ReportOutage:        func(model, url string, epoch uint64) { replica.catalog.ReportOutage(model, url, epoch) },
+		ReportMismatch:      func(model, url string) { replica.catalog.ReportMismatch(model, url) },
 		MapZones:            replica.MapZones,
 		LoadViewDelay:       replica.config.Scheduler.LoadViewDelay,
 		Logger:              replica.options.Logger,
@@ -36,21 +42,21 @@ func (replica *replica) checkServer(ctx context.Context, model string, check cel
 		return checkGeneration(ctx, enginePool, check)
 	}
 	checker, source := enginePool.GetChecker(), health.LoadSource(check.LoadSource)
-	result := cell.CheckResult{Server: check.Server, CannotContinue: !enginePool.CanContinueOn(check.Server)}
-	deadline, _ := ctx.Deadline()
-	loadContext, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+	result := cell.CheckResult{Server: check.Server}
+	loadContext, cancel := timing.WithScheduledTimeout(ctx, cmp.Or(check.Timeout, cell.CheckTimeout)/2)
 	defer cancel()
-	if check.NeedsContextLength {
-		result.ContextLength, result.HasListingFailed = checker.FetchContextLength(loadContext, check.Server)
-	}
 	result.IsIdle = check.NeedsIdleness && checker.IsIdle(loadContext, check.Server)
-	if check.NeedsLoad {
+	// A batch of inputs need not fit into a KV cache at once.
+	if check.NeedsLoad && !replica.pools.findPool(model).config.Load().GetEndpoint().IsForwarded() {
 		if load := checker.FetchLoad(loadContext, check.Server, source); load.Source != "" {
 			source = load.Source
 			result.TokenCapacity, result.UsedTokenCount, result.LoadSource = load.TokenCapacity, load.UsedTokenCount, string(source)
 		}
 	}
 	err := checker.CheckHealth(ctx, check.Server, source)
+	if err == nil && check.NeedsIdentity {
+		err = replica.checkIdentity(ctx, model, check.Server)
+	}
 	switch {
 	case err == nil:
 		return result
@@ -58,20 +64,30 @@ func (replica *replica) checkServer(ctx context.Context, model string, check cel
 		result.Status = capacity.CheckUnanswered
 	case errors.Is(err, health.ErrUnreachable):
 		result.Status = capacity.CheckUnreachable
-		enginePool.ReportServerDown(check.Server)
 	case errors.Is(err, health.ErrUnanswered):
 		result.Status = capacity.CheckUnanswered
 	default:
 		result.Status = capacity.CheckFailed
-		enginePool.ReportServerDown(check.Server)
 	}
 	result.Cause = err.Error()
 	return result
 }
 
+// checkIdentity fails if another process than the described one answers at url.
+func (replica *replica) checkIdentity(ctx context.Context, model, url string) error {
+	server := replica.findServer(model, url)
+	identity, err := replica.pools.findPool(model).prober.Identify(ctx, url)
+	if err != nil || server == nil || server.Process.Identity.Matches(identity) {
+		return nil // A busy engine may answer late, and each connection verifies its server too.
+	}
+	replica.catalog.ReportOutage(model, url, server.Epoch)
+	return errServerReplaced
+}
+
 func checkGeneration(ctx context.Context, enginePool *engine.Pool, check cell.Check) cell.CheckResult {
 	result := cell.CheckResult{Server: check.Server, IsGeneration: true}
-	if err := enginePool.CheckGeneration(ctx, check.Server, check.GenerationTokenCount); errors.Is(err, engine.ErrGenerationUnanswered) {
+	err := enginePool.CheckGeneration(ctx, check.Server, check.GenerationTokenCount, cmp.Or(check.Timeout, cell.CheckTimeout))
+	if errors.Is(err, engine.ErrGenerationUnanswered) {
 		result.Status, result.Cause = capacity.CheckUnanswered, err.Error()
 	} else if err != nil {
 		result.Status, result.Cause = capacity.CheckFailed, err.Error()

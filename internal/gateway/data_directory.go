@@ -10,13 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/cluster/datadirectory"
 )
 
 const (
-	logDirectoryName   = "log"
-	stateDirectoryName = "state"
-	// replicaDirectoryName holds the log and the state, so that one rename discards both.
-	replicaDirectoryName = "replica"
 	// corruptDirectoryName holds the most recently discarded replica directory, for inspection.
 	corruptDirectoryName = "corrupt"
 	// keptBodyDirectoryName holds the body store while the rest is discarded.
@@ -32,11 +29,11 @@ type dataDirectory struct {
 }
 
 func (directory dataDirectory) getReplicaPath(name string) string {
-	return directory.fs.PathJoin(directory.path, replicaDirectoryName, name)
+	return directory.fs.PathJoin(directory.path, datadirectory.Replica, name)
 }
 
 func (directory dataDirectory) getPredictorPath(model string) string {
-	return directory.getReplicaPath("predictor-" + url.PathEscape(model))
+	return directory.getReplicaPath(datadirectory.PredictorPrefix + url.PathEscape(model))
 }
 
 func (directory dataDirectory) hasQuarantinedData() bool {
@@ -50,7 +47,7 @@ func (directory dataDirectory) quarantine() error {
 	corruptPath := directory.fs.PathJoin(directory.path, corruptDirectoryName)
 	err := directory.fs.RemoveAll(corruptPath)
 	if err == nil {
-		err = directory.moveIfPresent(directory.getReplicaPath(bodyDirectoryName), directory.getKeptBodyPath())
+		err = directory.moveIfPresent(directory.getReplicaPath(datadirectory.Bodies), directory.getKeptBodyPath())
 	}
 	if err == nil {
 		err = directory.moveIfPresent(directory.getReplicaPath(""), corruptPath)
@@ -68,7 +65,7 @@ func (directory dataDirectory) getKeptBodyPath() string {
 
 // restoreBodies completes a quarantine, also one that a crash has interrupted.
 func (directory dataDirectory) restoreBodies() error {
-	return directory.moveIfPresent(directory.getKeptBodyPath(), directory.getReplicaPath(bodyDirectoryName))
+	return directory.moveIfPresent(directory.getKeptBodyPath(), directory.getReplicaPath(datadirectory.Bodies))
 }
 
 // moveIfPresent durably renames sourcePath, if that exists.

@@ -18,7 +18,8 @@ import (
 
 // A damaged log or index can only be replaced as a whole. A replica does that only once the peers with intact data
 // intersect every majority, so that one of them has each entry that this replica acknowledged. It reports its own
-// data as damaged before it asks, so two replicas cannot each rely on the other. See journal/damaged-data.md.
+// data as damaged before it asks, so two replicas cannot each rely on the other. A recovering peer is not intact,
+// because its disk may be an old copy. See journal/damaged-data.md.
 
 const (
 	dataReportTimeout  = 3 * time.Second
@@ -29,11 +30,13 @@ const (
 
 var errPeersHoldData = fmt.Errorf("%w, and the other replicas hold the data", database.ErrCorrupt)
 
-// dataReport is the JSON content of a kindDataReport stream.
+// dataReport is the JSON content of a transport.KindDataReport stream.
 type dataReport struct {
-	IsIntact bool     `json:"intact"`
-	Voters   []string `json:"voters"`
-	// Revision and VoterSets are those of replication.LogState. Earlier releases omit them.
+	IsIntact bool `json:"intact"`
+	// IsRecovering means that the peer has found no damage, and is intact once it has recovered.
+	IsRecovering bool     `json:"recovering"`
+	Voters       []string `json:"voters"`
+	// Revision and VoterSets are those of replication.LogState.
 	Revision  uint64     `json:"revision"`
 	VoterSets [][]string `json:"voter_sets"`
 	// PeerAddresses includes members that the asking replica's configuration may lack.
@@ -49,10 +52,9 @@ func runUntilDiscard(ctx context.Context, options *Options, directory dataDirect
 			return err
 		}
 		directory.isDamaged.Store(true)
-		stopped := &replica{options: *options, config: options.Config}
-		stopped.reloads.config.Store(options.Config)
-		if err := stopped.loadIdentity(); err != nil {
-			return err
+		stopped, identityError := newStoppedReplica(options)
+		if identityError != nil {
+			return identityError
 		}
 		if stopped.waitUntilPeersHoldData(ctx, err) {
 			return err
@@ -61,6 +63,13 @@ func runUntilDiscard(ctx context.Context, options *Options, directory dataDirect
 			return nil
 		}
 	}
+}
+
+// newStoppedReplica returns a replica that has only its configuration, addresses and credentials.
+func newStoppedReplica(options *Options) (*replica, error) {
+	stopped := &replica{options: *options, config: options.Config}
+	stopped.reloads.config.Store(options.Config)
+	return stopped, stopped.loadIdentity()
 }
 
 // monitorDamage keeps the replica running on a damaged index until the peers are known to hold the data.
@@ -83,30 +92,36 @@ func (replica *replica) monitorDamage(ctx context.Context) {
 // waitUntilPeersHoldData returns false, and logs what the operator can do, after reopenInterval.
 func (replica *replica) waitUntilPeersHoldData(ctx context.Context, damage error) bool {
 	addresses := map[string]string{}
-	for _, member := range replica.getConfig().Replicas {
+	for _, member := range replica.listPeers() {
 		addresses[member.Name] = member.Peer
 	}
-	var intact []string
+	var intact, recovering []string
 	for startTime := time.Now(); time.Since(startTime) < reopenInterval; {
 		reports := replica.fetchDataReports(ctx, addresses)
-		maps.DeleteFunc(reports, func(_ string, report dataReport) bool { return !report.IsIntact })
-		if intersectsEveryMajority(reports) {
-			return true
-		}
-		for _, report := range reports {
+		recovering = nil
+		for peerName, report := range reports {
+			if report.IsRecovering {
+				recovering = append(recovering, peerName)
+			}
 			for name, address := range report.PeerAddresses {
 				if addresses[name] == "" {
 					addresses[name] = address
 				}
 			}
 		}
+		maps.DeleteFunc(reports, func(_ string, report dataReport) bool { return !report.IsIntact })
+		if intersectsEveryMajority(reports) {
+			return true
+		}
 		if intact = slices.Sorted(maps.Keys(reports)); !timing.Sleep(ctx, dataReportInterval) {
 			return false
 		}
 	}
+	slices.Sort(recovering)
 	replica.options.Logger.Error("the data directory is damaged, and is kept because too few replicas have intact "+
-		"data; start the other replicas, or see docs/damaged-data.md",
-		"intact_replicas", intact, "error", damage)
+		"data; start the other replicas, run `lengthwise replica release` if the recovering ones wait and none of "+
+		"them is on an old copy of its data, or see docs/damaged-data.md",
+		"intact_replicas", intact, "recovering_replicas", recovering, "error", damage)
 	return false
 }
 
@@ -153,7 +168,7 @@ func (replica *replica) fetchDataReports(ctx context.Context, addresses map[stri
 	)
 	for name := range addresses {
 		fetches.Go(func() {
-			stream, err := dialer.OpenStream(ctx, name, kindDataReport) // It refuses this replica's own name.
+			stream, err := dialer.OpenStream(ctx, name, transport.KindDataReport) // It refuses this replica's own name.
 			if err != nil {
 				return
 			}
@@ -182,7 +197,9 @@ func (replica *replica) sendDataReport(_ string, stream net.Conn) {
 	for _, member := range replica.node.GetMembers() {
 		report.PeerAddresses[member.Name] = member.PeerAddress
 	}
-	report.IsIntact = state.IsInitialized && !replica.directory.isDamaged.Load()
+	if !replica.directory.isDamaged.Load() {
+		report.IsIntact, report.IsRecovering = state.IsRecovered, !state.IsRecovered
+	}
 	_ = stream.SetDeadline(time.Now().Add(dataReportTimeout)) // A closed stream also fails the write.
 	_ = json.NewEncoder(stream).Encode(report)                // The peer asks again.
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lengthwise/internal/admin"
+	"lengthwise/internal/catalog/source"
 	"lengthwise/internal/config"
 	"lengthwise/internal/testing/memnet"
 )
@@ -27,7 +28,7 @@ pools: [{model: sim, slots: 4, continuation: prefill, servers_dns: "http://engin
 `
 
 // startReplica runs a replica on an in-memory network and returns a client on that network.
-func startReplica(t *testing.T, lookupHost config.LookupHost) *http.Client {
+func startReplica(t *testing.T, lookupHost source.LookupHost) *http.Client {
 	parsed, err := config.Parse("lengthwise.yaml", []byte(discoveryConfig))
 	if err != nil {
 		t.Fatal(err)
@@ -49,7 +50,7 @@ func startReplica(t *testing.T, lookupHost config.LookupHost) *http.Client {
 
 func expectServers(t *testing.T, client *http.Client, expected ...string) {
 	t.Helper()
-	time.Sleep(2 * discoveryInterval)
+	time.Sleep(2 * time.Second)
 	response, err := client.Get("http://localhost:3/admin/v1/status")
 	if err != nil {
 		t.Fatal(err)
@@ -93,7 +94,7 @@ func TestServersFollowDNS(t *testing.T) {
 
 		// A live change does not wait for a resolver that hangs.
 		answer.Store(new("timeout"))
-		time.Sleep(discoveryInterval)
+		time.Sleep(source.PollInterval)
 		response, err := client.Post("http://localhost:3/admin/v1/settings", "application/json", strings.NewReader(`{"remove_servers":["`+second+`"]}`))
 		if err != nil {
 			t.Fatal(err)

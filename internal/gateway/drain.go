@@ -5,14 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"lengthwise/internal/api"
 	"lengthwise/internal/cluster/transport"
 )
 
 const drainPollInterval = 10 * time.Millisecond
 
 const (
-	// maxListenerDelay bounds listenerDeadline, because idle connections keep the listener open.
-	maxListenerDelay = 5 * time.Second
 	maxTransferDelay = 5 * time.Second
 	// refusalTimeout is the partition that a pinned reply survives.
 	refusalTimeout = 5 * time.Second
@@ -22,13 +21,8 @@ const (
 
 // The deadlines of a shutdown, as fractions of shutdown_grace.
 const (
-	// listenerDeadline gives a load balancer time to notice the failed readiness check,
-	// and leaves the last accepted call time to receive its request ID.
-	listenerDeadline = 0.5
-	// generationDeadline bounds the wait for generations that a leader change would fail.
-	generationDeadline = 0.8
-	replyDeadline      = 0.9
-	transferDeadline   = 0.95
+	replyDeadline    = api.ReplyGraceShare
+	transferDeadline = 0.95
 )
 
 // drain fails readiness, then hands over leadership and clients within shutdown_grace. It returns as soon as that ends no reply.
@@ -38,11 +32,8 @@ func (replica *replica) drain() {
 	replica.options.Logger.Info("shutting down", "shutdown_grace", grace.String())
 	replica.isDraining.Store(true)
 	var steps sync.WaitGroup
-	steps.Go(func() {
-		replica.transferLeadership(computeDeadline(generationDeadline), computeDeadline(transferDeadline))
-	})
-	listenerTime := start.Add(min(computeDeadline(listenerDeadline).Sub(start), maxListenerDelay))
-	steps.Go(func() { replica.drainClients(listenerTime, computeDeadline(replyDeadline)) })
+	steps.Go(func() { replica.transferLeadership(computeDeadline(transferDeadline)) })
+	steps.Go(func() { replica.clientAPI.Drain(start, grace) })
 	steps.Go(func() { replica.completeBodies(computeDeadline(replyDeadline)) })
 	steps.Wait()
 	replica.waitForAttempts(start, computeDeadline(replyDeadline))
@@ -52,9 +43,8 @@ func (replica *replica) drain() {
 	replica.options.Logger.Info("replica drained", "aborted_stream_count", replica.clientAPI.GetStatus().StreamCount)
 }
 
-func (replica *replica) transferLeadership(generationDeadline, transferDeadline time.Time) {
+func (replica *replica) transferLeadership(transferDeadline time.Time) {
 	replica.node.BeginDrain()
-	waitUntil(generationDeadline, func() bool { return replica.isTrueForAllShards(replica.executor.IsTransferSafe) })
 	replica.node.SetLeadershipEligible(false)
 	// A transfer takes a round trip. One that fails for longer is left to an election.
 	if limit := time.Now().Add(maxTransferDelay); limit.Before(transferDeadline) {
@@ -96,15 +86,6 @@ func (replica *replica) isNeededByAttempts(drainStart time.Time) bool {
 func (replica *replica) hasRemoteLeader(shard int) bool {
 	name, _ := replica.node.GetLeader(shard)
 	return name != "" && name != replica.addresses.Name
-}
-
-// drainClients lets calls end by themselves. Streams that remain are aborted at exit and resume on another replica.
-func (replica *replica) drainClients(listenerDeadline, replyDeadline time.Time) {
-	replica.clientAPI.BeginDrain()
-	waitUntil(listenerDeadline, func() bool { return replica.clientAPI.GetStatus().ConnectionCount == 0 })
-	ctx, cancel := context.WithDeadline(context.Background(), replyDeadline)
-	defer cancel()
-	replica.clientAPI.StopAccepting(ctx)
 }
 
 // hasSuccessor reports whether a majority of the voters remains connected without this replica.

@@ -15,12 +15,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/backup"
 	"lengthwise/internal/base/asynclog"
+	"lengthwise/internal/base/boot"
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/catalog/source"
 	"lengthwise/internal/cluster/bodystore"
 	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/cluster/diskspeed"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
@@ -33,6 +37,8 @@ type Options struct {
 	// Name selects one of Config.Replicas.
 	Name          string
 	DataDirectory string
+	// RuntimeDirectory holds the sync marker, unless FS is set. The package syncmarker has the default.
+	RuntimeDirectory string
 	// BindIP, if set, replaces the host of the addresses that the replica listens on.
 	BindIP string
 	Logger *slog.Logger
@@ -51,12 +57,16 @@ type Options struct {
 	Bodies      bodystore.Options
 
 	// These default to the operating system's.
-	Descriptors *descriptor.Budget
-	FS          vfs.FS
-	Listen      func(address string) (net.Listener, error)
-	Dial        transport.DialFunc
-	LookupHost  config.LookupHost
-	Getenv      func(name string) string
+	Descriptors   *descriptor.Budget
+	FS            vfs.FS
+	Listen        func(address string) (net.Listener, error)
+	Dial          transport.DialFunc
+	LookupHost    source.LookupHost
+	Getenv        func(name string) string
+	ReadBootClock func() (boot.Clock, error)
+
+	// diskSpeed is set by Run.
+	diskSpeed *diskspeed.Monitor
 }
 
 func (options *Options) applyDefaults() {
@@ -72,6 +82,9 @@ func (options *Options) applyDefaults() {
 	if initial := options.Config; options.ReloadConfig == nil {
 		options.ReloadConfig = func() (*config.Config, error) { return initial, nil }
 	}
+	if options.ReadBootClock == nil {
+		options.ReadBootClock = boot.ReadClock
+	}
 	if options.Getenv == nil {
 		options.Getenv = os.Getenv
 	}
@@ -81,11 +94,27 @@ func (options *Options) applyDefaults() {
 // returns an unrecoverable error. If its log or index turns out to be corrupt and its
 // peers hold the data, it moves its own aside and starts again, empty, to catch up.
 func Run(ctx context.Context, options Options) error {
+	usesSystemFiles := options.FS == nil
 	options.applyDefaults()
 	var stopLogger func()
 	options.Logger, stopLogger = asynclog.Start(options.Logger)
 	defer stopLogger()
+	defer monitorDiskSpeed(&options)()
+	if usesSystemFiles {
+		defer openSyncMarker(&options)()
+	}
+	options.Replication.FoundsWithoutInit = hasOnlyLoopbackPeers(options.Config)
+	options.Replication.GetAllowance = options.Gate.GetAllowance
 	directory := dataDirectory{fs: options.FS, path: options.DataDirectory, isDamaged: new(atomic.Bool)}
+	if err := directory.checkFence(); err != nil {
+		return err
+	}
+	if err := backup.ActivateRestored(directory.fs, directory.path); err != nil {
+		return err
+	}
+	if err := waitForUpgradeOfPeers(ctx, &options, directory); err != nil || ctx.Err() != nil {
+		return err
+	}
 	options.Replication.HasDiscardedData = directory.hasQuarantinedData()
 	for delay := time.Duration(0); ; delay = reopenInterval {
 		if err := directory.restoreBodies(); err != nil {

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/scheduling/cellservice"
 )
 
 const (
@@ -18,18 +18,28 @@ const (
 	maxLogPrefillBytes = 32 << 20
 )
 
-var (
-	errDraining = errors.New("replica is shutting down")
-	errProbing  = errors.New("continuation probe is running")
-)
+var errDraining = errors.New("replica is shutting down")
 
-// CheckReady returns nil if the replica can accept and run a request.
+// CheckReady returns nil if the replica can accept and run a request. Its own partition need not have a server.
 func (replica *replica) CheckReady() error {
+	err := replica.checkPartitionReady()
+	if errors.Is(err, cellservice.ErrNoCapacity) && replica.routing.CheckReady() == nil {
+		return nil
+	}
+	return err
+}
+
+// checkPartitionReady returns nil if the replica can accept and run a request in its own partition.
+func (replica *replica) checkPartitionReady() error {
+	if err := cmp.Or(replica.checkRecovered(), replica.partitions.CheckMember()); err != nil {
+		return err
+	}
 	switch {
 	case replica.isDraining.Load():
 		return errDraining
-	case replica.isEveryPoolProbing():
-		return cmp.Or(replica.executor.CheckReady(), replica.cells.CheckReady(), errProbing)
+	case replica.cells.IsMostlyIsolated() && replica.hasOtherSources():
+		// In a rolling change to servers with a new key, this replica has only one of the keys. Others then lead.
+		return replica.executor.CheckReady()
 	default:
 		return cmp.Or(replica.executor.CheckReady(), replica.cells.CheckReady())
 	}
@@ -40,21 +50,18 @@ func (replica *replica) checkReplicaReady() error {
 	if replica.isDraining.Load() {
 		return errDraining
 	}
-	return replica.executor.CheckRoutable()
-}
-
-// isEveryPoolProbing ignores single pools, because the probe of a pool without a live server never ends.
-func (replica *replica) isEveryPoolProbing() bool {
-	return !slices.ContainsFunc(replica.pools.listPools(), func(pool *pool) bool { return pool.isServing.Load() && !pool.enginePool.IsProbing() })
+	return cmp.Or(replica.checkRecovered(), replica.partitions.CheckMember(), replica.executor.CheckRoutable())
 }
 
 func (replica *replica) startMonitors() error {
 	replica.startWorker(replica.monitorHealth)
+	replica.startWorker(replica.monitorResponseBudget)
 	replica.startWorker(replica.logReadinessChanges)
+	replica.startWorker(replica.commitClientAddress)
+	replica.startWorker(replica.saveClocksPeriodically)
 	replica.startRepairs()
 	replica.startWorker(replica.runners.Run)
 	replica.startTopologyMonitors()
-	replica.startProbeResultExchange()
 	return nil
 }
 
@@ -81,7 +88,6 @@ func (replica *replica) monitorHealth(ctx context.Context) {
 				!isDiskFull && !replica.cells.IsMostlyIsolated() && !replica.directory.isDamaged.Load())
 		}
 		replica.node.SetClientLoad(replica.executor.GetReaderCount() + replica.runners.GetLocalRunner().GetStatus().InheritedCount)
-		replica.updateCoalescing()
 	})
 }
 
@@ -102,6 +108,7 @@ func (replica *replica) logReadinessChanges(ctx context.Context) {
 // GetDiskStatus implements admin.Replica.
 func (replica *replica) GetDiskStatus() admin.DiskStatus {
 	status, _ := replica.measureDisk()
+	status.IsSlow = replica.options.diskSpeed.Check() != nil
 	return status
 }
 

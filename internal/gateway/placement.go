@@ -5,9 +5,10 @@ import (
 	"lengthwise/internal/config"
 )
 
-func listMembers(configuration *config.Config) []replication.Member {
+// ListMembers converts the configured replicas of one partition.
+func ListMembers(peers []config.Replica) []replication.Member {
 	var members []replication.Member
-	for _, member := range configuration.Replicas {
+	for _, member := range peers {
 		members = append(members, replication.Member{
 			Name: member.Name, ListenAddress: member.Listen, PeerAddress: member.Peer, AdminAddress: member.Admin,
 		})
@@ -18,7 +19,7 @@ func listMembers(configuration *config.Config) []replication.Member {
 // configurePlacement follows every change of the configuration.
 func (replica *replica) configurePlacement() {
 	current := replica.getConfig()
-	replica.node.ReloadAddresses(listMembers(current))
+	replica.node.ReloadAddresses(ListMembers(replica.listPeers()))
 	replica.node.SetPlacementPolicy(replication.PlacementPolicy{
 		LeaderCount: current.GetLeaderCount(), Zones: current.MapZones(),
 	})

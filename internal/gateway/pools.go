@@ -4,14 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
+	"lengthwise/internal/catalog"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/config"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/engine/adapter"
+	"lengthwise/internal/engine/probe"
 	"lengthwise/internal/executor"
+	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/learner"
 	"lengthwise/internal/scheduling/predictor"
 )
@@ -26,6 +30,7 @@ type pool struct {
 	model      string
 	config     atomic.Pointer[config.Pool]
 	enginePool *engine.Pool
+	prober     *probe.Prober
 	predictor  *predictor.Predictor
 	learner    *learner.Learner
 
@@ -34,38 +39,34 @@ type pool struct {
 	reloadedCertificate atomic.Pointer[tls.Certificate]
 
 	// isServing is set while the pool is in the topology and accepts requests.
-	isServing          atomic.Bool
-	isDiscoveryFailing atomic.Bool
-	serverLists        serverListStore
-	executorPool       atomic.Pointer[executor.Pool]
-	// hasDiscoveryWorker belongs to the goroutine of runReplica.
-	hasDiscoveryWorker bool
+	isServing    atomic.Bool
+	executorPool atomic.Pointer[executor.Pool]
+	// appliedServers is what the runners last got of the catalog. The mutex of the topology guards it.
+	appliedServers *catalog.Pool
 }
 
 func (replica *replica) openPools() error {
 	replica.pools = &poolSet{}
 	replica.pools.pools.Store(new([]*pool))
 	replica.addCleanup(replica.pools.close)
-	_, err := replica.addPools(replica.config.Pools)
-	return err
+	return replica.addPools(replica.config.Pools)
 }
 
-// addPools opens the pools of configs whose models the replica lacks, and returns them even with an error.
-// They serve nothing until they enter the topology. Only the goroutine of runReplica may call it.
-func (replica *replica) addPools(configs []config.Pool) (added []*pool, err error) {
+// addPools opens the pools of configs whose models the replica lacks. They serve nothing until they enter the
+// topology. Only the goroutine of runReplica may call it.
+func (replica *replica) addPools(configs []config.Pool) error {
 	for _, poolConfig := range configs {
 		if replica.pools.findPool(poolConfig.Model) != nil {
 			continue
 		}
 		opened, err := replica.openPool(&poolConfig, len(configs))
 		if err != nil {
-			return added, fmt.Errorf("pool %q: %w", poolConfig.Model, err)
+			return fmt.Errorf("pool %q: %w", poolConfig.Model, err)
 		}
 		replica.recorder.AddModel(poolConfig.Model)
 		replica.pools.addPool(opened)
-		added = append(added, opened)
 	}
-	return added, nil
+	return nil
 }
 
 // openPool gives the pool one of poolCount shares of the idle connections.
@@ -90,31 +91,30 @@ func (replica *replica) openPool(poolConfig *config.Pool, poolCount int) (*pool,
 	if configured := poolConfig.ReasoningMarkers; len(configured) > 0 {
 		markers = adapter.Markers{Opening: configured[0], Closing: configured[1]}
 	}
+	getAPIKey := func() string { return replica.reloads.credentials.Load().poolKeys[poolConfig.Model] }
+	opened.prober = probe.New(probe.Options{
+		Model: poolConfig.GetUpstreamModel(), Engine: poolConfig.Engine, Continuation: poolConfig.Continuation,
+		ReasoningContinuation: poolConfig.ReasoningContinuation, Markers: markers, HealthPath: poolConfig.HealthPath,
+		IsForwarded: poolConfig.GetEndpoint().IsForwarded(),
+		GetAPIKey:   getAPIKey, TLS: opened.buildTLS(), Dial: replica.newServerDialer().DialServer,
+	})
 	opened.enginePool = engine.NewPool(engine.Options{
-		Model:                 poolConfig.Model,
-		Continuation:          poolConfig.Continuation,
-		ReasoningContinuation: poolConfig.ReasoningContinuation,
-		ReasoningMarkers:      markers,
-		Adapter:               adapter.Find(poolConfig.Engine),
-		StreamsToolCalls:      poolConfig.StreamToolCalls,
-		StreamInterval:        poolConfig.StreamInterval,
-		UsesNativePriority:    poolConfig.NativePriority,
-		ShareServerProfile: func(server string, profile engine.Profile) {
-			replica.shareServerProfile(poolConfig.Model, server, profile)
-		},
-		ShareProbeResult: func(result engine.ProbeResult) {
-			replica.broadcastProbeResult(probeResultMessage{Model: poolConfig.Model, ProbeResult: result})
-		},
-		DefersProbe:       true,
-		GetAPIKey:         func() string { return replica.reloads.credentials.Load().poolKeys[poolConfig.Model] },
-		TLS:               opened.buildTLS(),
-		Dial:              replica.newServerDialer().DialServer,
-		MaxIdleCount:      max(1, replica.options.Descriptors.GetIdleLimit()/poolCount),
-		FirstTokenTimeout: poolConfig.FirstTokenTimeout,
-		StallTimeout:      poolConfig.StallTimeout,
-		BuildTraceparent:  replica.recorder.BuildTraceparent,
-		MaxOutputBytes:    int(replica.config.Limits.MaxOutputBytes),
-		Logger:            replica.options.Logger,
+		Model:              poolConfig.GetUpstreamModel(),
+		HealthPath:         poolConfig.HealthPath,
+		ForwardedEndpoint:  poolConfig.GetEndpoint(),
+		ReasoningMarkers:   markers,
+		StreamsToolCalls:   poolConfig.StreamToolCalls,
+		StreamInterval:     poolConfig.StreamInterval,
+		UsesNativePriority: poolConfig.NativePriority,
+		GetAPIKey:          getAPIKey,
+		TLS:                opened.buildTLS(),
+		Dial:               replica.newServerDialer().DialServer,
+		MaxIdleCount:       max(1, replica.options.Descriptors.GetIdleLimit()/poolCount),
+		FirstTokenTimeout:  poolConfig.FirstTokenTimeout,
+		StallTimeout:       poolConfig.StallTimeout,
+		BuildTraceparent:   replica.recorder.BuildTraceparent,
+		MaxOutputBytes:     int(replica.config.Limits.MaxOutputBytes),
+		Logger:             replica.options.Logger,
 	})
 	return opened, nil
 }
@@ -151,12 +151,36 @@ func (pools *poolSet) getModels() (models []string) {
 	return models
 }
 
-func (pools *poolSet) countPromptTokens(ctx context.Context, model string, chatBody []byte) (int, bool) {
-	return pools.findPool(model).enginePool.CountPromptTokens(ctx, chatBody)
+// countPromptTokens asks one of the pool's active servers, from a random position on.
+func (replica *replica) countPromptTokens(ctx context.Context, model string, chatBody []byte) (int, bool) {
+	pool := replica.catalog.GetCatalog().FindPool(model)
+	if pool == nil {
+		return 0, false
+	}
+	offset := int(rand.Int32())
+	for cellIndex := range pool.Cells {
+		servers := pool.Cells[(offset+cellIndex)%len(pool.Cells)].Servers
+		for index := range servers {
+			if server := servers[(offset/len(pool.Cells)+index)%len(servers)]; server.IsActive() {
+				described := pool.BuildServerProfile(server.URL, server.Profile)
+				return replica.pools.findPool(model).enginePool.CountPromptTokens(ctx, server.URL, described, chatBody)
+			}
+		}
+	}
+	return 0, false
 }
 
 func (pools *poolSet) predict(model string, input predictor.Input) predictor.Distribution {
 	return pools.findPool(model).predictor.Predict(input)
+}
+
+// predictLength is router.Options.PredictLength.
+func (pools *poolSet) predictLength(spec *request.Spec) {
+	if len(spec.Survival) != predictor.ThresholdCount && pools.findPool(spec.Model) != nil {
+		survival := pools.predict(spec.Model, predictor.DecodeInput(spec.PredictorInput))
+		spec.Survival = survival[:]
+	}
+	spec.PredictorInput = nil
 }
 
 // getExecutorPool returns nil for a model that only another replica or an earlier configuration has.

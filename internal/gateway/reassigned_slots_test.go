@@ -49,6 +49,16 @@ func formatSingleServerPool(model, url string, slotCount int) string {
 	return fmt.Sprintf(`{model: %s, slots: %d, continuation: prefill, servers: [%q]},`, model, slotCount, url)
 }
 
+func (f *replicaFixture) checkCompletion(model, fields string, tokenCount int) error {
+	body := fmt.Sprintf(`{"model":%q,"stream":true,"messages":[{"role":"user","content":"a"}],%s%s}`,
+		model, fields, simtext.Reply{Nonce: 1, TokenCount: tokenCount}.AppendField(nil))
+	status, text := f.sendCall(chatURL, body, "")
+	if status != http.StatusOK || !strings.Contains(text, `"finish_reason":"stop"`) {
+		return fmt.Errorf("status=%d, expected a complete reply: %s", status, text[max(0, len(text)-400):])
+	}
+	return nil
+}
+
 // slotReassignment is a reload while long replies with longFields hold longCount slots of the shared engine.
 type slotReassignment struct {
 	oldPools, newPools     string
@@ -56,32 +66,31 @@ type slotReassignment struct {
 	shortModel, longFields string
 }
 
-func (change slotReassignment) checkShortRequestCompletes(t *testing.T) (violation error) {
+// checkShortRequest allows a refusal only while the long replies hold the slots, and returns it.
+func (change slotReassignment) checkShortRequest(t *testing.T) (refusal error) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newReplicaFixture(t)
 		f.startSharedEngine()
 		f.startServer("other", simserver.Options{SlotCount: 4}, nil)
 		f.startReplica("pools: [" + change.oldPools + "]")
-		checkCompletion := func(model, fields string, tokenCount int) error {
-			body := fmt.Sprintf(`{"model":%q,"stream":true,"messages":[{"role":"user","content":"a"}],%s%s}`,
-				model, fields, simtext.Reply{Nonce: 1, TokenCount: tokenCount}.AppendField(nil))
-			status, text := f.sendCall(chatURL, body, "")
-			if status != http.StatusOK || !strings.Contains(text, `"finish_reason":"stop"`) {
-				return fmt.Errorf("status=%d, expected a complete reply: %s", status, text[max(0, len(text)-400):])
-			}
-			return nil
-		}
 		var calls sync.WaitGroup
 		for range change.longCount {
-			calls.Go(func() { testutil.ExpectEqual(t, "long reply", nil, checkCompletion("sim", change.longFields, 2000)) })
+			calls.Go(func() {
+				testutil.ExpectEqual(t, "long reply", nil,
+					f.checkCompletion("sim", change.longFields, 2000))
+			})
 		}
 		time.Sleep(4 * time.Second)
 		f.reloadConfig("pools: [" + change.newPools + "]")
 		time.Sleep(time.Second)
-		violation = checkCompletion(change.shortModel, "", 20)
+		if refusal = f.checkCompletion(change.shortModel, "", 20); refusal != nil {
+			testutil.ExpectErrorContains(t, refusal, "status=429")
+		}
 		calls.Wait()
+		time.Sleep(time.Second)
+		testutil.ExpectEqual(t, "short reply after the long ones", nil, f.checkCompletion(change.shortModel, "", 20))
 	})
-	return violation
+	return refusal
 }
 
 func TestReloadFreesReassignedSlots(t *testing.T) {
@@ -97,17 +106,46 @@ func TestReloadFreesReassignedSlots(t *testing.T) {
 		"divide slots":         {onSidecar, divided, 4, "two", ""},
 		"leave shared sidecar": {divided, onOther + secondHalf, 2, "two", ""},
 	} {
-		t.Run(name, func(t *testing.T) { testutil.ExpectKnownBug(t, change.checkShortRequestCompletes(t)) })
+		t.Run(name, func(t *testing.T) { testutil.ExpectKnownBug(t, "status=429", change.checkShortRequest(t)) })
 	}
 }
 
 func TestRequestSurvivesReassignmentOfPinnedSlots(t *testing.T) {
-	violation := slotReassignment{
-		oldPools: formatSingleServerPool("sim", sharedEngineURL, 4), longCount: 4, longFields: `"frequency_penalty":0.5,`,
-		newPools: formatSingleServerPool("sim", sharedSidecarURL, 4), shortModel: "sim",
-	}.checkShortRequestCompletes(t)
-	if violation != nil && strings.HasPrefix(violation.Error(), "status=429") { // A refusal keeps the promises.
-		violation = nil
+	_ = slotReassignment{ // Pinned replies cannot make room, so a refusal is right.
+		oldPools: formatSingleServerPool("sim", sharedEngineURL, 4), longCount: 4,
+		longFields: `"frequency_penalty":0.5,`,
+		newPools:   formatSingleServerPool("sim", sharedSidecarURL, 4), shortModel: "sim",
+	}.checkShortRequest(t)
+}
+
+func TestQueuedRequestSurvivesReassignmentOfAllSlots(t *testing.T) {
+	testutil.ExpectEqual(t, "violation", nil, checkStreamSurvivesReassignment(t, 100*time.Millisecond))
+}
+
+// A stream is accepted without a slot after a second.
+func TestAcceptedStreamSurvivesReassignmentOfAllSlots(t *testing.T) {
+	testutil.ExpectKnownBug(t, "start_timeout", checkStreamSurvivesReassignment(t, 1100*time.Millisecond))
+}
+
+// checkStreamSurvivesReassignment reloads when a short stream has waited for queueTime behind long replies that are still
+// within their quantum. It returns an error unless that stream completes or gets 429.
+func checkStreamSurvivesReassignment(t *testing.T, queueTime time.Duration) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newReplicaFixture(t)
+		f.startSharedEngine()
+		f.startReplica("pools: [" + formatSingleServerPool("sim", sharedEngineURL, 4) + "]")
+		var calls sync.WaitGroup
+		for range 4 {
+			calls.Go(func() { testutil.ExpectEqual(t, "long reply", nil, f.checkCompletion("sim", "", 2000)) })
+		}
+		time.Sleep(4 * time.Second)
+		calls.Go(func() { violation = f.checkCompletion("sim", "", 20) })
+		time.Sleep(queueTime)
+		f.reloadConfig("pools: [" + formatSingleServerPool("sim", sharedSidecarURL, 4) + "]")
+		calls.Wait()
+	})
+	if violation != nil && strings.HasPrefix(violation.Error(), "status=429") {
+		return nil
 	}
-	testutil.ExpectKnownBug(t, violation)
+	return violation
 }

@@ -10,8 +10,10 @@ import (
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/alias"
+	"lengthwise/internal/catalog/registration"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/config"
+	"lengthwise/internal/frontend/protocol"
 	"lengthwise/internal/sidecar"
 )
 
@@ -34,6 +36,10 @@ type credentials struct {
 	// poolKeys maps each model to its servers' bearer key.
 	poolKeys    map[string]string
 	sidecarKeys sidecar.Credentials
+	// discoveryTokens are what a front end may present to the client API, and registrationTokens a sidecar to the admin API.
+	discoveryTokens, registrationTokens []string
+	// isolatedModels has the pools whose servers must separate the caches of the callers in Secrets.
+	isolatedModels map[string]bool
 }
 
 func (replica *replica) getConfig() *config.Config { return replica.reloads.config.Load() }
@@ -49,11 +55,17 @@ func (replica *replica) loadCredentials(configuration *config.Config) (*credenti
 	if err != nil {
 		return nil, err
 	}
-	loaded := &credentials{Secrets: secrets, poolKeys: map[string]string{}}
+	loaded := &credentials{Secrets: secrets, poolKeys: map[string]string{}, isolatedModels: map[string]bool{}}
 	if previous := replica.reloads.credentials.Load(); previous != nil { // A removed pool finishes its requests.
 		maps.Copy(loaded.poolKeys, previous.poolKeys)
 	}
 	if loaded.sidecarKeys, err = sidecar.DeriveCredentials(secrets.Sidecar); err != nil {
+		return nil, err
+	}
+	if loaded.discoveryTokens, err = deriveTokens(secrets.SelectFrontendSecrets(), protocol.DeriveDiscoveryToken); err != nil {
+		return nil, err
+	}
+	if loaded.registrationTokens, err = deriveTokens(secrets.Sidecar, registration.DeriveToken); err != nil {
 		return nil, err
 	}
 	if loaded.listenerTLS, err = configuration.TLS.LoadConfig(); err == nil {
@@ -62,6 +74,7 @@ func (replica *replica) loadCredentials(configuration *config.Config) (*credenti
 	for _, pool := range configuration.Pools {
 		key, keyError := pool.LoadAPIKey(replica.options.Getenv)
 		loaded.poolKeys[pool.Model], err = key, errors.Join(err, keyError)
+		loaded.isolatedModels[pool.Model] = pool.NeedsCacheIsolation(secrets)
 	}
 	if err = errors.Join(err, secrets.CheckListeners(replica.addresses)); err != nil {
 		return nil, err
@@ -74,13 +87,7 @@ func (replica *replica) loadCredentials(configuration *config.Config) (*credenti
 
 // buildListenerTLS returns nil without a certificate. Each handshake uses the certificate that was loaded last.
 func (replica *replica) buildListenerTLS() *tls.Config {
-	initial := replica.reloads.credentials.Load().listenerTLS
-	if initial == nil {
-		return nil
-	}
-	return &tls.Config{MinVersion: initial.MinVersion, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		return &replica.reloads.credentials.Load().listenerTLS.Certificates[0], nil
-	}}
+	return config.FollowListenerTLS(func() *tls.Config { return replica.reloads.credentials.Load().listenerTLS })
 }
 
 // Reload implements admin.Replica.
@@ -106,8 +113,8 @@ func (replica *replica) GetReloadResult() admin.ReloadResult {
 }
 
 // reload runs on the goroutine of runReplica.
-func (replica *replica) reload(ctx context.Context) admin.ReloadResult {
-	restartKeys, err := replica.applyFiles(ctx)
+func (replica *replica) reload() admin.ReloadResult {
+	restartKeys, err := replica.applyFiles()
 	result, logger := admin.ReloadResult{RestartKeys: restartKeys}, replica.options.Logger
 	switch {
 	case err != nil:
@@ -123,12 +130,15 @@ func (replica *replica) reload(ctx context.Context) admin.ReloadResult {
 }
 
 // applyFiles checks the configuration file and everything that it and the environment name, and then applies them together.
-func (replica *replica) applyFiles(ctx context.Context) (restartKeys []string, err error) {
+func (replica *replica) applyFiles() (restartKeys []string, err error) {
 	next, err := replica.options.ReloadConfig()
 	if err != nil {
 		return nil, err
 	}
 	if err := replica.config.CheckReload(next); err != nil {
+		return nil, err
+	}
+	if err := replica.checkMembersStay(next); err != nil {
 		return nil, err
 	}
 	// A model that returns to the file gets its earlier pool, so the comparison includes the removed pools.
@@ -150,14 +160,13 @@ func (replica *replica) applyFiles(ctx context.Context) (restartKeys []string, e
 	if err != nil {
 		return nil, err
 	}
-	added, err := replica.addPools(merged.Pools)
-	for _, pool := range added {
-		replica.startProbeResultRequests(pool)
-	}
-	if err != nil {
+	if err := replica.addPools(merged.Pools); err != nil {
 		return nil, err
 	}
 	if err := replica.transport.SetSecrets(loaded.ClusterSecret, loaded.SecondarySecret); err != nil {
+		return nil, err
+	}
+	if err := replica.setLinkSecrets(loaded.Secrets); err != nil {
 		return nil, err
 	}
 	replica.reloads.config.Store(merged)
@@ -167,17 +176,22 @@ func (replica *replica) applyFiles(ctx context.Context) (restartKeys []string, e
 		pool.reloadedCertificate.Store(certificate)
 	}
 	replica.clientAPI.SetAPIKeys(loaded.APIKeys)
-	replica.configureTopology(ctx, merged.Pools)
+	replica.configureLinks()
+	replica.configureTopology(merged.Pools)
 	replica.reloads.aliases.Store(alias.NewTable(merged)) // Its pools are now in the topology.
-	replica.startDiscovery()
 	return append(restartKeys, changedFileKeys...), nil
 }
 
-// listUnreplacedReplicas returns the configured replicas, except for the peers that already are members at their addresses in next.
+// listUnreplacedReplicas returns the configured replicas, except for the peers that already are members at their addresses in next,
+// and those that are no members and have a partition.
 func (replica *replica) listUnreplacedReplicas(next *config.Config) []config.Replica {
 	members := replica.node.GetMembers()
 	return slices.DeleteFunc(slices.Clone(replica.getConfig().Replicas), func(current config.Replica) bool {
 		listed, err := next.FindReplica(current.Name)
+		if replica.addresses.Partition != "" && listed.Partition != "" && listed.Name != replica.addresses.Name &&
+			!slices.ContainsFunc(members, func(member replication.Member) bool { return member.Name == listed.Name }) {
+			return true
+		}
 		return err == nil && listed.Name != replica.addresses.Name && slices.Contains(members, replication.Member{
 			Name: listed.Name, ListenAddress: listed.Listen, PeerAddress: listed.Peer, AdminAddress: listed.Admin,
 		})

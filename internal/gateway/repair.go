@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/request"
 )
 
@@ -26,7 +27,7 @@ func (replica *replica) fetchDamagedParts(ctx context.Context, id request.ID) st
 // startRepairs connects the handling of damaged data to the peers, and exports its counters.
 func (replica *replica) startRepairs() {
 	replica.store.ServeCopies(replica.transport)
-	replica.transport.HandleStream(kindDataReport, replica.sendDataReport)
+	replica.transport.HandleStream(transport.KindDataReport, replica.sendDataReport)
 	replica.startWorker(replica.monitorDamage)
 
 	addCounter := func(name, help string, getValue func() int64) {

@@ -14,13 +14,19 @@ import (
 	"lengthwise/internal/admin"
 	"lengthwise/internal/api"
 	"lengthwise/internal/base/panics"
+	"lengthwise/internal/batch/batchservice"
+	"lengthwise/internal/catalog/catalogservice"
+	"lengthwise/internal/catalog/profile"
+	"lengthwise/internal/catalog/registration"
 	"lengthwise/internal/cluster/bodystore"
+	"lengthwise/internal/cluster/datadirectory"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/config"
 	"lengthwise/internal/executor"
 	"lengthwise/internal/request"
+	"lengthwise/internal/router"
 	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cellservice"
 	"lengthwise/internal/telemetry"
@@ -40,13 +46,18 @@ type replica struct {
 	registry  *prometheus.Registry
 	recorder  *telemetry.Recorder
 	transport *transport.Transport
+	linkState
 	store     *store.Store
 	node      *replication.Node
 	bodies    *bodystore.Store
+	catalog   *catalogservice.Service
+	leases    registration.Table
 	cells     *cellservice.Service
 	runners   *runner.Directory
 	executor  *executor.Service
+	router    *router.Router
 	clientAPI *api.Server
+	batches   *batchservice.Service
 	usage     usageRecorders
 
 	topology   topologyState
@@ -63,33 +74,59 @@ type replica struct {
 
 // runReplica leaves the last reloaded configuration in options.
 func runReplica(ctx context.Context, options *Options, directory dataDirectory) error {
-	replica := &replica{options: *options, config: options.Config, directory: directory, serveErrors: make(chan error, 2)}
+	replica := &replica{
+		options:     *options,
+		config:      options.Config,
+		directory:   directory,
+		serveErrors: make(chan error, 2),
+	}
 	replica.discards = make(chan error, 1)
 	replica.reloads.config.Store(options.Config)
 	replica.reloads.requests = make(chan chan admin.ReloadResult)
 	defer func() { options.Config = replica.getConfig() }()
 	defer replica.close()
 	steps := []func() error{
-		replica.loadIdentity, replica.openStore, replica.startTelemetry, replica.startUsageRecorders,
-		replica.openPools, replica.openTransport,
-		replica.openRunners, replica.startReplication, replica.startClientAPI, replica.startMonitors, replica.startAdminAPI,
+		replica.loadIdentity,
+		replica.openStore,
+		replica.startTelemetry,
+		replica.startUsageRecorders,
+		replica.openPools,
+		replica.openTransport,
+		replica.openRunners,
+		replica.startReplication,
+		replica.openLinks,
+		replica.openRouting,
+		replica.startPartitions,
+		replica.startClientAPI,
+		replica.startBatches,
+		replica.startMonitors,
+		replica.startAdminAPI,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}
 	}
+	replica.startLinks()
 	replica.transport.Start()
-	options.Logger.Info("replica started", "listen", replica.addresses.Listen, "peer", replica.addresses.Peer, "admin", replica.addresses.Admin)
+	options.Logger.Info(
+		"replica started",
+		"listen",
+		replica.addresses.Listen,
+		"peer",
+		replica.addresses.Peer,
+		"admin",
+		replica.addresses.Admin,
+	)
 	for {
 		select {
 		case <-ctx.Done():
 			replica.drain()
 			return nil
 		case <-options.ReloadSignals:
-			replica.reload(ctx)
+			replica.reload()
 		case result := <-replica.reloads.requests:
-			result <- replica.reload(ctx)
+			result <- replica.reload()
 		case err := <-replica.serveErrors:
 			return fmt.Errorf("serve HTTP: %w", err)
 		case err := <-replica.node.Failed():
@@ -98,6 +135,8 @@ func runReplica(ctx context.Context, options *Options, directory dataDirectory) 
 			return errors.Join(err, replica.store.Err(), replica.store.GetIndexDamage())
 		case <-replica.store.Failed():
 			return errors.Join(replica.store.Err(), replica.store.GetIndexDamage())
+		case <-replica.partitions.Fenced():
+			return directory.storeFence()
 		case err := <-replica.discards:
 			return err
 		}
@@ -157,15 +196,14 @@ func (replica *replica) loadIdentity() error {
 
 func (replica *replica) openStore() (err error) {
 	options := replica.options.Store
-	options.Directory, options.FS = replica.directory.getReplicaPath(stateDirectoryName), replica.directory.fs
+	options.Directory, options.FS = replica.directory.getReplicaPath(datadirectory.State), replica.directory.fs
 	options.ShardCount, options.Logger = replica.config.ShardCount, replica.options.Logger
 	options.OnApply = func(shard int, term, sequence uint64) { replica.executor.OnApply(shard, term, sequence) }
-	options.GetClusterVersion = func() int { return replica.node.GetClusterVersion() }
 	options.ListCopies, options.LoadPresentation = replica.listCopies, replica.loadPresentation
 	options.FetchDamagedParts = replica.fetchDamagedParts
-	options.OnRestore = func(live []request.View) { replica.executor.OnRestore(live) }
+	options.OnRestore = func(live []request.View) { replica.router.OnRestore(live) }
 	options.OnProgress = func(progress store.Progress) {
-		replica.executor.OnProgress(progress)
+		replica.router.OnProgress(progress)
 		replica.recordMetricsAndUsage(progress)
 	}
 	if replica.store, err = store.OpenReadOnly(options); err == nil {
@@ -194,6 +232,7 @@ func (replica *replica) openTransport() error {
 		SecondarySecret: secrets.SecondarySecret,
 		Listener:        listener,
 		Dial:            replica.options.Dial,
+		GetAllowance:    replica.options.Gate.GetAllowance,
 		Logger:          replica.options.Logger,
 	})
 	if err != nil {
@@ -205,10 +244,12 @@ func (replica *replica) openTransport() error {
 
 func (replica *replica) buildReplicationOptions() replication.Options {
 	options := replica.options.Replication
-	options.Directory, options.FS = replica.directory.getReplicaPath(logDirectoryName), replica.directory.fs
+	options.Directory, options.FS = replica.directory.getReplicaPath(datadirectory.Log), replica.directory.fs
 	options.Name, options.Transport, options.Logger = replica.addresses.Name, replica.transport, replica.options.Logger
-	options.IsTransferSafe = func(shard int) bool { return replica.executor.IsTransferSafe(shard) }
-	options.Members = listMembers(replica.config)
+	options.Members, options.Partition = ListMembers(replica.listPeers()), replica.addresses.Partition
+	for _, other := range listForeignReplicas(replica.config, replica.addresses) {
+		options.ForeignNames = append(options.ForeignNames, other.Name)
+	}
 	for _, shard := range replica.store.GetShards() {
 		options.StateMachines = append(options.StateMachines, shard)
 	}
@@ -220,6 +261,7 @@ func (replica *replica) startReplication() (err error) {
 		return err
 	}
 	replica.openedNode.Store(replica.node)
+	replica.restoreClocks()
 	replica.store.ExchangeClocks(replica.transport, func() string { return replica.node.GetStatus().ClusterID })
 	// replication.Open has checked the state against the log.
 	if err := replica.store.EnableWrites(); err != nil {
@@ -228,27 +270,43 @@ func (replica *replica) startReplication() (err error) {
 	if err := replica.openBodies(); err != nil {
 		return errors.Join(err, replica.node.Close())
 	}
+	if err := replica.openCatalog(); err != nil {
+		return errors.Join(err, replica.node.Close())
+	}
 	replica.cells = replica.newCellService()
 	replica.addCleanup(replica.cells.Close)
+	replica.openPartitions()
 	replica.executor = executor.New(executor.Options{
-		Node:            replica.node,
-		Store:           replica.store,
-		Bodies:          replica.bodies,
-		Cells:           replica.cells,
-		Runners:         replica.runners,
-		Transport:       replica.transport,
-		Descriptors:     replica.options.Descriptors,
-		Gate:            replica.options.Gate,
-		MaxLiveBytes:    int64(replica.config.Limits.MaxLiveBytes),
-		GetPool:         replica.pools.getExecutorPool,
-		ResultRetention: replica.config.Retention.Results,
-		KeyRetention:    replica.config.Retention.Keys,
-		AbandonAfter:    replica.config.Streams.AbandonAfter,
-		Logger:          replica.options.Logger,
+		Node:         replica.node,
+		Store:        replica.store,
+		Bodies:       replica.bodies,
+		Cells:        replica.cells,
+		Runners:      replica.runners,
+		Transport:    replica.transport,
+		Descriptors:  replica.options.Descriptors,
+		Gate:         replica.options.Gate,
+		MaxLiveBytes: int64(replica.config.Limits.MaxLiveBytes),
+		GetPool:      replica.pools.getExecutorPool,
+		ReportReply: func(model, url, name string, limit profile.TokenLimitBound) {
+			replica.catalog.ReportReply(model, url, name, limit)
+		},
+		GetEnginePool:       replica.pools.findEnginePool,
+		RecordForwardedCall: replica.recordForwardedCall,
+		ResultRetention:     replica.config.Retention.Results,
+		ResponseRetention:   replica.config.Retention.Responses,
+		KeyRetention:        replica.config.Retention.Keys,
+		AbandonAfter:        replica.config.Streams.AbandonAfter,
+		Logger:              replica.options.Logger,
 	})
 	replica.addCleanup(replica.executor.Close)
-	replica.configureTopology(context.Background(), replica.config.Pools)
-	replica.node.Start(replica.executor)
+	replica.router = router.New(router.Options{
+		Node: replica.node, Store: replica.store, Bodies: replica.bodies, Transport: replica.transport,
+		Executor: replica.executor, GetPartition: replica.getPartition, PredictLength: replica.pools.predictLength,
+		AbandonAfter: replica.config.Streams.AbandonAfter, MaxObjectBytes: int64(replica.config.Limits.MaxStoredFileBytes),
+	})
+	replica.addCleanup(replica.router.Close)
+	replica.configureTopology(replica.config.Pools)
+	replica.node.Start(leadershipObservers{replica.executor, replica.catalog})
 	replica.addCloser("replication", replica.node.Close)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/catalog/source"
 	"lengthwise/internal/config"
 	"lengthwise/internal/testing/memnet"
 	"lengthwise/internal/testing/testutil"
@@ -30,6 +31,10 @@ type replicaFixture struct {
 	network *memnet.Network
 	config  atomic.Pointer[config.Config]
 	reloads chan os.Signal
+	// apiKeys, if set, is the value of config.APIKeysVariable. sendCall presents bearerKey unless it is empty.
+	apiKeys    atomic.Pointer[string]
+	bearerKey  string
+	lookupHost source.LookupHost
 }
 
 func newReplicaFixture(t *testing.T) *replicaFixture {
@@ -70,11 +75,18 @@ func (f *replicaFixture) startReplica(text string) {
 			Config: f.config.Load(), Name: "gw1", DataDirectory: "data", FS: vfs.NewMem(),
 			ReloadSignals: f.reloads, ReloadConfig: func() (*config.Config, error) { return f.config.Load(), nil },
 			Listen: f.network.Listen, Dial: f.network.NewDialer("localhost"),
-			Logger: slog.New(slog.DiscardHandler), Getenv: func(string) string { return "" },
+			Logger: slog.New(slog.DiscardHandler), Getenv: f.getVariable, LookupHost: f.lookupHost,
 		})
 	}()
 	f.t.Cleanup(func() { testutil.RequireNoError(f.t, <-result) })
 	time.Sleep(5 * time.Second)
+}
+
+func (f *replicaFixture) getVariable(name string) string {
+	if keys := f.apiKeys.Load(); keys != nil && name == config.APIKeysVariable {
+		return *keys
+	}
+	return ""
 }
 
 func (f *replicaFixture) reloadConfig(text string) {
@@ -94,6 +106,9 @@ func (f *replicaFixture) sendCall(url, body, idempotencyKey string) (status int,
 	}
 	if idempotencyKey != "" {
 		call.Header.Set("Idempotency-Key", idempotencyKey)
+	}
+	if f.bearerKey != "" {
+		call.Header.Set("Authorization", "Bearer "+f.bearerKey)
 	}
 	transport := &http.Transport{DialContext: f.network.NewDialer("localhost"), DisableKeepAlives: true}
 	received, err := transport.RoundTrip(call)

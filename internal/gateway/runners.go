@@ -5,20 +5,18 @@ import (
 	"net"
 	"time"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/config"
-	"lengthwise/internal/config/settings"
 	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
 	"lengthwise/internal/sidecar"
 )
 
-// kindRunner is the stream on which a new leader attaches to the attempts of this replica's runner.
-const kindRunner transport.Kind = 144
-
-// runnerPacketRate is the number of packets with tokens per second that a replica takes from all other runners.
-const runnerPacketRate = 500
+// targetUpdateRate is the number of updates per second past which a replica has its attempts send batches.
+const targetUpdateRate = 1000
 
 func (replica *replica) openRunners() error {
 	peers := replica.transport
@@ -26,10 +24,11 @@ func (replica *replica) openRunners() error {
 		Name:         replica.addresses.Name,
 		GetPool:      replica.pools.findEnginePool,
 		GetClusterID: func() string { return replica.node.GetStatus().ClusterID },
+		FindProfile:  replica.findServerProfile,
 		Descriptors:  replica.options.Descriptors,
 		DialSidecar:  replica.newServerDialer().DialRunner,
 		DialReplica: func(ctx context.Context, name string) (net.Conn, error) {
-			return peers.OpenStream(ctx, name, kindRunner)
+			return peers.OpenStream(ctx, name, transport.KindRunner)
 		},
 		IsConnected: func(name string) bool { return peers.GetPeerState(name) == transport.Connected },
 		IsIsolated:  func() bool { return replica.cells.IsCutOffFromServers() },
@@ -37,15 +36,38 @@ func (replica *replica) openRunners() error {
 			return replica.store.GetShards()[id.Shard()].IsAttemptOpen(id, attemptNumber)
 		},
 		FindReleaseTerm:      replica.findReleaseTerm,
-		ComputeBatchInterval: replica.computeRunnerBatchInterval,
+		ReceiveNotice:        replica.receiveNotice,
+		EndNotice:            func(url string) { replica.catalog.EndNotice(url) },
+		ComputeBatchInterval: replica.computeBatchInterval,
 	})
 	replica.addCleanup(replica.runners.Close)
 	peers.WatchPeers(replica.preemptIfRefusedByMajority)
-	peers.HandleStream(kindRunner, func(peer string, stream net.Conn) {
+	peers.HandleStream(transport.KindRunner, func(peer string, stream net.Conn) {
 		err := replica.runners.GetLocalRunner().Serve(stream)
 		replica.options.Logger.Debug("a leader disconnected from the runner", "peer", peer, "error", err)
 	})
 	return nil
+}
+
+// findServerProfile is runner.DirectoryOptions.FindProfile.
+func (replica *replica) findServerProfile(model, url string) profile.Profile {
+	pool := replica.catalog.GetCatalog().FindPool(model)
+	if server := pool.FindServer(url); server != nil {
+		return pool.BuildServerProfile(url, server.Profile)
+	}
+	return profile.Profile{}
+}
+
+// receiveNotice is runner.DirectoryOptions.ReceiveNotice.
+func (replica *replica) receiveNotice(url string) runner.NoticeAnswer {
+	switch isNeeded, mayLeave := replica.catalog.ReceiveNotice(url); {
+	case isNeeded:
+		return runner.NoticeAnswer_STAY
+	case mayLeave:
+		return runner.NoticeAnswer_LEAVE
+	default:
+		return runner.NoticeAnswer_UNDECIDED
+	}
 }
 
 // findReleaseTerm is runner.DirectoryOptions.FindReleaseTerm.
@@ -81,12 +103,6 @@ func (replica *replica) newServerDialer() sidecar.Dialer {
 		Dial:           replica.options.Dial,
 		GetCredentials: func() sidecar.Credentials { return replica.reloads.credentials.Load().sidecarKeys },
 		Connections:    &replica.reloads.sidecarConnections,
-		GetClusterVersion: func() int {
-			if node := replica.openedNode.Load(); node != nil {
-				return node.GetClusterVersion()
-			}
-			return 0
-		},
 		GetFoundingClusterID: func() string {
 			if node := replica.openedNode.Load(); node != nil {
 				return node.GetStatus().FoundingClusterID
@@ -96,24 +112,24 @@ func (replica *replica) newServerDialer() sidecar.Dialer {
 	}
 }
 
-// computeRunnerBatchInterval trades the smoothness of streams for packets, in proportion to this replica's load.
-func (replica *replica) computeRunnerBatchInterval(runnerCount int) time.Duration {
+// computeBatchInterval trades the smoothness of streams for CPU time and packets, in proportion to this replica's load.
+func (replica *replica) computeBatchInterval(attemptCount int) time.Duration {
 	switch replica.config.Streams.Coalescing {
 	case config.CoalescingNever:
 		return 0
 	case config.CoalescingAuto:
-		return time.Duration(runnerCount) * time.Second / runnerPacketRate
+		if replica.options.Gate.IsStarved() {
+			return engine.StarvedBatchInterval
+		}
+		if replica.options.Gate.IsSaturated() { // Its limits keep attemptCount low.
+			return engine.MaxBatchInterval
+		}
+		// Each change is a packet to every sidecar, so the value has no more precision than they use.
+		interval := (time.Duration(attemptCount) * time.Second / targetUpdateRate).Truncate(httpstream.PollInterval)
+		return min(interval, engine.MaxBatchInterval)
 	default:
-		return runner.MaxBatchInterval
+		return engine.MaxBatchInterval
 	}
-}
-
-func (replica *replica) configureRunners(model string, servers []settings.Server) {
-	slotCounts := make(map[string]int, len(servers))
-	for _, server := range servers {
-		slotCounts[server.URL] = server.Slots
-	}
-	replica.runners.SetServers(model, slotCounts)
 }
 
 // findEnginePool returns nil for an unknown model.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -39,8 +40,8 @@ func TestReplacingAllServersRefusesNothing(t *testing.T) {
 		firstDelay, secondDelay time.Duration
 	}{
 		{"immediate checks", "prefill", 0, 0},
-		{"probed servers", "auto", 0, 0},
-		{"slow checks", "auto", 1500 * time.Millisecond, 1500 * time.Millisecond},
+		{"probed servers", "probed", 0, 0},
+		{"slow checks", "probed", 1500 * time.Millisecond, 1500 * time.Millisecond},
 		{"one slow check", "prefill", 0, 1500 * time.Millisecond},
 		{"replies that cannot be paused", "none", 100 * time.Millisecond, 900 * time.Millisecond},
 	} {
@@ -61,6 +62,26 @@ func TestReplacingAllServersRefusesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Every pool is in this state after a founding, and after an upgrade from a release without a catalog.
+func TestNewPoolRefusesNothingBeforeItsSourceIsRead(t *testing.T) {
+	const firstPool = `{model: first, slots: 1, servers: ["http://first:8000"]}`
+	synctest.Test(t, func(t *testing.T) {
+		f := newReplicaFixture(t)
+		f.lookupHost = func(context.Context, string) ([]string, error) {
+			time.Sleep(500 * time.Millisecond)
+			return []string{"10.0.0.1"}, nil
+		}
+		f.startServer("10.0.0.1", simserver.Options{SlotCount: 16}, nil)
+		f.startReplica(`pools: [` + firstPool + `]`)
+		f.reloadConfig(`pools: [` + firstPool + `, {model: sim, slots: 16, servers_dns: "http://servers:8000"}]`)
+		time.Sleep(100 * time.Millisecond)
+		status, text := f.sendCall(chatURL, `{"model":"sim","messages":[{"role":"user","content":"a"}]}`, "")
+		if status != http.StatusOK {
+			t.Errorf("expected status 200, actual %d: %s", status, text)
+		}
+	})
 }
 
 func TestReplacementByAbsentServersStillRefuses(t *testing.T) {

@@ -3,23 +3,20 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"lengthwise/internal/admin"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/catalog"
 	"lengthwise/internal/config"
 	"lengthwise/internal/config/settings"
 	"lengthwise/internal/executor"
-	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/scheduler"
 )
 
 const (
-	discoveryInterval = time.Second
-	discoveryTimeout  = 5 * time.Second
-	settingsInterval  = 100 * time.Millisecond
+	settingsInterval = 100 * time.Millisecond
 	// propagationTimeout is the time after which every serving replica has applied a change of the settings.
 	propagationTimeout       = 4 * time.Second
 	defaultMaxAttempts       = 5
@@ -28,110 +25,56 @@ const (
 	defaultQuantumTokenCount = scheduler.DefaultQuantumTokenCount
 )
 
-// topologyState combines the configuration file, discovery and the live settings.
+// topologyState combines the configuration file, the live settings and the catalog.
 type topologyState struct {
 	mutex sync.Mutex
-	// sources holds each pool's last successful discovery, in the order of the configuration.
-	sources         []settings.Pool
+	// configs holds the configured pools, and schedulers their settings with the live changes.
+	configs         []*config.Pool
+	schedulers      map[string]config.Scheduler
 	overrides       settings.Overrides
 	settingsVersion uint64
 	// propagationEndTime is zero once propagationTimeout has passed since the last change of the settings.
 	propagationEndTime time.Time
-	applied            cell.Topology
+	// catalog is the last one that was passed to the pools and the cells.
+	catalog *catalog.Catalog
 }
 
 // configureTopology makes configs the pools of the topology. Its first call precedes this replica's leadership of any shard.
 // Only the goroutine of runReplica may call it.
-func (replica *replica) configureTopology(ctx context.Context, configs []config.Pool) {
+func (replica *replica) configureTopology(configs []config.Pool) {
 	replica.configurePlacement()
-	sources := make([]settings.Pool, len(configs))
-	for index, poolConfig := range configs {
-		sources[index] = settings.Pool{Model: poolConfig.Model, Slots: poolConfig.Slots, Scheduler: poolConfig.Scheduler}
-		sources[index].Servers = replica.discoverServers(ctx, &poolConfig)
-	}
 	replica.updateTopology(func(state *topologyState) bool {
-		for _, poolConfig := range configs {
-			replica.pools.findPool(poolConfig.Model).config.Store(&poolConfig)
-		}
-		if replica.loadSettings(state); state.sources != nil {
+		if replica.loadSettings(state); state.configs != nil {
 			state.propagationEndTime = time.Now().Add(propagationTimeout)
 		}
-		state.sources = sources
+		state.configs = nil
+		for _, poolConfig := range configs {
+			replica.pools.findPool(poolConfig.Model).config.Store(&poolConfig)
+			state.configs = append(state.configs, &poolConfig)
+		}
 		return true
 	})
-}
-
-// findSource returns nil for a model that is not in the topology.
-func (state *topologyState) findSource(model string) *settings.Pool {
-	if index := slices.IndexFunc(state.sources, func(source settings.Pool) bool { return source.Model == model }); index >= 0 {
-		return &state.sources[index]
-	}
-	return nil
+	replica.catalog.SetPools(replica.pools.listControlledPools(replica.GetSecrets(), replica.options.LookupHost, &replica.leases))
 }
 
 func (replica *replica) startTopologyMonitors() {
-	replica.transport.HandleCall(kindServerLists, replica.handleServerListCall)
+	replica.startWorker(replica.followCatalog)
 	replica.startWorker(func(ctx context.Context) {
 		timing.RunNowAndPeriodically(ctx, settingsInterval, func() { replica.updateTopology(replica.loadSettings) })
-	})
-	replica.startWorker(func(ctx context.Context) {
-		timing.RunPeriodically(ctx, cell.TickInterval, replica.refreshFailedServers)
-	})
-	replica.startDiscovery()
-}
-
-func (replica *replica) refreshFailedServers() {
-	for _, pool := range replica.pools.listPools() {
-		// A replica that has given up its shards keeps the last list for the attempts that it still runs.
-		if servers, isKnown := replica.cells.ListFailedServers(pool.model); isKnown {
-			pool.enginePool.SetFailedServers(servers)
-		}
-	}
-}
-
-// startDiscovery starts a worker for each pool that needs one and has none.
-func (replica *replica) startDiscovery() {
-	for _, pool := range replica.pools.listPools() {
-		if pool.config.Load().HasDiscovery() && !pool.hasDiscoveryWorker {
-			pool.hasDiscoveryWorker = true
-			replica.startWorker(func(ctx context.Context) {
-				timing.RunNowAndPeriodically(ctx, discoveryInterval, func() { replica.refreshServers(ctx, pool) })
-			})
-		}
-	}
-}
-
-func (replica *replica) refreshServers(ctx context.Context, pool *pool) {
-	if !pool.isServing.Load() {
-		return
-	}
-	poolConfig := pool.config.Load()
-	servers := replica.discoverServers(ctx, poolConfig)
-	replica.updateTopology(func(state *topologyState) bool {
-		source := state.findSource(pool.model)
-		if source == nil || poolConfig != pool.config.Load() || slices.Equal(servers, source.Servers) {
-			return false
-		}
-		replica.options.Logger.Info("discovered servers changed",
-			"model", source.Model, "previous_count", len(source.Servers), "count", len(servers))
-		source.Servers = servers
-		return true
 	})
 }
 
 // loadSettings reads the locally applied settings and reports whether the topology must be applied again.
 func (replica *replica) loadSettings(state *topologyState) bool {
-	stored := replica.executor.GetSettings()
-	if stored.GetVersion() == state.settingsVersion {
+	if replica.getSettingsVersion() == state.settingsVersion {
 		if state.propagationEndTime.IsZero() || time.Now().Before(state.propagationEndTime) {
 			return false
 		}
 		state.propagationEndTime = time.Time{}
 		return true
 	}
-	state.settingsVersion = stored.GetVersion()
-	overrides, err := settings.DecodeOverrides(stored.GetData())
-	if err != nil {
+	overrides, version, err := replica.GetLiveSettings()
+	if state.settingsVersion = version; err != nil {
 		replica.options.Logger.Error("keeping the previous live settings", "error", err)
 		return false
 	}
@@ -140,55 +83,99 @@ func (replica *replica) loadSettings(state *topologyState) bool {
 	return true
 }
 
-// updateTopology calls update and, if that returns true, reconfigures the pools and the cells.
+func (replica *replica) getSettingsVersion() uint64 {
+	_, layoutVersion := replica.catalog.GetCatalog().GetLayout().ListSettings()
+	return replica.router.GetSettings().GetVersion() + layoutVersion
+}
+
+// GetLiveSettings implements admin.Replica. A layout begins with the settings that the log had before, and replaces them.
+func (replica *replica) GetLiveSettings() (_ settings.Overrides, version uint64, _ error) {
+	stored, layout := replica.router.GetSettings(), replica.catalog.GetCatalog().GetLayout()
+	if layout != nil {
+		values, layoutVersion := layout.ListSettings()
+		return settings.NewOverrides(values), stored.GetVersion() + layoutVersion, nil
+	}
+	overrides, err := settings.DecodeOverrides(stored.GetData())
+	return overrides, stored.GetVersion(), err
+}
+
+// updateTopology applies the newest catalog to the pools and the cells. If update returns true, it also applies the
+// configuration and the live settings.
 func (replica *replica) updateTopology(update func(*topologyState) bool) {
 	state := &replica.topology
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if !update(state) {
+	isReconfigured, current := update(state), replica.catalog.GetCatalog()
+	if !replica.partitions.IsVerified() {
+		current = nil
+	}
+	if !isReconfigured && current == state.catalog {
 		return
 	}
-	state.applied = cell.Topology{}
-	for _, source := range state.sources {
-		state.applied.Pools = append(state.applied.Pools, replica.configurePool(state, source))
+	if state.catalog = current; isReconfigured {
+		replica.resolveSchedulers(state)
 	}
-	replica.cells.Configure(state.applied)
 	for _, pool := range replica.pools.listPools() {
-		pool.isServing.Store(state.findSource(pool.model) != nil)
+		if servers := current.FindPool(pool.model); isReconfigured || servers != pool.appliedServers {
+			replica.configureRunners(pool.model, pool.appliedServers, servers)
+			replica.configurePool(state, pool, servers)
+			pool.appliedServers = servers
+		}
+	}
+	if replica.cells.SetCatalog(current); isReconfigured {
+		options := map[string]scheduler.Options{}
+		for model, resolved := range state.schedulers {
+			options[model] = resolved.BuildOptions()
+		}
+		replica.cells.Configure(options)
+	}
+	for _, pool := range replica.pools.listPools() {
+		_, isConfigured := state.schedulers[pool.model]
+		pool.isServing.Store(isConfigured)
 	}
 }
 
-// configurePool passes a pool's servers and bounds to its engine pool and the executor, and returns them for the cells.
-func (replica *replica) configurePool(state *topologyState, source settings.Pool) cell.Pool {
-	scheduler, err := state.overrides.ResolveScheduler(source)
-	if err != nil {
-		replica.options.Logger.Error("ignoring a live setting", "model", source.Model, "error", err)
-	}
-	pool, servers := replica.pools.findPool(source.Model), state.overrides.ResolveServers(source)
-	urls, cellServers := make([]string, len(servers)), make([]cell.Server, len(servers))
-	var drainingURLs []string
-	for index, server := range servers {
-		if urls[index], cellServers[index] = server.URL, cell.Server(server); server.Draining {
-			drainingURLs = append(drainingURLs, server.URL)
+func (replica *replica) resolveSchedulers(state *topologyState) {
+	state.schedulers = map[string]config.Scheduler{}
+	for _, poolConfig := range state.configs {
+		resolved, err := state.overrides.ResolveScheduler(poolConfig)
+		if state.schedulers[poolConfig.Model] = resolved; err != nil {
+			replica.options.Logger.Error("ignoring a live setting", "model", poolConfig.Model, "error", err)
 		}
 	}
-	pool.enginePool.SetDrainingServers(drainingURLs)
-	pool.enginePool.SetServers(urls)
-	replica.configureRunners(source.Model, servers)
+}
+
+// configureRunners passes the changed servers to the runners, which then keep no connection to one that is down.
+func (replica *replica) configureRunners(model string, before, after *catalog.Pool) {
+	for previous, server := range catalog.DiffServers(before, after) {
+		slotCount := 0
+		if server != nil && server.State != catalog.Down {
+			slotCount = server.CountSlots()
+		}
+		replica.runners.SetSlotCount(model, cmp.Or(server, previous).URL, slotCount)
+	}
+}
+
+// configurePool passes a pool's bounds to the executor. A pool that has left the configuration keeps them.
+func (replica *replica) configurePool(state *topologyState, pool *pool, servers *catalog.Pool) {
+	scheduler, isConfigured := state.schedulers[pool.model]
+	if !isConfigured {
+		return
+	}
 	maxWait := scheduler.MaxWait
 	if previous := pool.executorPool.Load(); previous != nil && !state.propagationEndTime.IsZero() {
 		maxWait = max(maxWait, previous.MaxWait) // A cell on another replica may still admit by the previous bound.
 	}
 	maxAttempts := cmp.Or(pool.config.Load().MaxAttempts, defaultMaxAttempts)
 	pool.executorPool.Store(&executor.Pool{
-		EnginePool: pool.enginePool, MaxWait: maxWait, MaxAttempts: maxAttempts,
+		MaxWait: maxWait, MaxAttempts: maxAttempts,
 		// By default one prompt can crash only half of a pool. A single crash can be a coincidence.
-		MaxCrashCount:     cmp.Or(pool.config.Load().MaxAttempts, max(2, len(servers)/2)),
+		MaxCrashCount:     cmp.Or(pool.config.Load().MaxAttempts, max(2, servers.CountServers()/2)),
 		ResumeTimeout:     cmp.Or(pool.config.Load().ResumeTimeout, defaultResumeTimeout),
 		GenerationTimeout: cmp.Or(pool.config.Load().GenerationTimeout, defaultGenerationTimeout),
+		TokenLimit:        pool.config.Load().GetTokenLimit(),
 		QuantumTokenCount: cmp.Or(scheduler.QuantumTokenCount, defaultQuantumTokenCount),
 	})
-	return cell.Pool{Model: source.Model, Servers: cellServers, Scheduler: scheduler.BuildOptions()}
 }
 
 // ListPools implements admin.Replica.
@@ -197,11 +184,12 @@ func (replica *replica) ListPools() []admin.Pool {
 	state := &replica.topology
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	pools := make([]admin.Pool, len(state.sources))
-	for index, source := range state.sources {
-		pool := replica.pools.findPool(source.Model)
+	pools := make([]admin.Pool, len(state.configs))
+	for index, poolConfig := range state.configs {
+		model := poolConfig.Model
 		pools[index] = admin.Pool{
-			Pool: state.applied.Pools[index], Source: source, EngineStatus: pool.enginePool.GetStatus(), IsDiscoveryFailing: pool.isDiscoveryFailing.Load(),
+			Model: model, Scheduler: state.schedulers[model], Servers: state.catalog.FindPool(model),
+			DefaultSlotCount: poolConfig.Slots, EngineStatus: replica.pools.findPool(model).enginePool.GetStatus(),
 		}
 	}
 	return pools

@@ -47,3 +47,15 @@ func (replica *replica) recordUsage(progress store.Progress) {
 		recorders.callerMetrics.RecordResult(summary, progress.TokenCount)
 	}
 }
+
+// recordForwardedCall is executor.Options.RecordForwardedCall. Only this replica knows of the call, so its line has
+// no sequence number.
+func (replica *replica) recordForwardedCall(summary *request.Summary) {
+	replica.recorder.RecordResult(summary, 0)
+	if log := replica.usage.log; log != nil {
+		log.Append(usage.NewLine(summary, 0, 0))
+	}
+	if metrics := replica.usage.callerMetrics; metrics != nil {
+		metrics.RecordResult(summary, 0)
+	}
+}

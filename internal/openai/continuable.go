@@ -38,13 +38,29 @@ const (
 	TraitFinalAssistantMessage
 	// TraitNoPrefill means that the client's API never continues a final assistant message.
 	TraitNoPrefill
+	// TraitSeed means that the client has fixed the random sequence of a reply that is not greedy.
+	TraitSeed
+	// TraitUnknownField means that the body has a field whose effect on a continuation is not known.
+	TraitUnknownField
+	// TraitWholeResponse means that only the server's response without a stream has what the client asks for.
+	TraitWholeResponse
+	// TraitAnswerStops means that the stop strings apply only to the answer's text, and not to reasoning or calls.
+	TraitAnswerStops
+	// TraitNoOutput means that the client has asked for no token. The one that the server generates is not shown.
+	TraitNoOutput
+	// TraitNeedsStream means that a whole response may mix what the client's API must show with what it must not.
+	TraitNeedsStream
+	// TraitIsolated means that only a server which separates the prefix caches of callers may get the request.
+	TraitIsolated
+	// TraitStreamedCalls means that the client has asked for the arguments of tool calls as they are generated.
+	TraitStreamedCalls
 
 	// HistoryTraits are the traits with which a continuation can sample differently from the uninterrupted reply.
-	HistoryTraits = TraitOutputPenalty | TraitRepetitionPenalty | TraitSamplerState
+	HistoryTraits = TraitOutputPenalty | TraitRepetitionPenalty | TraitSamplerState | TraitSeed
 )
 
 // HasTrait reports whether spec has any of traits.
-func HasTrait(spec *request.Spec, traits Traits) bool { return Traits(spec.Traits)&traits != 0 }
+func HasTrait(spec *request.Spec, traits Traits) bool { return Traits(spec.GetTraits())&traits != 0 }
 
 // AddTrait adds a trait that the body does not show.
 func (parsed *Request) AddTrait(trait Traits) { parsed.traits |= trait }
@@ -54,17 +70,6 @@ const ThinkingDisabledArguments = `{"enable_thinking":false,"thinking":false}`
 
 // ThinkingEnabledArguments is the chat_template_kwargs with which the gateway itself switches reasoning on.
 const ThinkingEnabledArguments = `{"enable_thinking":true,"thinking":true}`
-
-// statefulParameters select an engine's own grammar, a search or a treatment of the
-// prompt that would restart or change if the reply's prefix became part of the prompt.
-var statefulParameters = []string{
-	"guided_json", "guided_regex", "guided_choice", "guided_grammar", "structured_outputs", "structural_tag",
-	"grammar", "json_schema", "regex", "ebnf", "use_beam_search",
-	"echo", "prompt_logprobs", "return_token_ids", "truncate_prompt_tokens", "audio", "prediction",
-	"input_ids", "input_embeds", "prompt_embeds", "mm_payload", "session_params", "suffix",
-	"return_prompt_token_ids", "return_prompt_text", "return_token_offsets", "return_meta_info", "return_hidden_states",
-	"return_routed_experts", "return_input_ids_in_sglext", "return_output_ids_in_sglext", "return_sampling_mask",
-}
 
 // stopModifiers change how the server matches stop strings, which the gateway must reproduce across a cut.
 var stopModifiers = []string{"include_stop_str_in_output", "no_stop_trim", "min_tokens"}
@@ -88,9 +93,10 @@ var historyParameters = []struct {
 // a valid remainder. Offering tools does not prevent that. isExtensible tells whether the prompt allows it.
 func classifyParameters(endpoint request.Endpoint, object *objectReader, isExtensible bool) (isContinuable bool, traits Traits) {
 	isConstrained := hasResponseFormat(object) || forcesCall(object.getValue("tool_choice")) || forcesCall(object.getValue("function_call"))
-	isContinuable = isExtensible && allowsPrefix(endpoint, object)
+	isRepeatable, traits := classifyRepeatedFields(object)
+	isContinuable = isExtensible && isRepeatable && allowsPrefix(endpoint, object)
 	if isContinuable && isConstrained {
-		isContinuable, traits = false, TraitConstrained
+		isContinuable, traits = false, traits|TraitConstrained
 	}
 	if !object.getBool("stream") {
 		traits |= TraitUnstreamed
@@ -102,6 +108,11 @@ func classifyParameters(endpoint request.Endpoint, object *objectReader, isExten
 			traits, activeNames = traits|parameter.trait, append(activeNames, parameter.name)
 		}
 	}
+	// A greedy reply draws no random number. Engines take -1 for no seed.
+	if seed, temperature := object.getValue("seed"), object.getValue("temperature"); seed.Exists() && seed.Num != -1 &&
+		(!temperature.Exists() || temperature.Num != 0) {
+		traits |= TraitSeed
+	}
 	if slices.Equal(activeNames, []string{"frequency_penalty"}) && !object.hasField("logit_bias") {
 		traits |= TraitOnlyFrequencyPenalty
 	}
@@ -109,13 +120,9 @@ func classifyParameters(endpoint request.Endpoint, object *objectReader, isExten
 }
 
 func allowsPrefix(endpoint request.Endpoint, object *objectReader) bool {
-	isEnabled := func(name string) bool {
-		value := object.getValue(name)
-		return value.Exists() && value.Type != gjson.False && value.Raw != `""`
-	}
+	isEnabled := func(name string) bool { return isEnabledValue(object.getValue(name)) }
 	switch {
 	case object.getValue("best_of").Int() > 1, object.getValue("n_cmpl").Int() > 1,
-		slices.ContainsFunc(statefulParameters, isEnabled),
 		object.hasField("stop") && slices.ContainsFunc(stopModifiers, isEnabled), isEnabled("stop_regex"):
 		return false
 	case endpoint == request.Endpoint_COMPLETIONS:
@@ -129,7 +136,7 @@ func hasResponseFormat(object *objectReader) bool {
 	if !object.hasField("response_format") {
 		return false
 	}
-	format := readObject("response_format", object.getValue("response_format"))
+	format := readObject(object.GetMember("response_format"))
 	formatType := format.requireString("type")
 	object.RecordError(format.err)
 	return formatType != "text"

@@ -17,6 +17,19 @@ func (parsed *Request) ComputeConversationKey(caller string) uint64 {
 	return hashStrings(caller, parsed.user, parsed.cacheKey, parsed.prompt.firstUserText)
 }
 
+// EstimatePromptTokens returns the estimated size of one of the request's prompts.
+func (parsed *Request) EstimatePromptTokens() int {
+	return parsed.prompt.tokenCount / max(1, parsed.prompt.promptCount)
+}
+
+// CountRequiredOutputTokens returns the room after the prompt without which an engine rejects the request.
+func (parsed *Request) CountRequiredOutputTokens() int {
+	if parsed.traits&TraitLenientLimit != 0 {
+		return 1
+	}
+	return max(1, parsed.MaxTokenCount)
+}
+
 // SetModel makes the request run in pool, whose servers receive the name model. It replaces Body with a copy.
 func (parsed *Request) SetModel(pool, model string) {
 	if model != parsed.Model {

@@ -44,8 +44,10 @@ func readMessages(object *objectReader) promptSummary {
 	summary.addTexts(object.getValue("tools").Raw, object.getValue("functions").Raw)
 	messages, messageCount := object.GetMember("messages"), 0
 	if messages.IsArray() {
-		object.VisitElements(messages, func(message Field) {
-			summary.addMessage(&object.Validator, object.ReadObject(message))
+		var message, part Object
+		object.VisitElements(messages, func(value Field) {
+			object.ReadObjectInto(&message, value)
+			summary.addMessage(&object.Validator, &message, &part)
 			messageCount++
 		})
 	}
@@ -60,15 +62,16 @@ func (summary *promptSummary) addTexts(texts ...string) {
 	}
 }
 
-func (summary *promptSummary) addMessage(validator *Validator, message Object) {
+// addMessage overwrites part.
+func (summary *promptSummary) addMessage(validator *Validator, message, part *Object) {
 	role, content := message.GetMember("role"), message.GetMember("content")
 	summary.hasher.AddOpaque(role.Str, tokensPerMessage)
 	startTokenCount := summary.tokenCount
-	text, firstMedia, mediaCount := readContent(validator, content, &summary.hasher)
+	text, firstMedia, mediaCount := readContent(validator, content, part, &summary.hasher)
 	summary.tokenCount += tokensPerMessage + estimateTokenCount(text) + mediaCount*tokensPerMediaPart
 	// Templates render earlier calls, which hold whole files in a coding session. Clients may repeat the reasoning.
-	reasoning := cmp.Or(message.GetMember("reasoning_content").Str, message.GetMember("reasoning").Str)
-	summary.addTexts(reasoning, message.GetMember("tool_calls").Raw, message.GetMember("function_call").Raw)
+	reasoning := cmp.Or(message.getValue("reasoning_content").Str, message.getValue("reasoning").Str)
+	summary.addTexts(reasoning, message.getValue("tool_calls").Raw, message.getValue("function_call").Raw)
 	summary.endsWithAssistant = role.Str == "assistant"
 	switch role.Str {
 	case "system", "developer":
@@ -81,16 +84,19 @@ func (summary *promptSummary) addMessage(validator *Validator, message Object) {
 		summary.lastUserText = text
 	case "assistant":
 		summary.replyTokenCounts = append(summary.replyTokenCounts, estimateTokenCount(text))
-	case "tool", "function":
+	case "tool", "function", "latest_reminder", "root": // The last two are SGLang's.
 	default:
-		validator.Check(role, false, "one of system, developer, user, assistant, tool and function")
+		validator.Check(role, false,
+			"one of system, developer, user, assistant, tool, function, latest_reminder and root")
 	}
 	validator.Check(content, content.IsSet() || role.Str == "assistant" || role.Str == "function", contentExpectation)
 }
 
 // readContent returns a message's text and the number of its parts that are not text, and adds both to hasher.
 // firstMedia is the data of the first such part, without hints that change between turns, such as cache_control.
-func readContent(validator *Validator, content Field, hasher *prefix.Hasher) (text, firstMedia string, mediaCount int) {
+func readContent(
+	validator *Validator, content Field, part *Object, hasher *prefix.Hasher,
+) (text, firstMedia string, mediaCount int) {
 	if !content.IsArray() {
 		validator.Check(content, !content.IsSet() || content.Type == gjson.String, contentExpectation)
 		hasher.AddText(content.Str)
@@ -98,7 +104,7 @@ func readContent(validator *Validator, content Field, hasher *prefix.Hasher) (te
 	}
 	var texts []string
 	validator.VisitElements(content, func(value Field) {
-		part := validator.ReadObject(value)
+		validator.ReadObjectInto(part, value)
 		partType, partText := part.GetMember("type"), part.GetMember("text")
 		if validator.Check(partType, partType.Str != "", "a non-empty string"); partType.Str != "text" {
 			mediaCount++
@@ -116,7 +122,7 @@ func readContent(validator *Validator, content Field, hasher *prefix.Hasher) (te
 func readLegacyPrompt(object *objectReader) promptSummary {
 	const expected = "a string, or a non-empty array of strings, token IDs or token ID arrays"
 	var summary promptSummary
-	prompt := object.getValue("prompt")
+	prompt := object.GetMember("prompt")
 	for _, element := range prompt.ForEach { // A scalar yields itself.
 		switch {
 		case element.Type == gjson.String:

@@ -32,8 +32,10 @@ const (
 type Request struct {
 	Endpoint request.Endpoint
 	// Body is the client's JSON without a byte order mark and surrounding whitespace.
-	Body         []byte
-	Model        string
+	Body  []byte
+	Model string
+	// LoRAPath is lora_path, with which SGLang's clients can name an adapter.
+	LoRAPath     string
 	Stream       bool
 	IncludeUsage bool
 	// ChoiceCount is n times the number of prompts, and at least 1.
@@ -42,8 +44,10 @@ type Request struct {
 	MaxTokenCount int
 	// Continuable tells whether the parameters allow continuation from a text prefix.
 	Continuable bool
-	// LowPriority is set by service_tier "flex", and Transient by an explicit store false.
-	LowPriority, Transient bool
+	// ServiceTier is request.Spec.ServiceTier.
+	ServiceTier string
+	// Transient is set by an explicit store false.
+	Transient bool
 
 	traits      Traits
 	offersTools bool
@@ -57,19 +61,25 @@ type Request struct {
 // sampling parameters; the server judges the others. The Request aliases body.
 // Its errors are of type *Error.
 func ParseRequest(endpoint request.Endpoint, body []byte) (*Request, error) {
-	body, err := ValidateJSON(body)
+	document, err := ValidateJSON(body)
 	if err != nil {
 		return nil, err
 	}
-	object := readObject("", ParseBody(body).Result)
+	return ReadRequest(endpoint, document)
+}
+
+// ReadRequest is ParseRequest for a validated body.
+func ReadRequest(endpoint request.Endpoint, document Document) (*Request, error) {
+	object := readObject(document.GetRootField())
 	parsed := &Request{
 		Endpoint:      endpoint,
-		Body:          body,
+		Body:          document.Body,
 		Model:         readModel(object),
+		LoRAPath:      object.getString("lora_path"),
 		Stream:        object.getBool("stream"),
 		IncludeUsage:  readIncludeUsage(object),
 		MaxTokenCount: readMaxTokenCount(object),
-		LowPriority:   object.getValue("service_tier").Str == "flex",
+		ServiceTier:   readServiceTier(object),
 		Transient:     object.getValue("store").Type == gjson.False,
 		offersTools:   object.hasField("tools") || object.hasField("functions"),
 		user:          cmp.Or(object.getString("user"), object.getString("safety_identifier")),
@@ -91,6 +101,12 @@ func ParseRequest(endpoint request.Endpoint, body []byte) (*Request, error) {
 	if parsed.prompt.endsWithAssistant && object.getValue("continue_final_message").Type != gjson.True {
 		parsed.traits |= TraitFinalAssistantMessage
 	}
+	if !parsed.Stream {
+		parsed.traits |= classifyUnstreamedFields(object, parsed.ChoiceCount)
+	}
+	if parsed.traits&TraitWholeResponse != 0 { // A sidecar of release 0.4 does not know that trait.
+		parsed.Continuable, parsed.traits = false, parsed.traits&^TraitConstrained
+	}
 	if object.err != nil {
 		return nil, object.err
 	}
@@ -105,11 +121,26 @@ func readModel(object *objectReader) string {
 	return strings.Clone(model) // A substring would keep the whole body in memory.
 }
 
+func readServiceTier(object *objectReader) string {
+	switch object.getString("service_tier") {
+	case "":
+	case "auto", "default", "scale":
+		return request.TierDefault
+	case "flex":
+		return request.TierFlex
+	case "priority", "fast":
+		return request.TierPriority
+	default:
+		object.rejectField("service_tier", "'auto', 'default', 'scale', 'flex', 'priority' or 'fast'")
+	}
+	return ""
+}
+
 func readIncludeUsage(object *objectReader) bool {
 	if !object.hasField("stream_options") {
 		return false
 	}
-	options := readObject("stream_options", object.getValue("stream_options"))
+	options := readObject(object.GetMember("stream_options"))
 	includeUsage := options.getBool("include_usage")
 	object.RecordError(options.err)
 	return includeUsage
@@ -118,16 +149,22 @@ func readIncludeUsage(object *objectReader) bool {
 // readMaxTokenCount prefers max_completion_tokens to max_tokens, as vLLM does.
 func readMaxTokenCount(object *objectReader) int {
 	readLimit := func(name string) int {
-		if limit := object.GetMember(name); limit.Num != noTokenLimit {
+		switch limit := object.GetMember(name); {
+		case limit.Num == noTokenLimit:
+			return 0
+		case limit.Raw == "0" && object.getValue("echo").Type == gjson.True: // It only scores the prompt.
+			return 1
+		default:
 			return object.GetInteger(limit, 1, math.MaxInt32)
 		}
-		return 0
 	}
 	return cmp.Or(readLimit("max_completion_tokens"), readLimit("max_tokens"))
 }
 
 func checkSamplingParameters(object *objectReader) {
-	object.checkNumber(object.GetMember("temperature"), 0, 2)
+	if temperature := object.GetMember("temperature"); temperature.IsSet() { // The engines differ in its maximum.
+		object.Check(temperature, temperature.Type == gjson.Number && temperature.Num >= 0, "a number of at least 0")
+	}
 	object.checkNumber(object.GetMember("top_p"), 0, 1)
 	object.checkNumber(object.GetMember("presence_penalty"), -2, 2)
 	object.checkNumber(object.GetMember("frequency_penalty"), -2, 2)

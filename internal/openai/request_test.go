@@ -90,6 +90,7 @@ func TestParseRequestDeterminesContinuability(t *testing.T) {
 		buildChatBody(`,"continue_final_message":true,"add_generation_prompt":false`): true,
 		buildChatBody(`,"add_generation_prompt":false`):                               false,
 		buildChatBody(`,"n":2`):                                          false,
+		buildChatBody(`,"return_weight_versions":true`):                  false,
 		buildChatBody(`,"best_of":2`):                                    false,
 		buildChatBody(`,"tool_choice":"required"`):                       false,
 		buildChatBody(`,"tool_choice":{"type":"function"}`):              false,
@@ -104,6 +105,7 @@ func TestParseRequestDeterminesContinuability(t *testing.T) {
 		`{"model":"m","prompt":"a","echo":true}`:                         false,
 		`{"model":"m","prompt":"a","logprobs":0}`:                        false,
 	} {
+		body = `{"stream":true,` + body[1:]
 		if actual := requireValid(t, body).BuildSpec("caller").Continuable; actual != expected {
 			t.Errorf("body %s: expected continuable=%t, actual %t", body, expected, actual)
 		}

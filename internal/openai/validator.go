@@ -10,46 +10,6 @@ import (
 
 const maxQuotedBytes = 64
 
-// Field is a JSON value and its path in the client's request. A null value counts as absent.
-type Field struct {
-	gjson.Result
-	// Name is the member's name, or empty for an array element or the root.
-	Name       string
-	parentPath string
-}
-
-// IsSet reports whether the value is present and not null.
-func (value Field) IsSet() bool { return value.Type != gjson.Null }
-
-// BuildPath returns a path such as "messages[0].content".
-func (value Field) BuildPath() string {
-	if value.Name == "" || value.parentPath == "" {
-		return value.parentPath + truncateText(value.Name, maxQuotedBytes)
-	}
-	return value.parentPath + "." + truncateText(value.Name, maxQuotedBytes)
-}
-
-// GetMember returns a member of an object. name must contain no gjson path syntax.
-func (value Field) GetMember(name string) Field {
-	return Field{Result: value.Get(name), Name: name, parentPath: value.BuildPath()}
-}
-
-// Object holds the members of one JSON object, for repeated lookups.
-type Object struct {
-	Members []Field
-	path    string
-}
-
-// GetMember returns the member with the given name, which may be absent.
-func (object Object) GetMember(name string) Field {
-	for index := range object.Members {
-		if member := &object.Members[index]; member.Name == name && member.IsSet() {
-			return *member
-		}
-	}
-	return Field{Name: name, parentPath: object.path}
-}
-
 // Validator checks the fields of a request body and keeps the first error. Its zero value is ready for use.
 type Validator struct{ err *Error }
 
@@ -70,13 +30,17 @@ func (validator *Validator) RecordError(err *Error) {
 
 // Reject records a 400 error about value.
 func (validator *Validator) Reject(value Field, code, format string, arguments ...any) {
-	validator.RecordError(NewInvalidRequestError(value.BuildPath(), code, format, arguments...))
+	if validator.err == nil {
+		validator.err = NewInvalidRequestError(value.BuildPath(), code, format, arguments...)
+	}
 }
 
 // RejectUnsupported records that value is valid in the API but that the gateway cannot honour it.
 func (validator *Validator) RejectUnsupported(value Field, advice string) {
-	validator.Reject(value, "unsupported_parameter", "Unsupported value for '%s': %s. %s",
-		value.BuildPath(), truncateText(value.Raw, maxQuotedBytes), advice)
+	if validator.err == nil {
+		validator.Reject(value, "unsupported_parameter", "Unsupported value for '%s': %s. %s",
+			value.BuildPath(), truncateText(value.Raw, maxQuotedBytes), advice)
+	}
 }
 
 // Check returns isValid, and records an error if it is false.
@@ -135,35 +99,41 @@ func (validator *Validator) VisitElements(array Field, visit func(element Field)
 	if !validator.Check(array, array.IsArray(), "an array") {
 		return
 	}
-	path, index := array.BuildPath(), 0
-	for _, element := range array.ForEach {
-		if visit(Field{Result: element, parentPath: path + "[" + strconv.Itoa(index) + "]"}); validator.err != nil {
+	array.locate()
+	for _, element := range array.position.VisitChildren {
+		if visit(newField(element, "", array.rootName)); validator.err != nil {
 			return
 		}
-		index++
 	}
 }
 
 // ReadObject refuses duplicate keys, because the gateway and the server could each use a different value.
-func (validator *Validator) ReadObject(value Field) Object {
-	object := Object{path: value.BuildPath()}
-	if !validator.CheckObject(value) {
-		return object
+func (validator *Validator) ReadObject(value Field) *Object {
+	object := &Object{}
+	validator.ReadObjectInto(object, value)
+	return object
+}
+
+// ReadObjectInto is ReadObject with the memory of an object that is no longer needed.
+func (validator *Validator) ReadObjectInto(object *Object, value Field) {
+	value.locate()
+	if object.field, object.Members = value, slices.Grow(object.Members[:0], 4); !validator.CheckObject(value) {
+		return
 	}
-	object.Members = make([]Field, 0, 2)
-	for key, result := range value.ForEach {
-		member := Field{Result: result, Name: key.Str, parentPath: object.path}
-		if slices.ContainsFunc(object.Members, func(other Field) bool { return other.Name == key.Str }) {
-			validator.Reject(member, "duplicate_parameter", "Duplicate parameter: '%s'.", member.BuildPath())
-			break
+	for key, child := range value.position.VisitChildren {
+		member := newField(child, key.GetText(), value.rootName)
+		for index := range object.Members {
+			if object.Members[index].Name == member.Name {
+				validator.Reject(member, "duplicate_parameter", "Duplicate parameter: '%s'.", member.BuildPath())
+				return
+			}
 		}
 		if len(object.Members) == MaxFieldCount {
 			validator.Reject(value, "invalid_value", "An object has more than %d fields.", MaxFieldCount)
-			break
+			return
 		}
 		object.Members = append(object.Members, member)
 	}
-	return object
 }
 
 // objectReader validates the members of one object by name.
@@ -172,15 +142,11 @@ type objectReader struct {
 	Object
 }
 
-func readObject(path string, value gjson.Result) *objectReader {
+func readObject(value Field) *objectReader {
 	object := &objectReader{}
-	object.Object = object.ReadObject(Field{Result: value, parentPath: path})
+	object.ReadObjectInto(&object.Object, value)
 	return object
 }
-
-func (object *objectReader) getValue(name string) gjson.Result { return object.GetMember(name).Result }
-
-func (object *objectReader) hasField(name string) bool { return object.GetMember(name).IsSet() }
 
 func (object *objectReader) getBool(name string) bool { return object.GetBool(object.GetMember(name)) }
 

@@ -107,7 +107,8 @@ func (call *call) isObsolete() bool {
 }
 
 // abandonRequest cancels the request of a call that does not deliver its result, unless the SDK's retry takes the key
-// first. An SDK does not retry once it has a successful response's headers.
+// first. An SDK does not retry once it has a successful response's headers. A client that has those can return with
+// the ID, as after a page reload, so its request is only released.
 func (call *call) abandonRequest() {
 	proxy := call.proxy
 	call.abandonOnce.Do(func() {
@@ -120,7 +121,10 @@ func (call *call) abandonRequest() {
 			return
 		}
 		var held *heldKey
-		if call.fingerprint != nil && !call.hasResponded.Load() {
+		operation := "cancel"
+		if call.hasResponded.Load() {
+			operation = "release"
+		} else if call.fingerprint != nil {
 			held = &heldKey{call: call, taken: make(chan struct{})}
 			proxy.heldKeys.addKey(*call.fingerprint, held)
 		}
@@ -132,7 +136,7 @@ func (call *call) abandonRequest() {
 			}
 			<-call.ctx.Done()
 			if id := call.requestID.Load(); id != nil && call.isCancellable {
-				call.cancelRequest(*id)
+				call.endRequest(*id, operation)
 			}
 		})
 	})
@@ -148,19 +152,19 @@ func (call *call) waitForExpiry(held *heldKey) bool {
 	return call.proxy.heldKeys.takeKey(*call.fingerprint, held) != nil
 }
 
-func (call *call) cancelRequest(requestID string) {
+func (call *call) endRequest(requestID, operation string) {
 	proxy := call.proxy
 	ctx, cancel := context.WithTimeout(proxy.ctx, proxy.options.RetryTimeout)
 	defer cancel()
-	response, err := call.sendWithCredentials(ctx, http.MethodPost, "/v1/requests/"+requestID+"/cancel")
+	response, err := call.sendWithCredentials(ctx, http.MethodPost, "/v1/requests/"+requestID+"/"+operation)
 	if err == nil {
-		if _ = response.Body.Close(); response.StatusCode != http.StatusOK && response.StatusCode != http.StatusGone {
-			err = fmt.Errorf("status=%d, expected 200", response.StatusCode)
+		if _ = response.Body.Close(); response.StatusCode/100 != 2 && response.StatusCode != http.StatusGone {
+			err = fmt.Errorf("status=%d, expected success", response.StatusCode)
 		}
 	}
 	if err != nil {
 		proxy.options.Logger.Warn("cannot cancel the request of a client that left",
-			"request_id", requestID, "error", err)
+			"request_id", requestID, "operation", operation, "error", err)
 		return
 	}
 	proxy.counters.cancellations.Add(1)

@@ -46,6 +46,7 @@ type attempt struct {
 	cancel           context.CancelCauseFunc
 	startTime        time.Time
 	directoryVersion string
+	clusterID        string
 	body             io.ReadCloser
 	// isRefusalFinal reports a 503 that waiting does not resolve.
 	isRefusalFinal bool
@@ -75,7 +76,7 @@ func (pool *pool) startAttempt(
 	}
 	started := &attempt{
 		pool: pool, replica: selected, owner: owner, parent: parent, retryState: retries,
-		startTime: time.Now(), directoryVersion: pool.directoryVersion,
+		startTime: time.Now(), directoryVersion: pool.directoryVersion, clusterID: pool.useClusterLocked(),
 	}
 	started.ctx, started.cancel = context.WithCancelCause(parent)
 	started.readCount.Store(1)
@@ -91,6 +92,9 @@ func (attempt *attempt) send(original *http.Request) (*http.Response, error) {
 	outgoing := original.Clone(httptrace.WithClientTrace(attempt.ctx, trace))
 	outgoing.URL = attempt.replica.buildURL(original.URL.Path, original.URL.RawQuery)
 	outgoing.Header.Set(directory.ProxyHeader, attempt.directoryVersion)
+	if attempt.clusterID != "" {
+		outgoing.Header.Set(directory.ClusterHeader, attempt.clusterID)
+	}
 	outgoing.Header.Set("Connection", directory.InterimOption)
 	if attempt.pool.options.RequiresAPIKeys {
 		outgoing.Header.Set(directory.ExposedHeader, "true")
@@ -228,7 +232,7 @@ func (attempt *attempt) computeRetryState(outgoing *http.Request, err error) ret
 	attempt.pool.mutex.Lock()
 	defer attempt.pool.mutex.Unlock()
 	next := attempt.retryState
-	if err != nil && attempt.sendCount > 0 || attempt.isAccepted.Load() { // An old replica sends no interim response.
+	if err != nil && attempt.sendCount > 0 || attempt.isAccepted.Load() { // A load balancer may drop the 102.
 		next.deadline = attempt.computeDeadlineLocked()
 	}
 	if errors.Is(err, errReplicaSilent) && outgoing.ContentLength > initialWindowBytes && !attempt.isAccepted.Load() {

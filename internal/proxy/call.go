@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/url"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -41,12 +40,11 @@ const (
 )
 
 var (
-	creationPaths = []string{"/v1/chat/completions", "/v1/completions", "/v1/responses", "/v1/messages"}
 	// unforwardedHeaders concern one connection only.
 	unforwardedHeaders = []string{
 		"Connection", "Keep-Alive", "Proxy-Authenticate", "Proxy-Authorization", "Proxy-Connection", "Te", "Trailer",
 		"Transfer-Encoding", "Upgrade", "Http2-Settings", "Expect", "Accept-Encoding",
-		directory.DirectoryHeader, directory.CallerHeader, directory.ReplicaHeader,
+		directory.DirectoryHeader, directory.CallerHeader, directory.ReplicaHeader, directory.ClusterHeader,
 	}
 	copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
 )
@@ -82,7 +80,11 @@ type call struct {
 type callKey struct{}
 
 func isCreation(source *http.Request) bool {
-	return source.Method == http.MethodPost && slices.Contains(creationPaths, source.URL.Path)
+	return source.Method == http.MethodPost && api.IsCreationPath(source.URL.Path)
+}
+
+func isBatchCreation(source *http.Request) bool {
+	return source.Method == http.MethodPost && source.URL.Path == "/v1/batches"
 }
 
 func (proxy *Proxy) serveCall(writer http.ResponseWriter, source *http.Request) {
@@ -108,6 +110,8 @@ func (proxy *Proxy) serveCall(writer http.ResponseWriter, source *http.Request) 
 	if isCreation(source) {
 		call.assignKey(data)
 		call.preferredReplica = proxy.pool.findLeader(source.Header, source.Header.Get(idempotencyKeyHeader))
+	} else if isBatchCreation(source) && len(source.Header.Values(idempotencyKeyHeader)) == 0 {
+		source.Header.Set(idempotencyKeyHeader, keyPrefix+rand.Text()) // A repetition on another replica finds the batch.
 	}
 	if !call.forward(int64(len(data))) {
 		panic(http.ErrAbortHandler) // A clean end would make a broken stream look complete.
@@ -153,7 +157,7 @@ func (call *call) assignKey(data []byte) {
 		}
 	}
 	if call.key == "" {
-		call.key = keyPrefix + rand.Text()
+		call.key = call.proxy.pool.generateKey(call, data)
 	}
 	header.Set(idempotencyKeyHeader, call.key)
 }

@@ -21,6 +21,7 @@ func TestKeyIsAddedOnlyWhereItIsSafe(t *testing.T) {
 		{"client's key", chatPath, []string{idempotencyKeyHeader, "order7"}, "order7"},
 		{"resumption without a key", chatPath, []string{lastEventIDHeader, "5"}, ""},
 		{"token count", "/v1/messages/count_tokens", nil, ""},
+		{"new batch", "/v1/batches", nil, keyPrefix},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -47,18 +48,18 @@ func TestDisconnectCancelsOnlyRequestsThatNobodyCanClaim(t *testing.T) {
 		time.Sleep(time.Second + 10*time.Millisecond)
 	}
 	testCases := []struct {
-		name, path, body string
-		headers          []string
-		handle           func(*mockReplica, http.ResponseWriter, *http.Request)
-		expectedCount    int
+		name, path, body                    string
+		headers                             []string
+		handle                              func(*mockReplica, http.ResponseWriter, *http.Request)
+		expectedCount, expectedReleaseCount int
 	}{
-		{"stream", chatPath, streamBody, nil, serveStream, 1},
-		{"SDK's stream", chatPath, streamBody, []string{retryCountHeader, "0"}, serveStream, 1},
-		{"non-streaming", chatPath, "{}", nil, newResultHandler(time.Hour), 1},
-		{"before acceptance", chatPath, streamBody, nil, acceptLate, 1},
-		{"at the last event", chatPath, streamBody, nil, endLate, 0},
-		{"client's key", chatPath, streamBody, []string{idempotencyKeyHeader, "a"}, serveStream, 0},
-		{"background", "/v1/responses", `{"stream":true,"background":true}`, nil, serveStream, 0},
+		{"stream", chatPath, streamBody, nil, serveStream, 0, 1},
+		{"SDK's stream", chatPath, streamBody, []string{retryCountHeader, "0"}, serveStream, 0, 1},
+		{"non-streaming", chatPath, "{}", nil, newResultHandler(time.Hour), 1, 0},
+		{"before acceptance", chatPath, streamBody, nil, acceptLate, 1, 0},
+		{"at the last event", chatPath, streamBody, nil, endLate, 0, 0},
+		{"client's key", chatPath, streamBody, []string{idempotencyKeyHeader, "a"}, serveStream, 0, 0},
+		{"background", "/v1/responses", `{"stream":true,"background":true}`, nil, serveStream, 0, 0},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -69,6 +70,7 @@ func TestDisconnectCancelsOnlyRequestsThatNobodyCanClaim(t *testing.T) {
 				time.Sleep(time.Second)
 				testutil.ExpectEqual(f.t, "cancellations", testCase.expectedCount,
 					len(f.listCalls("/v1/requests/req_1/cancel")))
+				testutil.ExpectEqual(f.t, "releases", testCase.expectedReleaseCount, len(f.listCalls("/v1/requests/req_1/release")))
 				for _, replica := range f.proxy.GetStatus().Replicas {
 					testutil.ExpectEqual(f.t, "open calls", 0, replica.OpenCallCount)
 				}
@@ -171,7 +173,8 @@ func TestStreamReleasesItsPromptAndStopsForClientThatDoesNotRead(t *testing.T) {
 		testutil.ExpectInRange(f.t, "bytes taken from the replica", 1, 16<<20, <-sentByteCounts)
 		time.Sleep(time.Second)
 		testutil.ExpectEqual(f.t, "stream breaks", 0, f.proxy.GetStatus().StreamBreakCount)
-		testutil.ExpectEqual(f.t, "cancellations", 1, len(f.listCalls("/cancel")))
+		testutil.ExpectEqual(f.t, "releases", 1, len(f.listCalls("/release")))
+		testutil.ExpectEqual(f.t, "cancellations", 0, len(f.listCalls("/cancel")))
 	})
 }
 
@@ -191,7 +194,8 @@ func TestDrainLetsStreamsFinishWithinItsGrace(t *testing.T) {
 				<-f.stopped
 				testutil.ExpectEqual(f.t, "stream is complete", isComplete, string(text) == formatEvents(1, eventCount))
 				testutil.ExpectEqual(f.t, "stream ends cleanly", isComplete, err == nil)
-				testutil.ExpectEqual(f.t, "request keeps running", isComplete, len(f.listCalls("/cancel")) == 0)
+				testutil.ExpectEqual(f.t, "request keeps running", isComplete, len(f.listCalls("/release")) == 0)
+				testutil.ExpectEqual(f.t, "cancellations", 0, len(f.listCalls("/cancel")))
 				testutil.ExpectInRange(f.t, "drain duration", 0, 5*time.Second, time.Since(startTime))
 			})
 		})

@@ -35,6 +35,7 @@ type mockReplica struct {
 	memberIDs                  []string
 	probeCount                 atomic.Int64
 	isUnready, allowsAnonymous atomic.Bool
+	clusterID                  atomic.Pointer[string]
 }
 
 // receivedCall is a call that is not a probe.
@@ -93,6 +94,9 @@ func (replica *mockReplica) ServeHTTP(writer http.ResponseWriter, request *http.
 	if request.Header.Get("Authorization") == "" {
 		index := int(replica.probeCount.Add(1)) % len(replica.memberIDs)
 		writer.Header().Set(directory.ReplicaHeader, replica.memberIDs[index])
+		if clusterID := replica.clusterID.Load(); clusterID != nil {
+			writer.Header().Set(directory.ClusterHeader, *clusterID)
+		}
 		if request.URL.Path == "/v1/models" && !replica.allowsAnonymous.Load() {
 			writer.WriteHeader(http.StatusUnauthorized)
 		} else if replica.isUnready.Load() {
@@ -106,7 +110,7 @@ func (replica *mockReplica) ServeHTTP(writer http.ResponseWriter, request *http.
 	if view := f.directory.Load(); view != nil {
 		writer.Header().Set(directory.DirectoryHeader, view.BuildAnnouncement("").Encoded)
 	}
-	if !strings.HasSuffix(request.URL.Path, "/cancel") {
+	if !strings.HasSuffix(request.URL.Path, "/cancel") && !strings.HasSuffix(request.URL.Path, "/release") {
 		_, _ = io.Copy(io.Discard, request.Body)
 		f.handle(replica, writer, request)
 	}

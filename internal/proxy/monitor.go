@@ -117,6 +117,9 @@ func (pool *pool) logStateChangesLocked() {
 		if errors.Is(reason, errNotProbed) {
 			reason = replica.failure
 		}
+		if replica.isInOtherCluster {
+			reason = errOtherCluster
+		}
 		if reason != nil {
 			attributes = append(attributes, "reason", reason)
 		}
@@ -143,10 +146,8 @@ func (pool *pool) probeReplica(ctx context.Context, probed *replica) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout*pool.options.FailureTimeout)
 	defer cancel()
 	startTime := time.Now()
-	status, memberID, err := probed.sendProbe(ctx, "/readyz/replica")
-	if status == http.StatusNotFound { // An older replica has only this check.
-		status, memberID, err = probed.sendProbe(ctx, "/readyz")
-	}
+	status, header, err := probed.sendProbe(ctx, "/readyz/replica")
+	memberID := header.Get(directory.ReplicaHeader)
 	duration, exclusionReason := time.Since(startTime), error(nil)
 	// A replica at its connection limit has answered, and still serves the connections that it has admitted.
 	isUnanswered := err != nil && !errors.Is(err, errConnectionLimit)
@@ -160,6 +161,7 @@ func (pool *pool) probeReplica(ctx context.Context, probed *replica) {
 	defer pool.mutex.Unlock()
 	probed.probeDurations[probed.probeCount%probeSampleCount] = duration
 	probed.probeCount++
+	pool.recordClusterLocked(probed, header.Get(directory.ClusterHeader))
 	probed.isProbing, probed.hasFailedProbe, probed.failure = false, isUnanswered, err
 	probed.nextProbeTime = time.Now().Add(recoveryInterval)
 	if isUnanswered {
@@ -209,17 +211,17 @@ func (replica *replica) buildProbe(path string) *http.Request {
 	}
 }
 
-func (replica *replica) sendProbe(ctx context.Context, path string) (status int, memberID string, err error) {
+func (replica *replica) sendProbe(ctx context.Context, path string) (status int, _ http.Header, err error) {
 	const maxBodyBytes = 4 << 10
 	response, err := replica.transport.RoundTrip(replica.buildProbe(path).WithContext(ctx))
 	if err != nil {
-		return 0, "", err
+		return 0, nil, err
 	}
 	defer response.Body.Close()
 	replica.recordData()
 	// Only a connection that was read to the end is reused.
 	if body, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes)); isConnectionLimitError(body) {
-		return 0, "", errConnectionLimit
+		return 0, nil, errConnectionLimit
 	}
-	return response.StatusCode, response.Header.Get(directory.ReplicaHeader), nil
+	return response.StatusCode, response.Header, nil
 }

@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
-	"slices"
-	"strings"
 	"time"
 
 	"lengthwise/internal/config"
@@ -72,34 +70,8 @@ func (options *Options) normalize() error {
 		return fmt.Errorf("failure timeout=%s, expected at least %s", options.FailureTimeout, MinFailureTimeout)
 	}
 	var err error
-	options.URLs, err = normalizeURLs(options.URLs)
+	options.URLs, err = config.NormalizeReplicaURLs(options.URLs)
 	return err
-}
-
-func normalizeURLs(texts []string) (urls []string, err error) {
-	for _, text := range texts {
-		if text = strings.TrimSpace(text); text == "" {
-			continue
-		}
-		if strings.Contains(text, "@") {
-			return nil, fmt.Errorf("replica URL %d contains credentials, expected none: clients send their own",
-				len(urls)+1)
-		}
-		normalized, err := config.NormalizeServerURL(text)
-		if err != nil || !strings.HasPrefix(normalized, "http") {
-			return nil, fmt.Errorf("replica URL %q is invalid, expected http://HOST:PORT or https://HOST:PORT", text)
-		}
-		if len(urls) > 0 && parseURL(urls[0]).Scheme != parseURL(normalized).Scheme {
-			return nil, fmt.Errorf("replica URLs %s and %s have different schemes, expected one", urls[0], normalized)
-		}
-		if !slices.Contains(urls, normalized) {
-			urls = append(urls, normalized)
-		}
-	}
-	if len(urls) == 0 {
-		return nil, fmt.Errorf("replica URLs are %q, expected at least one", texts)
-	}
-	return urls, nil
 }
 
 // parseURL parses a result of config.NormalizeServerURL.

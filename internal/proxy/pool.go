@@ -14,6 +14,7 @@ import (
 	"lengthwise/internal/api/directory"
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/partition/selection"
 )
 
 const (
@@ -43,9 +44,11 @@ type pool struct {
 	options  *Options
 	bodies   *overload.Budget
 	counters *counters
+	prefixes selection.Prefixes
 
 	mutex    sync.Mutex
 	replicas []*replica
+	cluster  clusterSelection
 	// directory is the last one that a replica announced, and directoryVersion its version.
 	directory        *directory.Directory
 	directoryVersion string
@@ -59,7 +62,11 @@ func newPool(options *Options, bodies *overload.Budget, counters *counters) *poo
 		directory: &directory.Directory{}, directoryVersion: directory.NoVersion, callers: map[[32]byte]string{},
 	}
 	for _, baseURL := range options.URLs {
-		created.replicas = append(created.replicas, newReplica(options, baseURL, ""))
+		configured := newReplica(options, baseURL, "")
+		if len(options.URLs) > 1 { // It may belong to another cluster.
+			configured.exclusionReason = errNotProbed
+		}
+		created.replicas = append(created.replicas, configured)
 	}
 	return created
 }
@@ -73,6 +80,7 @@ func (pool *pool) RoundTrip(outgoing *http.Request) (*http.Response, error) {
 	if owner != nil {
 		preferred, owner.preferredReplica = owner.preferredReplica, nil
 	}
+	delays := timing.NewBackoff(minRetryDelay, maxRetryDelay)
 	for failureCount := 0; ; failureCount++ {
 		var response *http.Response
 		err, isFinal := errNoReplica, false
@@ -100,7 +108,7 @@ func (pool *pool) RoundTrip(outgoing *http.Request) (*http.Response, error) {
 		if response != nil {
 			_ = response.Body.Close()
 		}
-		if !waitBeforeRetry(ctx, failureCount) || owner != nil && owner.isObsolete() {
+		if !waitBeforeRetry(ctx, failureCount, delays) || owner != nil && owner.isObsolete() {
 			return nil, cmp.Or(err, io.ErrUnexpectedEOF)
 		}
 		pool.counters.retries.Add(1)
@@ -115,12 +123,11 @@ func isRetriable(response *http.Response) bool {
 		status != http.StatusNotImplemented && response.Header.Get("X-Should-Retry") != "false"
 }
 
-func waitBeforeRetry(ctx context.Context, failureCount int) bool {
+func waitBeforeRetry(ctx context.Context, failureCount int, delays *timing.Backoff) bool {
 	if failureCount < immediateRetryCount {
 		return ctx.Err() == nil
 	}
-	delay := min(minRetryDelay<<min(failureCount-immediateRetryCount, 8), maxRetryDelay)
-	return timing.Sleep(ctx, delay/2+rand.N(delay/2))
+	return timing.Sleep(ctx, delays.NextBackOff())
 }
 
 func (pool *pool) hasReplicaAtConnectionLimit() bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/api/directory"
+	"lengthwise/internal/config"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -165,7 +166,7 @@ func TestNewRequestGoesToTheLeaderOfItsShardIfThatIsReady(t *testing.T) {
 }
 
 func TestURLsAreNormalizedOrRefused(t *testing.T) {
-	urls, err := normalizeURLs([]string{" HTTP://GW1:8081/v1/ ", "", "http://gw1:8081", "http://gw2/prefix/\r"})
+	urls, err := config.NormalizeReplicaURLs([]string{" HTTP://GW1:8081/v1/ ", "", "http://gw1:8081", "http://gw2/prefix/\r"})
 	testutil.RequireNoError(t, err)
 	testutil.ExpectEqual(t, "URLs", "[http://gw1:8081 http://gw2/prefix]", fmt.Sprint(urls))
 	for expected, texts := range map[string][]string{
@@ -175,7 +176,7 @@ func TestURLsAreNormalizedOrRefused(t *testing.T) {
 		"credentials":        {"http://user:secret@gw1:8081"},
 		"different schemes,": {"https://gw1:8081", "http://gw2:8081"},
 	} {
-		_, err := normalizeURLs(texts)
+		_, err := config.NormalizeReplicaURLs(texts)
 		testutil.ExpectErrorContains(t, err, expected)
 	}
 }

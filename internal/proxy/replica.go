@@ -47,6 +47,10 @@ type replica struct {
 	attempts map[*attempt]struct{}
 	// memberID is what the last readiness check returned.
 	memberID string
+	// clusterID is the cluster that the last readiness check named, if any.
+	clusterID string
+	// isInOtherCluster is set if the last cluster that the address has named is not the proxy's.
+	isInOtherCluster bool
 	// exclusionReason is nil if the replica may receive credentials.
 	exclusionReason error
 	// failure is the last error of a call or a probe. A successful probe clears it.
@@ -97,7 +101,7 @@ func (replica *replica) revokeTrust(options *Options) {
 
 func (replica *replica) getState() state {
 	switch {
-	case replica.exclusionReason != nil || replica.isRetired || replica.isDuplicate:
+	case replica.exclusionReason != nil || replica.isInOtherCluster || replica.isRetired || replica.isDuplicate:
 		return stateExcluded
 	case replica.isSilent || replica.hasFailedProbe:
 		return stateSilent

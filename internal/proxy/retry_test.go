@@ -63,7 +63,7 @@ func TestRequestIsLeftToOneKindOfRetry(t *testing.T) {
 					testutil.ExpectEqual(f.t, "status", http.StatusServiceUnavailable, refusal.status)
 					testutil.ExpectEqual(f.t, "request ID", expectedID, refusal.header.Get(requestIDHeader))
 					time.Sleep(keyHoldTimeout / 2)
-					testutil.ExpectEqual(f.t, "cancellations", 0, len(f.listCalls("/cancel")))
+					testutil.ExpectEqual(f.t, "cancellations", 0, len(f.listCalls("/cancel"))+len(f.listCalls("/release")))
 					f.fetchChat(retryCountHeader, "1")
 					testutil.ExpectEqual(f.t, "key count", expectedKeyCount, f.countKeys())
 				})
@@ -83,7 +83,7 @@ func TestStreamThatTheProxyAbortsIsNotCancelled(t *testing.T) {
 		f.startProxy()
 		testutil.ExpectErrorContains(f.t, f.fetchChat(retryCountHeader, "0").err, "unexpected EOF")
 		time.Sleep(2 * keyHoldTimeout)
-		testutil.ExpectEqual(f.t, "cancellations", 0, len(f.listCalls("/cancel")))
+		testutil.ExpectEqual(f.t, "cancellations", 0, len(f.listCalls("/cancel"))+len(f.listCalls("/release")))
 	})
 }
 

@@ -3,8 +3,10 @@ package proxy
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
+	"lengthwise/internal/api/directory"
 	"lengthwise/internal/request"
 )
 
@@ -26,29 +28,44 @@ func (pool *pool) learnCaller(header http.Header, encodedCaller string) {
 }
 
 func (pool *pool) hasCaller(header http.Header) bool {
+	caller, _ := pool.getDirectory(header)
+	return caller != ""
+}
+
+// getDirectory returns the last directory, and the caller with the credentials in header, or "".
+func (pool *pool) getDirectory(header http.Header) (caller string, view *directory.Directory) {
 	digest := digestCredentials(header)
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	return pool.callers[digest] != ""
+	return pool.callers[digest], pool.directory
 }
 
 // findLeader returns the ready leader of the shard that stores key, or nil. A call that goes there saves a round trip.
 // A wrong result, as for a key with escapes, costs only that round trip. See journal/proxy.md.
 func (pool *pool) findLeader(header http.Header, key string) *replica {
-	digest := digestCredentials(header)
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	caller, view := pool.callers[digest], pool.directory
-	if caller == "" || len(view.Leaders) == 0 {
+	caller, view := pool.getDirectory(header)
+	if caller == "" {
 		return nil
 	}
-	shard := request.DigestKey(caller, strings.Trim(key, `"`)).Shard(len(view.Leaders))
-	if index := view.Leaders[shard]; index >= 0 {
-		for _, known := range pool.replicas {
-			if known.memberID == view.Members[index].ID && known.getState() == stateReady {
-				return known
-			}
+	leader := view.FindLeader(request.DigestKey(caller, strings.Trim(key, `"`)))
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return pool.findReadyMemberLocked(view, leader)
+}
+
+// findReadyMemberLocked returns a ready replica that is the member of view with the given index, which may be -1.
+func (pool *pool) findReadyMemberLocked(view *directory.Directory, index int) *replica {
+	for _, known := range pool.replicas {
+		if index >= 0 && known.memberID == view.Members[index].ID && known.getState() == stateReady {
+			return known
 		}
 	}
 	return nil
+}
+
+// hasReachedMemberLocked reports whether that member has ever answered a probe.
+func (pool *pool) hasReachedMemberLocked(view *directory.Directory, index int) bool {
+	return index >= 0 && slices.ContainsFunc(pool.replicas, func(known *replica) bool {
+		return known.memberID == view.Members[index].ID && !known.isLoadBalancer
+	})
 }

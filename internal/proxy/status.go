@@ -17,7 +17,7 @@ type Status struct {
 	RetryCount int64 `json:"retry_count"`
 	// StreamBreakCount counts the streams that a replica did not finish.
 	StreamBreakCount int64 `json:"stream_break_count"`
-	// CancellationCount counts the requests that were cancelled because their clients left.
+	// CancellationCount counts the requests that were cancelled or released because their clients left.
 	CancellationCount int64 `json:"cancellation_count"`
 	BufferedByteCount int64 `json:"buffered_byte_count"`
 }

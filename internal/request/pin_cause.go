@@ -12,6 +12,8 @@ const (
 	PinCauseGrammar = "grammar"
 	// PinCauseParameters is any other parameter that rules out a continuation, such as several choices.
 	PinCauseParameters = "parameters"
+	// PinCauseUnknownField is a request field whose effect on a continuation is not known.
+	PinCauseUnknownField = "unknown_field"
 	// PinCauseOutput is output that cannot be continued, such as a streamed tool call.
 	PinCauseOutput = "output"
 )

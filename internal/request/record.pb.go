@@ -117,6 +117,17 @@ type Record struct {
 	//	*Record_Delete
 	//	*Record_Settings
 	//	*Record_Stage
+	//	*Record_Outage
+	//	*Record_Claim
+	//	*Record_Poll
+	//	*Record_ClientAddress
+	//	*Record_Cancellation
+	//	*Record_Unread
+	//	*Record_Restart
+	//	*Record_CatalogChange
+	//	*Record_ClaimKey
+	//	*Record_SealKeys
+	//	*Record_WriteObjects
 	Operation     isRecord_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -231,6 +242,105 @@ func (x *Record) GetStage() *Stage {
 	return nil
 }
 
+func (x *Record) GetOutage() *Outage {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_Outage); ok {
+			return x.Outage
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetClaim() *Claim {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_Claim); ok {
+			return x.Claim
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetPoll() *Poll {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_Poll); ok {
+			return x.Poll
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetClientAddress() *ClientAddress {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_ClientAddress); ok {
+			return x.ClientAddress
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetCancellation() *Cancellation {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_Cancellation); ok {
+			return x.Cancellation
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetUnread() *Unread {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_Unread); ok {
+			return x.Unread
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetRestart() *Restart {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_Restart); ok {
+			return x.Restart
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetCatalogChange() *CatalogChange {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_CatalogChange); ok {
+			return x.CatalogChange
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetClaimKey() *ClaimKey {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_ClaimKey); ok {
+			return x.ClaimKey
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetSealKeys() *SealKeys {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_SealKeys); ok {
+			return x.SealKeys
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetWriteObjects() *ObjectTransaction {
+	if x != nil {
+		if x, ok := x.Operation.(*Record_WriteObjects); ok {
+			return x.WriteObjects
+		}
+	}
+	return nil
+}
+
 type isRecord_Operation interface {
 	isRecord_Operation()
 }
@@ -267,6 +377,50 @@ type Record_Stage struct {
 	Stage *Stage `protobuf:"bytes,8,opt,name=stage,proto3,oneof"`
 }
 
+type Record_Outage struct {
+	Outage *Outage `protobuf:"bytes,20,opt,name=outage,proto3,oneof"`
+}
+
+type Record_Claim struct {
+	Claim *Claim `protobuf:"bytes,9,opt,name=claim,proto3,oneof"`
+}
+
+type Record_Poll struct {
+	Poll *Poll `protobuf:"bytes,10,opt,name=poll,proto3,oneof"`
+}
+
+type Record_ClientAddress struct {
+	ClientAddress *ClientAddress `protobuf:"bytes,11,opt,name=client_address,json=clientAddress,proto3,oneof"`
+}
+
+type Record_Cancellation struct {
+	Cancellation *Cancellation `protobuf:"bytes,12,opt,name=cancellation,proto3,oneof"`
+}
+
+type Record_Unread struct {
+	Unread *Unread `protobuf:"bytes,13,opt,name=unread,proto3,oneof"`
+}
+
+type Record_Restart struct {
+	Restart *Restart `protobuf:"bytes,15,opt,name=restart,proto3,oneof"`
+}
+
+type Record_CatalogChange struct {
+	CatalogChange *CatalogChange `protobuf:"bytes,16,opt,name=catalog_change,json=catalogChange,proto3,oneof"`
+}
+
+type Record_ClaimKey struct {
+	ClaimKey *ClaimKey `protobuf:"bytes,40,opt,name=claim_key,json=claimKey,proto3,oneof"`
+}
+
+type Record_SealKeys struct {
+	SealKeys *SealKeys `protobuf:"bytes,41,opt,name=seal_keys,json=sealKeys,proto3,oneof"`
+}
+
+type Record_WriteObjects struct {
+	WriteObjects *ObjectTransaction `protobuf:"bytes,50,opt,name=write_objects,json=writeObjects,proto3,oneof"`
+}
+
 func (*Record_Accept) isRecord_Operation() {}
 
 func (*Record_Start) isRecord_Operation() {}
@@ -283,6 +437,28 @@ func (*Record_Settings) isRecord_Operation() {}
 
 func (*Record_Stage) isRecord_Operation() {}
 
+func (*Record_Outage) isRecord_Operation() {}
+
+func (*Record_Claim) isRecord_Operation() {}
+
+func (*Record_Poll) isRecord_Operation() {}
+
+func (*Record_ClientAddress) isRecord_Operation() {}
+
+func (*Record_Cancellation) isRecord_Operation() {}
+
+func (*Record_Unread) isRecord_Operation() {}
+
+func (*Record_Restart) isRecord_Operation() {}
+
+func (*Record_CatalogChange) isRecord_Operation() {}
+
+func (*Record_ClaimKey) isRecord_Operation() {}
+
+func (*Record_SealKeys) isRecord_Operation() {}
+
+func (*Record_WriteObjects) isRecord_Operation() {}
+
 // Accept stores a new request, unless its ID or key is already known.
 type Accept struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -295,8 +471,11 @@ type Accept struct {
 	KeyLookupIndex uint64 `protobuf:"varint,5,opt,name=key_lookup_index,json=keyLookupIndex,proto3" json:"key_lookup_index,omitempty"`
 	// The runner of attempt 1.
 	Runner *Runner `protobuf:"bytes,6,opt,name=runner,proto3" json:"runner,omitempty"`
-	// Start.context_length of attempt 1.
+	// These fields of Start for attempt 1.
 	ContextLength uint32 `protobuf:"varint,7,opt,name=context_length,json=contextLength,proto3" json:"context_length,omitempty"`
+	ProfileId     uint64 `protobuf:"fixed64,14,opt,name=profile_id,json=profileId,proto3" json:"profile_id,omitempty"`
+	// Set for a request with a key in a cluster with several partitions.
+	Route         *KeyRoute `protobuf:"bytes,40,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +559,397 @@ func (x *Accept) GetContextLength() uint32 {
 	return 0
 }
 
+func (x *Accept) GetProfileId() uint64 {
+	if x != nil {
+		return x.ProfileId
+	}
+	return 0
+}
+
+func (x *Accept) GetRoute() *KeyRoute {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+// KeyRoute is what a router has established about a key before it submits the key's request.
+type KeyRoute struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The router's KeyLayout. The router has found no request in the key's previous homes under it.
+	Layout []byte `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The key's home under layout. A request in another partition needs a claim there.
+	Home uint32 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	// The nonces of the key's claims whose partitions have no request with the key.
+	VoidNonces    []uint64 `protobuf:"fixed64,3,rep,packed,name=void_nonces,json=voidNonces,proto3" json:"void_nonces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRoute) Reset() {
+	*x = KeyRoute{}
+	mi := &file_internal_request_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRoute) ProtoMessage() {}
+
+func (x *KeyRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRoute.ProtoReflect.Descriptor instead.
+func (*KeyRoute) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyRoute) GetLayout() []byte {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *KeyRoute) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *KeyRoute) GetVoidNonces() []uint64 {
+	if x != nil {
+		return x.VoidNonces
+	}
+	return nil
+}
+
+// KeyClaim stands in a key's home for a request in another partition. That partition's leader makes a new claim for
+// each submission, under the key's lock. So a claim is void for good once a lookup there has found no request.
+type KeyClaim struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Nonce     uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The number of members of the KeyLayout under which the claim was made.
+	MemberCount   uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyClaim) Reset() {
+	*x = KeyClaim{}
+	mi := &file_internal_request_record_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyClaim) ProtoMessage() {}
+
+func (x *KeyClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
+func (*KeyClaim) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeyClaim) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *KeyClaim) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *KeyClaim) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+// ClaimKey stores a claim, on the conditions on which an Accept with the same route would store a request.
+type ClaimKey struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	KeyDigest []byte                 `protobuf:"bytes,1,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	Claim     *KeyClaim              `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	// Without a route, the record only extends the retention of the equal stored claim.
+	Route *KeyRoute `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	// Microseconds for which the claim is kept.
+	Retention int64 `protobuf:"varint,4,opt,name=retention,proto3" json:"retention,omitempty"`
+	// As in Accept.
+	KeyLookupIndex uint64 `protobuf:"varint,5,opt,name=key_lookup_index,json=keyLookupIndex,proto3" json:"key_lookup_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ClaimKey) Reset() {
+	*x = ClaimKey{}
+	mi := &file_internal_request_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimKey) ProtoMessage() {}
+
+func (x *ClaimKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimKey.ProtoReflect.Descriptor instead.
+func (*ClaimKey) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClaimKey) GetKeyDigest() []byte {
+	if x != nil {
+		return x.KeyDigest
+	}
+	return nil
+}
+
+func (x *ClaimKey) GetClaim() *KeyClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *ClaimKey) GetRoute() *KeyRoute {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *ClaimKey) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
+func (x *ClaimKey) GetKeyLookupIndex() uint64 {
+	if x != nil {
+		return x.KeyLookupIndex
+	}
+	return 0
+}
+
+// SealKeys merges a KeyLayout into the shard's, which then stores no key whose route has an older one.
+type SealKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Layout        []byte                 `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealKeys) Reset() {
+	*x = SealKeys{}
+	mi := &file_internal_request_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealKeys) ProtoMessage() {}
+
+func (x *SealKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealKeys.ProtoReflect.Descriptor instead.
+func (*SealKeys) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SealKeys) GetLayout() []byte {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+// KeyStatus is what one partition stores under a key: a request, a claim, or nothing.
+type KeyStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Fingerprint []byte                 `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Claim       *KeyClaim              `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The KeyLayout of the key's shard, as of the lookup or later.
+	Layout        []byte `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyStatus) Reset() {
+	*x = KeyStatus{}
+	mi := &file_internal_request_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyStatus) ProtoMessage() {}
+
+func (x *KeyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
+func (*KeyStatus) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyStatus) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *KeyStatus) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *KeyStatus) GetClaim() *KeyClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *KeyStatus) GetLayout() []byte {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+// KeyProgress tells how far the shards of one partition have followed the changes of the KeyLayout.
+type KeyProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The merger of their layouts.
+	Layout []byte `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	// Every key in these shards has been or will be stored under a layout with all members and losses of that one.
+	IsSettled     bool `protobuf:"varint,2,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyProgress) Reset() {
+	*x = KeyProgress{}
+	mi := &file_internal_request_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyProgress) ProtoMessage() {}
+
+func (x *KeyProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyProgress.ProtoReflect.Descriptor instead.
+func (*KeyProgress) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeyProgress) GetLayout() []byte {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *KeyProgress) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
+}
+
 // Start opens the next attempt of a waiting request.
 type Start struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -387,15 +957,16 @@ type Start struct {
 	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Server  string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
 	Runner  *Runner                `protobuf:"bytes,4,opt,name=runner,proto3" json:"runner,omitempty"`
-	// From cluster version 4 on: Attempt.context_length.
+	// The fields of Attempt with these names.
 	ContextLength uint32 `protobuf:"varint,5,opt,name=context_length,json=contextLength,proto3" json:"context_length,omitempty"`
+	ProfileId     uint64 `protobuf:"fixed64,14,opt,name=profile_id,json=profileId,proto3" json:"profile_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_internal_request_record_proto_msgTypes[3]
+	mi := &file_internal_request_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +978,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_record_proto_msgTypes[3]
+	mi := &file_internal_request_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +991,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_internal_request_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_request_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Start) GetSerial() uint64 {
@@ -458,6 +1029,76 @@ func (x *Start) GetContextLength() uint32 {
 	return 0
 }
 
+func (x *Start) GetProfileId() uint64 {
+	if x != nil {
+		return x.ProfileId
+	}
+	return 0
+}
+
+// Restart discards the output of a waiting request, which no client has received, and so ends its binding.
+type Restart struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The number of the last attempt.
+	Attempt uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The size of the visible output.
+	ByteCount     uint64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restart) Reset() {
+	*x = Restart{}
+	mi := &file_internal_request_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restart) ProtoMessage() {}
+
+func (x *Restart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restart.ProtoReflect.Descriptor instead.
+func (*Restart) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Restart) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Restart) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Restart) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // Outputs appends events to running requests.
 type Outputs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -469,7 +1110,7 @@ type Outputs struct {
 
 func (x *Outputs) Reset() {
 	*x = Outputs{}
-	mi := &file_internal_request_record_proto_msgTypes[4]
+	mi := &file_internal_request_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +1122,7 @@ func (x *Outputs) String() string {
 func (*Outputs) ProtoMessage() {}
 
 func (x *Outputs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_record_proto_msgTypes[4]
+	mi := &file_internal_request_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +1135,7 @@ func (x *Outputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
 func (*Outputs) Descriptor() ([]byte, []int) {
-	return file_internal_request_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_request_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outputs) GetFragments() []byte {
@@ -504,7 +1145,7 @@ func (x *Outputs) GetFragments() []byte {
 	return nil
 }
 
-// Stage, from cluster version 4 on, brackets the fragments of an output that is too large for one entry, and inside
+// Stage brackets the fragments of an output that is too large for one entry, and inside
 // which no attempt can continue. Readers see them after the closing Stage or a successful Finish. A Stop or a failure
 // discards them.
 type Stage struct {
@@ -521,7 +1162,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_internal_request_record_proto_msgTypes[5]
+	mi := &file_internal_request_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +1174,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_record_proto_msgTypes[5]
+	mi := &file_internal_request_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +1187,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_internal_request_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_request_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stage) GetSerial() uint64 {
@@ -585,23 +1226,26 @@ type Stop struct {
 	Reason  StopReason             `protobuf:"varint,3,opt,name=reason,proto3,enum=lengthwise.request.StopReason" json:"reason,omitempty"`
 	// The server never took the attempt, so it counts as neither a start nor a failure.
 	Unserved bool `protobuf:"varint,4,opt,name=unserved,proto3" json:"unserved,omitempty"`
-	// If set, the record only sets Summary.delivery_claimant. attempt is then 0, so that earlier releases ignore it.
-	DeliveryClaimant string `protobuf:"bytes,5,opt,name=delivery_claimant,json=deliveryClaimant,proto3" json:"delivery_claimant,omitempty"`
 	// Attempt.has_server_crashed.
 	HasServerCrashed bool `protobuf:"varint,6,opt,name=has_server_crashed,json=hasServerCrashed,proto3" json:"has_server_crashed,omitempty"`
 	// Attempt.is_readerless.
 	IsReaderless bool `protobuf:"varint,12,opt,name=is_readerless,json=isReaderless,proto3" json:"is_readerless,omitempty"`
-	// If set, the record only sets Summary.was_polled. attempt is then 0, so that earlier releases ignore it.
-	WasPolled bool `protobuf:"varint,13,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
-	// From cluster version 4 on: the attempt's progress separates its own and later failures from the earlier ones.
+	// Attempt.unreachable_replica.
+	UnreachableReplica string `protobuf:"bytes,22,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"`
+	// The attempt's progress separates its own and later failures from the earlier ones.
 	ResetsSuspectFailures bool `protobuf:"varint,20,opt,name=resets_suspect_failures,json=resetsSuspectFailures,proto3" json:"resets_suspect_failures,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The server or its sidecar stopped answering during the attempt, without notice.
+	IsServerLost bool `protobuf:"varint,21,opt,name=is_server_lost,json=isServerLost,proto3" json:"is_server_lost,omitempty"`
+	// Logs of format 4 have a Stop with one of these fields in place of a Claim or a Poll.
+	Format4Claimant string `protobuf:"bytes,5,opt,name=format4_claimant,json=format4Claimant,proto3" json:"format4_claimant,omitempty"`
+	IsFormat4Poll   bool   `protobuf:"varint,13,opt,name=is_format4_poll,json=isFormat4Poll,proto3" json:"is_format4_poll,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_internal_request_record_proto_msgTypes[6]
+	mi := &file_internal_request_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +1257,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_record_proto_msgTypes[6]
+	mi := &file_internal_request_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +1270,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_internal_request_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_request_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stop) GetSerial() uint64 {
@@ -657,13 +1301,6 @@ func (x *Stop) GetUnserved() bool {
 	return false
 }
 
-func (x *Stop) GetDeliveryClaimant() string {
-	if x != nil {
-		return x.DeliveryClaimant
-	}
-	return ""
-}
-
 func (x *Stop) GetHasServerCrashed() bool {
 	if x != nil {
 		return x.HasServerCrashed
@@ -678,11 +1315,11 @@ func (x *Stop) GetIsReaderless() bool {
 	return false
 }
 
-func (x *Stop) GetWasPolled() bool {
+func (x *Stop) GetUnreachableReplica() string {
 	if x != nil {
-		return x.WasPolled
+		return x.UnreachableReplica
 	}
-	return false
+	return ""
 }
 
 func (x *Stop) GetResetsSuspectFailures() bool {
@@ -690,6 +1327,241 @@ func (x *Stop) GetResetsSuspectFailures() bool {
 		return x.ResetsSuspectFailures
 	}
 	return false
+}
+
+func (x *Stop) GetIsServerLost() bool {
+	if x != nil {
+		return x.IsServerLost
+	}
+	return false
+}
+
+func (x *Stop) GetFormat4Claimant() string {
+	if x != nil {
+		return x.Format4Claimant
+	}
+	return ""
+}
+
+func (x *Stop) GetIsFormat4Poll() bool {
+	if x != nil {
+		return x.IsFormat4Poll
+	}
+	return false
+}
+
+// Claim sets Summary.delivery_claimant, unless the request has ended.
+type Claim struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Serial   uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Claimant string                 `protobuf:"bytes,2,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	// If set, the record does not replace an earlier claim.
+	IsFirst       bool `protobuf:"varint,3,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_internal_request_record_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Claim) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Claim) GetClaimant() string {
+	if x != nil {
+		return x.Claimant
+	}
+	return ""
+}
+
+func (x *Claim) GetIsFirst() bool {
+	if x != nil {
+		return x.IsFirst
+	}
+	return false
+}
+
+// Poll records a status call in Summary.was_polled and poll_clock, unless the request has ended.
+type Poll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Poll) Reset() {
+	*x = Poll{}
+	mi := &file_internal_request_record_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Poll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Poll) ProtoMessage() {}
+
+func (x *Poll) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Poll.ProtoReflect.Descriptor instead.
+func (*Poll) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Poll) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// Cancellation sets Summary.is_cancelled, unless the request has ended.
+type Cancellation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// It sets Summary.is_released instead.
+	IsRelease     bool `protobuf:"varint,2,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancellation) Reset() {
+	*x = Cancellation{}
+	mi := &file_internal_request_record_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancellation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancellation) ProtoMessage() {}
+
+func (x *Cancellation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
+func (*Cancellation) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Cancellation) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Cancellation) GetIsRelease() bool {
+	if x != nil {
+		return x.IsRelease
+	}
+	return false
+}
+
+// Unread sets Summary.unread_duration, unless the request has ended.
+type Unread struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Duration      int64                  `protobuf:"varint,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unread) Reset() {
+	*x = Unread{}
+	mi := &file_internal_request_record_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unread) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unread) ProtoMessage() {}
+
+func (x *Unread) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unread.ProtoReflect.Descriptor instead.
+func (*Unread) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Unread) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Unread) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
 }
 
 // Finish gives a request its terminal result.
@@ -707,7 +1579,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_request_record_proto_msgTypes[7]
+	mi := &file_internal_request_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +1591,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_record_proto_msgTypes[7]
+	mi := &file_internal_request_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +1604,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_request_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_request_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Finish) GetSerial() uint64 {
@@ -783,7 +1655,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_internal_request_record_proto_msgTypes[8]
+	mi := &file_internal_request_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +1667,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_record_proto_msgTypes[8]
+	mi := &file_internal_request_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1680,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_internal_request_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_request_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Delete) GetId() []byte {
@@ -832,6 +1704,105 @@ func (x *Delete) GetRetention() int64 {
 	return 0
 }
 
+// Outage counts time that the shard clock has omitted towards the retention of results and keys.
+type Outage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Microseconds.
+	Duration      int64 `protobuf:"varint,1,opt,name=duration,proto3" json:"duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outage) Reset() {
+	*x = Outage{}
+	mi := &file_internal_request_record_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outage) ProtoMessage() {}
+
+func (x *Outage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outage.ProtoReflect.Descriptor instead.
+func (*Outage) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Outage) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
+}
+
+// ClientAddress holds the address at which a replica serves clients.
+type ClientAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       string                 `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientAddress) Reset() {
+	*x = ClientAddress{}
+	mi := &file_internal_request_record_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientAddress) ProtoMessage() {}
+
+func (x *ClientAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientAddress.ProtoReflect.Descriptor instead.
+func (*ClientAddress) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ClientAddress) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
+}
+
+func (x *ClientAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // Settings holds the operator's live changes. The record applies only if
 // version is one more than the current version.
 type Settings struct {
@@ -844,7 +1815,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_request_record_proto_msgTypes[9]
+	mi := &file_internal_request_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1827,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_record_proto_msgTypes[9]
+	mi := &file_internal_request_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1840,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_request_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_request_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Settings) GetVersion() uint64 {
@@ -886,11 +1857,65 @@ func (x *Settings) GetData() []byte {
 	return nil
 }
 
+// CatalogChange sets rows of the shard's catalog of servers, and an empty value deletes its row. The record applies only
+// if version is one more than the current version.
+type CatalogChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Rows          map[string][]byte      `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogChange) Reset() {
+	*x = CatalogChange{}
+	mi := &file_internal_request_record_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogChange) ProtoMessage() {}
+
+func (x *CatalogChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_record_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
+func (*CatalogChange) Descriptor() ([]byte, []int) {
+	return file_internal_request_record_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CatalogChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CatalogChange) GetRows() map[string][]byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 var File_internal_request_record_proto protoreflect.FileDescriptor
 
 const file_internal_request_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/request/record.proto\x12\x12lengthwise.request\x1a\x1einternal/request/request.proto\"\xac\x01\n" +
+	"\x1dinternal/request/record.proto\x12\x12lengthwise.request\x1a\x1dinternal/request/object.proto\x1a\x1einternal/request/request.proto\"\xac\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12\x14\n" +
@@ -898,7 +1923,7 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x03(\v2\x1a.lengthwise.request.RecordR\arecords\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x05 \x01(\fR\n" +
-	"compressed\"\xc2\x03\n" +
+	"compressed\"\xf2\b\n" +
 	"\x06Record\x124\n" +
 	"\x06accept\x18\x01 \x01(\v2\x1a.lengthwise.request.AcceptH\x00R\x06accept\x121\n" +
 	"\x05start\x18\x02 \x01(\v2\x19.lengthwise.request.StartH\x00R\x05start\x127\n" +
@@ -907,8 +1932,20 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\x06finish\x18\x05 \x01(\v2\x1a.lengthwise.request.FinishH\x00R\x06finish\x124\n" +
 	"\x06delete\x18\x06 \x01(\v2\x1a.lengthwise.request.DeleteH\x00R\x06delete\x12:\n" +
 	"\bsettings\x18\a \x01(\v2\x1c.lengthwise.request.SettingsH\x00R\bsettings\x121\n" +
-	"\x05stage\x18\b \x01(\v2\x19.lengthwise.request.StageH\x00R\x05stageB\v\n" +
-	"\toperation\"\x82\x02\n" +
+	"\x05stage\x18\b \x01(\v2\x19.lengthwise.request.StageH\x00R\x05stage\x124\n" +
+	"\x06outage\x18\x14 \x01(\v2\x1a.lengthwise.request.OutageH\x00R\x06outage\x121\n" +
+	"\x05claim\x18\t \x01(\v2\x19.lengthwise.request.ClaimH\x00R\x05claim\x12.\n" +
+	"\x04poll\x18\n" +
+	" \x01(\v2\x18.lengthwise.request.PollH\x00R\x04poll\x12J\n" +
+	"\x0eclient_address\x18\v \x01(\v2!.lengthwise.request.ClientAddressH\x00R\rclientAddress\x12F\n" +
+	"\fcancellation\x18\f \x01(\v2 .lengthwise.request.CancellationH\x00R\fcancellation\x124\n" +
+	"\x06unread\x18\r \x01(\v2\x1a.lengthwise.request.UnreadH\x00R\x06unread\x127\n" +
+	"\arestart\x18\x0f \x01(\v2\x1b.lengthwise.request.RestartH\x00R\arestart\x12J\n" +
+	"\x0ecatalog_change\x18\x10 \x01(\v2!.lengthwise.request.CatalogChangeH\x00R\rcatalogChange\x12;\n" +
+	"\tclaim_key\x18( \x01(\v2\x1c.lengthwise.request.ClaimKeyH\x00R\bclaimKey\x12;\n" +
+	"\tseal_keys\x18) \x01(\v2\x1c.lengthwise.request.SealKeysH\x00R\bsealKeys\x12L\n" +
+	"\rwrite_objects\x182 \x01(\v2%.lengthwise.request.ObjectTransactionH\x00R\fwriteObjectsB\v\n" +
+	"\toperation\"\xd5\x02\n" +
 	"\x06Accept\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x12\x1d\n" +
@@ -917,13 +1954,50 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\x06server\x18\x04 \x01(\tR\x06server\x12(\n" +
 	"\x10key_lookup_index\x18\x05 \x01(\x04R\x0ekeyLookupIndex\x122\n" +
 	"\x06runner\x18\x06 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\x12%\n" +
-	"\x0econtext_length\x18\a \x01(\rR\rcontextLength\"\xac\x01\n" +
+	"\x0econtext_length\x18\a \x01(\rR\rcontextLength\x12\x1d\n" +
+	"\n" +
+	"profile_id\x18\x0e \x01(\x06R\tprofileId\x122\n" +
+	"\x05route\x18( \x01(\v2\x1c.lengthwise.request.KeyRouteR\x05route\"W\n" +
+	"\bKeyRoute\x12\x16\n" +
+	"\x06layout\x18\x01 \x01(\fR\x06layout\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\x12\x1f\n" +
+	"\vvoid_nonces\x18\x03 \x03(\x06R\n" +
+	"voidNonces\"a\n" +
+	"\bKeyClaim\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12!\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"\xd9\x01\n" +
+	"\bClaimKey\x12\x1d\n" +
+	"\n" +
+	"key_digest\x18\x01 \x01(\fR\tkeyDigest\x122\n" +
+	"\x05claim\x18\x02 \x01(\v2\x1c.lengthwise.request.KeyClaimR\x05claim\x122\n" +
+	"\x05route\x18\x03 \x01(\v2\x1c.lengthwise.request.KeyRouteR\x05route\x12\x1c\n" +
+	"\tretention\x18\x04 \x01(\x03R\tretention\x12(\n" +
+	"\x10key_lookup_index\x18\x05 \x01(\x04R\x0ekeyLookupIndex\"\"\n" +
+	"\bSealKeys\x12\x16\n" +
+	"\x06layout\x18\x01 \x01(\fR\x06layout\"\x89\x01\n" +
+	"\tKeyStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x122\n" +
+	"\x05claim\x18\x03 \x01(\v2\x1c.lengthwise.request.KeyClaimR\x05claim\x12\x16\n" +
+	"\x06layout\x18\x04 \x01(\fR\x06layout\"D\n" +
+	"\vKeyProgress\x12\x16\n" +
+	"\x06layout\x18\x01 \x01(\fR\x06layout\x12\x1d\n" +
+	"\n" +
+	"is_settled\x18\x02 \x01(\bR\tisSettled\"\xcb\x01\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x122\n" +
 	"\x06runner\x18\x04 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\x12%\n" +
-	"\x0econtext_length\x18\x05 \x01(\rR\rcontextLength\"'\n" +
+	"\x0econtext_length\x18\x05 \x01(\rR\rcontextLength\x12\x1d\n" +
+	"\n" +
+	"profile_id\x18\x0e \x01(\x06R\tprofileId\"Z\n" +
+	"\aRestart\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"'\n" +
 	"\aOutputs\x12\x1c\n" +
 	"\tfragments\x18\x01 \x01(\fR\tfragments\"{\n" +
 	"\x05Stage\x12\x16\n" +
@@ -932,18 +2006,32 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\vbyte_offset\x18\x03 \x01(\x04R\n" +
 	"byteOffset\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\xe3\x02\n" +
+	"isComplete\"\xc1\x03\n" +
 	"\x04Stop\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1e.lengthwise.request.StopReasonR\x06reason\x12\x1a\n" +
-	"\bunserved\x18\x04 \x01(\bR\bunserved\x12+\n" +
-	"\x11delivery_claimant\x18\x05 \x01(\tR\x10deliveryClaimant\x12,\n" +
+	"\bunserved\x18\x04 \x01(\bR\bunserved\x12,\n" +
 	"\x12has_server_crashed\x18\x06 \x01(\bR\x10hasServerCrashed\x12#\n" +
-	"\ris_readerless\x18\f \x01(\bR\fisReaderless\x12\x1d\n" +
+	"\ris_readerless\x18\f \x01(\bR\fisReaderless\x12/\n" +
+	"\x13unreachable_replica\x18\x16 \x01(\tR\x12unreachableReplica\x126\n" +
+	"\x17resets_suspect_failures\x18\x14 \x01(\bR\x15resetsSuspectFailures\x12$\n" +
+	"\x0eis_server_lost\x18\x15 \x01(\bR\fisServerLost\x12)\n" +
+	"\x10format4_claimant\x18\x05 \x01(\tR\x0fformat4Claimant\x12&\n" +
+	"\x0fis_format4_poll\x18\r \x01(\bR\risFormat4Poll\"V\n" +
+	"\x05Claim\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1a\n" +
+	"\bclaimant\x18\x02 \x01(\tR\bclaimant\x12\x19\n" +
+	"\bis_first\x18\x03 \x01(\bR\aisFirst\"\x1e\n" +
+	"\x04Poll\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\"=\n" +
+	"\fCancellation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
-	"was_polled\x18\r \x01(\bR\twasPolled\x126\n" +
-	"\x17resets_suspect_failures\x18\x14 \x01(\bR\x15resetsSuspectFailures\"\xbe\x01\n" +
+	"is_release\x18\x02 \x01(\bR\tisRelease\"4\n" +
+	"\x06Unread\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\"\xbe\x01\n" +
 	"\x06Finish\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x122\n" +
@@ -953,10 +2041,21 @@ const file_internal_request_record_proto_rawDesc = "" +
 	"\x06Delete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06caller\x18\x02 \x01(\tR\x06caller\x12\x1c\n" +
-	"\tretention\x18\x03 \x01(\x03R\tretention\"8\n" +
+	"\tretention\x18\x03 \x01(\x03R\tretention\"$\n" +
+	"\x06Outage\x12\x1a\n" +
+	"\bduration\x18\x01 \x01(\x03R\bduration\"C\n" +
+	"\rClientAddress\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\tR\areplica\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04dataB\x1dZ\x1blengthwise/internal/requestb\x06proto3"
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa3\x01\n" +
+	"\rCatalogChange\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12?\n" +
+	"\x04rows\x18\x02 \x03(\v2+.lengthwise.request.CatalogChange.RowsEntryR\x04rows\x1a7\n" +
+	"\tRowsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\x1dZ\x1blengthwise/internal/requestb\x06proto3"
 
 var (
 	file_internal_request_record_proto_rawDescOnce sync.Once
@@ -970,43 +2069,75 @@ func file_internal_request_record_proto_rawDescGZIP() []byte {
 	return file_internal_request_record_proto_rawDescData
 }
 
-var file_internal_request_record_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_request_record_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_request_record_proto_goTypes = []any{
-	(*Entry)(nil),    // 0: lengthwise.request.Entry
-	(*Record)(nil),   // 1: lengthwise.request.Record
-	(*Accept)(nil),   // 2: lengthwise.request.Accept
-	(*Start)(nil),    // 3: lengthwise.request.Start
-	(*Outputs)(nil),  // 4: lengthwise.request.Outputs
-	(*Stage)(nil),    // 5: lengthwise.request.Stage
-	(*Stop)(nil),     // 6: lengthwise.request.Stop
-	(*Finish)(nil),   // 7: lengthwise.request.Finish
-	(*Delete)(nil),   // 8: lengthwise.request.Delete
-	(*Settings)(nil), // 9: lengthwise.request.Settings
-	(*Spec)(nil),     // 10: lengthwise.request.Spec
-	(*Runner)(nil),   // 11: lengthwise.request.Runner
-	(StopReason)(0),  // 12: lengthwise.request.StopReason
-	(*Result)(nil),   // 13: lengthwise.request.Result
+	(*Entry)(nil),             // 0: lengthwise.request.Entry
+	(*Record)(nil),            // 1: lengthwise.request.Record
+	(*Accept)(nil),            // 2: lengthwise.request.Accept
+	(*KeyRoute)(nil),          // 3: lengthwise.request.KeyRoute
+	(*KeyClaim)(nil),          // 4: lengthwise.request.KeyClaim
+	(*ClaimKey)(nil),          // 5: lengthwise.request.ClaimKey
+	(*SealKeys)(nil),          // 6: lengthwise.request.SealKeys
+	(*KeyStatus)(nil),         // 7: lengthwise.request.KeyStatus
+	(*KeyProgress)(nil),       // 8: lengthwise.request.KeyProgress
+	(*Start)(nil),             // 9: lengthwise.request.Start
+	(*Restart)(nil),           // 10: lengthwise.request.Restart
+	(*Outputs)(nil),           // 11: lengthwise.request.Outputs
+	(*Stage)(nil),             // 12: lengthwise.request.Stage
+	(*Stop)(nil),              // 13: lengthwise.request.Stop
+	(*Claim)(nil),             // 14: lengthwise.request.Claim
+	(*Poll)(nil),              // 15: lengthwise.request.Poll
+	(*Cancellation)(nil),      // 16: lengthwise.request.Cancellation
+	(*Unread)(nil),            // 17: lengthwise.request.Unread
+	(*Finish)(nil),            // 18: lengthwise.request.Finish
+	(*Delete)(nil),            // 19: lengthwise.request.Delete
+	(*Outage)(nil),            // 20: lengthwise.request.Outage
+	(*ClientAddress)(nil),     // 21: lengthwise.request.ClientAddress
+	(*Settings)(nil),          // 22: lengthwise.request.Settings
+	(*CatalogChange)(nil),     // 23: lengthwise.request.CatalogChange
+	nil,                       // 24: lengthwise.request.CatalogChange.RowsEntry
+	(*ObjectTransaction)(nil), // 25: lengthwise.request.ObjectTransaction
+	(*Spec)(nil),              // 26: lengthwise.request.Spec
+	(*Runner)(nil),            // 27: lengthwise.request.Runner
+	(StopReason)(0),           // 28: lengthwise.request.StopReason
+	(*Result)(nil),            // 29: lengthwise.request.Result
 }
 var file_internal_request_record_proto_depIdxs = []int32{
 	1,  // 0: lengthwise.request.Entry.records:type_name -> lengthwise.request.Record
 	2,  // 1: lengthwise.request.Record.accept:type_name -> lengthwise.request.Accept
-	3,  // 2: lengthwise.request.Record.start:type_name -> lengthwise.request.Start
-	4,  // 3: lengthwise.request.Record.outputs:type_name -> lengthwise.request.Outputs
-	6,  // 4: lengthwise.request.Record.stop:type_name -> lengthwise.request.Stop
-	7,  // 5: lengthwise.request.Record.finish:type_name -> lengthwise.request.Finish
-	8,  // 6: lengthwise.request.Record.delete:type_name -> lengthwise.request.Delete
-	9,  // 7: lengthwise.request.Record.settings:type_name -> lengthwise.request.Settings
-	5,  // 8: lengthwise.request.Record.stage:type_name -> lengthwise.request.Stage
-	10, // 9: lengthwise.request.Accept.spec:type_name -> lengthwise.request.Spec
-	11, // 10: lengthwise.request.Accept.runner:type_name -> lengthwise.request.Runner
-	11, // 11: lengthwise.request.Start.runner:type_name -> lengthwise.request.Runner
-	12, // 12: lengthwise.request.Stop.reason:type_name -> lengthwise.request.StopReason
-	13, // 13: lengthwise.request.Finish.result:type_name -> lengthwise.request.Result
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 2: lengthwise.request.Record.start:type_name -> lengthwise.request.Start
+	11, // 3: lengthwise.request.Record.outputs:type_name -> lengthwise.request.Outputs
+	13, // 4: lengthwise.request.Record.stop:type_name -> lengthwise.request.Stop
+	18, // 5: lengthwise.request.Record.finish:type_name -> lengthwise.request.Finish
+	19, // 6: lengthwise.request.Record.delete:type_name -> lengthwise.request.Delete
+	22, // 7: lengthwise.request.Record.settings:type_name -> lengthwise.request.Settings
+	12, // 8: lengthwise.request.Record.stage:type_name -> lengthwise.request.Stage
+	20, // 9: lengthwise.request.Record.outage:type_name -> lengthwise.request.Outage
+	14, // 10: lengthwise.request.Record.claim:type_name -> lengthwise.request.Claim
+	15, // 11: lengthwise.request.Record.poll:type_name -> lengthwise.request.Poll
+	21, // 12: lengthwise.request.Record.client_address:type_name -> lengthwise.request.ClientAddress
+	16, // 13: lengthwise.request.Record.cancellation:type_name -> lengthwise.request.Cancellation
+	17, // 14: lengthwise.request.Record.unread:type_name -> lengthwise.request.Unread
+	10, // 15: lengthwise.request.Record.restart:type_name -> lengthwise.request.Restart
+	23, // 16: lengthwise.request.Record.catalog_change:type_name -> lengthwise.request.CatalogChange
+	5,  // 17: lengthwise.request.Record.claim_key:type_name -> lengthwise.request.ClaimKey
+	6,  // 18: lengthwise.request.Record.seal_keys:type_name -> lengthwise.request.SealKeys
+	25, // 19: lengthwise.request.Record.write_objects:type_name -> lengthwise.request.ObjectTransaction
+	26, // 20: lengthwise.request.Accept.spec:type_name -> lengthwise.request.Spec
+	27, // 21: lengthwise.request.Accept.runner:type_name -> lengthwise.request.Runner
+	3,  // 22: lengthwise.request.Accept.route:type_name -> lengthwise.request.KeyRoute
+	4,  // 23: lengthwise.request.ClaimKey.claim:type_name -> lengthwise.request.KeyClaim
+	3,  // 24: lengthwise.request.ClaimKey.route:type_name -> lengthwise.request.KeyRoute
+	4,  // 25: lengthwise.request.KeyStatus.claim:type_name -> lengthwise.request.KeyClaim
+	27, // 26: lengthwise.request.Start.runner:type_name -> lengthwise.request.Runner
+	28, // 27: lengthwise.request.Stop.reason:type_name -> lengthwise.request.StopReason
+	29, // 28: lengthwise.request.Finish.result:type_name -> lengthwise.request.Result
+	24, // 29: lengthwise.request.CatalogChange.rows:type_name -> lengthwise.request.CatalogChange.RowsEntry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_request_record_proto_init() }
@@ -1014,6 +2145,7 @@ func file_internal_request_record_proto_init() {
 	if File_internal_request_record_proto != nil {
 		return
 	}
+	file_internal_request_object_proto_init()
 	file_internal_request_request_proto_init()
 	file_internal_request_record_proto_msgTypes[1].OneofWrappers = []any{
 		(*Record_Accept)(nil),
@@ -1024,6 +2156,17 @@ func file_internal_request_record_proto_init() {
 		(*Record_Delete)(nil),
 		(*Record_Settings)(nil),
 		(*Record_Stage)(nil),
+		(*Record_Outage)(nil),
+		(*Record_Claim)(nil),
+		(*Record_Poll)(nil),
+		(*Record_ClientAddress)(nil),
+		(*Record_Cancellation)(nil),
+		(*Record_Unread)(nil),
+		(*Record_Restart)(nil),
+		(*Record_CatalogChange)(nil),
+		(*Record_ClaimKey)(nil),
+		(*Record_SealKeys)(nil),
+		(*Record_WriteObjects)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1031,7 +2174,7 @@ func file_internal_request_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_request_record_proto_rawDesc), len(file_internal_request_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

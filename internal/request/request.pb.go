@@ -29,6 +29,9 @@ type Endpoint int32
 const (
 	Endpoint_CHAT        Endpoint = 0
 	Endpoint_COMPLETIONS Endpoint = 1
+	// The calls of these two are forwarded, and never stored.
+	Endpoint_EMBEDDINGS Endpoint = 2
+	Endpoint_RERANK     Endpoint = 3
 )
 
 // Enum value maps for Endpoint.
@@ -36,10 +39,14 @@ var (
 	Endpoint_name = map[int32]string{
 		0: "CHAT",
 		1: "COMPLETIONS",
+		2: "EMBEDDINGS",
+		3: "RERANK",
 	}
 	Endpoint_value = map[string]int32{
 		"CHAT":        0,
 		"COMPLETIONS": 1,
+		"EMBEDDINGS":  2,
+		"RERANK":      3,
 	}
 )
 
@@ -213,22 +220,30 @@ type Spec struct {
 	Survival []float32 `protobuf:"fixed32,12,rep,packed,name=survival,proto3" json:"survival,omitempty"`
 	// W3C trace context of the client's call, if any.
 	Traceparent string `protobuf:"bytes,13,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
-	// The pool's max_wait at admission, in microseconds.
+	// The pool's max_wait at admission, in microseconds. A submission may set it to shorten its wait for the acceptance.
 	MaxWait int64 `protobuf:"varint,20,opt,name=max_wait,json=maxWait,proto3" json:"max_wait,omitempty"`
+	// The time for which the request waited for a slot before its acceptance, in microseconds.
+	AcceptanceDelay int64 `protobuf:"varint,140,opt,name=acceptance_delay,json=acceptanceDelay,proto3" json:"acceptance_delay,omitempty"`
 	// Whether the reply may turn into a tool call, which cannot be continued.
 	OffersTools bool `protobuf:"varint,25,opt,name=offers_tools,json=offersTools,proto3" json:"offers_tools,omitempty"`
 	// Bit set of openai.Traits: the parameters that affect how the reply can be interrupted.
 	Traits uint32 `protobuf:"varint,26,opt,name=traits,proto3" json:"traits,omitempty"`
 	// A keyless call of an SDK, to which the SDK's retry may attach.
 	Retriable bool `protobuf:"varint,27,opt,name=retriable,proto3" json:"retriable,omitempty"`
+	// With retriable: the microseconds after which the SDK gives up its call, or 0 if it has not told.
+	CallTimeout int64 `protobuf:"varint,90,opt,name=call_timeout,json=callTimeout,proto3" json:"call_timeout,omitempty"`
 	// The request yields its slot to all others.
 	LowPriority bool `protobuf:"varint,28,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
+	// The tier in which the request runs, if the client has set service_tier.
+	ServiceTier string `protobuf:"bytes,141,opt,name=service_tier,json=serviceTier,proto3" json:"service_tier,omitempty"`
 	// The body is kept as long as the result, for a later request that continues the conversation.
 	KeepsBody bool `protobuf:"varint,29,opt,name=keeps_body,json=keepsBody,proto3" json:"keeps_body,omitempty"`
 	// The caller asked not to store the result, so it expires early and is then erased from disk.
 	Transient bool `protobuf:"varint,30,opt,name=transient,proto3" json:"transient,omitempty"`
-	// If set, body is not in the log. These are the concatenated digests of its chunks in the body store.
+	// The concatenated digests of the body's chunks in the body store. If there are any, body is empty or a delta.
 	BodyChunks []byte `protobuf:"bytes,31,opt,name=body_chunks,json=bodyChunks,proto3" json:"body_chunks,omitempty"`
+	// In the log, body is a delta of the body store, which has the chunks that body_chunks does not list.
+	IsBodyDelta bool `protobuf:"varint,42,opt,name=is_body_delta,json=isBodyDelta,proto3" json:"is_body_delta,omitempty"`
 	// Vendor entries of the client's W3C trace context, if any.
 	Tracestate string `protobuf:"bytes,33,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
 	// Unix microseconds at which a replica began to read the call, by that replica's clock.
@@ -251,8 +266,12 @@ type Spec struct {
 	EndUser string `protobuf:"bytes,62,opt,name=end_user,json=endUser,proto3" json:"end_user,omitempty"`
 	// Number of a Response's tools that a later turn inherits (responses.Presentation).
 	AdditionalToolCount uint32 `protobuf:"varint,70,opt,name=additional_tool_count,json=additionalToolCount,proto3" json:"additional_tool_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set in place of survival until the submission reaches a replica of its partition. It is never stored.
+	PredictorInput *PredictorInput `protobuf:"bytes,110,opt,name=predictor_input,json=predictorInput,proto3" json:"predictor_input,omitempty"`
+	// The ID of the batch of which the request is a line. It is only logged.
+	BatchId       []byte `protobuf:"bytes,150,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -383,6 +402,13 @@ func (x *Spec) GetMaxWait() int64 {
 	return 0
 }
 
+func (x *Spec) GetAcceptanceDelay() int64 {
+	if x != nil {
+		return x.AcceptanceDelay
+	}
+	return 0
+}
+
 func (x *Spec) GetOffersTools() bool {
 	if x != nil {
 		return x.OffersTools
@@ -404,11 +430,25 @@ func (x *Spec) GetRetriable() bool {
 	return false
 }
 
+func (x *Spec) GetCallTimeout() int64 {
+	if x != nil {
+		return x.CallTimeout
+	}
+	return 0
+}
+
 func (x *Spec) GetLowPriority() bool {
 	if x != nil {
 		return x.LowPriority
 	}
 	return false
+}
+
+func (x *Spec) GetServiceTier() string {
+	if x != nil {
+		return x.ServiceTier
+	}
+	return ""
 }
 
 func (x *Spec) GetKeepsBody() bool {
@@ -430,6 +470,13 @@ func (x *Spec) GetBodyChunks() []byte {
 		return x.BodyChunks
 	}
 	return nil
+}
+
+func (x *Spec) GetIsBodyDelta() bool {
+	if x != nil {
+		return x.IsBodyDelta
+	}
+	return false
 }
 
 func (x *Spec) GetTracestate() string {
@@ -509,20 +556,248 @@ func (x *Spec) GetAdditionalToolCount() uint32 {
 	return 0
 }
 
+func (x *Spec) GetPredictorInput() *PredictorInput {
+	if x != nil {
+		return x.PredictorInput
+	}
+	return nil
+}
+
+func (x *Spec) GetBatchId() []byte {
+	if x != nil {
+		return x.BatchId
+	}
+	return nil
+}
+
+// ForwardedCall is an embedding or rerank request.
+type ForwardedCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It appears only in headers and logs.
+	Id   []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Spec *Spec  `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	// The result may be far larger than the body, so the call must not share a connection with tokens.
+	HasLargeResult bool `protobuf:"varint,3,opt,name=has_large_result,json=hasLargeResult,proto3" json:"has_large_result,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ForwardedCall) Reset() {
+	*x = ForwardedCall{}
+	mi := &file_internal_request_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedCall) ProtoMessage() {}
+
+func (x *ForwardedCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedCall.ProtoReflect.Descriptor instead.
+func (*ForwardedCall) Descriptor() ([]byte, []int) {
+	return file_internal_request_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ForwardedCall) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ForwardedCall) GetSpec() *Spec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *ForwardedCall) GetHasLargeResult() bool {
+	if x != nil {
+		return x.HasLargeResult
+	}
+	return false
+}
+
+// ForwardedResult has either the server's response or a failure.
+type ForwardedResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Body          []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedResult) Reset() {
+	*x = ForwardedResult{}
+	mi := &file_internal_request_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedResult) ProtoMessage() {}
+
+func (x *ForwardedResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedResult.ProtoReflect.Descriptor instead.
+func (*ForwardedResult) Descriptor() ([]byte, []int) {
+	return file_internal_request_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ForwardedResult) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *ForwardedResult) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+// PredictorInput is a truncated predictor.Input. Its texts can be cut within a character.
+type PredictorInput struct {
+	state                    protoimpl.MessageState `protogen:"open.v1"`
+	Prompt                   []byte                 `protobuf:"bytes,1,opt,name=prompt,proto3" json:"prompt,omitempty"`
+	SystemPrompt             []byte                 `protobuf:"bytes,2,opt,name=system_prompt,json=systemPrompt,proto3" json:"system_prompt,omitempty"`
+	PromptTokenCount         uint32                 `protobuf:"varint,3,opt,name=prompt_token_count,json=promptTokenCount,proto3" json:"prompt_token_count,omitempty"`
+	MaxTokenCount            uint32                 `protobuf:"varint,4,opt,name=max_token_count,json=maxTokenCount,proto3" json:"max_token_count,omitempty"`
+	PreviousReplyTokenCounts []uint32               `protobuf:"varint,5,rep,packed,name=previous_reply_token_counts,json=previousReplyTokenCounts,proto3" json:"previous_reply_token_counts,omitempty"`
+	UserKey                  uint64                 `protobuf:"fixed64,6,opt,name=user_key,json=userKey,proto3" json:"user_key,omitempty"`
+	OmittedByteCount         uint32                 `protobuf:"varint,7,opt,name=omitted_byte_count,json=omittedByteCount,proto3" json:"omitted_byte_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *PredictorInput) Reset() {
+	*x = PredictorInput{}
+	mi := &file_internal_request_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PredictorInput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PredictorInput) ProtoMessage() {}
+
+func (x *PredictorInput) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PredictorInput.ProtoReflect.Descriptor instead.
+func (*PredictorInput) Descriptor() ([]byte, []int) {
+	return file_internal_request_request_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PredictorInput) GetPrompt() []byte {
+	if x != nil {
+		return x.Prompt
+	}
+	return nil
+}
+
+func (x *PredictorInput) GetSystemPrompt() []byte {
+	if x != nil {
+		return x.SystemPrompt
+	}
+	return nil
+}
+
+func (x *PredictorInput) GetPromptTokenCount() uint32 {
+	if x != nil {
+		return x.PromptTokenCount
+	}
+	return 0
+}
+
+func (x *PredictorInput) GetMaxTokenCount() uint32 {
+	if x != nil {
+		return x.MaxTokenCount
+	}
+	return 0
+}
+
+func (x *PredictorInput) GetPreviousReplyTokenCounts() []uint32 {
+	if x != nil {
+		return x.PreviousReplyTokenCounts
+	}
+	return nil
+}
+
+func (x *PredictorInput) GetUserKey() uint64 {
+	if x != nil {
+		return x.UserKey
+	}
+	return 0
+}
+
+func (x *PredictorInput) GetOmittedByteCount() uint32 {
+	if x != nil {
+		return x.OmittedByteCount
+	}
+	return 0
+}
+
 // Usage counts a request's tokens across all attempts.
 type Usage struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	PromptTokenCount     uint32                 `protobuf:"varint,1,opt,name=prompt_token_count,json=promptTokenCount,proto3" json:"prompt_token_count,omitempty"`
 	CompletionTokenCount uint32                 `protobuf:"varint,2,opt,name=completion_token_count,json=completionTokenCount,proto3" json:"completion_token_count,omitempty"`
 	// JSON object with the server's other usage fields, if any.
-	Details       []byte `protobuf:"bytes,3,opt,name=details,proto3" json:"details,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Details []byte `protobuf:"bytes,3,opt,name=details,proto3" json:"details,omitempty"`
+	// Each is set if no server has reported that count, so that it is the gateway's estimate.
+	IsInputEstimated     bool `protobuf:"varint,4,opt,name=is_input_estimated,json=isInputEstimated,proto3" json:"is_input_estimated,omitempty"`
+	IsCachedEstimated    bool `protobuf:"varint,5,opt,name=is_cached_estimated,json=isCachedEstimated,proto3" json:"is_cached_estimated,omitempty"`
+	IsOutputEstimated    bool `protobuf:"varint,6,opt,name=is_output_estimated,json=isOutputEstimated,proto3" json:"is_output_estimated,omitempty"`
+	IsReasoningEstimated bool `protobuf:"varint,7,opt,name=is_reasoning_estimated,json=isReasoningEstimated,proto3" json:"is_reasoning_estimated,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_request_request_proto_msgTypes[1]
+	mi := &file_internal_request_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +809,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_request_proto_msgTypes[1]
+	mi := &file_internal_request_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +822,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_request_request_proto_rawDescGZIP(), []int{1}
+	return file_internal_request_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Usage) GetPromptTokenCount() uint32 {
@@ -571,6 +846,34 @@ func (x *Usage) GetDetails() []byte {
 	return nil
 }
 
+func (x *Usage) GetIsInputEstimated() bool {
+	if x != nil {
+		return x.IsInputEstimated
+	}
+	return false
+}
+
+func (x *Usage) GetIsCachedEstimated() bool {
+	if x != nil {
+		return x.IsCachedEstimated
+	}
+	return false
+}
+
+func (x *Usage) GetIsOutputEstimated() bool {
+	if x != nil {
+		return x.IsOutputEstimated
+	}
+	return false
+}
+
+func (x *Usage) GetIsReasoningEstimated() bool {
+	if x != nil {
+		return x.IsReasoningEstimated
+	}
+	return false
+}
+
 // Failure is the explicit error that ends a failed request.
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -585,7 +888,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_request_request_proto_msgTypes[2]
+	mi := &file_internal_request_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +900,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_request_proto_msgTypes[2]
+	mi := &file_internal_request_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +913,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_request_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_request_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Failure) GetHttpStatus() uint32 {
@@ -662,7 +965,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_request_request_proto_msgTypes[3]
+	mi := &file_internal_request_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +977,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_request_proto_msgTypes[3]
+	mi := &file_internal_request_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +990,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_request_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_request_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Result) GetFinishReason() string {
@@ -733,15 +1036,19 @@ type Attempt struct {
 	HasServerCrashed bool `protobuf:"varint,7,opt,name=has_server_crashed,json=hasServerCrashed,proto3" json:"has_server_crashed,omitempty"`
 	// The attempt was preempted because no client read the request. preemption_count omits such a stop.
 	IsReaderless bool `protobuf:"varint,12,opt,name=is_readerless,json=isReaderless,proto3" json:"is_readerless,omitempty"`
-	// The context length of the server at the start, or 0 if it was unknown.
+	// Only release 0.4 sets this: the context length of the server at the start, or 0 if it was unknown.
 	ContextLength uint32 `protobuf:"varint,13,opt,name=context_length,json=contextLength,proto3" json:"context_length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The profile.ID of the server at the start, or 0 for an attempt of release 0.4 or earlier.
+	ProfileId uint64 `protobuf:"fixed64,14,opt,name=profile_id,json=profileId,proto3" json:"profile_id,omitempty"`
+	// With is_readerless: the client's replica, if the leader did not reach it. It is only displayed.
+	UnreachableReplica string `protobuf:"bytes,15,opt,name=unreachable_replica,json=unreachableReplica,proto3" json:"unreachable_replica,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_request_request_proto_msgTypes[4]
+	mi := &file_internal_request_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +1060,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_request_proto_msgTypes[4]
+	mi := &file_internal_request_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +1073,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_request_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_request_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attempt) GetServer() string {
@@ -832,6 +1139,20 @@ func (x *Attempt) GetContextLength() uint32 {
 	return 0
 }
 
+func (x *Attempt) GetProfileId() uint64 {
+	if x != nil {
+		return x.ProfileId
+	}
+	return 0
+}
+
+func (x *Attempt) GetUnreachableReplica() string {
+	if x != nil {
+		return x.UnreachableReplica
+	}
+	return ""
+}
+
 // Runner names the replica that holds an attempt's connection to a plain server, and its term as the shard's leader.
 type Runner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +1164,7 @@ type Runner struct {
 
 func (x *Runner) Reset() {
 	*x = Runner{}
-	mi := &file_internal_request_request_proto_msgTypes[5]
+	mi := &file_internal_request_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1176,7 @@ func (x *Runner) String() string {
 func (*Runner) ProtoMessage() {}
 
 func (x *Runner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_request_proto_msgTypes[5]
+	mi := &file_internal_request_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1189,7 @@ func (x *Runner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runner.ProtoReflect.Descriptor instead.
 func (*Runner) Descriptor() ([]byte, []int) {
-	return file_internal_request_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_request_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Runner) GetReplica() string {
@@ -923,21 +1244,35 @@ type Summary struct {
 	DeliveryClaimant string `protobuf:"bytes,20,opt,name=delivery_claimant,json=deliveryClaimant,proto3" json:"delivery_claimant,omitempty"`
 	// Set from an opening Stage record until that output is published or discarded.
 	StagedOutput *OutputRange `protobuf:"bytes,21,opt,name=staged_output,json=stagedOutput,proto3" json:"staged_output,omitempty"`
-	// The staged outputs of attempts that ended early, in order. They stay stored, so that stored output only grows.
+	// The outputs that a Stop or a Restart has discarded, in order. They stay stored, so that stored output only grows.
 	DiscardedOutputs []*OutputRange `protobuf:"bytes,22,rep,name=discarded_outputs,json=discardedOutputs,proto3" json:"discarded_outputs,omitempty"`
 	// Set by the first status call for an abandonable request, so that a later leader expects the next one.
 	WasPolled bool `protobuf:"varint,23,opt,name=was_polled,json=wasPolled,proto3" json:"was_polled,omitempty"`
+	// A client has cancelled the request, so its leader ends it.
+	IsCancelled bool `protobuf:"varint,90,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	// A client has given up the claim of the request's key, so the request needs a reader like one without a key.
+	IsReleased bool `protobuf:"varint,92,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	// The microseconds since the last read for which leaders have found no reader, as far as they have committed that.
+	UnreadDuration int64 `protobuf:"varint,91,opt,name=unread_duration,json=unreadDuration,proto3" json:"unread_duration,omitempty"`
 	// Shard clock of the last committed status call, or 0 if an earlier release applied it.
 	PollClock int64 `protobuf:"varint,24,opt,name=poll_clock,json=pollClock,proto3" json:"poll_clock,omitempty"`
 	// The highest Attempt.context_length of the stopped attempts that a server took.
 	MaxContextLength uint32 `protobuf:"varint,25,opt,name=max_context_length,json=maxContextLength,proto3" json:"max_context_length,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Attempt.profile_id of the visible output. It binds the request to that profile.
+	ProfileId uint64 `protobuf:"fixed64,30,opt,name=profile_id,json=profileId,proto3" json:"profile_id,omitempty"`
+	// Number of attempts that ended with Stop.is_server_lost. Nothing resets it.
+	LossCount uint32 `protobuf:"varint,31,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	// The latest periods after first_token_time in which an attempt stored no output, oldest first, and the sum of the
+	// earlier ones in microseconds. They are only displayed.
+	Silences               []*Silence `protobuf:"bytes,32,rep,name=silences,proto3" json:"silences,omitempty"`
+	OmittedSilenceDuration int64      `protobuf:"varint,33,opt,name=omitted_silence_duration,json=omittedSilenceDuration,proto3" json:"omitted_silence_duration,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_request_request_proto_msgTypes[6]
+	mi := &file_internal_request_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1284,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_request_proto_msgTypes[6]
+	mi := &file_internal_request_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1297,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_request_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_request_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Summary) GetId() []byte {
@@ -1126,6 +1461,27 @@ func (x *Summary) GetWasPolled() bool {
 	return false
 }
 
+func (x *Summary) GetIsCancelled() bool {
+	if x != nil {
+		return x.IsCancelled
+	}
+	return false
+}
+
+func (x *Summary) GetIsReleased() bool {
+	if x != nil {
+		return x.IsReleased
+	}
+	return false
+}
+
+func (x *Summary) GetUnreadDuration() int64 {
+	if x != nil {
+		return x.UnreadDuration
+	}
+	return 0
+}
+
 func (x *Summary) GetPollClock() int64 {
 	if x != nil {
 		return x.PollClock
@@ -1136,6 +1492,87 @@ func (x *Summary) GetPollClock() int64 {
 func (x *Summary) GetMaxContextLength() uint32 {
 	if x != nil {
 		return x.MaxContextLength
+	}
+	return 0
+}
+
+func (x *Summary) GetProfileId() uint64 {
+	if x != nil {
+		return x.ProfileId
+	}
+	return 0
+}
+
+func (x *Summary) GetLossCount() uint32 {
+	if x != nil {
+		return x.LossCount
+	}
+	return 0
+}
+
+func (x *Summary) GetSilences() []*Silence {
+	if x != nil {
+		return x.Silences
+	}
+	return nil
+}
+
+func (x *Summary) GetOmittedSilenceDuration() int64 {
+	if x != nil {
+		return x.OmittedSilenceDuration
+	}
+	return 0
+}
+
+// Silence is a period in Unix microseconds.
+type Silence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartTime     int64                  `protobuf:"varint,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       int64                  `protobuf:"varint,2,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_internal_request_request_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_request_request_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_internal_request_request_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Silence) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *Silence) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
 	}
 	return 0
 }
@@ -1153,7 +1590,7 @@ type OutputRange struct {
 
 func (x *OutputRange) Reset() {
 	*x = OutputRange{}
-	mi := &file_internal_request_request_proto_msgTypes[7]
+	mi := &file_internal_request_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1602,7 @@ func (x *OutputRange) String() string {
 func (*OutputRange) ProtoMessage() {}
 
 func (x *OutputRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_request_request_proto_msgTypes[7]
+	mi := &file_internal_request_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1615,7 @@ func (x *OutputRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRange.ProtoReflect.Descriptor instead.
 func (*OutputRange) Descriptor() ([]byte, []int) {
-	return file_internal_request_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_request_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutputRange) GetByteOffset() uint64 {
@@ -1206,7 +1643,8 @@ var File_internal_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_request_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xd7\b\n" +
+	"\x1einternal/request/request.proto\x12\x12lengthwise.request\"\xd7\n" +
+	"\n" +
 	"\x04Spec\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x128\n" +
@@ -1224,16 +1662,20 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\faffinity_key\x18\v \x01(\x06R\vaffinityKey\x12\x1a\n" +
 	"\bsurvival\x18\f \x03(\x02R\bsurvival\x12 \n" +
 	"\vtraceparent\x18\r \x01(\tR\vtraceparent\x12\x19\n" +
-	"\bmax_wait\x18\x14 \x01(\x03R\amaxWait\x12!\n" +
+	"\bmax_wait\x18\x14 \x01(\x03R\amaxWait\x12*\n" +
+	"\x10acceptance_delay\x18\x8c\x01 \x01(\x03R\x0facceptanceDelay\x12!\n" +
 	"\foffers_tools\x18\x19 \x01(\bR\voffersTools\x12\x16\n" +
 	"\x06traits\x18\x1a \x01(\rR\x06traits\x12\x1c\n" +
 	"\tretriable\x18\x1b \x01(\bR\tretriable\x12!\n" +
-	"\flow_priority\x18\x1c \x01(\bR\vlowPriority\x12\x1d\n" +
+	"\fcall_timeout\x18Z \x01(\x03R\vcallTimeout\x12!\n" +
+	"\flow_priority\x18\x1c \x01(\bR\vlowPriority\x12\"\n" +
+	"\fservice_tier\x18\x8d\x01 \x01(\tR\vserviceTier\x12\x1d\n" +
 	"\n" +
 	"keeps_body\x18\x1d \x01(\bR\tkeepsBody\x12\x1c\n" +
 	"\ttransient\x18\x1e \x01(\bR\ttransient\x12\x1f\n" +
 	"\vbody_chunks\x18\x1f \x01(\fR\n" +
-	"bodyChunks\x12\x1e\n" +
+	"bodyChunks\x12\"\n" +
+	"\ris_body_delta\x18* \x01(\bR\visBodyDelta\x12\x1e\n" +
 	"\n" +
 	"tracestate\x18! \x01(\tR\n" +
 	"tracestate\x12!\n" +
@@ -1247,11 +1689,32 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x0frequested_model\x18< \x01(\tR\x0erequestedModel\x12\x18\n" +
 	"\aadapter\x18= \x01(\tR\aadapter\x12\x19\n" +
 	"\bend_user\x18> \x01(\tR\aendUser\x122\n" +
-	"\x15additional_tool_count\x18F \x01(\rR\x13additionalToolCountJ\x04\b \x10!\"\x85\x01\n" +
+	"\x15additional_tool_count\x18F \x01(\rR\x13additionalToolCount\x12K\n" +
+	"\x0fpredictor_input\x18n \x01(\v2\".lengthwise.request.PredictorInputR\x0epredictorInput\x12\x1a\n" +
+	"\bbatch_id\x18\x96\x01 \x01(\fR\abatchIdJ\x04\b \x10!\"w\n" +
+	"\rForwardedCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
+	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x12(\n" +
+	"\x10has_large_result\x18\x03 \x01(\bR\x0ehasLargeResult\"\\\n" +
+	"\x0fForwardedResult\x12\x12\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body\x125\n" +
+	"\afailure\x18\x02 \x01(\v2\x1b.lengthwise.request.FailureR\afailure\"\xab\x02\n" +
+	"\x0ePredictorInput\x12\x16\n" +
+	"\x06prompt\x18\x01 \x01(\fR\x06prompt\x12#\n" +
+	"\rsystem_prompt\x18\x02 \x01(\fR\fsystemPrompt\x12,\n" +
+	"\x12prompt_token_count\x18\x03 \x01(\rR\x10promptTokenCount\x12&\n" +
+	"\x0fmax_token_count\x18\x04 \x01(\rR\rmaxTokenCount\x12=\n" +
+	"\x1bprevious_reply_token_counts\x18\x05 \x03(\rR\x18previousReplyTokenCounts\x12\x19\n" +
+	"\buser_key\x18\x06 \x01(\x06R\auserKey\x12,\n" +
+	"\x12omitted_byte_count\x18\a \x01(\rR\x10omittedByteCount\"\xc9\x02\n" +
 	"\x05Usage\x12,\n" +
 	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x124\n" +
 	"\x16completion_token_count\x18\x02 \x01(\rR\x14completionTokenCount\x12\x18\n" +
-	"\adetails\x18\x03 \x01(\fR\adetails\"\x82\x01\n" +
+	"\adetails\x18\x03 \x01(\fR\adetails\x12,\n" +
+	"\x12is_input_estimated\x18\x04 \x01(\bR\x10isInputEstimated\x12.\n" +
+	"\x13is_cached_estimated\x18\x05 \x01(\bR\x11isCachedEstimated\x12.\n" +
+	"\x13is_output_estimated\x18\x06 \x01(\bR\x11isOutputEstimated\x124\n" +
+	"\x16is_reasoning_estimated\x18\a \x01(\bR\x14isReasoningEstimated\"\x82\x01\n" +
 	"\aFailure\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x12\n" +
@@ -1264,7 +1727,7 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x05usage\x18\x02 \x01(\v2\x19.lengthwise.request.UsageR\x05usage\x125\n" +
 	"\afailure\x18\x03 \x01(\v2\x1b.lengthwise.request.FailureR\afailure\x12\x1f\n" +
 	"\vfinal_chunk\x18\x04 \x01(\fR\n" +
-	"finalChunk\"\xfa\x02\n" +
+	"finalChunk\"\xca\x03\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x1d\n" +
 	"\n" +
@@ -1276,10 +1739,14 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\x06runner\x18\x06 \x01(\v2\x1a.lengthwise.request.RunnerR\x06runner\x12,\n" +
 	"\x12has_server_crashed\x18\a \x01(\bR\x10hasServerCrashed\x12#\n" +
 	"\ris_readerless\x18\f \x01(\bR\fisReaderless\x12%\n" +
-	"\x0econtext_length\x18\r \x01(\rR\rcontextLength\"6\n" +
+	"\x0econtext_length\x18\r \x01(\rR\rcontextLength\x12\x1d\n" +
+	"\n" +
+	"profile_id\x18\x0e \x01(\x06R\tprofileId\x12/\n" +
+	"\x13unreachable_replica\x18\x0f \x01(\tR\x12unreachableReplica\"6\n" +
 	"\x06Runner\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa0\b\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xbe\n" +
+	"\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x122\n" +
@@ -1310,20 +1777,38 @@ const file_internal_request_request_proto_rawDesc = "" +
 	"\rstaged_output\x18\x15 \x01(\v2\x1f.lengthwise.request.OutputRangeR\fstagedOutput\x12L\n" +
 	"\x11discarded_outputs\x18\x16 \x03(\v2\x1f.lengthwise.request.OutputRangeR\x10discardedOutputs\x12\x1d\n" +
 	"\n" +
-	"was_polled\x18\x17 \x01(\bR\twasPolled\x12\x1d\n" +
+	"was_polled\x18\x17 \x01(\bR\twasPolled\x12!\n" +
+	"\fis_cancelled\x18Z \x01(\bR\visCancelled\x12\x1f\n" +
+	"\vis_released\x18\\ \x01(\bR\n" +
+	"isReleased\x12'\n" +
+	"\x0funread_duration\x18[ \x01(\x03R\x0eunreadDuration\x12\x1d\n" +
 	"\n" +
 	"poll_clock\x18\x18 \x01(\x03R\tpollClock\x12,\n" +
-	"\x12max_context_length\x18\x19 \x01(\rR\x10maxContextLength\"n\n" +
+	"\x12max_context_length\x18\x19 \x01(\rR\x10maxContextLength\x12\x1d\n" +
+	"\n" +
+	"profile_id\x18\x1e \x01(\x06R\tprofileId\x12\x1d\n" +
+	"\n" +
+	"loss_count\x18\x1f \x01(\rR\tlossCount\x127\n" +
+	"\bsilences\x18  \x03(\v2\x1b.lengthwise.request.SilenceR\bsilences\x128\n" +
+	"\x18omitted_silence_duration\x18! \x01(\x03R\x16omittedSilenceDuration\"C\n" +
+	"\aSilence\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x19\n" +
+	"\bend_time\x18\x02 \x01(\x03R\aendTime\"n\n" +
 	"\vOutputRange\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\x04R\n" +
 	"byteOffset\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x1f\n" +
 	"\vtoken_count\x18\x03 \x01(\rR\n" +
-	"tokenCount*%\n" +
+	"tokenCount*A\n" +
 	"\bEndpoint\x12\b\n" +
 	"\x04CHAT\x10\x00\x12\x0f\n" +
-	"\vCOMPLETIONS\x10\x01*H\n" +
+	"\vCOMPLETIONS\x10\x01\x12\x0e\n" +
+	"\n" +
+	"EMBEDDINGS\x10\x02\x12\n" +
+	"\n" +
+	"\x06RERANK\x10\x03*H\n" +
 	"\x06Status\x12\n" +
 	"\n" +
 	"\x06QUEUED\x10\x00\x12\v\n" +
@@ -1355,37 +1840,45 @@ func file_internal_request_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_request_request_proto_goTypes = []any{
-	(Endpoint)(0),       // 0: lengthwise.request.Endpoint
-	(Status)(0),         // 1: lengthwise.request.Status
-	(StopReason)(0),     // 2: lengthwise.request.StopReason
-	(*Spec)(nil),        // 3: lengthwise.request.Spec
-	(*Usage)(nil),       // 4: lengthwise.request.Usage
-	(*Failure)(nil),     // 5: lengthwise.request.Failure
-	(*Result)(nil),      // 6: lengthwise.request.Result
-	(*Attempt)(nil),     // 7: lengthwise.request.Attempt
-	(*Runner)(nil),      // 8: lengthwise.request.Runner
-	(*Summary)(nil),     // 9: lengthwise.request.Summary
-	(*OutputRange)(nil), // 10: lengthwise.request.OutputRange
+	(Endpoint)(0),           // 0: lengthwise.request.Endpoint
+	(Status)(0),             // 1: lengthwise.request.Status
+	(StopReason)(0),         // 2: lengthwise.request.StopReason
+	(*Spec)(nil),            // 3: lengthwise.request.Spec
+	(*ForwardedCall)(nil),   // 4: lengthwise.request.ForwardedCall
+	(*ForwardedResult)(nil), // 5: lengthwise.request.ForwardedResult
+	(*PredictorInput)(nil),  // 6: lengthwise.request.PredictorInput
+	(*Usage)(nil),           // 7: lengthwise.request.Usage
+	(*Failure)(nil),         // 8: lengthwise.request.Failure
+	(*Result)(nil),          // 9: lengthwise.request.Result
+	(*Attempt)(nil),         // 10: lengthwise.request.Attempt
+	(*Runner)(nil),          // 11: lengthwise.request.Runner
+	(*Summary)(nil),         // 12: lengthwise.request.Summary
+	(*Silence)(nil),         // 13: lengthwise.request.Silence
+	(*OutputRange)(nil),     // 14: lengthwise.request.OutputRange
 }
 var file_internal_request_request_proto_depIdxs = []int32{
 	0,  // 0: lengthwise.request.Spec.endpoint:type_name -> lengthwise.request.Endpoint
-	4,  // 1: lengthwise.request.Result.usage:type_name -> lengthwise.request.Usage
-	5,  // 2: lengthwise.request.Result.failure:type_name -> lengthwise.request.Failure
-	2,  // 3: lengthwise.request.Attempt.stop_reason:type_name -> lengthwise.request.StopReason
-	8,  // 4: lengthwise.request.Attempt.runner:type_name -> lengthwise.request.Runner
-	3,  // 5: lengthwise.request.Summary.spec:type_name -> lengthwise.request.Spec
-	1,  // 6: lengthwise.request.Summary.status:type_name -> lengthwise.request.Status
-	7,  // 7: lengthwise.request.Summary.attempts:type_name -> lengthwise.request.Attempt
-	6,  // 8: lengthwise.request.Summary.result:type_name -> lengthwise.request.Result
-	10, // 9: lengthwise.request.Summary.staged_output:type_name -> lengthwise.request.OutputRange
-	10, // 10: lengthwise.request.Summary.discarded_outputs:type_name -> lengthwise.request.OutputRange
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 1: lengthwise.request.Spec.predictor_input:type_name -> lengthwise.request.PredictorInput
+	3,  // 2: lengthwise.request.ForwardedCall.spec:type_name -> lengthwise.request.Spec
+	8,  // 3: lengthwise.request.ForwardedResult.failure:type_name -> lengthwise.request.Failure
+	7,  // 4: lengthwise.request.Result.usage:type_name -> lengthwise.request.Usage
+	8,  // 5: lengthwise.request.Result.failure:type_name -> lengthwise.request.Failure
+	2,  // 6: lengthwise.request.Attempt.stop_reason:type_name -> lengthwise.request.StopReason
+	11, // 7: lengthwise.request.Attempt.runner:type_name -> lengthwise.request.Runner
+	3,  // 8: lengthwise.request.Summary.spec:type_name -> lengthwise.request.Spec
+	1,  // 9: lengthwise.request.Summary.status:type_name -> lengthwise.request.Status
+	10, // 10: lengthwise.request.Summary.attempts:type_name -> lengthwise.request.Attempt
+	9,  // 11: lengthwise.request.Summary.result:type_name -> lengthwise.request.Result
+	14, // 12: lengthwise.request.Summary.staged_output:type_name -> lengthwise.request.OutputRange
+	14, // 13: lengthwise.request.Summary.discarded_outputs:type_name -> lengthwise.request.OutputRange
+	13, // 14: lengthwise.request.Summary.silences:type_name -> lengthwise.request.Silence
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_request_request_proto_init() }
@@ -1399,7 +1892,7 @@ func file_internal_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_request_request_proto_rawDesc), len(file_internal_request_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,17 @@ func TestIDRoundTripsInEitherLetterCase(t *testing.T) {
 	}
 }
 
+func TestIDKeepsPartitionInHighByteOfShardField(t *testing.T) {
+	stored, _ := ParseID("req_01a3185c507b00ff" + strings.Repeat("0", 32))
+	if stored.Partition() != 0 || stored.Shard() != 255 {
+		t.Errorf("expected partition 0 and shard 255, actual %d and %d", stored.Partition(), stored.Shard())
+	}
+	id := NewPartitionID(254, 19, stored.Time())
+	if !strings.HasPrefix(id.String(), "req_01a3185c507bfe13") || id.Partition() != 254 || id.Shard() != 19 {
+		t.Errorf("expected partition 254 and shard 19, actual %d and %d in %s", id.Partition(), id.Shard(), id)
+	}
+}
+
 func TestDigestKeySeparatesCallers(t *testing.T) {
 	if DigestKey("ab", "c") == DigestKey("a", "bc") {
 		t.Error("expected different digests for different callers")

@@ -29,6 +29,9 @@ func (view *View) extendStagedOutput(fragment Fragment) {
 
 // publishStagedOutput requires an unpublished Summary.
 func (view *View) publishStagedOutput() {
+	if view.StagedOutput.GetByteCount() > 0 {
+		view.ProfileId = view.GetLastAttempt().ProfileId
+	}
 	view.TokenCount += int(view.StagedOutput.GetTokenCount())
 	view.StagedOutput = nil
 }

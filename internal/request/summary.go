@@ -7,7 +7,7 @@ func (summary *Summary) IsFinished() bool {
 
 // IsAbandonable reports whether the request is cancelled once no client reads or polls it.
 func (summary *Summary) IsAbandonable() bool {
-	return len(summary.KeyDigest) == 0 && !summary.Spec.Background && !summary.IsFinished()
+	return (len(summary.KeyDigest) == 0 || summary.IsReleased) && !summary.Spec.Background && !summary.IsFinished()
 }
 
 // GetLastAttempt returns the most recent attempt, or nil before the first.
@@ -46,15 +46,32 @@ func (summary *Summary) WithSpec(spec *Spec) *Summary {
 		AcceptClock:                summary.AcceptClock,
 		WaitClock:                  summary.WaitClock,
 		OmittedPauseDuration:       summary.OmittedPauseDuration,
+		Silences:                   summary.Silences,
+		OmittedSilenceDuration:     summary.OmittedSilenceDuration,
 		DeliveryClaimant:           summary.DeliveryClaimant,
+		IsReleased:                 summary.IsReleased,
+		IsCancelled:                summary.IsCancelled,
+		UnreadDuration:             summary.UnreadDuration,
 		WasPolled:                  summary.WasPolled,
 		MaxContextLength:           summary.MaxContextLength,
+		ProfileId:                  summary.ProfileId,
+		LossCount:                  summary.LossCount,
 		PollClock:                  summary.PollClock,
 		StagedOutput:               summary.StagedOutput,
 		DiscardedOutputs:           summary.DiscardedOutputs,
 		unknownFields:              summary.unknownFields,
 	}
 }
+
+// The values of Spec.ServiceTier.
+const (
+	TierDefault  = "default"
+	TierFlex     = "flex"
+	TierPriority = "priority"
+)
+
+// IsBodyChunked reports whether the body of a stored request has to be loaded through the body store.
+func (spec *Spec) IsBodyChunked() bool { return spec.IsBodyDelta || len(spec.BodyChunks) > 0 }
 
 // WithBody returns a shallow copy of spec that has the given body.
 func (spec *Spec) WithBody(body []byte) *Spec {
@@ -63,6 +80,7 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		Model:               spec.Model,
 		Endpoint:            spec.Endpoint,
 		Body:                body,
+		PredictorInput:      spec.PredictorInput,
 		Fingerprint:         spec.Fingerprint,
 		Presentation:        spec.Presentation,
 		Background:          spec.Background,
@@ -73,13 +91,17 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		Survival:            spec.Survival,
 		Traceparent:         spec.Traceparent,
 		MaxWait:             spec.MaxWait,
+		AcceptanceDelay:     spec.AcceptanceDelay,
 		OffersTools:         spec.OffersTools,
 		Traits:              spec.Traits,
 		Retriable:           spec.Retriable,
+		CallTimeout:         spec.CallTimeout,
 		LowPriority:         spec.LowPriority,
+		ServiceTier:         spec.ServiceTier,
 		KeepsBody:           spec.KeepsBody,
 		Transient:           spec.Transient,
 		BodyChunks:          spec.BodyChunks,
+		IsBodyDelta:         spec.IsBodyDelta,
 		Tracestate:          spec.Tracestate,
 		ReceiveTime:         spec.ReceiveTime,
 		ChunkedByteCount:    spec.ChunkedByteCount,
@@ -90,6 +112,7 @@ func (spec *Spec) WithBody(body []byte) *Spec {
 		RequestedModel:      spec.RequestedModel,
 		Adapter:             spec.Adapter,
 		EndUser:             spec.EndUser,
+		BatchId:             spec.BatchId,
 		AdditionalToolCount: spec.AdditionalToolCount,
 		unknownFields:       spec.unknownFields,
 	}
@@ -100,4 +123,9 @@ func (spec *Spec) WithPresentation(presentation []byte) *Spec {
 	copied := spec.WithBody(spec.Body)
 	copied.Presentation = presentation
 	return copied
+}
+
+// GetQueueTime returns when the request began to wait for its first slot, in Unix microseconds.
+func (summary *Summary) GetQueueTime() int64 {
+	return summary.AcceptTime - summary.Spec.GetAcceptanceDelay()
 }

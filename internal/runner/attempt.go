@@ -7,8 +7,11 @@ import (
 	"sync/atomic"
 
 	"lengthwise/internal/base/overload"
+	"lengthwise/internal/base/stack"
 	"lengthwise/internal/base/wakeup"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/interruption"
 	"lengthwise/internal/engine/stall"
 	"lengthwise/internal/request"
 )
@@ -33,8 +36,12 @@ type attempt struct {
 	isUnknown bool
 	// job and cancel are unset if the attempt has not run.
 	job          job
+	profile      profile.Profile
 	cancel       context.CancelFunc
 	confirmation startConfirmation
+	// mayPreempt is interruption.MayPreempt for the attempt's server.
+	mayPreempt bool
+	preemption engine.Preemption
 	// stalls is set before the generation begins.
 	stalls *stall.History
 	// source is the Observer of the follower, or nil. It and isRetentionFull are read without mutex.
@@ -54,7 +61,6 @@ type attempt struct {
 	output        retainedOutput
 	state         replyState
 	isStopping    bool
-	hasDiscarded  bool
 	// abortCause, if set, turns the end of an unfinished reply into LEADER_CHANGED.
 	abortCause string
 	// isCutOff is set if the server cannot have seen the connection close, and so may go on generating.
@@ -68,6 +74,9 @@ type replyState struct {
 	withheldTokenCount          uint32
 	// isPinnedByParts is set while isPinned has no other cause than a division into parts.
 	isPinnedByParts bool
+	// These are set by drainLocked.
+	isServerLeaving, isRunnerLeaving bool
+	replyModel                       string
 }
 
 func (state *replyState) pinReply(isOnlyDivided bool) {
@@ -79,11 +88,13 @@ func (attempt *attempt) begin(job job) {
 	runner, start := attempt.runner, job.start
 	var ctx context.Context
 	ctx, attempt.cancel = context.WithCancel(runner.ctx)
-	attempt.job, attempt.hasDiscarded = job, start.History.GetHasDiscardedOutput()
+	attempt.job, attempt.profile = job, start.DecodeProfile()
+	attempt.mayPreempt = interruption.MayPreempt(attempt.profile, start.Spec)
 	attempt.output = newRetainedOutput(position{byteOffset: uint64(len(start.Output)), tokenCount: start.TokenCount})
 	runner.runningCount.Add(1)
 	runner.occupiedSlotCount.Add(job.countNeededSlots())
 	runner.goroutines.Go(func() {
+		stack.Grow()
 		defer attempt.cancel()
 		end := attempt.generate(ctx)
 		runner.runningCount.Add(-1)
@@ -95,7 +106,6 @@ func (attempt *attempt) begin(job job) {
 			end.Reason, end.Error = request.StopReason_LEADER_CHANGED, attempt.abortCause
 			end.IsRunnerLost = attempt.isCutOff && !end.IsUnreached
 		}
-		end.History.HasDiscardedOutput = attempt.hasDiscarded
 		attempt.withheld.ByteCount.Store(int64(len(end.FinalEvents)))
 		attempt.splitFinalEventsLocked(end)
 		attempt.end, attempt.state.withheldTokenCount = end, 0
@@ -140,6 +150,9 @@ func (attempt *attempt) Append(events request.Output, tokenCount int, pinned boo
 func (attempt *attempt) SetWithheldTokenCount(tokenCount int) {
 	attempt.mutex.Lock()
 	attempt.state.withheldTokenCount = uint32(tokenCount)
+	if tokenCount > 0 && attempt.preemption.IsDue() && !attempt.isStopping {
+		attempt.state.refusesPreemption = true
+	}
 	attempt.publishAndUnlock()
 }
 
@@ -153,29 +166,30 @@ func (attempt *attempt) publishAndUnlock() {
 	attempt.mutex.Unlock()
 }
 
-// tryPreemptLocked stops the generation if a later attempt can continue the reply.
+// tryPreemptLocked stops the generation, now or after its next token, if a later attempt can continue the reply.
 func (attempt *attempt) tryPreemptLocked() bool {
 	if attempt.end != nil || attempt.isStopping {
 		return true
 	}
-	state, job := attempt.state, &attempt.job
-	if state.isPinned || state.refusesPreemption ||
-		!job.pool.CanPreemptAfter(job.start.Spec, int(attempt.output.getEnd().tokenCount)) ||
-		!request.CanDiscardWithheldTokens(int(state.withheldTokenCount), attempt.hasDiscarded) {
+	if !attempt.mayPreempt || attempt.state.getPolicy() != interruption.Continue {
 		return false
 	}
-	attempt.hasDiscarded = attempt.hasDiscarded || state.withheldTokenCount > 0
-	attempt.stopLocked()
+	if attempt.preemption.Request() {
+		attempt.stopLocked()
+	}
 	return true
 }
 
-// drainLocked spares a reply on a draining or removed server, because it may exceed the context of all others.
-// A sidecar does not know the state of its server.
+// drainLocked asks the leader to move the reply, because only that knows whether another server can continue it. A
+// replica keeps the short replies, since their server stays.
 func (attempt *attempt) drainLocked() {
-	if attempt.end == nil && attempt.output.getEnd().tokenCount >= attempt.job.start.QuantumTokenCount &&
-		(attempt.runner.options.IsSidecar || attempt.job.pool.IsServerActive(attempt.job.start.Target.Server)) &&
-		attempt.job.pool.HasContinuingServer() {
-		attempt.tryPreemptLocked()
+	switch state := &attempt.state; {
+	case attempt.end != nil:
+	case attempt.runner.options.IsSidecar:
+		state.isServerLeaving = true
+	case attempt.output.getEnd().tokenCount >= attempt.job.start.QuantumTokenCount && attempt.mayPreempt &&
+		state.getPolicy() == interruption.Continue:
+		state.isRunnerLeaving = true
 	}
 }
 

@@ -13,10 +13,10 @@ var testEvents = request.Output{}.Append(request.TextEvent, []byte(" token"))
 
 // newIdleAttempt returns a running attempt without a generation, whose Sink methods the test calls itself.
 func newIdleAttempt(t *testing.T, onUpdate func(*Update)) (*attempt, *follower) {
-	pool := engine.NewPool(engine.Options{Continuation: engine.ContinuationPrefill, Logger: slog.New(slog.DiscardHandler)})
+	pool := engine.NewPool(engine.Options{Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(pool.Close)
 	created := &attempt{
-		runner: new(Runner), cancel: func() {}, output: newRetainedOutput(position{}),
+		runner: new(Runner), cancel: func() {}, mayPreempt: true, output: newRetainedOutput(position{}),
 		job: job{start: &Start{Spec: &request.Spec{Continuable: true}}, pool: pool},
 	}
 	leader := &follower{observer: Observer{OnUpdate: onUpdate}}

@@ -7,6 +7,7 @@ package runner
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"lengthwise/internal/engine/stall"
 )
@@ -29,6 +30,15 @@ type Observer struct {
 	// ConfirmLeadership, if set, precedes each request of this replica's runner to the server. It returns true once no
 	// successor can have replaced the attempt, and false if ctx or the term ends.
 	ConfirmLeadership func(ctx context.Context) bool
+	// batchInterval holds the time.Duration for which the leader lets output wait.
+	batchInterval *atomic.Int64
+}
+
+func (observer *Observer) getBatchInterval() time.Duration {
+	if observer == nil || observer.batchInterval == nil {
+		return 0
+	}
+	return time.Duration(observer.batchInterval.Load())
 }
 
 func (observer *Observer) isSuspended() bool {
@@ -40,8 +50,8 @@ type Handle interface {
 	// Acknowledge reports that the request's output up to byteOffset is committed, so that the runner may drop it.
 	// With MaxRetainedBytes of unacknowledged output, the runner stops reading from the engine.
 	Acknowledge(byteOffset uint64)
-	// Preempt ends the attempt as PREEMPTED if a later one can continue the reply. Otherwise an update follows that is
-	// pinned or refuses preemption. Only the runner knows of output in flight, so only it can decide this.
+	// Preempt ends the attempt as PREEMPTED, at once or after its next token, if its policy is interruption.Continue
+	// there. Otherwise an update with another policy follows. Only the runner knows of output in flight.
 	Preempt()
 	// Stop ends the attempt in any case. An End follows.
 	Stop()

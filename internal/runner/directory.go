@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/request"
@@ -25,13 +27,16 @@ func IsSidecar(server string) bool { return strings.HasPrefix(server, sidecarPre
 
 func (target *Target) getID() request.ID { return request.ID(target.Id) }
 
-// DirectoryOptions configures a Directory. All fields but Descriptors, IsAttemptOpen and FindReleaseTerm are required.
+// DirectoryOptions configures a Directory. Descriptors, IsAttemptOpen, FindReleaseTerm, ReceiveNotice and EndNotice
+// may be nil.
 type DirectoryOptions struct {
 	// Name is this replica's name.
 	Name string
 	// GetPool returns nil for an unknown model. A model that it has returned never becomes unknown.
 	GetPool      func(model string) *engine.Pool
 	GetClusterID func() string
+	// FindProfile returns the profile of a pool's server, or the zero Profile.
+	FindProfile func(model, server string) profile.Profile
 	// Descriptors is charged one descriptor per local attempt and one per connection to a sidecar.
 	Descriptors *descriptor.Budget
 	// DialSidecar and DialReplica return an authenticated connection whose other end is passed to Runner.Serve.
@@ -43,10 +48,15 @@ type DirectoryOptions struct {
 	IsAttemptOpen func(id request.ID, attemptNumber uint32) bool
 	// FindReleaseTerm returns the term in which to release an attempt, or false if a leader may still attach to it.
 	FindReleaseTerm func(detached *DetachedAttempt) (term uint64, isClosed bool)
+	// ReceiveNotice learns that the sidecar at server is shutting down. It must not block.
+	ReceiveNotice func(server string) NoticeAnswer
+	// EndNotice learns that another process has replaced that sidecar. It must not block.
+	EndNotice func(server string)
 	// IsIsolated reports whether this replica is cut off from the servers.
 	IsIsolated func() bool
-	// ComputeBatchInterval returns the time for which runners may hold output, given the number that send some.
-	ComputeBatchInterval func(runnerCount int) time.Duration
+	// ComputeBatchInterval returns the time for which runners may hold output, given the number of attempts that
+	// this replica follows or runs.
+	ComputeBatchInterval func(attemptCount int) time.Duration
 }
 
 // Directory leads a replica's shard leaders to the runner of each attempt. It is safe for concurrent use.
@@ -68,7 +78,7 @@ type Directory struct {
 	mutex sync.Mutex
 	// links is keyed by a sidecar's URL or a replica's name.
 	links map[string]*link
-	// slotCounts maps each model to the slots of its sidecars.
+	// slotCounts maps the URL of each sidecar to its slots by model.
 	slotCounts map[string]map[string]int
 }
 
@@ -85,29 +95,41 @@ func NewDirectory(options DirectoryOptions) *Directory {
 // GetLocalRunner returns the runner of the replica's plain servers.
 func (directory *Directory) GetLocalRunner() *Runner { return directory.local }
 
-// SetServers takes a pool's servers with their slots. It keeps a connection to each
-// sidecar among them, so that neither a first Start nor a new leader waits for a handshake.
-func (directory *Directory) SetServers(model string, slotCounts map[string]int) {
-	sidecars := maps.Clone(slotCounts)
-	maps.DeleteFunc(sidecars, func(server string, _ int) bool { return !IsSidecar(server) })
+// SetSlotCount sets the slots that a pool has on server, and 0 takes the server out of the pool. The directory keeps a
+// connection to each sidecar with slots, so that neither a first Start nor a new leader waits for a handshake.
+func (directory *Directory) SetSlotCount(model, server string, slotCount int) {
+	if !IsSidecar(server) {
+		return
+	}
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	directory.slotCounts[model] = sidecars
-	for server := range sidecars {
-		directory.ensureLinkLocked(server, true)
+	counts := directory.slotCounts[server]
+	if slotCount == 0 {
+		if delete(counts, model); len(counts) == 0 {
+			delete(directory.slotCounts, server)
+			if unlisted := directory.links[server]; unlisted != nil {
+				unlisted.isListed.Store(false)
+			}
+		}
+		return
 	}
+	if counts == nil {
+		counts = map[string]int{}
+	}
+	counts[model], directory.slotCounts[server] = slotCount, counts
+	directory.ensureLinkLocked(server, true).isListed.Store(true)
 }
 
 // getSlotCount returns the server's slots in all pools, or 0 if the target's pool does not list it.
 func (directory *Directory) getSlotCount(target *Target) int {
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	if directory.slotCounts[target.Model][target.Server] == 0 {
+	if directory.slotCounts[target.Server][target.Model] == 0 {
 		return 0
 	}
 	totalCount := 0
-	for _, counts := range directory.slotCounts {
-		totalCount += counts[target.Server]
+	for _, count := range directory.slotCounts[target.Server] {
+		totalCount += count
 	}
 	return totalCount
 }
@@ -159,12 +181,18 @@ func (directory *Directory) Start(start *Start, observer Observer) Handle {
 	target := start.Target
 	pool := directory.options.GetPool(target.Model)
 	if IsSidecar(target.Server) && pool != nil {
+		start = start.restrictForSidecar()
 		stream := &remoteStream{target: target, observer: observer, start: start, isStartedHere: true}
 		return directory.openStream(target.Server, stream, uint64(len(start.Output)))
 	}
-	follower := &follower{observer: observer}
+	follower := directory.newLocalFollower(observer)
 	directory.local.startAttempt(job{start: start, pool: pool}, follower)
 	return follower
+}
+
+func (directory *Directory) newLocalFollower(observer Observer) *follower {
+	observer.batchInterval = &directory.batchInterval
+	return &follower{observer: observer}
 }
 
 // Attach follows an attempt that an earlier leader has started.
@@ -178,7 +206,7 @@ func (directory *Directory) Attach(attach *Attach, observer Observer) Handle {
 		stream.isPinned.Store(attach.Pinned)
 		return directory.openStream(name, stream, attach.ByteOffset)
 	}
-	follower := &follower{observer: observer}
+	follower := directory.newLocalFollower(observer)
 	directory.local.attachAttempt(attach, follower)
 	return follower
 }
@@ -190,13 +218,21 @@ func (directory *Directory) Warm(model, server string) {
 		defer directory.mutex.Unlock()
 		directory.ensureLinkLocked(server, true).warmConnection()
 	} else if pool := directory.options.GetPool(model); pool != nil {
-		pool.WarmConnection(server)
+		pool.WarmConnection(server, directory.options.FindProfile(model, server))
 	}
 }
 
 // IsReachable is false if attaching to the runner of replica is known to be pointless.
 func (directory *Directory) IsReachable(replica string) bool {
 	return replica == directory.options.Name || directory.options.IsConnected(replica)
+}
+
+// IsReceivingFrom reports whether this replica follows attempts on server's sidecar, and has missed no heartbeat of it.
+func (directory *Directory) IsReceivingFrom(server string) bool {
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	found := directory.links[server]
+	return found != nil && found.isReceiving()
 }
 
 // HasDetachedAttempts reports whether this replica's runner holds a connection of shard that no leader follows.
@@ -207,6 +243,7 @@ func (directory *Directory) HasDetachedAttempts(shard int) bool {
 // Run supervises the connections to other runners until ctx ends.
 func (directory *Directory) Run(ctx context.Context) {
 	timing.RunPeriodically(ctx, tickInterval, func() {
+		runtime.Gosched() // A timer overtakes the run queue, where the links' readers may wait with new bytes.
 		directory.checkLinks()
 		if directory.options.IsIsolated() { // Only the successor can start these attempts again where they can run.
 			directory.local.abortInheritedAttempts("the replica that held the connection is cut off from the servers")
@@ -218,28 +255,23 @@ func (directory *Directory) checkLinks() {
 	directory.mutex.Lock()
 	links := slices.Collect(maps.Values(directory.links))
 	directory.mutex.Unlock()
-	runnerCount := 0
+	attemptCount := int(directory.local.runningCount.Load())
 	for _, checked := range links {
-		if checked.checkLiveness() > 0 {
-			runnerCount++
-		} else {
+		if streamCount := checked.checkLiveness(); streamCount > 0 {
+			attemptCount += streamCount
+		} else if !checked.isListed.Load() {
 			directory.closeIfUnused(checked)
 		}
 	}
 	directory.probeLinksIfDue(links)
-	directory.batchInterval.Store(int64(directory.options.ComputeBatchInterval(runnerCount)))
+	directory.batchInterval.Store(int64(directory.options.ComputeBatchInterval(attemptCount)))
 }
 
 // closeIfUnused closes the link to a replica or to an unlisted sidecar, once it has no call left to send.
 func (directory *Directory) closeIfUnused(checked *link) {
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	for _, sidecars := range directory.slotCounts {
-		if _, isListed := sidecars[checked.name]; isListed {
-			return
-		}
-	}
-	if checked.isUnused() {
+	if !checked.isListed.Load() && checked.isUnused() {
 		checked.cancel()
 		delete(directory.links, checked.name)
 	}

@@ -1,8 +1,7 @@
 package runner
 
 import (
-	"time"
-
+	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
 )
 
@@ -29,9 +28,8 @@ type follower struct {
 	// hasEnded is set once the leader has been given an End, or has released or detached.
 	hasEnded     bool
 	isDelivering bool
-	// isScheduled is set while the session has the follower for its next packet. sendTime is that of its last one.
+	// isScheduled is set while the session has the follower for its next packet.
 	isScheduled bool
-	sendTime    time.Time
 	// update is reused for each OnUpdate call.
 	update Update
 }
@@ -68,7 +66,8 @@ func (follower *follower) takeUpdateLocked(update *Update) bool {
 	case attempt.follower != follower:
 		update.End, follower.hasEnded = newSupersededEnd(), true
 	case follower.hasChangesLocked():
-		if follower.session != nil && follower.session.joinsText() {
+		// A client receives a batch at once anyway, and each event has a whole JSON envelope.
+		if follower.observer.getBatchInterval() >= engine.MinBatchInterval {
 			attempt.output.joinUnsentText()
 		}
 		end := attempt.output.findUpdateEnd(follower.position)
@@ -83,7 +82,8 @@ func (follower *follower) takeUpdateLocked(update *Update) bool {
 	}
 	update.Pinned, update.RefusesPreemption = follower.state.isPinned, follower.state.refusesPreemption
 	update.IsPartial, update.IsPinnedByParts = follower.position.isPartial, follower.state.isPinnedByParts
-	update.WithheldTokenCount = follower.state.withheldTokenCount
+	update.IsServerLeaving, update.IsRunnerLeaving = follower.state.isServerLeaving, follower.state.isRunnerLeaving
+	update.WithheldTokenCount, update.ReplyModel = follower.state.withheldTokenCount, follower.state.replyModel
 	return true
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/engine/health"
 	"lengthwise/internal/engine/stall"
@@ -24,13 +25,21 @@ func (attempt *attempt) generate(ctx context.Context) *End {
 	stalls := stall.NewHistory(
 		int(history.GetPrefillStallCount()), history.GetPrefillStallServers(), int(history.GetDecodeStallCount()))
 	attempt.stalls = stalls
-	outcome := attempt.runGeneration(ctx, stalls)
+	// Without a history, an earlier leader may have run an attempt.
+	cache := &engine.PromptCache{WasPromptRead: history.GetWasPromptRead() || history == nil && attempt.number > 1}
+	if history != nil {
+		cache.TokenCount = history.CachedTokenCount
+	}
+	models := &modelCheck{attempt: attempt}
+	outcome := attempt.runGeneration(ctx, stalls, cache, models.getFunc())
 	end := convertOutcome(&outcome)
+	models.completeEnd(end)
 	prefillStallCount, prefillStallServers, decodeStallCount := stalls.GetStalls()
 	end.History = &History{
 		PromptTokenCount:  cmp.Or(history.GetPromptTokenCount(), outcome.PromptTokenCount),
 		PrefillStallCount: uint32(prefillStallCount), PrefillStallServers: prefillStallServers,
 		DecodeStallCount: uint32(decodeStallCount),
+		WasPromptRead:    cache.WasPromptRead, CachedTokenCount: cache.TokenCount,
 	}
 	end.HasServerCrashed = end.Reason == request.StopReason_SERVER_FAILED && !end.IsUnreached && end.Rejection == nil &&
 		!errors.Is(outcome.Err, stall.ErrStalled) && attempt.needsCrashCheck() && attempt.isHealthCheckRefused(ctx)
@@ -50,7 +59,9 @@ func (attempt *attempt) needsCrashCheck() bool {
 		attempt.output.getEnd().tokenCount > start.TokenCount
 }
 
-func (attempt *attempt) runGeneration(ctx context.Context, stalls *stall.History) engine.Outcome {
+func (attempt *attempt) runGeneration(
+	ctx context.Context, stalls *stall.History, cache *engine.PromptCache, checkModel func(string) error,
+) engine.Outcome {
 	if attempt.waitForLeader(ctx); ctx.Err() != nil { // This keeps the usual round trip out of the measured prefill.
 		return engine.Outcome{Reason: request.StopReason_PREEMPTED, Unreached: true}
 	}
@@ -63,13 +74,15 @@ func (attempt *attempt) runGeneration(ctx context.Context, stalls *stall.History
 	start := attempt.job.start
 	// A reverse proxy answers alike for an engine that was down and for one that the request has crashed.
 	if start.NeedsHealthCheck && attempt.isHealthCheckRefused(ctx) {
-		attempt.job.pool.ReportServerDown(start.Target.Server)
 		return engine.Outcome{Reason: request.StopReason_SERVER_FAILED, Err: errUnhealthy, Unreached: true}
 	}
 	return attempt.job.pool.GenerateIsolated(ctx, engine.Attempt{
 		ID:               attempt.id,
 		Number:           int(attempt.number),
 		Server:           start.Target.Server,
+		Profile:          attempt.profile,
+		TokenLimit:       start.TokenLimit.Decode(),
+		DescribedPrefill: time.Duration(start.DescribedPrefillNanoseconds),
 		Spec:             start.Spec,
 		Output:           start.Output,
 		TokenCount:       int(start.TokenCount),
@@ -80,8 +93,12 @@ func (attempt *attempt) runGeneration(ctx context.Context, stalls *stall.History
 		StallHistory:     stalls,
 		Evidence:         attempt,
 		PromptTokenCount: start.History.GetPromptTokenCount(),
+		PromptCache:      cache,
 		IsReadSuspended:  attempt.isReadSuspended,
+		GetBatchInterval: func() time.Duration { return attempt.source.Load().getBatchInterval() },
 		WaitForLeader:    attempt.waitForLeader,
+		CheckModel:       checkModel,
+		Preemption:       &attempt.preemption,
 		HeldByteCount:    &attempt.withheld.ByteCount,
 	}, attempt)
 }
@@ -98,7 +115,7 @@ func convertOutcome(outcome *engine.Outcome) *End {
 		Reason: outcome.Reason, Result: outcome.Result,
 		FinalEvents: outcome.FinalOutput, FinalTokenCount: uint32(outcome.FinalTokenCount),
 		IsUnreached: outcome.Unreached, CannotContinue: outcome.CannotContinue, IsInterrupted: outcome.Interrupted,
-		IsContextFull: outcome.IsContextFull, IsContextChecked: true,
+		IsContextFull: outcome.IsContextFull, IsContextChecked: true, TokenLimit: EncodeTokenLimit(outcome.TokenLimit),
 		IsRelocated:    errors.Is(outcome.Err, stall.ErrRelocated),
 		IsUnresponsive: errors.Is(outcome.Err, stall.ErrUnresponsive),
 	}
@@ -110,7 +127,7 @@ func convertOutcome(outcome *engine.Outcome) *End {
 
 // isHealthCheckRefused excludes a check without an answer, which a partition or a long prefill also causes.
 func (attempt *attempt) isHealthCheckRefused(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, crashCheckTimeout)
+	ctx, cancel := timing.WithScheduledTimeout(ctx, crashCheckTimeout)
 	defer cancel()
 	err := attempt.job.pool.GetChecker().CheckHealth(ctx, attempt.job.start.Target.Server, "")
 	return err != nil && !errors.Is(err, health.ErrUnreachable) && !errors.Is(err, health.ErrUnanswered)

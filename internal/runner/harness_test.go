@@ -17,9 +17,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/config"
 	"lengthwise/internal/engine"
-	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
@@ -47,6 +47,9 @@ type world struct {
 	losesHandshakes atomic.Bool
 	// refusesConnections makes a dial to a server fail, like a firewall that rejects it.
 	refusesConnections atomic.Bool
+	refusedDialCount   atomic.Int64
+	// dialDelay precedes each dial to a server.
+	dialDelay time.Duration
 
 	t       *testing.T
 	network *memnet.Network
@@ -87,7 +90,7 @@ func (w *world) listen(address string) net.Listener {
 }
 
 func (w *world) deriveCredentials(secret string) sidecar.Credentials {
-	credentials, err := sidecar.DeriveCredentials(config.SidecarSecrets{Primary: secret})
+	credentials, err := sidecar.DeriveCredentials(config.SecretPair{Primary: secret})
 	testutil.RequireNoError(w.t, err)
 	return credentials
 }
@@ -171,9 +174,10 @@ func (w *world) startReplicaWithSecret(name, secret string) *replica {
 	credentials, dial := w.deriveCredentials(secret), w.network.NewDialer(name)
 	dialServer := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if w.refusesConnections.Load() {
+			w.refusedDialCount.Add(1)
 			return nil, syscall.ECONNREFUSED
 		}
-		if w.losesHandshakes.Load() {
+		if time.Sleep(w.dialDelay); w.losesHandshakes.Load() {
 			<-ctx.Done()
 		}
 		return dial(ctx, network, address)
@@ -187,12 +191,12 @@ func (w *world) startReplicaWithSecret(name, secret string) *replica {
 		return wrapConnection(connection), nil
 	}
 	started := &replica{clusterID: "first", pool: engine.NewPool(engine.Options{
-		Model: model, Continuation: engine.ContinuationPrefill, Adapter: adapter.Generic, Dial: dialer.DialServer,
+		Model: model, Dial: dialer.DialServer,
 		GetAPIKey: func() string { return "engine-key" }, Logger: discardLogger,
 	})}
-	started.pool.SetServers([]string{plainServer, sidecarServer})
 	started.Directory = runner.NewDirectory(runner.DirectoryOptions{
 		Name: name, GetPool: func(string) *engine.Pool { return started.pool },
+		FindProfile:  func(string, string) profile.Profile { return serverProfile },
 		GetClusterID: func() string { return started.clusterID },
 		DialSidecar: func(ctx context.Context, address string) (net.Conn, error) {
 			return wrapDialed(dialer.DialRunner(ctx, address))
@@ -203,7 +207,7 @@ func (w *world) startReplicaWithSecret(name, secret string) *replica {
 		IsConnected: func(string) bool { return true }, IsIsolated: started.isIsolated.Load,
 		ComputeBatchInterval: func(int) time.Duration { return time.Duration(started.batchInterval.Load()) },
 	})
-	started.SetServers(model, map[string]int{plainServer: slotCount, sidecarServer: slotCount})
+	started.SetSlotCount(model, sidecarServer, slotCount)
 	listener := w.listen(name + ":7081")
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
@@ -220,17 +224,22 @@ func (w *world) startReplicaWithSecret(name, secret string) *replica {
 	return started
 }
 
+// serverProfile is that of an unrecognized server with continuation: prefill.
+var serverProfile = profile.Profile{Engine: profile.EngineGeneric, ContinuesText: true, IsOptedIn: true}
+
 func (w *world) newStart(server string, tokenCount int, fields string) *runner.Start {
 	body := fmt.Sprintf(`{"model":"sim","stream":true,"max_tokens":%d,"messages":[{"role":"user","content":"Hi"}]%s}`,
 		tokenCount, fields)
 	parsed, err := openai.ParseRequest(request.Endpoint_CHAT, []byte(body))
 	testutil.RequireNoError(w.t, err)
 	id := request.NewID(0, time.Now())
-	return &runner.Start{
+	start := &runner.Start{
 		Target: &runner.Target{Id: id[:], AttemptNumber: 1, Term: 5, Model: model, Server: server},
 		Spec:   parsed.BuildSpec("caller"), MaxAttemptCount: 5, AlternativeCount: 1, QuantumTokenCount: quantumTokenCount,
 		RemainingWaitNanoseconds: int64(10 * time.Second),
 	}
+	start.SetProfile(serverProfile)
+	return start
 }
 
 // leader records an attempt's updates, and fails the test if they have a gap or continue after the End.
@@ -246,6 +255,7 @@ type leader struct {
 	isPinned, refusesPreemption bool
 	outputTimes                 []time.Time
 	end                         *runner.End
+	isServerLeaving             bool
 }
 
 func (w *world) start(from *replica, start *runner.Start) *leader {
@@ -308,6 +318,9 @@ func (l *leader) recordUpdate(update *runner.Update) {
 	}
 	l.output, l.tokenCount = append(l.output, update.Events...), l.tokenCount+update.TokenCount
 	l.isPinned, l.refusesPreemption, l.withheldCount = update.Pinned, update.RefusesPreemption, update.WithheldTokenCount
+	if l.isServerLeaving = update.IsServerLeaving; update.IsRunnerLeaving {
+		go l.Preempt()
+	}
 	if l.end = update.End; l.end != nil {
 		l.output, l.tokenCount = append(l.output, l.end.FinalEvents...), l.tokenCount+l.end.FinalTokenCount
 		close(l.done)

@@ -20,14 +20,18 @@ const (
 	maxWithheldBytes = 64 << 20
 )
 
-// splitEvents iterates over the parts of events, each with a share of tokenCount in proportion to its size.
-func splitEvents(events request.Output, tokenCount uint32) iter.Seq2[request.Output, uint32] {
+// splitEvents iterates over the parts of events, each with a share of tokenCount in proportion to its size. If the
+// leader stages the parts, no reader decodes them one by one, so an event such as a whole response is divided too.
+func splitEvents(events request.Output, tokenCount uint32, isStaged bool) iter.Seq2[request.Output, uint32] {
 	countTokensBefore := func(byteOffset int) uint32 {
 		return uint32(uint64(tokenCount) * uint64(byteOffset) / uint64(len(events)))
 	}
 	return func(yield func(request.Output, uint32) bool) {
 		for start, end := 0, 0; start < len(events); start = end {
-			for end < len(events) {
+			if isStaged {
+				end = min(start+maxPartBytes, len(events))
+			}
+			for !isStaged && end < len(events) {
 				_, size := events[end:].DecodeEvent()
 				if end > start && end+size-start > maxPartBytes {
 					break
@@ -45,33 +49,9 @@ func splitEvents(events request.Output, tokenCount uint32) iter.Seq2[request.Out
 func (attempt *attempt) splitFinalEventsLocked(end *End) {
 	if len(end.FinalEvents) > MaxUpdateBytes {
 		attempt.output.finalEvents = end.FinalEvents
-		attempt.output.addParts(end.FinalEvents, end.FinalTokenCount)
 		attempt.state.pinReply(true)
+		attempt.output.addParts(end.FinalEvents, end.FinalTokenCount, attempt.state.isPinnedByParts)
 		end.FinalEvents, end.FinalTokenCount = nil, 0
-	}
-}
-
-// deliverInParts passes on update within MaxUpdateBytes, which a runner of an earlier release does not observe.
-func deliverInParts(update *Update, onUpdate func(*Update)) {
-	events, tokenCount, end := update.Events, update.TokenCount, update.End
-	if end != nil {
-		events, tokenCount = end.FinalEvents, end.FinalTokenCount
-	}
-	if len(events) <= MaxUpdateBytes {
-		onUpdate(update)
-		return
-	}
-	byteOffset, endOffset := update.ByteOffset, update.ByteOffset+uint64(len(events))
-	for part, partTokenCount := range splitEvents(events, tokenCount) {
-		onUpdate(&Update{
-			ByteOffset: byteOffset, Events: part, TokenCount: partTokenCount, Pinned: true, IsPinnedByParts: !update.Pinned,
-			IsPartial: end != nil || byteOffset+uint64(len(part)) < endOffset,
-		})
-		byteOffset += uint64(len(part))
-	}
-	if end != nil {
-		end.FinalEvents, end.FinalTokenCount = nil, 0
-		onUpdate(&Update{ByteOffset: byteOffset, Pinned: true, End: end})
 	}
 }
 

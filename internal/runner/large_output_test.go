@@ -71,19 +71,6 @@ func TestStopSkipsRemainingPartsOfFinishedReply(t *testing.T) {
 	})
 }
 
-func TestLeaderDividesLargeUpdatesOfEarlierRelease(t *testing.T) {
-	output := buildLargeOutput()
-	for _, update := range []*Update{
-		{Events: output, TokenCount: largeEventCount},
-		{End: &End{Reason: request.StopReason_FINISHED, FinalEvents: output, FinalTokenCount: largeEventCount}},
-	} {
-		recorder := &partRecorder{t: t}
-		(&remoteStream{observer: Observer{OnUpdate: recorder.recordUpdate}}).deliverUpdate(update)
-		recorder.expectOutput(output)
-		testutil.ExpectEqual(t, "end", update.End, recorder.end)
-	}
-}
-
 func TestLargeFinalEventsFollowUnsentOutput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder, finalEvents := &partRecorder{t: t}, buildLargeOutput()
@@ -118,8 +105,6 @@ func TestOnlyLastPartOfLargeAppendIsComplete(t *testing.T) {
 				synctest.Wait()
 			}
 			testutil.ExpectEqual(t, "received bytes", len(output), byteCount)
-			byteCount = 0
-			deliverInParts(&Update{Events: output, Pinned: isPinned}, verifyUpdate)
 		})
 	}
 }

@@ -5,8 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/base/wakeup"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/engine"
 )
 
@@ -49,11 +51,15 @@ type link struct {
 	// name is a sidecar's URL or a replica's name.
 	name      string
 	isSidecar bool
-	ctx       context.Context
-	cancel    context.CancelFunc
-	redial    chan struct{}
+	// isListed is set, under the directory's mutex, while a pool has slots on the sidecar.
+	isListed atomic.Bool
+	ctx      context.Context
+	cancel   context.CancelFunc
+	redial   chan struct{}
 	// hasReceived is set by the bytes of any connection after its first report.
 	hasReceived atomic.Bool
+	// noticeIncarnation is that of the runner which has given notice, or 0.
+	noticeIncarnation atomic.Uint64
 
 	// mutex follows the mutex of the Directory.
 	mutex sync.Mutex
@@ -72,6 +78,8 @@ type linkConnection struct {
 	incarnation uint64
 	// runnerClock is the last Report.clock.
 	runnerClock atomic.Uint64
+	// noticeAnswer is the NoticeAnswer of the next heartbeat.
+	noticeAnswer atomic.Int32
 	// link.mutex guards these fields.
 	isWriting, needsFlush, needsHeartbeat bool
 	tickCount                             int
@@ -103,12 +111,24 @@ func (link *link) warmConnection() {
 	}
 }
 
-// isConnectionUrgent is false once only the releases of lost attempts can be waiting for a connection.
-func (link *link) isConnectionUrgent() bool {
+func (link *link) isReceiving() bool {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
+	return link.connection != nil && len(link.streams) > 0 && link.silentTickCount < suspectedTickCount
+}
+
+// isConnectionUrgent is false once only the releases of lost attempts can be waiting for a connection. After a refusal
+// that is at once, because the dials to hundreds of crashed sidecars would delay the recovery of their replies.
+func (link *link) isConnectionUrgent(wasRefused bool) bool {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if wasRefused && !slices.ContainsFunc(slices.Collect(maps.Values(link.streams)), isFollowed) {
+		return false
+	}
 	return len(link.streams) > 0 && link.silentTickCount <= pinnedLostTickCount
 }
+
+func isFollowed(stream *remoteStream) bool { return !stream.isReleased }
 
 // markPendingLocked does nothing without a connection, because the next one begins with a call for every stream.
 func (link *link) markPendingLocked(stream *remoteStream) {
@@ -138,7 +158,8 @@ func (link *link) writeCalls(connection *linkConnection) {
 		packet := connection.packet
 		interval := time.Duration(link.directory.batchInterval.Load())
 		if needsHeartbeat || interval != connection.batchInterval {
-			packet = appendMessage(packet, &Call{BatchIntervalNanoseconds: int64(interval)})
+			answer := NoticeAnswer(connection.noticeAnswer.Swap(0))
+			packet = appendMessage(packet, &Call{BatchIntervalNanoseconds: int64(interval), NoticeAnswer: answer})
 			connection.batchInterval = interval
 		}
 		for _, call := range calls {
@@ -167,8 +188,8 @@ func (link *link) takeCalls(connection *linkConnection) (calls []*Call, needsHea
 		}
 		call := stream.takeCallLocked(connection.incarnation)
 		call.RunnerClock, calls = connection.runnerClock.Load(), append(calls, call)
-		// After a lost release, a runner that reports its clock would keep a pinned attempt for PinnedDetachTimeout.
-		call.NeedsReceipt = stream.isReleased && call.RunnerClock != 0 && !stream.hasEndedUnpinned.Load()
+		// After a lost release, the runner would keep a pinned attempt for PinnedDetachTimeout.
+		call.NeedsReceipt = stream.isReleased && !stream.hasEndedUnpinned.Load()
 		if stream.awaitsReceipt = call.NeedsReceipt; !stream.awaitsReceipt && (stream.isReleased || stream.isDetached) {
 			delete(link.streams, stream.number)
 		}
@@ -190,7 +211,10 @@ func (link *link) completeCall(connection *linkConnection, call *Call) {
 	pool := options.GetPool(start.Target.Model)
 	call.SlotCount = uint32(link.directory.getSlotCount(start.Target))
 	call.Traceparent = pool.BuildTraceparent(start.Target.getID(), int(start.Target.AttemptNumber), start.Spec)
-	if settings := pool.GetRemoteSettings(); settings != connection.poolSettings {
+	described := profile.Description{
+		Profile: start.DecodeProfile(), Prefill: time.Duration(start.DescribedPrefillNanoseconds),
+	}
+	if settings := pool.BuildRemoteSettings(described); settings != connection.poolSettings {
 		call.PoolSettings, _ = json.Marshal(settings) // It holds only strings and numbers.
 		connection.poolSettings = settings
 	}
@@ -198,23 +222,25 @@ func (link *link) completeCall(connection *linkConnection, call *Call) {
 
 // maintainConnection runs until the link is closed.
 func (link *link) maintainConnection() {
-	for delay := minRedialDelay; link.ctx.Err() == nil; delay = min(2*delay, maxIdleRedialDelay) {
+	for delays := timing.NewBackoff(minRedialDelay, maxIdleRedialDelay); link.ctx.Err() == nil; {
 		startTime := time.Now()
 		wasConnected, err := link.runConnection()
 		// A firewall can refuse the connections to a live runner, so a refusal moves only what another can continue.
-		if !wasConnected && (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, ErrRejected)) {
+		wasRefused := !wasConnected && (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, ErrRejected))
+		if wasRefused {
 			link.failStreams(err, false, func(stream *remoteStream) bool { return !stream.isReleased && !stream.isPinned.Load() })
 		}
 		if wasConnected && time.Since(startTime) > maxBusyRedialDelay {
-			delay = minRedialDelay
+			delays.Reset()
 			continue
 		}
-		if link.isConnectionUrgent() {
+		delay := delays.NextBackOff()
+		if link.isConnectionUrgent(wasRefused) {
 			timing.Sleep(link.ctx, min(delay, maxBusyRedialDelay))
 			continue
 		}
 		select {
-		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-time.After(delay):
 		case <-link.redial:
 		case <-link.ctx.Done():
 		}
@@ -246,6 +272,7 @@ func (link *link) runConnection() (wasConnected bool, err error) {
 	link.failStreams(errors.New("it has restarted"), true, func(stream *remoteStream) bool {
 		return stream.incarnation != 0 && stream.incarnation != greeting.Incarnation
 	})
+	link.endNoticeAfterRestart(greeting.Incarnation)
 	hello := link.directory.newHello(link.name)
 	connection := &linkConnection{Conn: socket, incarnation: greeting.Incarnation, packet: appendMessage(nil, hello)}
 	connection.runnerClock.Store(greeting.Clock)
@@ -259,7 +286,9 @@ func (link *link) runConnection() (wasConnected bool, err error) {
 func (link *link) setConnection(connection *linkConnection) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	link.connection, link.pending = connection, nil
+	if link.connection, link.pending = connection, nil; connection != nil {
+		connection.runnerClock.Store(link.backdateGreetingLocked(connection.runnerClock.Load()))
+	}
 	for number, stream := range link.streams {
 		if stream.isDetached && !stream.isReleased {
 			delete(link.streams, number)
@@ -282,18 +311,19 @@ func (link *link) readReports(connection *linkConnection, reader *messageReader)
 		}
 		update, report = Update{}, Report{Update: &update}
 		err = report.UnmarshalVTUnsafe(data)
-		if err == nil && (update.End != nil || report.Profile != nil || report.Detached != nil) {
+		if err == nil && (update.End != nil || report.Detached != nil) {
 			update, report = Update{}, Report{Update: &update}
 			err = report.UnmarshalVT(data) // These outlive the buffer.
 		}
 		if err != nil {
 			return fmt.Errorf("decode report: %w", err)
 		}
-		if connection.runnerClock.Store(report.Clock); report.Profile != nil {
-			link.applyProfile(report.Profile)
-		}
+		connection.runnerClock.Store(report.Clock)
 		if report.Detached != nil {
 			link.releaseIfClosed(report.Detached)
+		}
+		if report.IsNotice {
+			link.answerNotice(connection)
 		}
 		link.mutex.Lock()
 		if report.IsReceipt {
@@ -304,19 +334,9 @@ func (link *link) readReports(connection *linkConnection, reader *messageReader)
 		switch {
 		case stream == nil:
 		case report.NeedsConfirmation:
-			link.repeatCall(stream)
+			link.repeatCall(stream, &report)
 		case !stream.deliverUpdate(&update):
 			return fmt.Errorf("update at byte_offset=%d, expected %d", update.ByteOffset, stream.receivedOffset.Load())
-		}
-	}
-}
-
-func (link *link) applyProfile(shared *ServerProfile) {
-	if pool := link.directory.options.GetPool(shared.Model); pool != nil && shared.Server == link.name {
-		pool.SetServerProfile(shared.Server, engine.Profile{Continuation: shared.Continuation, Reasoning: shared.Reasoning})
-		var result engine.ProbeResult
-		if json.Unmarshal(shared.ProbeResult, &result) == nil && pool.IsListed(shared.Server) {
-			pool.SetProbeResult(result, shared.Server)
 		}
 	}
 }
@@ -357,6 +377,9 @@ func (link *link) checkLiveness() (streamCount int) {
 	}
 	cause := fmt.Errorf("%w for %s", errSilent, time.Duration(silentTickCount)*tickInterval)
 	link.failStreams(cause, false, func(stream *remoteStream) bool {
+		if stream.tickCount < stream.leaseEndTickCount {
+			return false
+		}
 		tickLimit := lostTickCount
 		if stream.isPinned.Load() {
 			tickLimit = pinnedLostTickCount

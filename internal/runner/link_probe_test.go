@@ -41,7 +41,7 @@ func TestOneSilentConnectionReplacesTheOtherForgottenOnes(t *testing.T) {
 			return forgettableConnection{connection, &isForgotten}
 		}
 		caller := w.startReplica("a")
-		caller.SetServers(model, map[string]int{sidecarServer: slotCount, otherServer: slotCount})
+		caller.SetSlotCount(model, otherServer, slotCount)
 		time.Sleep(time.Second)
 		isForgotten.Store(true)
 		w.start(caller, w.newStart(sidecarServer, 10, "")).waitForEnd(request.StopReason_SERVER_FAILED, time.Second)

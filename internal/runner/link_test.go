@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"lengthwise/internal/engine"
 	"lengthwise/internal/engine/health"
-	"lengthwise/internal/engine/httpstream"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
 	"lengthwise/internal/testing/testutil"
@@ -178,7 +178,7 @@ func TestSidecarCountsASlotPerChoice(t *testing.T) {
 	})
 }
 
-func TestSidecarBatchesAllButTheFirstTokenAndTheEnd(t *testing.T) {
+func TestSidecarBatchesAllButTheFirstToken(t *testing.T) {
 	runInWorld(t, func(t *testing.T, w *world) {
 		const tokenCount = 1000
 		a := w.startReplica("a")
@@ -194,13 +194,13 @@ func TestSidecarBatchesAllButTheFirstTokenAndTheEnd(t *testing.T) {
 		first.expectWholeReply(tokenCount)
 		const networkDelay = 10 * time.Millisecond
 		testutil.ExpectInRange(t, "first token", 0, tokenInterval+networkDelay, first.outputTimes[0].Sub(startTime))
-		// Only a Linux socket wakes its reader at the end of a polled stream.
+		// The end of a reply this long may wait for its batch.
 		endDelay := time.Since(startTime) - tokenCount*tokenInterval
-		testutil.ExpectInRange(t, "delay of the end", 0, httpstream.PollInterval+networkDelay, endDelay)
+		testutil.ExpectInRange(t, "delay of the end", 0, engine.MaxBatchInterval+networkDelay, endDelay)
 		for index, outputTime := range first.outputTimes[1:] {
-			limit := runner.MaxBatchInterval
+			limit := engine.MaxBatchInterval
 			if outputTime.Sub(startTime) < 256*tokenInterval {
-				limit = 80 * time.Millisecond
+				limit = engine.MaxEarlyBatchInterval
 			}
 			testutil.ExpectInRange(t, "gap", 0, limit, outputTime.Sub(first.outputTimes[index]))
 		}

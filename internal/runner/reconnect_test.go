@@ -29,18 +29,35 @@ func (w *world) injectFaults(nextFault func() connectionFault) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		fault := nextFault()
-		replicaEnd, relayEnd := net.Pipe()
 		stallTime := time.Now().Add(fault.stallDelay)
-		go relayBytes(runnerEnd, relayEnd, fault.latency, stallTime, fault.callStall, 0)
-		go relayBytes(relayEnd, runnerEnd, fault.latency, stallTime, fault.reportStall, 1)
-		return replicaEnd
+		computeDelay := func(stall time.Duration) time.Duration {
+			if time.Now().Before(stallTime) {
+				return fault.latency
+			}
+			return max(fault.latency, time.Until(stallTime.Add(stall)))
+		}
+		return relayConnection(runnerEnd, fault.latency,
+			func() time.Duration { return computeDelay(fault.callStall) },
+			func() time.Duration { return computeDelay(fault.reportStall) })
 	}
 }
 
-// relayBytes holds what it reads from stallTime on until stall has passed, except for the first exemptCount reads.
-func relayBytes(destination, source net.Conn, latency time.Duration, stallTime time.Time, stall time.Duration,
-	exemptCount int,
-) {
+// relayConnection returns the replica's end of a connection whose bytes are delayed in each direction.
+func relayConnection(
+	runnerEnd net.Conn, greetingDelay time.Duration, computeCallDelay, computeReportDelay func() time.Duration,
+) net.Conn {
+	replicaEnd, relayEnd := net.Pipe()
+	go relayBytes(runnerEnd, relayEnd, func(int) time.Duration { return computeCallDelay() })
+	go relayBytes(relayEnd, runnerEnd, func(readCount int) time.Duration {
+		if readCount == 0 {
+			return greetingDelay
+		}
+		return computeReportDelay()
+	})
+	return replicaEnd
+}
+
+func relayBytes(destination, source net.Conn, computeDelay func(readCount int) time.Duration) {
 	type chunk struct {
 		data        []byte
 		arrivalTime time.Time
@@ -59,10 +76,7 @@ func relayBytes(destination, source net.Conn, latency time.Duration, stallTime t
 	buffer := make([]byte, 16<<10)
 	for readCount := 0; ; readCount++ {
 		byteCount, err := source.Read(buffer)
-		delay := latency
-		if readCount >= exemptCount && !time.Now().Before(stallTime) {
-			delay = max(delay, time.Until(stallTime.Add(stall)))
-		}
+		delay := computeDelay(readCount)
 		if chunks <- (chunk{append([]byte{}, buffer[:byteCount]...), time.Now().Add(delay)}); err != nil {
 			return
 		}
@@ -237,4 +251,24 @@ func checkRandomReconnects(t *testing.T, w *world, seed uint64) {
 	testutil.ExpectInRange(t, "starts", 1, 1+shortCount, status.StartCount)
 	testutil.ExpectInRange(t, "attaches", 3, 1000, status.AttachCount)
 	testutil.ExpectEqual(t, "remaining attempts", 0, status.AttemptCount+int(w.runningCount.Load()))
+}
+
+func TestDialsToACrashedSidecarBackOff(t *testing.T) {
+	runInWorld(t, func(t *testing.T, w *world) {
+		connections := make(chan net.Conn, 1)
+		w.wrapConnection = func(connection net.Conn) net.Conn {
+			connections <- connection
+			return connection
+		}
+		lost := w.start(w.startReplica("a"), w.newStart(sidecarServer, 500, ""))
+		time.Sleep(time.Second)
+		w.refusesConnections.Store(true)
+		testutil.RequireNoError(t, (<-connections).Close())
+		lost.waitForEnd(request.StopReason_SERVER_FAILED, 50*time.Millisecond)
+		time.Sleep(5 * time.Second)
+		const maxDialCount = 20
+		if count := w.refusedDialCount.Load(); count > maxDialCount {
+			t.Errorf("%d dials in 5 s, expected at most %d", count, maxDialCount)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package runner
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // earlyAcknowledgementBytes is the committed output that is acknowledged without waiting for a heartbeat.
@@ -38,7 +39,10 @@ type remoteStream struct {
 	isPreempted, isStopped, isReleased, isDetached bool
 	sentOffset                                     uint64
 	evidence, sentEvidence                         evidenceValues
-	tickCount                                      int
+	// No silence ends the stream before tickCount reaches leaseEndTickCount.
+	tickCount, leaseEndTickCount int
+	// requestedLease is what the next call grants, or 0.
+	requestedLease time.Duration
 }
 
 type evidenceValues struct {
@@ -103,7 +107,7 @@ func (stream *remoteStream) deliverUpdate(update *Update) bool {
 		stream.isClosed.Store(true)
 		stream.hasEndedUnpinned.Store(!update.Pinned)
 	}
-	deliverInParts(update, stream.observer.OnUpdate)
+	stream.observer.OnUpdate(update)
 	return true
 }
 
@@ -138,6 +142,7 @@ func (stream *remoteStream) takeCallLocked(incarnation uint64) *Call {
 	call := &Call{
 		StreamNumber: stream.number, AcknowledgedOffset: stream.acknowledgedOffset.Load(),
 		Preempt: stream.isPreempted, Stop: stream.isStopped, Release: stream.isReleased, Detach: stream.isDetached,
+		LeaseMilliseconds: stream.grantLeaseLocked(),
 	}
 	switch {
 	case stream.isOpen:

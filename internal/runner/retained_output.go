@@ -56,7 +56,7 @@ func (output *retainedOutput) appendEvents(events []byte, tokenCount int) {
 	if len(events) <= MaxUpdateBytes {
 		output.addBoundary(len(events), uint32(tokenCount), false)
 	} else {
-		output.addParts(events, uint32(tokenCount))
+		output.addParts(events, uint32(tokenCount), false)
 		output.boundaries[len(output.boundaries)-1].isPartial = false
 	}
 }
@@ -65,8 +65,8 @@ func (output *retainedOutput) getFinalOffset() uint64 {
 	return output.getEnd().byteOffset - uint64(len(output.finalEvents))
 }
 
-func (output *retainedOutput) addParts(events []byte, tokenCount uint32) {
-	for part, partTokenCount := range splitEvents(events, tokenCount) {
+func (output *retainedOutput) addParts(events []byte, tokenCount uint32, isStaged bool) {
+	for part, partTokenCount := range splitEvents(events, tokenCount, isStaged) {
 		output.addBoundary(len(part), partTokenCount, true)
 	}
 }

@@ -35,7 +35,7 @@ type Options struct {
 	// Descriptors, if set, is charged one descriptor per running attempt.
 	Descriptors *descriptor.Budget
 	// OpenPool returns the pool for a Start from another process. Without it, such a process can only attach.
-	OpenPool func(server string, settings *engine.RemoteSettings) *engine.Pool
+	OpenPool func(settings *engine.RemoteSettings) *engine.Pool
 	// IsAttemptOpen, if set, returns false once the log has closed the attempt, so that no leader will attach to it.
 	IsAttemptOpen func(id request.ID, attemptNumber uint32) bool
 }
@@ -69,11 +69,14 @@ type Runner struct {
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 	isDraining atomic.Bool
+	notice     notice
 	// isSlotNeeded is set from a refusal for lack of a slot until the next tick.
 	isSlotNeeded atomic.Bool
 	// runningCount and occupiedSlotCount rise only under mutex.
 	runningCount, occupiedSlotCount atomic.Int64
 	packetCount                     atomic.Uint64
+	// gatheringCount is the number of GatherBatches calls in progress.
+	gatheringCount atomic.Int64
 	// incarnation is random and not 0. The keys of sessions are *session.
 	incarnation uint64
 	sessions    sync.Map
@@ -98,6 +101,7 @@ func New(options Options) *Runner {
 			}
 			runner.expireDetachedAttempts()
 			runner.limitWithheldOutput()
+			runner.repeatNotice()
 		})
 	})
 	return runner
@@ -270,11 +274,15 @@ func (runner *Runner) PreemptAll() {
 	runner.visitAttempts(func(visited *attempt) { visited.tryPreemptLocked() })
 }
 
-// BeginDrain refuses later starts, and preempts each reply that can be continued once it is past its quantum.
-// The others run to their end. The runner is drained when Status.AttemptCount is 0.
+// BeginDrain refuses later starts, and asks the leaders to move their replies.
+// Those that stay run to their end. The runner is drained when Status.AttemptCount is 0.
 func (runner *Runner) BeginDrain() {
 	runner.isDraining.Store(true)
-	runner.visitAttempts((*attempt).drainLocked)
+	runner.visitAttempts(func(visited *attempt) {
+		if visited.drainLocked(); visited.follower != nil {
+			visited.follower.notifyLocked()
+		}
+	})
 }
 
 // hasDetachedAttempts reports whether an attempt of shard holds a connection and has no leader.

@@ -126,8 +126,17 @@ type Start struct {
 	NeedsHealthCheck bool `protobuf:"varint,11,opt,name=needs_health_check,json=needsHealthCheck,proto3" json:"needs_health_check,omitempty"`
 	// If positive, is_last no longer holds once the attempt has released this many tokens.
 	FailureResetTokenCount uint32 `protobuf:"varint,12,opt,name=failure_reset_token_count,json=failureResetTokenCount,proto3" json:"failure_reset_token_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The server's profile.Profile as JSON.
+	Profile []byte `protobuf:"bytes,20,opt,name=profile,proto3" json:"profile,omitempty"`
+	// The time that the server took for the first token of a small prompt when it was described, or 0.
+	DescribedPrefillNanoseconds int64 `protobuf:"varint,21,opt,name=described_prefill_nanoseconds,json=describedPrefillNanoseconds,proto3" json:"described_prefill_nanoseconds,omitempty"`
+	// The server lists no model, so its reply must name expected_model. If that is empty, the leader judges the name.
+	NeedsModelCheck bool   `protobuf:"varint,22,opt,name=needs_model_check,json=needsModelCheck,proto3" json:"needs_model_check,omitempty"`
+	ExpectedModel   string `protobuf:"bytes,23,opt,name=expected_model,json=expectedModel,proto3" json:"expected_model,omitempty"`
+	// engine.Attempt.TokenLimit.
+	TokenLimit    *TokenLimitBound `protobuf:"bytes,80,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
@@ -244,24 +253,113 @@ func (x *Start) GetFailureResetTokenCount() uint32 {
 	return 0
 }
 
+func (x *Start) GetProfile() []byte {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+func (x *Start) GetDescribedPrefillNanoseconds() int64 {
+	if x != nil {
+		return x.DescribedPrefillNanoseconds
+	}
+	return 0
+}
+
+func (x *Start) GetNeedsModelCheck() bool {
+	if x != nil {
+		return x.NeedsModelCheck
+	}
+	return false
+}
+
+func (x *Start) GetExpectedModel() string {
+	if x != nil {
+		return x.ExpectedModel
+	}
+	return ""
+}
+
+func (x *Start) GetTokenLimit() *TokenLimitBound {
+	if x != nil {
+		return x.TokenLimit
+	}
+	return nil
+}
+
+// TokenLimitBound is profile.TokenLimitBound.
+type TokenLimitBound struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Minimum       uint32                 `protobuf:"varint,1,opt,name=minimum,proto3" json:"minimum,omitempty"`
+	IsExact       bool                   `protobuf:"varint,2,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenLimitBound) Reset() {
+	*x = TokenLimitBound{}
+	mi := &file_internal_runner_runner_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenLimitBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenLimitBound) ProtoMessage() {}
+
+func (x *TokenLimitBound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_runner_runner_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenLimitBound.ProtoReflect.Descriptor instead.
+func (*TokenLimitBound) Descriptor() ([]byte, []int) {
+	return file_internal_runner_runner_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TokenLimitBound) GetMinimum() uint32 {
+	if x != nil {
+		return x.Minimum
+	}
+	return 0
+}
+
+func (x *TokenLimitBound) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
+	}
+	return false
+}
+
 // History is what a request's attempts pass on to the next one. A leader does not interpret it.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first prompt size that a server reported, or 0.
 	PromptTokenCount uint32 `protobuf:"varint,1,opt,name=prompt_token_count,json=promptTokenCount,proto3" json:"prompt_token_count,omitempty"`
-	// A preemption has discarded withheld output, which happens at most once per request.
-	HasDiscardedOutput bool `protobuf:"varint,2,opt,name=has_discarded_output,json=hasDiscardedOutput,proto3" json:"has_discarded_output,omitempty"`
 	// The fields of stall.History.
 	PrefillStallCount   uint32   `protobuf:"varint,3,opt,name=prefill_stall_count,json=prefillStallCount,proto3" json:"prefill_stall_count,omitempty"`
 	PrefillStallServers []string `protobuf:"bytes,4,rep,name=prefill_stall_servers,json=prefillStallServers,proto3" json:"prefill_stall_servers,omitempty"`
 	DecodeStallCount    uint32   `protobuf:"varint,5,opt,name=decode_stall_count,json=decodeStallCount,proto3" json:"decode_stall_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// engine.Attempt.PromptCache.
+	WasPromptRead    bool    `protobuf:"varint,20,opt,name=was_prompt_read,json=wasPromptRead,proto3" json:"was_prompt_read,omitempty"`
+	CachedTokenCount *uint32 `protobuf:"varint,21,opt,name=cached_token_count,json=cachedTokenCount,proto3,oneof" json:"cached_token_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_runner_runner_proto_msgTypes[2]
+	mi := &file_internal_runner_runner_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +371,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runner_runner_proto_msgTypes[2]
+	mi := &file_internal_runner_runner_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +384,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_runner_runner_proto_rawDescGZIP(), []int{2}
+	return file_internal_runner_runner_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *History) GetPromptTokenCount() uint32 {
@@ -294,13 +392,6 @@ func (x *History) GetPromptTokenCount() uint32 {
 		return x.PromptTokenCount
 	}
 	return 0
-}
-
-func (x *History) GetHasDiscardedOutput() bool {
-	if x != nil {
-		return x.HasDiscardedOutput
-	}
-	return false
 }
 
 func (x *History) GetPrefillStallCount() uint32 {
@@ -324,6 +415,20 @@ func (x *History) GetDecodeStallCount() uint32 {
 	return 0
 }
 
+func (x *History) GetWasPromptRead() bool {
+	if x != nil {
+		return x.WasPromptRead
+	}
+	return false
+}
+
+func (x *History) GetCachedTokenCount() uint32 {
+	if x != nil && x.CachedTokenCount != nil {
+		return *x.CachedTokenCount
+	}
+	return 0
+}
+
 // Attach makes a new leader the receiver of an attempt that the log shows as open.
 type Attach struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -340,7 +445,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_internal_runner_runner_proto_msgTypes[3]
+	mi := &file_internal_runner_runner_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +457,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runner_runner_proto_msgTypes[3]
+	mi := &file_internal_runner_runner_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +470,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_internal_runner_runner_proto_rawDescGZIP(), []int{3}
+	return file_internal_runner_runner_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attach) GetTarget() *Target {
@@ -415,13 +520,19 @@ type Update struct {
 	IsPartial bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// pinned has no other cause than that division, so it does not apply to a leader that stages the parts.
 	IsPinnedByParts bool `protobuf:"varint,9,opt,name=is_pinned_by_parts,json=isPinnedByParts,proto3" json:"is_pinned_by_parts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sidecar is shutting down, so the leader should move the reply if another server can take it.
+	IsServerLeaving bool `protobuf:"varint,20,opt,name=is_server_leaving,json=isServerLeaving,proto3" json:"is_server_leaving,omitempty"`
+	// The replica's runner asks for a preemption, because it is shutting down or no longer leads the shard.
+	IsRunnerLeaving bool `protobuf:"varint,21,opt,name=is_runner_leaving,json=isRunnerLeaving,proto3" json:"is_runner_leaving,omitempty"`
+	// With Start.needs_model_check and no expected_model: the model that the reply names. No event precedes it.
+	ReplyModel    string `protobuf:"bytes,80,opt,name=reply_model,json=replyModel,proto3" json:"reply_model,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_runner_runner_proto_msgTypes[4]
+	mi := &file_internal_runner_runner_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +544,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runner_runner_proto_msgTypes[4]
+	mi := &file_internal_runner_runner_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +557,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_runner_runner_proto_rawDescGZIP(), []int{4}
+	return file_internal_runner_runner_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Update) GetByteOffset() uint64 {
@@ -512,6 +623,27 @@ func (x *Update) GetIsPinnedByParts() bool {
 	return false
 }
 
+func (x *Update) GetIsServerLeaving() bool {
+	if x != nil {
+		return x.IsServerLeaving
+	}
+	return false
+}
+
+func (x *Update) GetIsRunnerLeaving() bool {
+	if x != nil {
+		return x.IsRunnerLeaving
+	}
+	return false
+}
+
+func (x *Update) GetReplyModel() string {
+	if x != nil {
+		return x.ReplyModel
+	}
+	return ""
+}
+
 // End tells how an attempt ended. The connection to the server is closed, unless is_runner_lost is set.
 type End struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -529,7 +661,7 @@ type End struct {
 	Rejection *request.Failure `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// The rejection concerns the gateway's key or path, not the request.
 	IsMisconfigured bool `protobuf:"varint,8,opt,name=is_misconfigured,json=isMisconfigured,proto3" json:"is_misconfigured,omitempty"`
-	// With SERVER_BUSY: this server does not continue replies, while others may.
+	// The server does not continue replies as its profile says.
 	CannotContinue bool `protobuf:"varint,9,opt,name=cannot_continue,json=cannotContinue,proto3" json:"cannot_continue,omitempty"`
 	// The runner closed the connection before the server finished, so the slot may be freed late.
 	IsInterrupted bool `protobuf:"varint,10,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
@@ -551,13 +683,17 @@ type End struct {
 	IsContextFull bool `protobuf:"varint,70,opt,name=is_context_full,json=isContextFull,proto3" json:"is_context_full,omitempty"`
 	// The runner has determined is_context_full, which an earlier release does not.
 	IsContextChecked bool `protobuf:"varint,71,opt,name=is_context_checked,json=isContextChecked,proto3" json:"is_context_checked,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With Start.needs_model_check: the model that the reply named, if it was refused for that name.
+	UnexpectedModel string `protobuf:"bytes,72,opt,name=unexpected_model,json=unexpectedModel,proto3" json:"unexpected_model,omitempty"`
+	// engine.Outcome.TokenLimit.
+	TokenLimit    *TokenLimitBound `protobuf:"bytes,80,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_runner_runner_proto_msgTypes[5]
+	mi := &file_internal_runner_runner_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +705,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runner_runner_proto_msgTypes[5]
+	mi := &file_internal_runner_runner_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +718,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_runner_runner_proto_rawDescGZIP(), []int{5}
+	return file_internal_runner_runner_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *End) GetReason() request.StopReason {
@@ -718,6 +854,20 @@ func (x *End) GetIsContextChecked() bool {
 	return false
 }
 
+func (x *End) GetUnexpectedModel() string {
+	if x != nil {
+		return x.UnexpectedModel
+	}
+	return ""
+}
+
+func (x *End) GetTokenLimit() *TokenLimitBound {
+	if x != nil {
+		return x.TokenLimit
+	}
+	return nil
+}
+
 var File_internal_runner_runner_proto protoreflect.FileDescriptor
 
 const file_internal_runner_runner_proto_rawDesc = "" +
@@ -728,7 +878,7 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\x0eattempt_number\x18\x02 \x01(\rR\rattemptNumber\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05model\x18\x04 \x01(\tR\x05model\x12\x16\n" +
-	"\x06server\x18\x05 \x01(\tR\x06server\"\xa0\x04\n" +
+	"\x06server\x18\x05 \x01(\tR\x06server\"\x96\x06\n" +
 	"\x05Start\x121\n" +
 	"\x06target\x18\x01 \x01(\v2\x19.lengthwise.runner.TargetR\x06target\x12,\n" +
 	"\x04spec\x18\x02 \x01(\v2\x18.lengthwise.request.SpecR\x04spec\x12\x16\n" +
@@ -743,19 +893,30 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x01(\v2\x1a.lengthwise.runner.HistoryR\ahistory\x12,\n" +
 	"\x12needs_health_check\x18\v \x01(\bR\x10needsHealthCheck\x129\n" +
-	"\x19failure_reset_token_count\x18\f \x01(\rR\x16failureResetTokenCount\"\xfb\x01\n" +
+	"\x19failure_reset_token_count\x18\f \x01(\rR\x16failureResetTokenCount\x12\x18\n" +
+	"\aprofile\x18\x14 \x01(\fR\aprofile\x12B\n" +
+	"\x1ddescribed_prefill_nanoseconds\x18\x15 \x01(\x03R\x1bdescribedPrefillNanoseconds\x12*\n" +
+	"\x11needs_model_check\x18\x16 \x01(\bR\x0fneedsModelCheck\x12%\n" +
+	"\x0eexpected_model\x18\x17 \x01(\tR\rexpectedModel\x12C\n" +
+	"\vtoken_limit\x18P \x01(\v2\".lengthwise.runner.TokenLimitBoundR\n" +
+	"tokenLimit\"F\n" +
+	"\x0fTokenLimitBound\x12\x18\n" +
+	"\aminimum\x18\x01 \x01(\rR\aminimum\x12\x19\n" +
+	"\bis_exact\x18\x02 \x01(\bR\aisExact\"\xc1\x02\n" +
 	"\aHistory\x12,\n" +
-	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x120\n" +
-	"\x14has_discarded_output\x18\x02 \x01(\bR\x12hasDiscardedOutput\x12.\n" +
+	"\x12prompt_token_count\x18\x01 \x01(\rR\x10promptTokenCount\x12.\n" +
 	"\x13prefill_stall_count\x18\x03 \x01(\rR\x11prefillStallCount\x122\n" +
 	"\x15prefill_stall_servers\x18\x04 \x03(\tR\x13prefillStallServers\x12,\n" +
-	"\x12decode_stall_count\x18\x05 \x01(\rR\x10decodeStallCount\"\x8e\x01\n" +
+	"\x12decode_stall_count\x18\x05 \x01(\rR\x10decodeStallCount\x12&\n" +
+	"\x0fwas_prompt_read\x18\x14 \x01(\bR\rwasPromptRead\x121\n" +
+	"\x12cached_token_count\x18\x15 \x01(\rH\x00R\x10cachedTokenCount\x88\x01\x01B\x15\n" +
+	"\x13_cached_token_countJ\x04\b\x02\x10\x03\"\x8e\x01\n" +
 	"\x06Attach\x121\n" +
 	"\x06target\x18\x01 \x01(\v2\x19.lengthwise.runner.TargetR\x06target\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x1f\n" +
 	"\vbyte_offset\x18\x03 \x01(\x04R\n" +
 	"byteOffset\x12\x16\n" +
-	"\x06pinned\x18\x04 \x01(\bR\x06pinned\"\xd1\x02\n" +
+	"\x06pinned\x18\x04 \x01(\bR\x06pinned\"\xca\x03\n" +
 	"\x06Update\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\x04R\n" +
 	"byteOffset\x12\x16\n" +
@@ -768,7 +929,11 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\x03end\x18\a \x01(\v2\x16.lengthwise.runner.EndR\x03end\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\b \x01(\bR\tisPartial\x12+\n" +
-	"\x12is_pinned_by_parts\x18\t \x01(\bR\x0fisPinnedByParts\"\xab\x06\n" +
+	"\x12is_pinned_by_parts\x18\t \x01(\bR\x0fisPinnedByParts\x12*\n" +
+	"\x11is_server_leaving\x18\x14 \x01(\bR\x0fisServerLeaving\x12*\n" +
+	"\x11is_runner_leaving\x18\x15 \x01(\bR\x0fisRunnerLeaving\x12\x1f\n" +
+	"\vreply_model\x18P \x01(\tR\n" +
+	"replyModel\"\x9b\a\n" +
 	"\x03End\x126\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1e.lengthwise.request.StopReasonR\x06reason\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.lengthwise.request.ResultR\x06result\x12!\n" +
@@ -789,7 +954,10 @@ const file_internal_runner_runner_proto_rawDesc = "" +
 	"\ris_unanswered\x18\x10 \x01(\bR\fisUnanswered\x12)\n" +
 	"\x10superseding_term\x18\x11 \x01(\x04R\x0fsupersedingTerm\x12&\n" +
 	"\x0fis_context_full\x18F \x01(\bR\risContextFull\x12,\n" +
-	"\x12is_context_checked\x18G \x01(\bR\x10isContextCheckedB\x1cZ\x1alengthwise/internal/runnerb\x06proto3"
+	"\x12is_context_checked\x18G \x01(\bR\x10isContextChecked\x12)\n" +
+	"\x10unexpected_model\x18H \x01(\tR\x0funexpectedModel\x12C\n" +
+	"\vtoken_limit\x18P \x01(\v2\".lengthwise.runner.TokenLimitBoundR\n" +
+	"tokenLimitB\x1cZ\x1alengthwise/internal/runnerb\x06proto3"
 
 var (
 	file_internal_runner_runner_proto_rawDescOnce sync.Once
@@ -803,34 +971,37 @@ func file_internal_runner_runner_proto_rawDescGZIP() []byte {
 	return file_internal_runner_runner_proto_rawDescData
 }
 
-var file_internal_runner_runner_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_runner_runner_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_runner_runner_proto_goTypes = []any{
 	(*Target)(nil),          // 0: lengthwise.runner.Target
 	(*Start)(nil),           // 1: lengthwise.runner.Start
-	(*History)(nil),         // 2: lengthwise.runner.History
-	(*Attach)(nil),          // 3: lengthwise.runner.Attach
-	(*Update)(nil),          // 4: lengthwise.runner.Update
-	(*End)(nil),             // 5: lengthwise.runner.End
-	(*request.Spec)(nil),    // 6: lengthwise.request.Spec
-	(request.StopReason)(0), // 7: lengthwise.request.StopReason
-	(*request.Result)(nil),  // 8: lengthwise.request.Result
-	(*request.Failure)(nil), // 9: lengthwise.request.Failure
+	(*TokenLimitBound)(nil), // 2: lengthwise.runner.TokenLimitBound
+	(*History)(nil),         // 3: lengthwise.runner.History
+	(*Attach)(nil),          // 4: lengthwise.runner.Attach
+	(*Update)(nil),          // 5: lengthwise.runner.Update
+	(*End)(nil),             // 6: lengthwise.runner.End
+	(*request.Spec)(nil),    // 7: lengthwise.request.Spec
+	(request.StopReason)(0), // 8: lengthwise.request.StopReason
+	(*request.Result)(nil),  // 9: lengthwise.request.Result
+	(*request.Failure)(nil), // 10: lengthwise.request.Failure
 }
 var file_internal_runner_runner_proto_depIdxs = []int32{
-	0, // 0: lengthwise.runner.Start.target:type_name -> lengthwise.runner.Target
-	6, // 1: lengthwise.runner.Start.spec:type_name -> lengthwise.request.Spec
-	2, // 2: lengthwise.runner.Start.history:type_name -> lengthwise.runner.History
-	0, // 3: lengthwise.runner.Attach.target:type_name -> lengthwise.runner.Target
-	5, // 4: lengthwise.runner.Update.end:type_name -> lengthwise.runner.End
-	7, // 5: lengthwise.runner.End.reason:type_name -> lengthwise.request.StopReason
-	8, // 6: lengthwise.runner.End.result:type_name -> lengthwise.request.Result
-	9, // 7: lengthwise.runner.End.rejection:type_name -> lengthwise.request.Failure
-	2, // 8: lengthwise.runner.End.history:type_name -> lengthwise.runner.History
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: lengthwise.runner.Start.target:type_name -> lengthwise.runner.Target
+	7,  // 1: lengthwise.runner.Start.spec:type_name -> lengthwise.request.Spec
+	3,  // 2: lengthwise.runner.Start.history:type_name -> lengthwise.runner.History
+	2,  // 3: lengthwise.runner.Start.token_limit:type_name -> lengthwise.runner.TokenLimitBound
+	0,  // 4: lengthwise.runner.Attach.target:type_name -> lengthwise.runner.Target
+	6,  // 5: lengthwise.runner.Update.end:type_name -> lengthwise.runner.End
+	8,  // 6: lengthwise.runner.End.reason:type_name -> lengthwise.request.StopReason
+	9,  // 7: lengthwise.runner.End.result:type_name -> lengthwise.request.Result
+	10, // 8: lengthwise.runner.End.rejection:type_name -> lengthwise.request.Failure
+	3,  // 9: lengthwise.runner.End.history:type_name -> lengthwise.runner.History
+	2,  // 10: lengthwise.runner.End.token_limit:type_name -> lengthwise.runner.TokenLimitBound
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_runner_runner_proto_init() }
@@ -838,13 +1009,14 @@ func file_internal_runner_runner_proto_init() {
 	if File_internal_runner_runner_proto != nil {
 		return
 	}
+	file_internal_runner_runner_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_runner_runner_proto_rawDesc), len(file_internal_runner_runner_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,41 +134,6 @@ func TestPreemptionEndsOnlyAReplyThatCanContinue(t *testing.T) {
 	})
 }
 
-func TestPreemptionDiscardsWithheldOutputOnceAndOnlyLittle(t *testing.T) {
-	testCases := []struct {
-		name                    string
-		withheldCount           int
-		hasDiscarded, isRefused bool
-	}{
-		{"short call", 10, false, false},
-		{"second discard", 10, true, true},
-		{"long call", 80, false, true},
-	}
-	for _, testCase := range testCases {
-		t.Run(testCase.name, func(t *testing.T) {
-			runOnBothRunners(t, func(t *testing.T, w *world, server string) {
-				w.generate = func(writer http.ResponseWriter, call *http.Request) {
-					for range 100 {
-						w.sendDelta(writer, call, `{"tool_calls":[{"index":0,"function":{"arguments":"x"}}]}`)
-					}
-					sendEnding(writer)
-				}
-				start := w.newStart(server, 100, "")
-				start.History = &runner.History{HasDiscardedOutput: testCase.hasDiscarded}
-				call := w.start(w.startReplica("a"), start)
-				time.Sleep(time.Duration(testCase.withheldCount) * tokenInterval)
-				if call.Preempt(); testCase.isRefused {
-					call.waitForEnd(request.StopReason_FINISHED, time.Minute)
-					testutil.ExpectEqual(t, "refuses preemption", true, call.refusesPreemption)
-					return
-				}
-				end := call.waitForEnd(request.StopReason_PREEMPTED, time.Second)
-				testutil.ExpectEqual(t, "has discarded output", true, end.History.HasDiscardedOutput)
-			})
-		})
-	}
-}
-
 func TestEngineIsNotReadPastTheRetentionLimit(t *testing.T) {
 	runOnBothRunners(t, func(t *testing.T, w *world, server string) {
 		const chunkCount, chunkBytes = 100, 32 << 10
@@ -252,9 +217,17 @@ func TestDrainPreemptsOnlyContinuableRepliesPastTheirQuantum(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		late := w.start(a, w.newStart(server, 5, ""))
 		testutil.ExpectEqual(t, "is unreached", true, late.waitForEnd(refusal, 10*time.Millisecond).IsUnreached)
-		short.expectWholeReply(40)
-		long.waitForEnd(request.StopReason_PREEMPTED, time.Minute)
-		testutil.ExpectEqual(t, "tokens before the preemption", quantumTokenCount, long.tokenCount)
+		for _, running := range []*leader{short, long, schema} {
+			running.mutex.Lock()
+			testutil.ExpectEqual(t, "the server is leaving", runner.IsSidecar(server), running.isServerLeaving)
+			running.mutex.Unlock()
+		}
+		if short.expectWholeReply(40); runner.IsSidecar(server) { // Only a leader knows whether another server exists.
+			long.expectWholeReply(500)
+		} else {
+			long.waitForEnd(request.StopReason_PREEMPTED, time.Minute)
+			testutil.ExpectEqual(t, "tokens before the preemption", quantumTokenCount, long.tokenCount)
+		}
 		schema.expectWholeReply(300)
 		for _, ended := range []*leader{short, long, schema, late} {
 			ended.Release()

@@ -8,24 +8,14 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"lengthwise/internal/base/wakeup"
 	"lengthwise/internal/engine"
 	"lengthwise/internal/request"
 )
 
-const (
-	// MaxBatchInterval bounds the time between two updates of an attempt that has new output, and maxEarlyBatchInterval
-	// does so up to engine.CoalescingThreshold tokens. Each leaves 70 ms of the targets for the gap between a client's
-	// chunks, 250 and 150 ms, to the commit and the client's replica.
-	MaxBatchInterval      = 180 * time.Millisecond
-	maxEarlyBatchInterval = 80 * time.Millisecond
-	// minJoiningInterval is the shortest batch interval that usually covers several tokens.
-	minJoiningInterval = 40 * time.Millisecond
-	// heartbeatTickCount is the time without a packet after which a runner sends one. It exceeds MaxBatchInterval.
-	heartbeatTickCount = 3
-)
+// heartbeatTickCount is the time without a packet after which a runner sends one. It exceeds engine.MaxBatchInterval.
+const heartbeatTickCount = 3
 
 // session is a runner's end of a connection from a replica.
 type session struct {
@@ -40,16 +30,14 @@ type session struct {
 	// idleTickCount counts the ticks since the last packet to the leader, and silentTickCount since the last from it.
 	idleTickCount, silentTickCount atomic.Int64
 
-	// flushNow and flushTimer wake the goroutine that writes.
-	flushNow   chan struct{}
-	flushTimer *time.Timer
+	// flushNow wakes the goroutine that writes. awaitsGathering is set while Runner.GatherBatches has yet to do so.
+	flushNow        chan struct{}
+	awaitsGathering atomic.Bool
 
 	// mutex follows the mutex of an attempt.
 	mutex   sync.Mutex
 	pending []*follower
 	reports []*Report
-	// flushTime is zero unless flushTimer is running.
-	flushTime time.Time
 }
 
 // remoteEvidence holds the last Evidence from a leader in another process. It implements stall.Evidence.
@@ -77,9 +65,8 @@ func (evidence *remoteEvidence) HasFreeSlot() bool { return evidence.latest.Load
 func (runner *Runner) Serve(connection net.Conn) error {
 	session := &session{
 		runner: runner, connection: connection, reader: newMessageReader(connection), followers: map[uint64]*follower{},
-		flushNow: make(chan struct{}, 1), flushTimer: time.NewTimer(time.Hour),
+		flushNow: make(chan struct{}, 1),
 	}
-	session.flushTimer.Stop()
 	runner.fences.beginAdmission()
 	session.sendReport(&Report{Incarnation: runner.incarnation})
 	runner.sessions.Store(session, nil)
@@ -103,31 +90,6 @@ func (runner *Runner) Serve(connection net.Conn) error {
 
 func (runner *Runner) listSessions(yield func(*session) bool) {
 	runner.sessions.Range(func(key, _ any) bool { return yield(key.(*session)) })
-}
-
-// ShareServerProfile passes what a sidecar has learned about its engine to the connected replicas. It does not block.
-func (runner *Runner) ShareServerProfile(model, server string, profile engine.Profile) {
-	runner.sendProfile(model, server, profile, nil)
-}
-
-// ShareProbeResult passes the result of a sidecar's repeated probe to the connected replicas. It does not block.
-func (runner *Runner) ShareProbeResult(model, server string, result engine.ProbeResult) {
-	if encoded, err := json.Marshal(result); err == nil {
-		runner.sendProfile(model, server, result.Profile, encoded)
-	}
-}
-
-func (runner *Runner) sendProfile(model, server string, profile engine.Profile, probeResult []byte) {
-	shared := &ServerProfile{
-		Model:        model,
-		Server:       server,
-		Continuation: profile.Continuation,
-		Reasoning:    profile.Reasoning,
-		ProbeResult:  probeResult,
-	}
-	for session := range runner.listSessions {
-		session.sendReport(&Report{Profile: shared})
-	}
 }
 
 func (session *session) readCalls() error {
@@ -155,6 +117,9 @@ func (session *session) readCalls() error {
 func (session *session) applyCall(call *Call) error {
 	if call.StreamNumber == 0 {
 		session.batchInterval.Store(call.BatchIntervalNanoseconds)
+		if call.NoticeAnswer != NoticeAnswer_UNDECIDED {
+			session.runner.notice.recordAnswer(call.NoticeAnswer)
+		}
 		return nil
 	}
 	found := session.followers[call.StreamNumber]
@@ -162,7 +127,7 @@ func (session *session) applyCall(call *Call) error {
 		evidence := new(remoteEvidence)
 		found = &follower{
 			session: session, streamNumber: call.StreamNumber, cluster: call.Cluster, evidence: evidence,
-			observer: Observer{Evidence: evidence, IsFull: &evidence.isFull},
+			observer: Observer{Evidence: evidence, IsFull: &evidence.isFull, batchInterval: &session.batchInterval},
 		}
 		session.followers[call.StreamNumber] = found
 	}
@@ -212,7 +177,7 @@ func (session *session) openStream(call *Call, opened *follower) error {
 	case isValidTarget(start.GetTarget()) && start.Spec != nil && session.poolSettings != nil &&
 		runner.options.OpenPool != nil:
 		start.Spec.Traceparent = call.Traceparent
-		pool := runner.options.OpenPool(start.Target.Server, session.poolSettings)
+		pool := runner.options.OpenPool(session.poolSettings)
 		runner.startAttempt(job{start: start, pool: pool, slotCount: int(call.SlotCount)}, opened)
 	default:
 		return errors.New("a call lacks its target, its request or the pool settings, or starts an attempt on a replica")
@@ -222,37 +187,33 @@ func (session *session) openStream(call *Call, opened *follower) error {
 
 func isValidTarget(target *Target) bool { return len(target.GetId()) == len(request.ID{}) }
 
-// scheduleUpdate has the follower's updates sent in time. The caller holds the attempt's mutex.
+// scheduleUpdate has the follower's updates sent. The caller holds the attempt's mutex.
 func (session *session) scheduleUpdate(scheduled *follower) {
-	attempt := scheduled.attempt
-	isUrgent := !scheduled.hasProgressed || attempt.end != nil || scheduled.state.isPinned != attempt.state.isPinned ||
-		scheduled.state.refusesPreemption != attempt.state.refusesPreemption
-	if scheduled.isScheduled && !isUrgent {
+	if scheduled.isScheduled {
 		return
 	}
-	interval := min(time.Duration(session.batchInterval.Load()), MaxBatchInterval)
-	if scheduled.position.tokenCount <= engine.CoalescingThreshold {
-		interval = min(interval, maxEarlyBatchInterval)
-	}
 	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	if !scheduled.isScheduled {
-		scheduled.isScheduled, session.pending = true, append(session.pending, scheduled)
-	}
-	flushTime := scheduled.sendTime.Add(interval)
-	switch delay := time.Until(flushTime); {
-	case isUrgent || delay <= 0:
-		wakeup.Send(session.flushNow)
-	case session.flushTime.IsZero() || flushTime.Before(session.flushTime):
-		session.flushTime = flushTime
-		session.flushTimer.Reset(delay)
+	scheduled.isScheduled, session.pending = true, append(session.pending, scheduled)
+	session.mutex.Unlock()
+	if session.awaitsGathering.Store(true); session.runner.gatheringCount.Load() == 0 {
+		session.endGathering()
 	}
 }
 
-// joinsText reports whether the leader is loaded enough to batch tokens. A client then receives a batch
-// at once anyway, and one event for it saves most of the bytes, because each event has a whole JSON envelope.
-func (session *session) joinsText() bool {
-	return time.Duration(session.batchInterval.Load()) >= minJoiningInterval
+func (session *session) endGathering() {
+	if session.awaitsGathering.Swap(false) {
+		wakeup.Send(session.flushNow)
+	}
+}
+
+// GatherBatches implements httpstream.Polling.GatherBatches: the updates of one poll share a packet to each leader.
+func (runner *Runner) GatherBatches(poll func()) {
+	runner.gatheringCount.Add(1)
+	poll()
+	runner.gatheringCount.Add(-1)
+	for session := range runner.listSessions {
+		session.endGathering()
+	}
 }
 
 func (session *session) sendReport(report *Report) {
@@ -271,7 +232,6 @@ func (session *session) writePackets(ctx context.Context) {
 	for {
 		select {
 		case <-session.flushNow:
-		case <-session.flushTimer.C:
 		case <-ctx.Done():
 			return
 		}
@@ -282,14 +242,11 @@ func (session *session) writePackets(ctx context.Context) {
 			packet = appendMessage(packet, queued)
 		}
 		followers, session.pending, session.reports = session.pending, followers[:0], nil
-		session.flushTimer.Stop()
-		session.flushTime = time.Time{}
 		session.mutex.Unlock()
 
-		now := time.Now()
 		for _, follower := range followers {
 			follower.attempt.mutex.Lock()
-			follower.isScheduled, follower.sendTime, report.StreamNumber = false, now, follower.streamNumber
+			follower.isScheduled, report.StreamNumber = false, follower.streamNumber
 			for follower.takeUpdateLocked(report.Update) {
 				packet = appendMessage(packet, &report)
 			}

@@ -2,15 +2,20 @@ package runner
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/base/wakeup"
 )
 
-// maxCallAge is less than the shortest silence after which a leader gives up an attempt.
-const maxCallAge = (suspectedTickCount - 1) * tickInterval
+// A call's lease is the time from its RunnerClock in which no silence makes the leader give up the attempt.
+const (
+	// defaultLease is less than the shortest silence after which a leader gives up an attempt.
+	defaultLease = (suspectedTickCount - 1) * tickInterval
+	// leaseMarginTickCount covers a first tick that is due at once, and a late tick that the next one follows closely.
+	leaseMarginTickCount = 2
+	maxLease             = (pinnedLostTickCount - leaseMarginTickCount) * tickInterval
+)
 
 // startConfirmation keeps each request of an attempt from its server until a recent call shows that a leader still
 // follows it. A pause, a partition, a dial or a probe can delay the request until its leader has run it elsewhere.
@@ -22,7 +27,7 @@ type startConfirmation struct {
 	isAwaited atomic.Bool
 
 	// The attempt's mutex guards the remaining fields.
-	maxAge time.Duration
+	requestedLease time.Duration
 	// expiryClock is the last readClock at which the latest call is recent.
 	expiryClock uint64
 	// expectedCaller is the follower whose next call the attempt waits for, or nil.
@@ -30,7 +35,8 @@ type startConfirmation struct {
 }
 
 func (confirmation *startConfirmation) initialize(starter *follower) {
-	confirmation.changed, confirmation.maxAge, confirmation.expectedCaller = make(chan struct{}, 1), maxCallAge, starter
+	confirmation.changed, confirmation.expectedCaller = make(chan struct{}, 1), starter
+	confirmation.requestedLease = defaultLease
 }
 
 // waitForLeader returns once a leader is known to follow the attempt, or ctx has ended.
@@ -63,7 +69,10 @@ func (attempt *attempt) tryConfirmLeader(ctx context.Context) bool {
 
 func (confirmation *startConfirmation) requestCallLocked(caller *follower) {
 	confirmation.expectedCaller = caller
-	caller.session.sendReport(&Report{StreamNumber: caller.streamNumber, NeedsConfirmation: true})
+	caller.session.sendReport(&Report{
+		StreamNumber: caller.streamNumber, NeedsConfirmation: true,
+		LeaseMilliseconds: uint32(confirmation.requestedLease.Milliseconds()),
+	})
 }
 
 // readClock returns Report.clock.
@@ -78,15 +87,14 @@ func (session *session) confirmStart(caller *follower, call *Call) {
 	}
 	defer caller.attempt.mutex.Unlock()
 	confirmation := &caller.attempt.confirmation
+	grantedLease := time.Duration(call.LeaseMilliseconds) * time.Millisecond
+	lease := max(grantedLease, defaultLease)
 	switch age := time.Duration(session.runner.readClock()-call.RunnerClock) * time.Millisecond; {
-	case call.RunnerClock == 0: // The leader's release does not echo the clock.
-		confirmation.extendLocked(math.MaxUint64)
-	case age <= confirmation.maxAge:
-		confirmation.extendLocked(call.RunnerClock + uint64(confirmation.maxAge.Milliseconds()))
+	case age <= lease:
+		confirmation.extendLocked(call.RunnerClock + uint64(lease.Milliseconds()))
 	case confirmation.expectedCaller == caller:
-		if call.Start == nil { // The round trip may exceed maxAge, which must not delay the attempt for ever.
-			confirmation.maxAge *= 2
-		}
+		// A round trip that exceeds the lease must not delay the attempt for ever.
+		confirmation.requestedLease = max(confirmation.requestedLease, 2*grantedLease)
 		confirmation.requestCallLocked(caller)
 	}
 }
@@ -97,9 +105,26 @@ func (confirmation *startConfirmation) extendLocked(expiryClock uint64) {
 }
 
 // repeatCall answers Report.needs_confirmation. If the leader has given up the attempt, the call releases it.
-func (link *link) repeatCall(stream *remoteStream) {
+func (link *link) repeatCall(stream *remoteStream, request *Report) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
+	stream.requestedLease = min(time.Duration(request.LeaseMilliseconds)*time.Millisecond, maxLease)
 	link.markPendingLocked(stream)
 	link.flushLocked()
+}
+
+// grantLeaseLocked returns Call.lease_milliseconds for the stream's next call.
+func (stream *remoteStream) grantLeaseLocked() uint32 {
+	lease := stream.requestedLease
+	if stream.requestedLease = 0; lease > defaultLease {
+		endTickCount := stream.tickCount + int(lease/tickInterval) + leaseMarginTickCount
+		stream.leaseEndTickCount = max(stream.leaseEndTickCount, endTickCount)
+	}
+	return uint32(lease.Milliseconds())
+}
+
+// backdateGreetingLocked returns the RunnerClock for the calls that precede a connection's first report. A greeting does
+// not end the link's silence, so it must not begin a lease. The runner's arithmetic reverses an underflow.
+func (link *link) backdateGreetingLocked(clock uint64) uint64 {
+	return clock - uint64(link.silentTickCount)*uint64(tickInterval.Milliseconds())
 }

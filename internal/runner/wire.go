@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -18,6 +19,8 @@ const (
 	readBufferBytes = 4096
 	// maxIdleBufferBytes is the largest write buffer that a connection keeps between packets.
 	maxIdleBufferBytes = 8 << 10
+	// maxPooledBytes is the largest buffer that is used again.
+	maxPooledBytes = 2 << 20
 )
 
 type message interface {
@@ -29,13 +32,26 @@ type message interface {
 func appendMessage(packet []byte, message message) []byte {
 	size := message.SizeVT()
 	packet = binary.AppendUvarint(packet, uint64(size))
+	if size > maxIdleBufferBytes && cap(packet) <= maxIdleBufferBytes {
+		packet = append(takeLargeBuffer(), packet...)
+	}
 	packet = slices.Grow(packet, size)[:len(packet)+size]
 	_, _ = message.MarshalToSizedBufferVT(packet) // It fills the end of the buffer, and fails only with unknown types.
 	return packet
 }
 
+// largeBuffers holds a *[]byte for each buffer that a large message has left. Most of those are prompts, and a new
+// buffer for each would be half of a sidecar's allocation.
+var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func takeLargeBuffer() []byte { return (*largeBuffers.Get().(*[]byte))[:0] }
+
+// resetBuffer returns the buffer for the next packet. The caller must not use packet again.
 func resetBuffer(packet []byte) []byte {
 	if cap(packet) > maxIdleBufferBytes {
+		if cap(packet) <= maxPooledBytes {
+			largeBuffers.Put(new(packet))
+		}
 		return nil
 	}
 	return packet[:0]
@@ -49,6 +65,8 @@ type messageReader struct {
 	hasReceived *atomic.Bool
 	// isInLargeMessage is set while a message that exceeds the buffer arrives.
 	isInLargeMessage atomic.Bool
+	// largeMessage is the last result of readMessage, unless that was part of the buffer.
+	largeMessage []byte
 }
 
 func newMessageReader(connection net.Conn) *messageReader {
@@ -68,6 +86,7 @@ func (reader *messageReader) Read(buffer []byte) (int, error) {
 
 // readMessage returns bytes that are valid until the next call.
 func (reader *messageReader) readMessage() ([]byte, error) {
+	reader.largeMessage = resetBuffer(reader.largeMessage)
 	size, err := binary.ReadUvarint(reader.buffered)
 	switch {
 	case err != nil:
@@ -81,8 +100,11 @@ func (reader *messageReader) readMessage() ([]byte, error) {
 	}
 	reader.isInLargeMessage.Store(true)
 	defer reader.isInLargeMessage.Store(false)
-	var data bytes.Buffer // It grows with the bytes that arrive, not with the size that was announced.
-	_, err = io.CopyN(&data, reader.buffered, int64(size))
+	data := bytes.NewBuffer(takeLargeBuffer()) // It grows with the bytes that arrive, not with the size that was announced.
+	_, err = io.CopyN(data, reader.buffered, int64(size))
+	if reader.largeMessage = data.Bytes(); cap(reader.largeMessage) <= maxIdleBufferBytes {
+		reader.largeMessage = nil
+	}
 	return data.Bytes(), err
 }
 

@@ -24,6 +24,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// NoticeAnswer answers Report.is_notice.
+type NoticeAnswer int32
+
+const (
+	NoticeAnswer_UNDECIDED NoticeAnswer = 0
+	// No other server can continue the paused replies, so the sidecar must go on starting attempts.
+	NoticeAnswer_STAY  NoticeAnswer = 1
+	NoticeAnswer_LEAVE NoticeAnswer = 2
+)
+
+// Enum value maps for NoticeAnswer.
+var (
+	NoticeAnswer_name = map[int32]string{
+		0: "UNDECIDED",
+		1: "STAY",
+		2: "LEAVE",
+	}
+	NoticeAnswer_value = map[string]int32{
+		"UNDECIDED": 0,
+		"STAY":      1,
+		"LEAVE":     2,
+	}
+)
+
+func (x NoticeAnswer) Enum() *NoticeAnswer {
+	p := new(NoticeAnswer)
+	*p = x
+	return p
+}
+
+func (x NoticeAnswer) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NoticeAnswer) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_runner_wire_proto_enumTypes[0].Descriptor()
+}
+
+func (NoticeAnswer) Type() protoreflect.EnumType {
+	return &file_internal_runner_wire_proto_enumTypes[0]
+}
+
+func (x NoticeAnswer) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NoticeAnswer.Descriptor instead.
+func (NoticeAnswer) EnumDescriptor() ([]byte, []int) {
+	return file_internal_runner_wire_proto_rawDescGZIP(), []int{0}
+}
+
 // Hello is a replica's first message on a connection. Every later one is a Call.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -80,7 +131,7 @@ func (x *Hello) GetConnectionNumber() uint64 {
 }
 
 // Call holds a leader's pending calls for one attempt, which the runner applies in the order of the fields.
-// Without a stream_number it is a heartbeat, and has only batch_interval_nanoseconds.
+// Without a stream_number it is a heartbeat, and has only batch_interval_nanoseconds and notice_answer.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names the attempt on this connection from its start or attach on.
@@ -102,12 +153,16 @@ type Call struct {
 	Detach             bool      `protobuf:"varint,13,opt,name=detach,proto3" json:"detach,omitempty"`
 	// The time for which the runner may hold an attempt's output after its previous update.
 	BatchIntervalNanoseconds int64 `protobuf:"varint,14,opt,name=batch_interval_nanoseconds,json=batchIntervalNanoseconds,proto3" json:"batch_interval_nanoseconds,omitempty"`
-	// The last Report.clock that the replica had received on this connection. It is 0 from a replica of an earlier release.
+	// The last Report.clock that the replica had received on this connection.
 	RunnerClock uint64 `protobuf:"varint,15,opt,name=runner_clock,json=runnerClock,proto3" json:"runner_clock,omitempty"`
 	// With release: the replica repeats it on each connection until the runner answers with Report.is_receipt.
-	NeedsReceipt  bool `protobuf:"varint,16,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsReceipt bool `protobuf:"varint,16,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
+	// Answers Report.lease_milliseconds: the time from runner_clock in which no silence makes the leader give up the
+	// attempt. Every other call has the default lease.
+	LeaseMilliseconds uint32       `protobuf:"varint,17,opt,name=lease_milliseconds,json=leaseMilliseconds,proto3" json:"lease_milliseconds,omitempty"`
+	NoticeAnswer      NoticeAnswer `protobuf:"varint,40,opt,name=notice_answer,json=noticeAnswer,proto3,enum=lengthwise.runner.NoticeAnswer" json:"notice_answer,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -252,6 +307,20 @@ func (x *Call) GetNeedsReceipt() bool {
 	return false
 }
 
+func (x *Call) GetLeaseMilliseconds() uint32 {
+	if x != nil {
+		return x.LeaseMilliseconds
+	}
+	return 0
+}
+
+func (x *Call) GetNoticeAnswer() NoticeAnswer {
+	if x != nil {
+		return x.NoticeAnswer
+	}
+	return NoticeAnswer_UNDECIDED
+}
+
 // Evidence holds the values of Observer.Evidence and Observer.IsFull.
 type Evidence struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -335,16 +404,19 @@ type Report struct {
 	StreamNumber uint64                 `protobuf:"varint,1,opt,name=stream_number,json=streamNumber,proto3" json:"stream_number,omitempty"`
 	Update       *Update                `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
 	// Set in the first report of a connection. It changes when the runner restarts.
-	Incarnation uint64         `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Profile     *ServerProfile `protobuf:"bytes,4,opt,name=profile,proto3" json:"profile,omitempty"`
-	// The runner's monotonic clock in milliseconds. It is positive, and 0 from a runner of an earlier release.
+	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The runner's monotonic clock in milliseconds. It is positive.
 	Clock uint64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The stream's attempt waits for another call, because its leader may have given it up since the last one.
 	NeedsConfirmation bool `protobuf:"varint,6,opt,name=needs_confirmation,json=needsConfirmation,proto3" json:"needs_confirmation,omitempty"`
 	// Answers Call.needs_receipt.
 	IsReceipt bool `protobuf:"varint,7,opt,name=is_receipt,json=isReceipt,proto3" json:"is_receipt,omitempty"`
-	// Asks for a release if the log has closed this attempt. A replica of an earlier release ignores it.
-	Detached      *DetachedAttempt `protobuf:"bytes,8,opt,name=detached,proto3" json:"detached,omitempty"`
+	// Asks for a release if the log has closed this attempt.
+	Detached *DetachedAttempt `protobuf:"bytes,8,opt,name=detached,proto3" json:"detached,omitempty"`
+	// With needs_confirmation: the lease that the attempt asks for. A runner of release 0.4 sends 0.
+	LeaseMilliseconds uint32 `protobuf:"varint,9,opt,name=lease_milliseconds,json=leaseMilliseconds,proto3" json:"lease_milliseconds,omitempty"`
+	// The sidecar is shutting down. It repeats that until it exits.
+	IsNotice      bool `protobuf:"varint,40,opt,name=is_notice,json=isNotice,proto3" json:"is_notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,13 +472,6 @@ func (x *Report) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *Report) GetProfile() *ServerProfile {
-	if x != nil {
-		return x.Profile
-	}
-	return nil
-}
-
 func (x *Report) GetClock() uint64 {
 	if x != nil {
 		return x.Clock
@@ -433,6 +498,20 @@ func (x *Report) GetDetached() *DetachedAttempt {
 		return x.Detached
 	}
 	return nil
+}
+
+func (x *Report) GetLeaseMilliseconds() uint32 {
+	if x != nil {
+		return x.LeaseMilliseconds
+	}
+	return 0
+}
+
+func (x *Report) GetIsNotice() bool {
+	if x != nil {
+		return x.IsNotice
+	}
+	return false
 }
 
 // DetachedAttempt is an attempt that a sidecar keeps although no leader has followed it for a detach timeout.
@@ -507,84 +586,6 @@ func (x *DetachedAttempt) GetIsSlotNeeded() bool {
 	return false
 }
 
-// ServerProfile is what a sidecar has learned about its engine: an engine.Profile.
-type ServerProfile struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Model        string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
-	Server       string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
-	Continuation string                 `protobuf:"bytes,3,opt,name=continuation,proto3" json:"continuation,omitempty"`
-	Reasoning    string                 `protobuf:"bytes,4,opt,name=reasoning,proto3" json:"reasoning,omitempty"`
-	// probe_result, if set, is the JSON of an engine.ProbeResult that may replace the pool's negative one.
-	ProbeResult   []byte `protobuf:"bytes,5,opt,name=probe_result,json=probeResult,proto3" json:"probe_result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ServerProfile) Reset() {
-	*x = ServerProfile{}
-	mi := &file_internal_runner_wire_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ServerProfile) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ServerProfile) ProtoMessage() {}
-
-func (x *ServerProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_runner_wire_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ServerProfile.ProtoReflect.Descriptor instead.
-func (*ServerProfile) Descriptor() ([]byte, []int) {
-	return file_internal_runner_wire_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ServerProfile) GetModel() string {
-	if x != nil {
-		return x.Model
-	}
-	return ""
-}
-
-func (x *ServerProfile) GetServer() string {
-	if x != nil {
-		return x.Server
-	}
-	return ""
-}
-
-func (x *ServerProfile) GetContinuation() string {
-	if x != nil {
-		return x.Continuation
-	}
-	return ""
-}
-
-func (x *ServerProfile) GetReasoning() string {
-	if x != nil {
-		return x.Reasoning
-	}
-	return ""
-}
-
-func (x *ServerProfile) GetProbeResult() []byte {
-	if x != nil {
-		return x.ProbeResult
-	}
-	return nil
-}
-
 var File_internal_runner_wire_proto protoreflect.FileDescriptor
 
 const file_internal_runner_wire_proto_rawDesc = "" +
@@ -592,7 +593,7 @@ const file_internal_runner_wire_proto_rawDesc = "" +
 	"\x1ainternal/runner/wire.proto\x12\x11lengthwise.runner\x1a\x1cinternal/runner/runner.proto\"M\n" +
 	"\x05Hello\x12\x17\n" +
 	"\alink_id\x18\x01 \x01(\x06R\x06linkId\x12+\n" +
-	"\x11connection_number\x18\x02 \x01(\x04R\x10connectionNumber\"\xde\x04\n" +
+	"\x11connection_number\x18\x02 \x01(\x04R\x10connectionNumber\"\xd3\x05\n" +
 	"\x04Call\x12#\n" +
 	"\rstream_number\x18\x01 \x01(\x04R\fstreamNumber\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12#\n" +
@@ -611,35 +612,36 @@ const file_internal_runner_wire_proto_rawDesc = "" +
 	"\x06detach\x18\r \x01(\bR\x06detach\x12<\n" +
 	"\x1abatch_interval_nanoseconds\x18\x0e \x01(\x03R\x18batchIntervalNanoseconds\x12!\n" +
 	"\frunner_clock\x18\x0f \x01(\x04R\vrunnerClock\x12#\n" +
-	"\rneeds_receipt\x18\x10 \x01(\bR\fneedsReceipt\"\xe2\x01\n" +
+	"\rneeds_receipt\x18\x10 \x01(\bR\fneedsReceipt\x12-\n" +
+	"\x12lease_milliseconds\x18\x11 \x01(\rR\x11leaseMilliseconds\x12D\n" +
+	"\rnotice_answer\x18( \x01(\x0e2\x1f.lengthwise.runner.NoticeAnswerR\fnoticeAnswer\"\xe2\x01\n" +
 	"\bEvidence\x122\n" +
 	"\x15server_progress_count\x18\x01 \x01(\x04R\x13serverProgressCount\x12.\n" +
 	"\x13is_server_suspected\x18\x02 \x01(\bR\x11isServerSuspected\x12\"\n" +
 	"\rhas_free_slot\x18\x03 \x01(\bR\vhasFreeSlot\x12$\n" +
 	"\x0eis_leader_full\x18\x04 \x01(\bR\fisLeaderFull\x12(\n" +
-	"\x10has_long_prefill\x18\f \x01(\bR\x0ehasLongPrefill\"\xe2\x02\n" +
+	"\x10has_long_prefill\x18\f \x01(\bR\x0ehasLongPrefill\"\xf8\x02\n" +
 	"\x06Report\x12#\n" +
 	"\rstream_number\x18\x01 \x01(\x04R\fstreamNumber\x121\n" +
 	"\x06update\x18\x02 \x01(\v2\x19.lengthwise.runner.UpdateR\x06update\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12:\n" +
-	"\aprofile\x18\x04 \x01(\v2 .lengthwise.runner.ServerProfileR\aprofile\x12\x14\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x04R\x05clock\x12-\n" +
 	"\x12needs_confirmation\x18\x06 \x01(\bR\x11needsConfirmation\x12\x1d\n" +
 	"\n" +
 	"is_receipt\x18\a \x01(\bR\tisReceipt\x12>\n" +
-	"\bdetached\x18\b \x01(\v2\".lengthwise.runner.DetachedAttemptR\bdetached\"\xa3\x01\n" +
+	"\bdetached\x18\b \x01(\v2\".lengthwise.runner.DetachedAttemptR\bdetached\x12-\n" +
+	"\x12lease_milliseconds\x18\t \x01(\rR\x11leaseMilliseconds\x12\x1b\n" +
+	"\tis_notice\x18( \x01(\bR\bisNoticeJ\x04\b\x04\x10\x05\"\xa3\x01\n" +
 	"\x0fDetachedAttempt\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x121\n" +
 	"\x06target\x18\x02 \x01(\v2\x19.lengthwise.runner.TargetR\x06target\x12\x1d\n" +
 	"\n" +
 	"start_term\x18\x03 \x01(\x04R\tstartTerm\x12$\n" +
-	"\x0eis_slot_needed\x18\x04 \x01(\bR\fisSlotNeeded\"\xa2\x01\n" +
-	"\rServerProfile\x12\x14\n" +
-	"\x05model\x18\x01 \x01(\tR\x05model\x12\x16\n" +
-	"\x06server\x18\x02 \x01(\tR\x06server\x12\"\n" +
-	"\fcontinuation\x18\x03 \x01(\tR\fcontinuation\x12\x1c\n" +
-	"\treasoning\x18\x04 \x01(\tR\treasoning\x12!\n" +
-	"\fprobe_result\x18\x05 \x01(\fR\vprobeResultB\x1cZ\x1alengthwise/internal/runnerb\x06proto3"
+	"\x0eis_slot_needed\x18\x04 \x01(\bR\fisSlotNeeded*2\n" +
+	"\fNoticeAnswer\x12\r\n" +
+	"\tUNDECIDED\x10\x00\x12\b\n" +
+	"\x04STAY\x10\x01\x12\t\n" +
+	"\x05LEAVE\x10\x02B\x1cZ\x1alengthwise/internal/runnerb\x06proto3"
 
 var (
 	file_internal_runner_wire_proto_rawDescOnce sync.Once
@@ -653,26 +655,27 @@ func file_internal_runner_wire_proto_rawDescGZIP() []byte {
 	return file_internal_runner_wire_proto_rawDescData
 }
 
-var file_internal_runner_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_runner_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_runner_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_runner_wire_proto_goTypes = []any{
-	(*Hello)(nil),           // 0: lengthwise.runner.Hello
-	(*Call)(nil),            // 1: lengthwise.runner.Call
-	(*Evidence)(nil),        // 2: lengthwise.runner.Evidence
-	(*Report)(nil),          // 3: lengthwise.runner.Report
-	(*DetachedAttempt)(nil), // 4: lengthwise.runner.DetachedAttempt
-	(*ServerProfile)(nil),   // 5: lengthwise.runner.ServerProfile
+	(NoticeAnswer)(0),       // 0: lengthwise.runner.NoticeAnswer
+	(*Hello)(nil),           // 1: lengthwise.runner.Hello
+	(*Call)(nil),            // 2: lengthwise.runner.Call
+	(*Evidence)(nil),        // 3: lengthwise.runner.Evidence
+	(*Report)(nil),          // 4: lengthwise.runner.Report
+	(*DetachedAttempt)(nil), // 5: lengthwise.runner.DetachedAttempt
 	(*Start)(nil),           // 6: lengthwise.runner.Start
 	(*Attach)(nil),          // 7: lengthwise.runner.Attach
 	(*Update)(nil),          // 8: lengthwise.runner.Update
 	(*Target)(nil),          // 9: lengthwise.runner.Target
 }
 var file_internal_runner_wire_proto_depIdxs = []int32{
-	2, // 0: lengthwise.runner.Call.evidence:type_name -> lengthwise.runner.Evidence
+	3, // 0: lengthwise.runner.Call.evidence:type_name -> lengthwise.runner.Evidence
 	6, // 1: lengthwise.runner.Call.start:type_name -> lengthwise.runner.Start
 	7, // 2: lengthwise.runner.Call.attach:type_name -> lengthwise.runner.Attach
-	8, // 3: lengthwise.runner.Report.update:type_name -> lengthwise.runner.Update
-	5, // 4: lengthwise.runner.Report.profile:type_name -> lengthwise.runner.ServerProfile
-	4, // 5: lengthwise.runner.Report.detached:type_name -> lengthwise.runner.DetachedAttempt
+	0, // 3: lengthwise.runner.Call.notice_answer:type_name -> lengthwise.runner.NoticeAnswer
+	8, // 4: lengthwise.runner.Report.update:type_name -> lengthwise.runner.Update
+	5, // 5: lengthwise.runner.Report.detached:type_name -> lengthwise.runner.DetachedAttempt
 	9, // 6: lengthwise.runner.DetachedAttempt.target:type_name -> lengthwise.runner.Target
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
@@ -692,13 +695,14 @@ func file_internal_runner_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_runner_wire_proto_rawDesc), len(file_internal_runner_wire_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_runner_wire_proto_goTypes,
 		DependencyIndexes: file_internal_runner_wire_proto_depIdxs,
+		EnumInfos:         file_internal_runner_wire_proto_enumTypes,
 		MessageInfos:      file_internal_runner_wire_proto_msgTypes,
 	}.Build()
 	File_internal_runner_wire_proto = out.File

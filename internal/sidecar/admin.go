@@ -2,6 +2,7 @@ package sidecar
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -64,7 +65,7 @@ func (sidecars collector) Collect(samples chan<- prometheus.Metric) {
 	}
 }
 
-// NewAdminHandler serves /metrics and /healthz for the sidecars of one process. It exposes nothing about any request.
+// NewAdminHandler serves the admin address of the sidecars of one process. It exposes nothing about any request.
 func NewAdminHandler(sidecars []*Sidecar) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector(sidecars), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -75,5 +76,26 @@ func NewAdminHandler(sidecars []*Sidecar) http.Handler {
 		"GET /healthz",
 		func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte("ok\n")) },
 	)
+	mux.Handle("GET /drained", drainWaiter(sidecars))
 	return mux
+}
+
+// drainStartTimeout bounds the wait for a drain that never begins, as when Kubernetes restarts only the engine.
+const drainStartTimeout = 5 * time.Second
+
+// drainWaiter answers once the sidecars have stopped. It is the preStop hook of their engine.
+type drainWaiter []*Sidecar
+
+func (sidecars drainWaiter) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{}) // A writer without deadlines needs no change.
+	startTime := time.Now()
+	for _, sidecar := range sidecars {
+		for !sidecar.isDrained.Load() {
+			if !sidecar.isDraining.Load() && time.Since(startTime) >= drainStartTimeout {
+				http.Error(writer, "the sidecar is not shutting down", http.StatusConflict)
+				return
+			}
+			time.Sleep(drainPollInterval)
+		}
+	}
 }

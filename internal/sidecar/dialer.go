@@ -23,8 +23,7 @@ type Dialer struct {
 	// Dial defaults to the operating system's.
 	Dial           DialFunc
 	GetCredentials func() Credentials
-	// GetClusterVersion, GetFoundingClusterID and Connections may be nil.
-	GetClusterVersion    func() int
+	// GetFoundingClusterID and Connections may be nil.
 	GetFoundingClusterID func() string
 	Connections          *ConnectionList
 }
@@ -40,7 +39,7 @@ func (dialer Dialer) DialServer(ctx context.Context, network, address string) (n
 	case network == httpstream.SidecarScheme:
 		return dialer.dialSidecar(ctx, address, purposeTunnel)
 	case dialer.Dial == nil:
-		return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address) // The callers detect silent servers.
+		return httpstream.DialServer(ctx, network, address)
 	default:
 		return dialer.Dial(ctx, network, address)
 	}
@@ -55,9 +54,9 @@ func (dialer Dialer) dialSidecar(ctx context.Context, address string, requested 
 	if err != nil {
 		return nil, err
 	}
-	role := handshakeRole{minVersion: minProtocolVersion}
-	exchange := func(connection net.Conn, isReversed bool) error {
-		if _, err := connection.Write(dialer.encodePurpose(requested, isReversed)); err != nil {
+	credentials := dialer.GetCredentials()
+	exchange := func(connection net.Conn) error {
+		if _, err := connection.Write(dialer.encodePurpose(requested, credentials.usesTLS())); err != nil {
 			return err
 		}
 		answer, err := readByte(connection)
@@ -72,22 +71,19 @@ func (dialer Dialer) dialSidecar(ctx context.Context, address string, requested 
 			return fmt.Errorf("%w: status=%d for purpose=%d", runner.ErrRejected, answer, requested)
 		}
 	}
-	connection, err := dialer.GetCredentials().runHandshake(ctx, socket, role, exchange)
+	connection, err := credentials.runHandshake(ctx, socket, false, exchange)
 	dialer.trackConnection(connection)
 	return connection, err
 }
 
-// encodePurpose adds finalizedFlag and the foundingClusterID to requested if isReversed.
-func (dialer Dialer) encodePurpose(requested purpose, isReversed bool) []byte {
-	if !isReversed {
+// encodePurpose adds finalizedFlag and the foundingClusterID to requested if usesTLS.
+func (dialer Dialer) encodePurpose(requested purpose, usesTLS bool) []byte {
+	if !usesTLS {
 		return []byte{byte(requested)}
 	}
 	var id foundingClusterID
 	if dialer.GetFoundingClusterID != nil {
 		copy(id[:], dialer.GetFoundingClusterID())
 	}
-	if dialer.GetClusterVersion != nil && dialer.GetClusterVersion() >= finalizedClusterVersion {
-		requested |= finalizedFlag
-	}
-	return append([]byte{byte(requested)}, id[:]...)
+	return append([]byte{byte(requested | finalizedFlag)}, id[:]...)
 }

@@ -3,7 +3,6 @@ package sidecar
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,11 +18,9 @@ import (
 const (
 	protocolMagic = "LWSIDE"
 	// Messages gain fields without a new version. protocolVersion rises when one end must not ignore a change.
-	minProtocolVersion = 1
-	protocolVersion    = 2
-	// reversedTLSVersion is the first in which the replica is the TLS server. A server presents its key first, and that
-	// key allows offline guesses of the secret, so the sidecar must not show it to strangers.
-	reversedTLSVersion = 2
+	// A sidecar needs the profile that version 3 adds to each attempt, while a replica still serves version 2.
+	minProtocolVersion = 2
+	protocolVersion    = 3
 	keySalt            = "lengthwise sidecar key 1"
 	handshakeTimeout   = 3 * time.Second
 )
@@ -38,17 +35,12 @@ const (
 	purposeTunnel
 )
 
-// finalizedFlag is added to the purpose, with reversed TLS, once no replica of the cluster can need an earlier version.
+// With TLS, the purpose has finalizedFlag, and a foundingClusterID follows it. A sidecar of release 0.4 offers protocol
+// version 1, and with it its key, until it has received both from every cluster that uses it.
 const finalizedFlag = 0x80
 
-// finalizedClusterVersion is the first cluster version in which every replica supports reversedTLSVersion.
-const finalizedClusterVersion = 4
-
-// handshakeRole describes the local end of a handshake.
-type handshakeRole struct {
-	isSidecar  bool
-	minVersion byte
-}
+// foundingClusterID is hexadecimal, or zero if the replica has no cluster yet.
+type foundingClusterID [16]byte
 
 type status byte
 
@@ -66,46 +58,29 @@ var errSecretMismatch = fmt.Errorf("%w: sidecar secret mismatch, expected the sa
 type Credentials struct{ tlsConfig *tls.Config }
 
 // DeriveCredentials takes some milliseconds, so the sidecars of one process share its result.
-func DeriveCredentials(secrets config.SidecarSecrets) (Credentials, error) {
+func DeriveCredentials(secrets config.SecretPair) (Credentials, error) {
 	tlsConfig, err := secrettls.DeriveConfig(keySalt, secrets.Primary, secrets.Secondary, errSecretMismatch)
 	return Credentials{tlsConfig}, err
 }
 
+func (credentials Credentials) usesTLS() bool { return credentials.tlsConfig != nil }
+
 // runHandshake secures socket and calls exchange with the result. It closes socket on failure.
 func (credentials Credentials) runHandshake(ctx context.Context, socket net.Conn,
-	role handshakeRole, exchange func(connection net.Conn, isReversed bool) error,
+	isSidecar bool, exchange func(connection net.Conn) error,
 ) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	keepOpen := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	connection := socket
-	version, err := exchangePreambles(socket, role.minVersion, credentials.tlsConfig != nil)
-	isReversed := credentials.tlsConfig != nil && version >= reversedTLSVersion
-	if credentials.tlsConfig != nil {
-		wrap := tls.Server
-		if role.isSidecar == isReversed {
-			wrap = tls.Client
-		}
-		connection = wrap(socket, credentials.tlsConfig)
-	}
-	if err == nil {
-		err = exchange(connection, isReversed)
-	}
-	// crypto/tls reports the other end's rejection of the certificate as a "remote error" operation.
-	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
-		err = fmt.Errorf("%w (%w)", errSecretMismatch, err)
-	}
-	if !keepOpen() {
-		return nil, fmt.Errorf("handshake: %w", ctx.Err())
-	}
-	if err != nil {
-		_ = socket.Close()
-		return nil, err
-	}
-	return connection, nil
+	return secrettls.Handshake{
+		Config: credentials.tlsConfig, IsAcceptor: isSidecar, Timeout: handshakeTimeout, MismatchError: errSecretMismatch,
+		ExchangePreambles: func(socket net.Conn) error { return exchangePreambles(socket, credentials.usesTLS(), isSidecar) },
+		ExchangeGreetings: exchange,
+	}.Run(ctx, socket)
 }
 
-func exchangePreambles(socket net.Conn, minVersion byte, usesTLS bool) (version byte, err error) {
+func exchangePreambles(socket io.ReadWriter, usesTLS, isSidecar bool) error {
+	minVersion := byte(minProtocolVersion)
+	if isSidecar {
+		minVersion = protocolVersion
+	}
 	var tlsFlag byte
 	if usesTLS {
 		tlsFlag = 1
@@ -113,23 +88,23 @@ func exchangePreambles(socket net.Conn, minVersion byte, usesTLS bool) (version 
 	// The line end makes an HTTP server answer at once, which names the mistake better than a timeout.
 	preamble := append([]byte(protocolMagic), minVersion, protocolVersion, tlsFlag, '\n')
 	if _, err := socket.Write(preamble); err != nil {
-		return 0, err
+		return err
 	}
 	if _, err := io.ReadFull(socket, preamble); err != nil {
-		return 0, err
+		return err
 	}
 	fields := preamble[len(protocolMagic):]
 	switch oldest, newest := fields[0], fields[1]; {
 	case string(preamble[:len(protocolMagic)]) != protocolMagic:
-		return 0, fmt.Errorf("%w: preamble=%q, expected %q: a pool lists a sidecar as sidecar://, and an engine as http://",
+		return fmt.Errorf("%w: preamble=%q, expected %q: a pool lists a sidecar as sidecar://, and an engine as http://",
 			runner.ErrRejected, preamble, protocolMagic)
 	case oldest > protocolVersion || newest < minVersion:
-		return 0, fmt.Errorf("%w: the other end supports sidecar protocol versions %d to %d, and this one %d to %d: "+
+		return fmt.Errorf("%w: the other end supports sidecar protocol versions %d to %d, and this one %d to %d: "+
 			"upgrade the older one", runner.ErrRejected, oldest, newest, minVersion, protocolVersion)
 	case fields[2] != tlsFlag:
-		return 0, fmt.Errorf("%w (only one end has a secret)", errSecretMismatch)
+		return fmt.Errorf("%w (only one end has a secret)", errSecretMismatch)
 	}
-	return min(fields[1], protocolVersion), nil
+	return nil
 }
 
 func readByte(connection net.Conn) (byte, error) {

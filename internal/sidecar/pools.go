@@ -3,25 +3,29 @@ package sidecar
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/engine"
 	"lengthwise/internal/engine/httpstream"
 )
 
-// maxPoolCount bounds the pools of one sidecar. It has several only if the replicas list it
-// under several names or models, or while they restart one by one with other options.
+// maxPoolCount bounds the pools of one sidecar. It has several only if the replicas list it under several
+// models, if its profile has changed, or while they restart one by one with other options.
 const maxPoolCount = 8
 
-// polling starts earlier than in a replica, because a sidecar is otherwise idle, so that each token would wake the
+// getPolling starts earlier than in a replica, because a sidecar is otherwise idle, so that each token would wake the
 // process. From three streams on, one poll of all per 20 ms wakes it less often. With so few streams, it can watch
 // for the end of every reply. See journal/runner.md.
-var polling = httpstream.Polling{MinStreamCount: 3, EndWatchDuration: time.Hour}
+func (sidecar *Sidecar) getPolling() httpstream.Polling {
+	return httpstream.Polling{MinStreamCount: 3, EndWatchDuration: time.Hour, GatherBatches: sidecar.runner.GatherBatches}
+}
 
 type pool struct {
 	*engine.Pool
-	server  string
 	options engine.RemoteOptions
+	// apiKey is that of the latest attempt.
+	apiKey atomic.Pointer[string]
 }
 
 // poolSet holds one engine.Pool for each set of options with which the replicas have started attempts.
@@ -34,17 +38,16 @@ type poolSet struct {
 }
 
 // openPool implements runner.Options.OpenPool.
-func (sidecar *Sidecar) openPool(server string, settings *engine.RemoteSettings) *engine.Pool {
+func (sidecar *Sidecar) openPool(settings *engine.RemoteSettings) *engine.Pool {
 	set := &sidecar.pools
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	index := slices.IndexFunc(set.pools, func(other *pool) bool {
-		return other.server == server && other.options == settings.Options
-	})
+	apiKey := settings.State.APIKey
+	index := slices.IndexFunc(set.pools, func(other *pool) bool { return other.options == settings.Options })
 	if index >= 0 {
 		found := set.pools[index]
 		set.pools = append(slices.Delete(set.pools, index, index+1), found)
-		found.SetRemoteState(settings.State)
+		found.apiKey.Store(&apiKey)
 		return found.Pool
 	}
 	if len(set.pools) == maxPoolCount { // Its attempts run on, without stall detection.
@@ -52,29 +55,20 @@ func (sidecar *Sidecar) openPool(server string, settings *engine.RemoteSettings)
 		set.closedStallCount += set.pools[0].GetStatus().StallCount
 		set.pools = slices.Delete(set.pools, 0, 1)
 	}
-	model := settings.Options.Model
-	opened := engine.NewRemotePool(server, settings, engine.Options{
-		Dial: sidecar.dialEngine, Logger: sidecar.options.Logger, Polling: polling,
-		ShareServerProfile: func(server string, profile engine.Profile) {
-			sidecar.runner.ShareServerProfile(model, server, profile)
-		},
-		ShareProbeResult: func(result engine.ProbeResult) { sidecar.runner.ShareProbeResult(model, server, result) },
+	opened := &pool{options: settings.Options}
+	opened.apiKey.Store(&apiKey)
+	opened.Pool = engine.NewRemotePool(settings.Options, engine.Options{
+		Dial: sidecar.dialEngine, Logger: sidecar.options.Logger, Polling: sidecar.getPolling(),
+		GetAPIKey: func() string { return *opened.apiKey.Load() },
 	})
-	set.pools = append(set.pools, &pool{Pool: opened, server: server, options: settings.Options})
-	return opened
+	set.pools = append(set.pools, opened)
+	return opened.Pool
 }
 
 func (set *poolSet) listPools() []*pool {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	return slices.Clone(set.pools)
-}
-
-// reportServerDown forgets what is known about the engine, since another may start at its address.
-func (set *poolSet) reportServerDown() {
-	for _, listed := range set.listPools() {
-		listed.ReportServerDown(listed.server)
-	}
 }
 
 func (set *poolSet) countStalls() uint64 {

@@ -59,7 +59,7 @@ type Sidecar struct {
 	rejectionCount atomic.Uint64
 	rejectionLog   rate.Sometimes
 	isDraining     atomic.Bool
-	clusters       clusterVersions
+	isDrained      atomic.Bool
 }
 
 // New returns a Sidecar. The caller must call Serve, once.
@@ -81,18 +81,20 @@ func New(options Options) *Sidecar {
 // If listener is closed earlier, it stops every attempt at once and returns that error.
 func (sidecar *Sidecar) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stopServing := context.WithCancel(context.Background())
+	running, stopRunning := context.WithCancel(serving)
+	defer stopRunning()
 	var goroutines sync.WaitGroup
 	acceptError := make(chan error, 1)
 	goroutines.Go(func() {
 		acceptError <- sidecar.acceptConnections(serving, listener, func(socket net.Conn) {
 			endHandshake := sidecar.handshakes.AddSocket(socket)
-			goroutines.Go(func() { sidecar.serveSocket(ctx, serving, socket, endHandshake) })
+			goroutines.Go(func() { sidecar.serveSocket(running, serving, socket, endHandshake) })
 		})
 	})
 	var err error
 	select {
 	case <-ctx.Done():
-		sidecar.drain() // The listener stays open, because a new leader may have to attach.
+		sidecar.drain(stopRunning) // The listener stays open, because a new leader may have to attach.
 	case err = <-acceptError:
 	}
 	stopServing()
@@ -103,12 +105,15 @@ func (sidecar *Sidecar) Serve(ctx context.Context, listener net.Listener) error 
 	return err
 }
 
-func (sidecar *Sidecar) drain() {
+func (sidecar *Sidecar) drain(closeTunnels func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), sidecar.options.ShutdownGrace)
+	defer cancel()
 	sidecar.isDraining.Store(true)
+	defer sidecar.isDrained.Store(true)
+	sidecar.runner.GiveNotice(ctx)
+	closeTunnels()
 	sidecar.runner.BeginDrain()
-	deadline := time.Now().Add(sidecar.options.ShutdownGrace)
-	for sidecar.runner.GetStatus().AttemptCount > 0 && time.Now().Before(deadline) {
-		time.Sleep(drainPollInterval)
+	for sidecar.runner.GetStatus().AttemptCount > 0 && timing.Sleep(ctx, drainPollInterval) {
 	}
 	if runningCount := sidecar.runner.GetStatus().RunningCount; runningCount > 0 {
 		sidecar.options.Logger.Warn("the shutdown grace period has ended", "stopped_attempt_count", runningCount)
@@ -135,43 +140,29 @@ func (sidecar *Sidecar) acceptConnections(ctx context.Context, listener net.List
 // serveSocket ends a tunnel with running, so that health checks fail during the drain, and anything else with serving.
 func (sidecar *Sidecar) serveSocket(running, serving context.Context, socket net.Conn, endHandshake func()) {
 	var engineSocket net.Conn
-	answer, role := statusAccepted, handshakeRole{isSidecar: true, minVersion: sidecar.clusters.getMinProtocolVersion()}
-	var hasReversedTLS bool
-	connection, err := sidecar.options.Credentials.runHandshake(
-		serving,
-		socket,
-		role,
-		func(connection net.Conn, isReversed bool) error {
-			requested, err := readByte(connection)
-			if err != nil {
-				return err
-			}
-			if hasReversedTLS = isReversed; isReversed {
-				var id foundingClusterID
-				if _, err := io.ReadFull(connection, id[:]); err != nil {
-					return err
-				}
-				sidecar.clusters.recordCluster(id, requested&finalizedFlag != 0)
-			}
-			switch purpose(requested &^ finalizedFlag) {
-			case purposeRunner:
-			case purposeTunnel:
-				engineSocket, answer = sidecar.openTunnel(running)
-			default:
-				answer = statusUnknownPurpose
-			}
-			_, err = connection.Write([]byte{byte(answer)})
+	answer, credentials := statusAccepted, sidecar.options.Credentials
+	connection, err := credentials.runHandshake(serving, socket, true, func(connection net.Conn) error {
+		requested, err := readByte(connection)
+		if err == nil && credentials.usesTLS() {
+			_, err = io.ReadFull(connection, new(foundingClusterID)[:])
+		}
+		if err != nil {
 			return err
-		},
-	)
+		}
+		switch purpose(requested &^ finalizedFlag) {
+		case purposeRunner:
+		case purposeTunnel:
+			engineSocket, answer = sidecar.openTunnel(running)
+		default:
+			answer = statusUnknownPurpose
+		}
+		_, err = connection.Write([]byte{byte(answer)})
+		return err
+	})
 	endHandshake()
 	defer socket.Close()
 	if engineSocket != nil {
 		defer engineSocket.Close()
-	}
-	if err == nil && !hasReversedTLS {
-		sidecar.clusters.legacyConnectionCount.Add(1)
-		defer sidecar.clusters.legacyConnectionCount.Add(-1)
 	}
 	switch {
 	case errors.Is(err, runner.ErrRejected):
@@ -200,7 +191,6 @@ func (sidecar *Sidecar) openTunnel(running context.Context) (net.Conn, status) {
 	defer cancel()
 	engineSocket, err := sidecar.dialEngine(ctx, "", "")
 	if err != nil {
-		sidecar.pools.reportServerDown()
 		return nil, statusEngineDown
 	}
 	return engineSocket, statusAccepted

@@ -19,7 +19,7 @@ import (
 const testAddress = "sidecar:7100"
 
 func deriveTestCredentials(t *testing.T, primary, secondary string) Credentials {
-	credentials, err := DeriveCredentials(config.SidecarSecrets{Primary: primary, Secondary: secondary})
+	credentials, err := DeriveCredentials(config.SecretPair{Primary: primary, Secondary: secondary})
 	testutil.RequireNoError(t, err)
 	return credentials
 }
@@ -86,7 +86,7 @@ func TestSidecarVerifiesAReplicaThatAcceptsItsKey(t *testing.T) {
 
 func TestOtherVersionOrProtocolIsNamed(t *testing.T) {
 	for preamble, expected := range map[string]string{
-		protocolMagic + "\x03\x04\x00\n": "versions 3 to 4",
+		protocolMagic + "\x04\x05\x00\n": "versions 4 to 5",
 		"HTTP/1.1 400 Bad Request\r\n":   "an engine as http://",
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -119,4 +119,17 @@ func TestSilentConnectionIsClosed(t *testing.T) {
 			time.Since(startTime),
 		)
 	})
+}
+
+func TestSidecarRefusesReplicaThatSendsNoProfiles(t *testing.T) {
+	for isSidecar, isRefused := range map[bool]bool{true: true, false: false} {
+		previousRelease := struct {
+			io.Reader
+			io.Writer
+		}{strings.NewReader(protocolMagic + "\x01\x02\x00\n"), io.Discard}
+		if err := exchangePreambles(previousRelease, false, isSidecar); (err != nil) != isRefused {
+			t.Errorf("isSidecar=%t with a peer of versions 1 to 2: expected a refusal=%t, actual error %v",
+				isSidecar, isRefused, err)
+		}
+	}
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 
+	"lengthwise/internal/runner"
 	"lengthwise/internal/testing/memnet"
 	"lengthwise/internal/testing/testutil"
 )
@@ -40,11 +42,7 @@ func obtainsKey(t *testing.T, dial DialFunc) bool {
 func TestStrangerObtainsNoKeyFromNewSidecar(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, dial := startTestSidecar(t, deriveTestCredentials(t, "secret", ""))
-		var violation error
-		if obtainsKey(t, dial) {
-			violation = errors.New("a sidecar that no replica has reached presents its key")
-		}
-		testutil.ExpectKnownBug(t, violation)
+		testutil.ExpectEqual(t, "the key was presented", false, obtainsKey(t, dial))
 	})
 }
 
@@ -52,24 +50,13 @@ func TestStrangerObtainsNoKeyFromSidecar(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		credentials := deriveTestCredentials(t, "secret", "")
 		_, dial := startTestSidecar(t, credentials)
-		for _, clusterVersion := range []int{finalizedClusterVersion - 1, finalizedClusterVersion} {
-			dialer := Dialer{
-				Dial: dial, GetCredentials: func() Credentials { return credentials },
-				GetClusterVersion: func() int { return clusterVersion },
-			}
-			connection, err := dialer.DialRunner(t.Context(), testAddress)
-			testutil.RequireNoError(t, err)
-			_ = connection.Close()
-
-			hasKey := obtainsKey(t, dial)
-			// Before the finalization, a replica of the previous release needs the key.
-			testutil.ExpectEqual(t, "the key was presented", clusterVersion < finalizedClusterVersion, hasKey)
-			testutil.RequireNoError(t, connectToRunner(t.Context(), dial, credentials))
-		}
+		testutil.RequireNoError(t, connectToRunner(t.Context(), dial, credentials))
+		testutil.ExpectEqual(t, "the key was presented", false, obtainsKey(t, dial))
+		testutil.RequireNoError(t, connectToRunner(t.Context(), dial, credentials))
 	})
 }
 
-func TestFinalizedReplicaConnectsToSidecarOfVersion1(t *testing.T) {
+func TestReplicaRefusesSidecarOfVersion1(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		credentials, network := deriveTestCredentials(t, "secret", ""), memnet.New(memnet.Options{})
 		listener, err := network.Listen(testAddress)
@@ -78,18 +65,10 @@ func TestFinalizedReplicaConnectsToSidecarOfVersion1(t *testing.T) {
 		go func() {
 			if socket, err := listener.Accept(); err == nil {
 				exchangeTestPreambles(socket, 1)
-				connection := tls.Server(socket, credentials.tlsConfig)
-				if requested, _ := readByte(connection); purpose(requested) == purposeRunner {
-					_, _ = connection.Write([]byte{byte(statusAccepted)})
-				}
 			}
 		}()
-		dialer := Dialer{
-			Dial: network.NewDialer("replica"), GetCredentials: func() Credentials { return credentials },
-			GetClusterVersion: func() int { return finalizedClusterVersion },
-		}
-		connection, err := dialer.DialRunner(t.Context(), testAddress)
-		testutil.RequireNoError(t, err)
-		_ = connection.Close()
+		err = connectToRunner(t.Context(), network.NewDialer("replica"), credentials)
+		testutil.ExpectEqual(t, "the sidecar is rejected", true, errors.Is(err, runner.ErrRejected))
+		testutil.ExpectEqual(t, "the error names the step", true, strings.Contains(err.Error(), "upgrade the older one"))
 	})
 }

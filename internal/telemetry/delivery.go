@@ -16,11 +16,10 @@ const (
 // Delivery is the part of a request's timeline that only the replica which served its client has seen.
 type Delivery struct {
 	// Delay is the time from the leader's receipt of the first token until the call had it, without any withholding.
-	Delay    time.Duration `json:"delay_ns"`
-	Silences []Interval    `json:"silences"`
+	Delay time.Duration `json:"delay_ns"`
 }
 
-// deliveryLog holds the latest maxDeliveryCount deliveries that had a delay or a silence.
+// deliveryLog holds the latest maxDeliveryCount deliveries that had a delay.
 type deliveryLog struct {
 	mutex      sync.Mutex
 	deliveries map[request.ID]Delivery
@@ -41,23 +40,14 @@ func measureWithholding(call *Observation) time.Duration {
 }
 
 func (log *deliveryLog) recordCall(call *Observation) {
-	call.recordSilence(call.Duration)
-	delivery, summary := Delivery{Silences: call.Silences}, call.Summary
-	if isFirstSubmission(call) {
-		withheld, receiveTime := measureWithholding(call), GetReceiveTime(summary).UnixMicro()
-		delivery.Delay = max(0, call.TimeToFirstToken-withheld-measureInterval(receiveTime, summary.FirstTokenTime))
-		if call.Stream && withheld >= minSilence {
-			delivery.Silences = []Interval{{summary.FirstTokenTime, summary.FinishTime}}
-		}
-	}
-	if delivery.Delay < minDeliveryDelay && len(delivery.Silences) == 0 {
+	summary := call.Summary
+	generationTime := measureInterval(GetReceiveTime(summary).UnixMicro(), summary.FirstTokenTime)
+	delivery := Delivery{Delay: call.TimeToFirstToken - measureWithholding(call) - generationTime}
+	if delivery.Delay < minDeliveryDelay {
 		return
 	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if _, isKnown := log.deliveries[call.ID]; isKnown {
-		return // Another reader of the same request.
-	}
 	if log.deliveries == nil {
 		log.deliveries, log.ids = map[request.ID]Delivery{}, make([]request.ID, maxDeliveryCount)
 	}

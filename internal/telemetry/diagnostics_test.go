@@ -44,24 +44,52 @@ func TestOnlyRefusalsForCapacityCountAsDemand(t *testing.T) {
 	})
 }
 
-func TestLastHourCountsUnpredictedOutputAndExpires(t *testing.T) {
+func TestLastHourExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder, _ := newTestRecorder(t, Options{})
-		spec := newSpec(300)
-		recorder.RecordAcceptance(spec, "")
-		recorder.RecordGrowth(spec, 0, 256)
-		recorder.RecordGrowth(spec, 256, 512)
-		recorder.RecordGrowth(spec, 512, 1024)
+		recorder.RecordAcceptance(newSpec(300), "")
 		time.Sleep(59 * time.Minute)
-		trend := recorder.GetActivity()["sim"].LastHour
-		testutil.ExpectEqual(t, "predicted tokens", 300, trend.ArrivalTokenCount)
-		testutil.ExpectEqual(t, "excess tokens", 724, trend.ExcessTokenCount)
+		testutil.ExpectEqual(t, "predicted tokens", 300, recorder.GetActivity()["sim"].LastHour.ArrivalTokenCount)
 		time.Sleep(time.Minute)
 		testutil.ExpectEqual(t, "arrivals after an hour", 0, recorder.GetActivity()["sim"].LastHour.ArrivalCount)
 	})
 }
 
-func TestDeliveryKeepsDelayAndSilencesWithinBound(t *testing.T) {
+func TestLoadHistoryCorrectsPredictionsAndCountsEachRequestOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder, _ := newTestRecorder(t, Options{})
+		accept := func() *request.Summary {
+			summary := &request.Summary{Spec: newSpec(300), AcceptTime: time.Now().UnixMicro()}
+			recorder.RecordLoad(summary, 0, 0)
+			return summary
+		}
+		expectSamples := func(expected ...LoadSample) {
+			t.Helper()
+			var partition Activity // Its second replica has refused nothing.
+			partition.MergeActivity(recorder.GetActivity()["sim"])
+			partition.MergeActivity(&Activity{AcceptedLoad: recorder.GetActivity()["sim"].AcceptedLoad})
+			partition.CountAcceptedLoad()
+			if actual := partition.Load.ListSamples(time.Now()); !slices.Equal(expected, actual) {
+				t.Errorf("expected the samples %v, actual %v", expected, actual)
+			}
+		}
+		accept()
+		time.Sleep(10 * time.Second)
+		long, short := accept(), accept()
+		recorder.RecordCall(Observation{Model: "sim", RefusalCause: "max_wait", UnservedSpec: newSpec(50)})
+		time.Sleep(10 * time.Second)
+		expectSamples(LoadSample{3, 650})
+		recorder.RecordLoad(long, 0, 1024)
+		short.Status = request.Status_COMPLETED
+		recorder.RecordLoad(short, 0, 20)
+		time.Sleep(10 * time.Second)
+		expectSamples(LoadSample{}, LoadSample{3, 1536 + 20 + 50})
+		time.Sleep(10 * time.Minute)
+		expectSamples()
+	})
+}
+
+func TestDeliveryKeepsDelayWithinBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder, _ := newTestRecorder(t, Options{})
 		call, view := newCall(0, 0), request.View{}
@@ -73,12 +101,9 @@ func TestDeliveryKeepsDelayAndSilencesWithinBound(t *testing.T) {
 			call.RecordOutput(view)
 		}
 		recorder.RecordCall(call)
-		delivery, start := recorder.FindDelivery(call.ID), call.StartTime.UnixMicro()
+		delivery := recorder.FindDelivery(call.ID)
 		// The leader had the first token 1.5 ms after the receipt.
 		testutil.ExpectEqual(t, "delay", 1398500*time.Microsecond, delivery.Delay)
-		if expected := []Interval{{start + 1_430_000, start + 3_730_000}}; !slices.Equal(expected, delivery.Silences) {
-			t.Errorf("expected the silences %v, actual %v", expected, delivery.Silences)
-		}
 		for range maxDeliveryCount {
 			recorder.RecordCall(newCall(time.Second, 1))
 		}
@@ -97,15 +122,33 @@ func TestWithheldToolCallIsNoOverhead(t *testing.T) {
 		window, delivery := recorder.GetActivity()["sim"].LastMinute, recorder.FindDelivery(call.ID)
 		testutil.ExpectInRange(t, "first token in ms", 1.9, 2.1, window.FirstToken[0].ComputeQuantiles().Max)
 		testutil.ExpectInRange(t, "overhead in ms", 0.4, 0.6, window.Overhead.ComputeQuantiles().Max)
-		if delivery.Delay != 500*time.Microsecond || !slices.Equal(delivery.Silences, []Interval{{2500, 6_002_500}}) {
-			t.Errorf("expected a delay of 0.5 ms and a silence of 6 s, actual %+v", delivery)
-		}
+		testutil.ExpectEqual(t, "delivery", Delivery{}, delivery)
 	})
 }
 
-func BenchmarkRecordOutput(b *testing.B) {
-	call, output := newCall(0, 0), make(request.Output, 2)
-	for index := 0; b.Loop(); index++ {
-		call.RecordOutput(request.View{Output: output[:1+index%2]})
+func TestGenerationIsMeasuredInFirstAttempt(t *testing.T) {
+	summary := &request.Summary{Spec: &request.Spec{}, AttemptCount: 2, FirstTokenTime: 100_000, Attempts: []*request.Attempt{
+		{StopTime: 7_600_000, StopReason: request.StopReason_PREEMPTED},
+		{StartTime: 20_000_000, StopTime: 22_000_000, PrefixTokenCount: 251},
+	}}
+	prefill, tokenInterval, _ := measureGeneration(summary, 300)
+	testutil.ExpectEqual(t, "prefill", 100*time.Millisecond, prefill)
+	testutil.ExpectEqual(t, "time per token", 30*time.Millisecond, tokenInterval)
+	summary.Attempts[0].StopReason = request.StopReason_SERVER_FAILED
+	_, _, isKnown := measureGeneration(summary, 300)
+	testutil.ExpectEqual(t, "sample of a failed attempt", false, isKnown)
+}
+
+func TestReplyThatOutlastsShortOnesCountsAsLong(t *testing.T) {
+	spec := newSpec(0) // One reply in 20 has 4,096 to 6,144 tokens, and the others 96 to 128.
+	for index, threshold := range predictor.Thresholds {
+		if threshold >= 6144 {
+			spec.Survival[index] = 0
+		} else if threshold >= 128 {
+			spec.Survival[index] = 0.05
+		}
 	}
+	testutil.ExpectInRange(t, "mean at the arrival", 362, 363, computeMeanLength(spec))
+	testutil.ExpectInRange(t, "mean after 256 tokens", 5119, 5121, computeMeanLengthBeyond(spec, 256))
+	testutil.ExpectEqual(t, "mean past the prediction", 8192, computeMeanLengthBeyond(spec, 8192))
 }

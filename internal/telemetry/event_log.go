@@ -50,6 +50,8 @@ func (log *eventLog) writeLine(kind *eventKind, attributes ...slog.Attr) {
 func (log *eventLog) recordCall(call *Observation) {
 	var kind *eventKind
 	switch {
+	case call.RefusalCause == request.CauseNoSpareSlot:
+		return
 	case call.Status == http.StatusTooManyRequests || call.RefusalCause != "":
 		kind = log.refusals
 	case call.Status >= http.StatusInternalServerError && call.Summary.GetResult() == nil && strings.Contains(call.Route, "/v1/"):

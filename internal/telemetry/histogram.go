@@ -16,6 +16,7 @@ type Histogram map[int]uint64
 // Quantiles summarizes a Histogram. All fields are zero for an empty one.
 type Quantiles struct {
 	Count uint64  `json:"count"`
+	P25   float64 `json:"-"`
 	P50   float64 `json:"p50_ms"`
 	P90   float64 `json:"p90_ms"`
 	P99   float64 `json:"p99_ms"`
@@ -56,7 +57,9 @@ func (histogram Histogram) ComputeQuantiles() Quantiles {
 		}
 		return 0
 	}
-	return Quantiles{Count: totalCount, P50: findQuantile(0.5), P90: findQuantile(0.9), P99: findQuantile(0.99), Max: findQuantile(1)}
+	return Quantiles{
+		Count: totalCount, P25: findQuantile(0.25), P50: findQuantile(0.5), P90: findQuantile(0.9), P99: findQuantile(0.99), Max: findQuantile(1),
+	}
 }
 
 func convertBucketToMilliseconds(index int) float64 {

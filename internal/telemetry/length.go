@@ -53,9 +53,13 @@ func limitLength[Number int | float64](spec *request.Spec, tokenCount Number) Nu
 }
 
 // computeMeanLength returns the predicted mean number of output tokens of all choices, or 0 without a prediction.
-func computeMeanLength(spec *request.Spec) float64 {
+func computeMeanLength(spec *request.Spec) float64 { return computeMeanLengthBeyond(spec, 0) }
+
+// computeMeanLengthBeyond is computeMeanLength for a request whose choices have tokenCount tokens together.
+func computeMeanLengthBeyond(spec *request.Spec, tokenCount int) float64 {
 	if len(spec.Survival) != predictor.ThresholdCount {
 		return 0
 	}
-	return limitLength(spec, predictor.Distribution(spec.Survival).ComputeMean()) * float64(max(1, spec.ChoiceCount))
+	choiceCount := max(1, int(spec.ChoiceCount))
+	return limitLength(spec, predictor.Distribution(spec.Survival).ComputeMeanBeyond(tokenCount/choiceCount)) * float64(choiceCount)
 }

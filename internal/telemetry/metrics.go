@@ -17,7 +17,7 @@ type requestMetrics struct {
 	firstToken, duration, tokenTime, slotWait                          *prometheus.HistogramVec
 	calls, abortedCalls, refusals, results, tokens, stops, predictions *prometheus.CounterVec
 	prefill, tokenInterval                                             *prometheus.HistogramVec
-	pins, cachedTokens                                                 *prometheus.CounterVec
+	pins, cachedTokens, overflows                                      *prometheus.CounterVec
 	suspension                                                         prometheus.Counter
 }
 
@@ -42,7 +42,7 @@ func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
 			prometheus.ExponentialBuckets(0.01, 2, 18), operation, requestModel, "error_type"),
 		tokenTime: newHistogram("gen_ai_server_time_per_output_token_seconds", "Mean time per token after the first of a completed request, pauses included.",
 			[]float64{0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 2.5}, operation, requestModel, "length_class"),
-		slotWait:     newHistogram("lengthwise_slot_wait_seconds", "Time from acceptance to the first slot.", latencyBuckets, "model", "length_class"),
+		slotWait:     newHistogram("lengthwise_slot_wait_seconds", "Wait for the first slot, before and after the acceptance.", latencyBuckets, "model", "length_class"),
 		calls:        newCounter("lengthwise_http_requests_total", "Finished calls of the client API.", "route", "status"),
 		abortedCalls: newCounter("lengthwise_http_aborted_total", "Calls whose response did not reach its end.", "route"),
 		refusals:     newCounter("lengthwise_refusals_total", "Calls refused for load or for a budget.", "model", "cause"),
@@ -56,6 +56,8 @@ func newRequestMetrics(registerer prometheus.Registerer) *requestMetrics {
 			"A server's mean time per token of an uninterrupted reply.",
 			prometheus.ExponentialBuckets(0.002, math.Sqrt2, 20), "model"),
 		pins: newCounter("lengthwise_pinned_requests_total", "Requests that could not be preempted.", "model", "cause"),
+		overflows: newCounter("lengthwise_overflows_total",
+			"Requests that went from a pool to a fallback.", "model", "cause"),
 		cachedTokens: newCounter("lengthwise_cached_tokens_total",
 			"Input tokens of completed requests that a server reported as cached.", "model"),
 		suspension: factory.NewCounter(prometheus.CounterOpts{
@@ -86,6 +88,9 @@ func (metrics *requestMetrics) recordCall(call *Observation) {
 	if call.RefusalCause != "" {
 		metrics.refusals.WithLabelValues(call.Model, call.RefusalCause).Inc()
 	}
+	for _, overflow := range call.Overflows {
+		metrics.overflows.WithLabelValues(overflow.Model, overflow.Cause).Inc()
+	}
 	if call.Aborted {
 		metrics.abortedCalls.WithLabelValues(call.Route).Inc()
 	}
@@ -103,11 +108,11 @@ func (metrics *requestMetrics) recordResult(summary *request.Summary, outcome st
 	metrics.stops.WithLabelValues(model, "preempted").Add(float64(summary.PreemptionCount))
 	metrics.stops.WithLabelValues(model, "server_failed").Add(float64(summary.FailureCount))
 	metrics.duration.WithLabelValues(operation, model, getErrorType(summary)).Observe(measureInterval(summary.AcceptTime, summary.FinishTime).Seconds())
-	if outcome != outcomeCompleted {
+	if outcome != outcomeCompleted || summary.Spec.LowPriority { // Its waits would raise alerts.
 		return
 	}
 	lengthClass := LengthClasses[findLengthClass(tokenCount)]
-	metrics.slotWait.WithLabelValues(model, lengthClass).Observe(measureInterval(summary.AcceptTime, summary.StartTime).Seconds())
+	metrics.slotWait.WithLabelValues(model, lengthClass).Observe(measureInterval(summary.GetQueueTime(), summary.StartTime).Seconds())
 	metrics.predictions.WithLabelValues(model, LengthClasses[findLengthClass(ComputePredictedLength(summary.Spec, 0.5))], lengthClass).Inc()
 	if tokenCount > 1 {
 		tokenTime := measureTokenTime(summary, tokenCount)

@@ -3,6 +3,7 @@ package telemetry
 import (
 	"time"
 
+	"lengthwise/internal/base/phasetrace"
 	"lengthwise/internal/request"
 )
 
@@ -36,45 +37,14 @@ type Observation struct {
 	Summary *request.Summary
 	// UnservedSpec describes a submission that was parsed but not accepted, unless the call is an SDK's retry.
 	UnservedSpec *request.Spec
-	// Silences holds the latest intervals of at least minSilence after an output of a stream, oldest first.
-	Silences []Interval
-	// outputOffset is the time from StartTime at which the call last saw the output grow, to outputSize.
-	outputOffset time.Duration
-	outputSize   int
+	// Overflows lists the pools that a submission has passed over on its way to a fallback.
+	Overflows []Overflow
 }
 
-const (
-	// minSilence is far above any token interval and the longest delay of write coalescing.
-	minSilence      = time.Second
-	maxSilenceCount = 32
-)
-
-// Interval is a period in Unix microseconds.
-type Interval struct {
-	Start int64 `json:"start"`
-	End   int64 `json:"end"`
-}
-
-// RecordOutput notes the output that the call has read. It runs for every update, and reads the clock once.
+// RecordOutput notes the output that the call has read. It runs for every update.
 func (call *Observation) RecordOutput(view request.View) {
-	call.TokenCount = view.TokenCount
-	if len(view.Output) == call.outputSize {
-		return
-	}
-	offset := max(time.Since(call.StartTime), time.Nanosecond)
-	if call.TimeToFirstToken == 0 {
-		call.TimeToFirstToken = offset
-	} else {
-		call.recordSilence(offset)
-	}
-	call.outputOffset, call.outputSize = offset, len(view.Output)
-}
-
-// recordSilence records the time from a stream's last output until offset, if that is at least minSilence.
-func (call *Observation) recordSilence(offset time.Duration) {
-	if call.Stream && call.outputOffset > 0 && offset-call.outputOffset >= minSilence {
-		start := call.StartTime.UnixMicro()
-		call.Silences = append(call.Silences[max(0, len(call.Silences)+1-maxSilenceCount):],
-			Interval{start + call.outputOffset.Microseconds(), start + offset.Microseconds()})
+	if call.TokenCount = view.TokenCount; call.TimeToFirstToken == 0 && len(view.Output) > 0 {
+		call.TimeToFirstToken = max(time.Since(call.StartTime), time.Nanosecond)
+		phasetrace.Record(call.ID, phasetrace.Delivered)
 	}
 }

@@ -29,10 +29,12 @@ type Phase struct {
 	// The other fields describe a PhaseAttempt.
 	AttemptNumber int    `json:"attempt_number,omitempty"`
 	Server        string `json:"server,omitempty"`
-	// StopReason is finished, preempted, client_disconnected, server_failed, server_busy or leader_changed,
-	// or empty while the attempt runs.
+	// StopReason is finished, preempted, client_disconnected, replica_unreachable, server_failed, server_busy or
+	// leader_changed, or empty while the attempt runs.
 	StopReason       string `json:"stop_reason,omitempty"`
 	PrefixTokenCount int    `json:"prefix_token_count,omitempty"`
+	// UnreachableReplica is set with StopReasonUnreachable.
+	UnreachableReplica string `json:"unreachable_replica,omitempty"`
 }
 
 // GetReceiveTime returns when a replica received the request, at the latest its acceptance.
@@ -59,7 +61,7 @@ func ListPhases(summary *request.Summary, now time.Time) []Phase {
 		}
 		appendPhase(Phase{Kind: kind}, end)
 	}
-	appendPhase(Phase{Kind: PhaseAccepting}, summary.AcceptTime)
+	appendPhase(Phase{Kind: PhaseAccepting}, summary.GetQueueTime())
 	omittedCount := int(summary.AttemptCount) - len(summary.Attempts)
 	for index, attempt := range summary.Attempts {
 		if index == 0 && omittedCount > 0 {
@@ -70,17 +72,25 @@ func ListPhases(summary *request.Summary, now time.Time) []Phase {
 		appendPhase(Phase{
 			Kind: PhaseAttempt, AttemptNumber: omittedCount + index + 1, Server: attempt.Server,
 			StopReason: DescribeStop(attempt), PrefixTokenCount: int(attempt.PrefixTokenCount),
+			UnreachableReplica: attempt.UnreachableReplica,
 		}, cmp.Or(attempt.StopTime, endTime))
 	}
 	appendWait(endTime)
 	return phases
 }
 
-// StopReasonDisconnected is the Phase.StopReason of an attempt that was stopped because no client read the request.
-const StopReasonDisconnected = "client_disconnected"
+// The values of Phase.StopReason for an attempt that was stopped because no client read the request.
+const (
+	StopReasonDisconnected = "client_disconnected"
+	// StopReasonUnreachable applies if the leader did not reach the client's replica.
+	StopReasonUnreachable = "replica_unreachable"
+)
 
 // DescribeStop returns the value of Phase.StopReason. attempt may be nil.
 func DescribeStop(attempt *request.Attempt) string {
+	if attempt.GetUnreachableReplica() != "" {
+		return StopReasonUnreachable
+	}
 	if attempt.GetIsReaderless() {
 		return StopReasonDisconnected
 	}

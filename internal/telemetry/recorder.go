@@ -75,8 +75,11 @@ func (recorder *Recorder) findRing(model string) *windowRing {
 	return (*recorder.ringByModel.Load())[model]
 }
 
-// AddModel starts the statistics of a new model. Its calls must not overlap.
+// AddModel starts the statistics of a model, unless it has them. Its calls must not overlap.
 func (recorder *Recorder) AddModel(model string) {
+	if recorder.findRing(model) != nil {
+		return
+	}
 	rings := maps.Clone(*recorder.ringByModel.Load())
 	rings[model] = &windowRing{origin: time.Now()}
 	recorder.metrics.addModel(model)
@@ -112,16 +115,21 @@ func (recorder *Recorder) GetActivity() map[string]*Activity {
 func (recorder *Recorder) RecordCall(call Observation) {
 	recorder.metrics.recordCall(&call)
 	recorder.log.recordCall(&call)
+	for _, overflow := range call.Overflows {
+		if ring := recorder.findRing(overflow.Model); ring != nil {
+			ring.recordRefusedWork(&call, overflow.Cause, overflow.Spec)
+		}
+	}
 	ring := recorder.findRing(call.Model)
 	switch {
-	case ring == nil:
+	case ring == nil, call.RefusalCause == request.CauseNoSpareSlot:
 	case call.Status == http.StatusTooManyRequests || call.RefusalCause != "":
 		ring.recordRefusal(&call)
 	case call.Status == http.StatusServiceUnavailable:
 		ring.updateWindow(func(window *Window) { window.UnavailableCount++ })
-	case call.TimeToFirstToken > 0:
+	case call.TimeToFirstToken > 0 && isFirstSubmission(&call):
 		recorder.deliveries.recordCall(&call)
-		if isFirstSubmission(&call) {
+		if !call.Summary.Spec.GetLowPriority() {
 			recorder.recordFirstToken(ring, &call)
 		}
 	}
@@ -139,14 +147,14 @@ func (recorder *Recorder) recordFirstToken(ring *windowRing, call *Observation) 
 		return // The true length class is unknown.
 	}
 	recorder.metrics.recordFirstToken(call, LengthClasses[class])
-	slotWait := measureInterval(call.Summary.AcceptTime, call.Summary.StartTime)
+	slotWait := measureInterval(call.Summary.GetQueueTime(), call.Summary.StartTime)
 	// The diagnosis must not blame a healthy pool for the length of its tool calls.
 	firstTokenTime := call.TimeToFirstToken - measureWithholding(call)
 	ring.updateWindow(func(window *Window) {
 		window.FirstToken[class].recordDuration(firstTokenTime)
 		window.SlotWait[class].recordDuration(slotWait)
 		window.Overhead.recordDuration(
-			firstTokenTime - measureInterval(call.Summary.AcceptTime, call.Summary.FirstTokenTime))
+			firstTokenTime - measureInterval(call.Summary.GetQueueTime(), call.Summary.FirstTokenTime))
 		if firstToken := ConvertToMilliseconds(firstTokenTime); window.isAmongSlowest(firstToken) {
 			window.insertSlowRequest(SlowRequest{
 				ID: call.ID.String(), LengthClass: LengthClasses[class], FirstToken: firstToken,
@@ -158,8 +166,8 @@ func (recorder *Recorder) recordFirstToken(ring *windowRing, call *Observation) 
 
 // RecordAcceptance records a new request. pinCause is empty if it can be preempted.
 func (recorder *Recorder) RecordAcceptance(spec *request.Spec, pinCause string) {
-	if ring := recorder.findRing(spec.Model); ring != nil {
-		ring.recordArrival(computeMeanLength(spec))
+	if ring := recorder.findRing(spec.Model); ring != nil && !spec.LowPriority {
+		ring.recordArrival(time.Duration(spec.AcceptanceDelay)*time.Microsecond, computeMeanLength(spec))
 		recorder.RecordPin(spec.Model, pinCause)
 	}
 }
@@ -169,14 +177,6 @@ func (recorder *Recorder) RecordPin(model, cause string) {
 	if ring := recorder.findRing(model); ring != nil && cause != "" {
 		recorder.metrics.pins.WithLabelValues(model, cause).Inc()
 		ring.updateWindow(func(window *Window) { window.Pins.addCount(cause, 1) })
-	}
-}
-
-// RecordGrowth records that a running reply has grown from fromTokenCount to tokenCount tokens.
-func (recorder *Recorder) RecordGrowth(spec *request.Spec, fromTokenCount, tokenCount int) {
-	excessCount := float64(tokenCount) - max(computeMeanLength(spec), float64(fromTokenCount))
-	if ring := recorder.findRing(spec.Model); ring != nil && excessCount > 0 {
-		ring.updateTrend(func(trend *Trend) { trend.ExcessTokenCount += excessCount })
 	}
 }
 
@@ -199,7 +199,7 @@ func (recorder *Recorder) RecordResult(summary *request.Summary, tokenCount int)
 		switch outcome {
 		case outcomeCompleted:
 			window.CompletedCount++
-			if tokenCount > 1 {
+			if tokenCount > 1 && !summary.Spec.LowPriority {
 				window.TokenTime[findLengthClass(tokenCount)].recordDuration(measureTokenTime(summary, tokenCount))
 			}
 			row := findBucket(PredictionBounds[:], ComputePredictedLength(summary.Spec, 0.5))
@@ -245,10 +245,16 @@ func classifyOutcome(summary *request.Summary) string {
 
 // getOperationName returns the value of OpenTelemetry's gen_ai.operation.name.
 func getOperationName(spec *request.Spec) string {
-	if spec.GetEndpoint() == request.Endpoint_COMPLETIONS {
+	switch spec.GetEndpoint() {
+	case request.Endpoint_COMPLETIONS:
 		return "text_completion"
+	case request.Endpoint_EMBEDDINGS:
+		return "embeddings"
+	case request.Endpoint_RERANK:
+		return "rerank"
+	default:
+		return "chat"
 	}
-	return "chat"
 }
 
 // ConvertToMilliseconds converts with a resolution of one microsecond.

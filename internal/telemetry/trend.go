@@ -14,10 +14,9 @@ type Trend struct {
 	TokenInterval Histogram `json:"token_interval"`
 	Prefill       Histogram `json:"prefill"`
 	// ArrivalCount counts the accepted requests and those refused for capacity. ArrivalTokenCount sums their
-	// predicted mean lengths, and ExcessTokenCount what running replies have generated beyond those.
+	// predicted mean lengths.
 	ArrivalCount      uint64  `json:"arrival_count"`
 	ArrivalTokenCount float64 `json:"arrival_token_count"`
-	ExcessTokenCount  float64 `json:"excess_token_count"`
 	// PromptTokenCount and CachedTokenCount sum what the servers reported for completed requests.
 	PromptTokenCount uint64 `json:"prompt_token_count"`
 	CachedTokenCount uint64 `json:"cached_token_count"`
@@ -28,20 +27,29 @@ func (trend *Trend) mergeTrend(other *Trend) {
 	trend.Prefill.mergeCounts(other.Prefill)
 	trend.ArrivalCount += other.ArrivalCount
 	trend.ArrivalTokenCount += other.ArrivalTokenCount
-	trend.ExcessTokenCount += other.ExcessTokenCount
 	trend.PromptTokenCount += other.PromptTokenCount
 	trend.CachedTokenCount += other.CachedTokenCount
 }
 
-// measureGeneration returns the server's time to the first token and per later token. Only a completed request with
-// one attempt shows them. A tool call does not, because some engines send nothing of it until it is complete.
+// measureGeneration returns the server's time to the first token and per later token, in the first attempt of a
+// completed request. In an overloaded pool no request ends in that attempt. A failure or a tool call does not show the
+// times, because some engines send nothing of the latter until it is complete.
 func measureGeneration(summary *request.Summary, tokenCount int) (prefill, tokenInterval time.Duration, isKnown bool) {
-	choiceCount := max(1, int(summary.Spec.ChoiceCount))
-	if summary.AttemptCount != 1 || tokenCount <= choiceCount || summary.FirstTokenTime == summary.FinishTime ||
-		endsInToolCall(summary) {
+	if summary.AttemptCount == 0 || int(summary.AttemptCount) != len(summary.Attempts) || endsInToolCall(summary) {
 		return 0, 0, false
 	}
-	return measureInterval(summary.StartTime, summary.FirstTokenTime), measureTokenTime(summary, tokenCount), true
+	first := summary.Attempts[0]
+	if len(summary.Attempts) > 1 {
+		if tokenCount = int(summary.Attempts[1].PrefixTokenCount); first.StopReason != request.StopReason_PREEMPTED {
+			return 0, 0, false
+		}
+	}
+	intervalCount := tokenCount/max(1, int(summary.Spec.ChoiceCount)) - 1
+	if intervalCount < 1 || first.StopTime <= summary.FirstTokenTime {
+		return 0, 0, false
+	}
+	return measureInterval(first.StartTime, summary.FirstTokenTime),
+		measureInterval(summary.FirstTokenTime, first.StopTime) / time.Duration(intervalCount), true
 }
 
 // measureTokenTime returns the mean time per token of one choice after its first, pauses included.

@@ -22,6 +22,16 @@ type Activity struct {
 	LastMinute    Window `json:"last_minute"`
 	// LastHour includes the current minute.
 	LastHour Trend `json:"last_hour"`
+	// Load counts the requests that were refused for capacity, and after CountAcceptedLoad also the accepted ones.
+	Load LoadHistory `json:"load,omitempty"`
+	// AcceptedLoad is the same on all replicas of a partition, so it is not summed.
+	AcceptedLoad LoadHistory `json:"accepted_load,omitempty"`
+}
+
+// CountAcceptedLoad completes the statistics of one partition, so that they can be merged with another's.
+func (activity *Activity) CountAcceptedLoad() {
+	activity.Load.mergeSamples(activity.AcceptedLoad, addSamples)
+	activity.AcceptedLoad = nil
 }
 
 // MergeActivity adds another replica's statistics.
@@ -29,6 +39,8 @@ func (activity *Activity) MergeActivity(other *Activity) {
 	activity.Last10Seconds.mergeWindow(&other.Last10Seconds)
 	activity.LastMinute.mergeWindow(&other.LastMinute)
 	activity.LastHour.mergeTrend(&other.LastHour)
+	activity.Load.mergeSamples(other.Load, addSamples)
+	activity.AcceptedLoad.mergeSamples(other.AcceptedLoad, selectFullerSample)
 }
 
 // Window holds the statistics of the requests that ended in a period. Arrays are indexed like LengthClasses.
@@ -144,15 +156,19 @@ type windowRing struct {
 		minute int
 		trend  Trend
 	}
+	acceptedLoad, refusedLoad loadRing
 }
 
 func (ring *windowRing) readSecond() int { return int(time.Since(ring.origin) / time.Second) }
 
 // updateWindow calls update on the current second's window.
-func (ring *windowRing) updateWindow(update func(*Window)) {
+func (ring *windowRing) updateWindow(update func(*Window)) { ring.updateEarlierWindow(0, update) }
+
+// updateEarlierWindow calls update on the window of the time that is age ago, or on the oldest one.
+func (ring *windowRing) updateEarlierWindow(age time.Duration, update func(*Window)) {
 	ring.mutex.Lock()
 	defer ring.mutex.Unlock()
-	second := ring.readSecond()
+	second := max(0, ring.readSecond()-min(int(age/time.Second), LongWindowSeconds-1))
 	slot := &ring.slots[second%len(ring.slots)]
 	if slot.second != second {
 		slot.second, slot.window = second, Window{}
@@ -161,8 +177,11 @@ func (ring *windowRing) updateWindow(update func(*Window)) {
 }
 
 // updateTrend calls update on the trends of the current second and of the current minute.
-func (ring *windowRing) updateTrend(update func(*Trend)) {
-	ring.updateWindow(func(window *Window) {
+func (ring *windowRing) updateTrend(update func(*Trend)) { ring.updateEarlierTrend(0, update) }
+
+// updateEarlierTrend is updateTrend with the second of updateEarlierWindow.
+func (ring *windowRing) updateEarlierTrend(age time.Duration, update func(*Trend)) {
+	ring.updateEarlierWindow(age, func(window *Window) {
 		update(&window.Trend)
 		minute := ring.readSecond() / 60
 		slot := &ring.trends[minute%trendMinutes]
@@ -173,8 +192,8 @@ func (ring *windowRing) updateTrend(update func(*Trend)) {
 	})
 }
 
-func (ring *windowRing) recordArrival(tokenCount float64) {
-	ring.updateTrend(func(trend *Trend) {
+func (ring *windowRing) recordArrival(age time.Duration, tokenCount float64) {
+	ring.updateEarlierTrend(age, func(trend *Trend) {
 		trend.ArrivalCount++
 		trend.ArrivalTokenCount += tokenCount
 	})
@@ -182,9 +201,10 @@ func (ring *windowRing) recordArrival(tokenCount float64) {
 
 // getActivity omits the current second, so that each window has a constant length.
 func (ring *windowRing) getActivity() *Activity {
+	activity := &Activity{Load: ring.refusedLoad.getHistory(), AcceptedLoad: ring.acceptedLoad.getHistory()}
 	ring.mutex.Lock()
 	defer ring.mutex.Unlock()
-	activity, second := &Activity{}, ring.readSecond()
+	second := ring.readSecond()
 	for index := range ring.slots {
 		slot := &ring.slots[index]
 		age := second - slot.second

@@ -35,7 +35,7 @@ func NewCallerMetrics(registerer prometheus.Registerer) *CallerMetrics {
 
 // RecordResult counts a request that has just ended with tokenCount committed tokens.
 func (metrics *CallerMetrics) RecordResult(summary *request.Summary, tokenCount int) {
-	counts, _ := countTokens(summary, tokenCount)
+	counts := countTokens(getBilledUsage(summary, tokenCount))
 	caller, model := metrics.selectLabel(strings.ToValidUTF8(summary.Spec.Caller, "\uFFFD")), summary.Spec.Model
 	metrics.tokens.WithLabelValues(caller, model, "input").Add(float64(counts.InputTokenCount))
 	metrics.tokens.WithLabelValues(caller, model, "cached").Add(float64(counts.CachedTokenCount))

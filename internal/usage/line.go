@@ -14,6 +14,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/batch"
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
 
@@ -29,12 +31,17 @@ type Line struct {
 	Pool           string `json:"pool"`
 	RequestedModel string `json:"requested_model"`
 
+	// Batch is the ID of the batch of which the request is a line.
+	Batch string `json:"batch,omitempty"`
+
 	Status       int    `json:"status"`
 	FinishReason string `json:"finish_reason,omitempty"`
 	ErrorCode    string `json:"error_code,omitempty"`
 
 	TokenCounts
-	IsInputEstimated bool `json:"input_estimated,omitempty"`
+	IsInputEstimated  bool `json:"input_estimated,omitempty"`
+	IsCachedEstimated bool `json:"cached_estimated,omitempty"`
+	IsOutputEstimated bool `json:"output_estimated,omitempty"`
 
 	AcceptTime time.Time `json:"accept_time"`
 	FinishTime time.Time `json:"finish_time"`
@@ -73,14 +80,15 @@ func NewLine(summary *request.Summary, tokenCount int, sequence uint64) *Line {
 		}
 		return new(float64(max(0, eventTime-summary.AcceptTime)) / 1000) // Two leaders' clocks can differ.
 	}
-	counts, isInputEstimated := countTokens(summary, tokenCount)
+	usage := getBilledUsage(summary, tokenCount)
 	return &Line{
-		ID: id.String(), Shard: id.Shard(), Sequence: sequence,
-		Caller: spec.Caller, User: spec.EndUser,
+		ID: id.String(), Shard: id.ClusterShard(), Sequence: sequence,
+		Caller: spec.Caller, User: spec.EndUser, Batch: formatBatchID(spec.BatchId),
 		Model: spec.GetServedModel(), Pool: spec.Model, RequestedModel: cmp.Or(spec.RequestedModel, spec.Model),
 		Status:       cmp.Or(int(failure.GetHttpStatus()), http.StatusOK),
 		FinishReason: sanitizeCode(summary.Result.GetFinishReason()), ErrorCode: sanitizeCode(failure.GetCode()),
-		TokenCounts: counts, IsInputEstimated: isInputEstimated,
+		TokenCounts: countTokens(usage), IsInputEstimated: usage.IsInputEstimated,
+		IsCachedEstimated: usage.IsCachedEstimated, IsOutputEstimated: usage.IsOutputEstimated,
 		AcceptTime: time.UnixMicro(summary.AcceptTime).UTC(), FinishTime: time.UnixMicro(summary.FinishTime).UTC(),
 		SlotWaitMilliseconds:   measureMilliseconds(summary.StartTime),
 		FirstTokenMilliseconds: measureMilliseconds(summary.FirstTokenTime),
@@ -89,21 +97,37 @@ func NewLine(summary *request.Summary, tokenCount int, sequence uint64) *Line {
 	}
 }
 
-// countTokens returns the usage that the client saw. A request that was cut off has none, although a server read
-// its prompt if it has output.
-func countTokens(summary *request.Summary, tokenCount int) (counts TokenCounts, isInputEstimated bool) {
-	usage := summary.Result.GetUsage()
-	if usage == nil || summary.Result.Failure != nil { // The usage of a failure is the gateway's own count.
-		if tokenCount == 0 {
-			return TokenCounts{}, false
-		}
-		estimate := int64(cmp.Or(usage.GetPromptTokenCount(), summary.Spec.PromptTokenCount))
-		return TokenCounts{InputTokenCount: estimate, OutputTokenCount: int64(tokenCount)}, true
+func formatBatchID(id []byte) string {
+	if len(id) != len(request.ID{}) {
+		return ""
 	}
+	return batch.FormatID(batch.BatchPrefix, request.ID(id))
+}
+
+// getBilledUsage returns the usage that the client saw. A request that was cut off has none, although a server read
+// its prompt if it has output.
+func getBilledUsage(summary *request.Summary, tokenCount int) *request.Usage {
+	usage := summary.Result.GetUsage()
+	switch isCutOff := usage == nil || summary.Result.Failure != nil; { // The usage of a failure is the gateway's count.
+	case isCutOff && tokenCount == 0:
+		return &request.Usage{}
+	case isCutOff:
+		return &request.Usage{
+			PromptTokenCount:     cmp.Or(usage.GetPromptTokenCount(), summary.Spec.PromptTokenCount),
+			CompletionTokenCount: uint32(tokenCount), IsInputEstimated: true, IsOutputEstimated: true,
+		}
+	case openai.HasTrait(summary.Spec, openai.TraitNoOutput):
+		usage = usage.CloneVT()
+		usage.CompletionTokenCount, usage.IsOutputEstimated = 0, false
+	}
+	return usage
+}
+
+func countTokens(usage *request.Usage) TokenCounts {
 	cachedCount := gjson.GetBytes(usage.Details, "prompt_tokens_details.cached_tokens").Int()
 	return TokenCounts{
 		InputTokenCount:  int64(usage.PromptTokenCount),
 		CachedTokenCount: min(max(0, cachedCount), int64(usage.PromptTokenCount)),
 		OutputTokenCount: int64(usage.CompletionTokenCount),
-	}, false
+	}
 }

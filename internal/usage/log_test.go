@@ -150,7 +150,7 @@ func TestLineDescribesResultWithoutText(t *testing.T) {
 			},
 		},
 		`"status":502,"error_code":"other",` +
-			`"input_tokens":90,"cached_tokens":0,"output_tokens":40,"input_estimated":true`: {
+			`"input_tokens":90,"cached_tokens":0,"output_tokens":40,"input_estimated":true,"output_estimated":true`: {
 			Failure: &request.Failure{HttpStatus: 502, Code: "quotes the prompt", Message: "quotes the prompt"},
 		},
 	} {

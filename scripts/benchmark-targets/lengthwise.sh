@@ -7,14 +7,15 @@ if [[ $policy == fcfs ]]; then
 fi
 
 print_gateway_config() {
-  local index scheduler="max_wait: $max_wait, max_pause: $max_pause${policy:+, policy: $policy}${predictor:+, predictor: $predictor}"
+  local index partition='' scheduler="max_wait: $max_wait, max_pause: $max_pause${policy:+, policy: $policy}${predictor:+, predictor: $predictor}"
   echo "replicas:"
   for ((index = 1; index <= replicas; index++)); do
-    printf '  - {name: gw%d, listen: "127.0.0.1:%d", peer: "127.0.0.1:%d", admin: "127.0.0.1:%d"}\n' \
-      "$index" $((base_port + index)) $((base_port + 100 + index)) $((base_port + 200 + index))
+    ((partitions == 0)) || partition=", partition: p$(((index - 1) % partitions))"
+    printf '  - {name: gw%d, listen: "127.0.0.1:%d", peer: "127.0.0.1:%d", admin: "127.0.0.1:%d"%s}\n' \
+      "$index" $((base_port + index)) $((base_port + 100 + index)) $((base_port + 200 + index)) "$partition"
   done
   printf 'pools:\n  - model: sim\n    slots: %d\n    continuation: prefill\n' "$slot_count"
-  [[ $workload != mixed ]] || echo '    reasoning_continuation: field'
+  [[ $workload != mixed && $workload != production ]] || echo '    reasoning_continuation: field'
   echo '    servers:'
   printf "      - $server_scheme://127.0.0.1:%d\n" "${server_ports[@]}"
   [[ $workload != herd ]] || scheduler+=", load_view_delay: $(evaluate_expression "200 / $time_scale")ms"
@@ -26,6 +27,10 @@ print_gateway_config() {
 start_target() {
   local index url
   label="$replicas replicas${policy:+, $policy}${predictor:+, $predictor predictor}"
+  if ((partitions > 0)); then
+    label="$partitions partitions, $label"
+    export LENGTHWISE_TEST_MIN_PARTITION_SERVERS=${LENGTHWISE_TEST_MIN_PARTITION_SERVERS:-1}
+  fi
   print_gateway_config >"$output/lengthwise.yaml"
   for ((index = 1; index <= replicas; index++)); do
     start_gateway_process "gw$index" "${gateway_binary:-$binary}" serve \
@@ -34,5 +39,20 @@ start_target() {
   done
   for url in "${urls[@]}"; do
     wait_until_ready "$url/readyz"
+  done
+  ((frontends == 0)) || start_frontends
+}
+
+# start_frontends replaces urls with those of the front ends. Each has its admin address 100 ports higher.
+start_frontends() {
+  local index port replica_urls=("${urls[@]}") flags=()
+  label+=", $frontends front ends" urls=()
+  ! $tls || flags=(--tls-cert-file "$output/certificate.pem" --tls-key-file "$output/certificate.pem.key" --ca-file "$output/certificate.pem")
+  for ((index = 1; index <= frontends; index++)); do
+    port=$((base_port + replicas + index))
+    start_process "frontend$index" "${frontend_cpus:-$gateway_cpus}" "${gateway_binary:-$binary}" frontend \
+      --listen "127.0.0.1:$port" --admin "127.0.0.1:$((port + 100))" "${replica_urls[@]/#/--url=}" "${flags[@]}"
+    frontend_pids+=($!) urls+=("$scheme://127.0.0.1:$port")
+    wait_until_ready "${urls[-1]}/readyz"
   done
 }

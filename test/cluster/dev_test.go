@@ -2,14 +2,17 @@ package cluster
 
 import (
 	"bufio"
+	"context"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
@@ -55,4 +58,29 @@ func TestDevCommandServesItsCurlLineAndLeavesNoProcess(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDevCommandReportsExitOfReplica(t *testing.T) {
+	t.Parallel()
+	binary, err := devcluster.FindBinary()
+	testutil.RequireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	command := exec.CommandContext(ctx, binary, "dev", "--servers", "1", "--random-ports")
+	output, err := command.StdoutPipe()
+	testutil.RequireNoError(t, err)
+	command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+t.TempDir()), command.Stdout
+	testutil.RequireNoError(t, command.Start())
+	isReported := false
+	for lines := bufio.NewScanner(output); !isReported && lines.Scan(); {
+		if fields := strings.Fields(lines.Text()); len(fields) == 4 && fields[0] == "gw2" {
+			pid, err := strconv.Atoi(fields[3])
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
+		}
+		isReported = strings.HasPrefix(lines.Text(), "gw2 has exited (signal: killed)")
+	}
+	testutil.ExpectEqual(t, "exit of gw2 is reported", true, isReported)
+	testutil.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
+	testutil.RequireNoError(t, command.Wait())
 }

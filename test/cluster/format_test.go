@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -24,7 +25,7 @@ var updateFormatFixture = flag.Bool("update-format-fixture", false, "rewrite the
 
 const (
 	// currentFormatFixture is never rewritten once its format is released. A new format gets a new file.
-	currentFormatFixture = "testdata/format-4.tar.zst"
+	currentFormatFixture = "testdata/format-5.tar.zst"
 	maxFixtureBytes      = 200_000
 	manifestName         = "requests.json"
 	storedMaxWait        = "47s"
@@ -48,8 +49,9 @@ type storedRequest struct {
 	Status json.RawMessage
 }
 
-func startFormatCluster(t *testing.T) fixture {
-	return startFixture(t, devcluster.Options{EditConfig: func(c *config.Config) {
+// startFormatCluster runs the replicas from binary, or from this build if that is empty.
+func startFormatCluster(t *testing.T, binary string) fixture {
+	return startFixture(t, devcluster.Options{GatewayBinary: binary, EditConfig: func(c *config.Config) {
 		c.ShardCount, c.ShutdownGrace = 4, 5*time.Second // A longer drain would finish the live requests.
 	}})
 }
@@ -70,18 +72,19 @@ func visitFixtures(t *testing.T, pattern string, write func(*testing.T), verify 
 	}
 }
 
-// startOnFixture starts a cluster on the data directories of an archive, and decodes its manifest.
-func startOnFixture(t *testing.T, archivePath string, manifest any) fixture {
-	f := startFormatCluster(t)
+// loadFixture stops the replicas, gives them the data directories of an archive, and decodes its manifest.
+func (f fixture) loadFixture(archivePath string, manifest any) {
 	for _, gateway := range f.Gateways {
-		testutil.RequireNoError(t, gateway.WipeData())
+		testutil.RequireNoError(f.t, gateway.WipeData())
 	}
-	extractArchive(t, archivePath, f.Directory)
+	extractArchive(f.t, archivePath, f.Directory)
+	// Under the boot ID that wrote the archive, the saved clocks would count its age towards retention.
+	for _, gateway := range f.Gateways {
+		testutil.RequireNoError(f.t, os.RemoveAll(filepath.Join(gateway.DataDirectory, "replica", "clocks")))
+	}
 	encoded, err := os.ReadFile(filepath.Join(f.Directory, manifestName))
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, json.Unmarshal(encoded, manifest))
-	f.restartGateways()
-	return f
+	testutil.RequireNoError(f.t, err)
+	testutil.RequireNoError(f.t, json.Unmarshal(encoded, manifest))
 }
 
 // writeFixture kills the replicas, and archives their data directories with manifest.
@@ -95,7 +98,7 @@ func (f fixture) writeFixture(archivePath string, manifest any) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.Directory, manifestName), encoded, 0o600))
 	archive := createArchive(t, f.Directory, paths)
-	if t.Failed() || len(archive) > maxFixtureBytes {
+	if t.Failed() || len(archive) > maxFixtureBytes && filepath.IsLocal(archivePath) {
 		t.Fatalf("fixture not written: it has %d bytes, expected at most %d and no earlier failure",
 			len(archive), maxFixtureBytes)
 	}
@@ -113,12 +116,20 @@ func (f fixture) expectDataKept(gateway *devcluster.Gateway) {
 }
 
 func TestDataDirectoriesOfEveryFormatAreReadable(t *testing.T) {
-	visitFixtures(t, "testdata/format-*.tar.zst", writeFormatFixture, verifyFormatFixture)
+	write := func(t *testing.T) { startFormatCluster(t, "").writeFormatFixture(currentFormatFixture, "", nil) }
+	visitFixtures(t, "testdata/format-*.tar.zst", write, verifyFormatFixture)
 }
 
 func verifyFormatFixture(t *testing.T, archivePath string) {
 	var requests []storedRequest
-	f := startOnFixture(t, archivePath, &requests)
+	f := startFormatCluster(t, "")
+	f.loadFixture(archivePath, &requests)
+	f.restartGateways()
+	f.verifyStoredRequests(requests)
+}
+
+func (f fixture) verifyStoredRequests(requests []storedRequest) {
+	t := f.t
 	for _, gateway := range f.Gateways {
 		for _, stored := range requests {
 			f.verifyStoredRequest(gateway, stored)
@@ -165,24 +176,25 @@ func (f fixture) verifyStoredRequest(gateway *devcluster.Gateway, stored storedR
 
 // writeFormatFixture stores requests before a checkpoint, and again before a crash, which
 // leaves those only in the log. The graceful restart between them saves the predictor.
-func writeFormatFixture(t *testing.T) {
-	f := startFormatCluster(t)
+// The manifest lists them after requests, which are stored already.
+func (f fixture) writeFormatFixture(archivePath, keyPrefix string, requests []storedRequest) {
+	t, storedCount := f.t, len(requests)
 	f.runSettingsCommand("set", "max_wait="+storedMaxWait)
 	f.setServerFaults(throttled)
-	requests := f.storeRequests("checkpoint-")
+	requests = append(requests, f.storeRequests(keyPrefix+"checkpoint-")...)
 	for _, gateway := range f.Gateways {
 		testutil.RequireNoError(t, gateway.Terminate(testTimeout))
 	}
 	f.restartGateways()
 	f.waitForCheckpoints()
-	requests = append(requests, f.storeRequests("log-")...)
-	for _, stored := range requests {
+	requests = append(requests, f.storeRequests(keyPrefix+"log-")...)
+	for _, stored := range requests[storedCount:] {
 		status := (&stream{t: t, id: stored.ID}).fetchStatus(f.Gateways[0]).Get("status").Str
 		if stored.State == storedLive && (status == "completed" || status == "failed") {
 			t.Fatalf("request %s: expected to be live at the crash, actual status %s", stored.ID, status)
 		}
 	}
-	f.writeFixture(currentFormatFixture, requests)
+	f.writeFixture(archivePath, requests)
 }
 
 // waitForCheckpoints waits until every replica's state database has flushed a new table.
@@ -204,8 +216,11 @@ func (f fixture) waitForCheckpoints() {
 func (f fixture) storeRequests(keyPrefix string) []storedRequest {
 	// Formats 1 and 2 compressed the log entry of this 12 KiB prompt.
 	largePrompt := strings.Repeat("Hello ", 2048)
-	// This one is in the body store, and a new leader needs it to continue.
-	chunkedPrompt := strings.Repeat(keyPrefix, 12_000)
+	// This one is in the body store, and a new leader needs it to continue. Its next turn is a delta from format 5 on.
+	var chunkedPrompt string
+	for index := range 300 {
+		chunkedPrompt += fmt.Sprint(index, strings.Repeat(" "+keyPrefix+"is part of a long prompt.", 10))
+	}
 	return []storedRequest{
 		f.storeRequest(storedCompleted, chatRequest{tokenCount: 10}),
 		f.storeRequest(storedCompleted, chatRequest{tokenCount: 20, idempotencyKey: keyPrefix + "completed"}),
@@ -214,6 +229,7 @@ func (f fixture) storeRequests(keyPrefix string) []storedRequest {
 		f.storeRequest(storedCancelled, chatRequest{tokenCount: longTokenCount, idempotencyKey: keyPrefix + "cancelled"}),
 		f.storeRequest(storedLive, chatRequest{tokenCount: 2 * longTokenCount, idempotencyKey: keyPrefix + "live"}),
 		f.storeRequest(storedLive, chatRequest{tokenCount: 2 * longTokenCount, prompt: chunkedPrompt, idempotencyKey: keyPrefix + "chunked"}),
+		f.storeRequest(storedLive, chatRequest{tokenCount: 2 * longTokenCount, prompt: chunkedPrompt + " Go on.", idempotencyKey: keyPrefix + "delta"}),
 	}
 }
 

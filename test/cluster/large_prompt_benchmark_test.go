@@ -11,16 +11,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/testing/devclustertest"
 	"lengthwise/internal/testing/testutil"
@@ -35,40 +31,31 @@ const (
 
 var replicaProcessors = flag.Int("replica-processors", 4, "GOMAXPROCS of each replica in the benchmarks")
 
-var promptFiles = flag.String("prompt-files", "../../internal/*/*.go", "glob pattern of the files whose text fills the benchmarks' prompts")
-
-var promptFormats = map[string]string{
-	"completions": `"prompt":%s`, "chat/completions": `"messages":[{"role":"user","content":%s}]`, "responses": `"input":%s`,
-}
+var gatewayBinary = flag.String("gateway-binary", "", "build of the replicas in the benchmarks; the default is the current code")
 
 // startInstantCluster starts three replicas and a server that takes no time, so that all latency is the gateway's.
 func startInstantCluster(b *testing.B) *devcluster.Cluster {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
-		_, _ = fmt.Fprintf(writer, "data: {\"choices\":[{\"delta\":{\"content\":%q},\"finish_reason\":\"stop\"}]}\n\ndata: [DONE]\n\n", instantToken)
+		choice := `"delta":{"content":"` + instantToken + `"}`
+		if request.URL.Path == "/v1/completions" {
+			choice = `"text":"` + instantToken + `"`
+		}
+		_, _ = fmt.Fprintf(writer, "data: {\"choices\":[{%s,\"finish_reason\":\"stop\"}]}\n\ndata: [DONE]\n\n", choice)
 	}))
 	b.Cleanup(server.Close)
-	return devclustertest.StartCluster(b, devcluster.Options{ServerURLs: []string{server.URL}, SlotCount: 256, Environment: []string{fmt.Sprint("GOMAXPROCS=", *replicaProcessors)}})
-}
-
-func buildPromptBody(b *testing.B, endpoint string, promptBytes int) []byte {
-	paths, _ := filepath.Glob(*promptFiles)
-	var text []byte
-	for _, path := range paths {
-		content, _ := os.ReadFile(path) // An unreadable file adds no text.
-		text = append(text, content...)
-	}
-	if len(text) == 0 {
-		b.Fatalf("prompt-files=%q matches no text", *promptFiles)
-	}
-	prompt := strings.ToValidUTF8(string(bytes.Repeat(text, 1+promptBytes/len(text))[:promptBytes]), "")
-	return fmt.Appendf(nil, `{"model":"sim","stream":true,`+promptFormats[endpoint]+`}`, gjson.AppendJSONString(nil, prompt))
+	return devclustertest.StartCluster(b, devcluster.Options{
+		ServerURLs: []string{server.URL}, SlotCount: 256, GatewayBinary: *gatewayBinary,
+		Environment: []string{fmt.Sprint("GOMAXPROCS=", *replicaProcessors)},
+	})
 }
 
 // measureFirstToken returns the time until the server's token arrives.
 func measureFirstToken(gateway *devcluster.Gateway, endpoint string, body []byte) (time.Duration, error) {
 	startTime := time.Now()
-	response, err := http.Post(gateway.URL+"/v1/"+endpoint, "application/json", bytes.NewReader(body))
+	request, _ := http.NewRequest(http.MethodPost, gateway.URL+"/v1/"+endpoint, bytes.NewReader(body))
+	request.Header.Set("Idempotency-Key", rand.Text())
+	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0, err
 	}
@@ -92,20 +79,13 @@ func reportFirstTokenTimes(b *testing.B, cluster *devcluster.Cluster, endpoint s
 		durations = append(durations, elapsed)
 		time.Sleep(10*time.Millisecond - elapsed)
 	}
+	reportPercentiles(b, durations)
+}
+
+func reportPercentiles(b *testing.B, durations []time.Duration) {
 	slices.Sort(durations)
 	for _, percentile := range []int{50, 90, 99} {
 		b.ReportMetric(durations[len(durations)*percentile/100].Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
-	}
-}
-
-func BenchmarkFirstTokenByPromptSize(b *testing.B) {
-	cluster := startInstantCluster(b)
-	for endpoint := range promptFormats {
-		for _, promptBytes := range []int{100, 48 << 10, largePromptBytes} {
-			b.Run(fmt.Sprintf("%s/%d", endpoint, promptBytes), func(b *testing.B) {
-				reportFirstTokenTimes(b, cluster, endpoint, buildPromptBody(b, endpoint, promptBytes))
-			})
-		}
 	}
 }
 
@@ -139,7 +119,7 @@ func BenchmarkSmallRequestBesideLargePrompts(b *testing.B) {
 					}
 				})
 			}
-			reportFirstTokenTimes(b, cluster, endpoint, buildPromptBody(b, endpoint, 100))
+			reportFirstTokenTimes(b, cluster, endpoint, buildUniqueBody(100))
 			b.ReportMetric(float64(largeCount.Load())/b.Elapsed().Seconds(), "large/s")
 		})
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 // currentReplayFixture follows the rule of currentFormatFixture.
-const currentReplayFixture = "testdata/replay-4.tar.zst"
+const currentReplayFixture = "testdata/replay-5.tar.zst"
 
 // commentPattern matches the keep-alive comments of a stream, which are not events.
 var commentPattern = regexp.MustCompile(`(?m)^:.*\n\n?`)
@@ -28,19 +28,24 @@ type storedReplay struct{ Name, Path, Body string }
 
 // A client can resume a stream at any event number after an upgrade, so every stored event must keep its bytes.
 func TestStoredStreamsReplayIdentically(t *testing.T) {
-	visitFixtures(t, "testdata/replay-*.tar.zst", writeReplayFixture, func(t *testing.T, archivePath string) {
-		var replays []storedReplay
-		f := startOnFixture(t, archivePath, &replays)
-		for _, gateway := range f.Gateways {
-			for _, expected := range replays {
-				if actual := f.fetchReplay(gateway, expected.Path); actual != expected.Body {
-					t.Errorf("%s, GET %s on %s: %s",
-						expected.Name, expected.Path, gateway.Name, describeDifference(expected.Body, actual))
-				}
+	write := func(t *testing.T) { startFormatCluster(t, "").writeReplayFixture(currentReplayFixture) }
+	visitFixtures(t, "testdata/replay-*.tar.zst", write, verifyReplayFixture)
+}
+
+func verifyReplayFixture(t *testing.T, archivePath string) {
+	var replays []storedReplay
+	f := startFormatCluster(t, "")
+	f.loadFixture(archivePath, &replays)
+	f.restartGateways()
+	for _, gateway := range f.Gateways {
+		for _, expected := range replays {
+			if actual := f.fetchReplay(gateway, expected.Path); actual != expected.Body {
+				t.Errorf("%s, GET %s on %s: %s",
+					expected.Name, expected.Path, gateway.Name, describeDifference(expected.Body, actual))
 			}
-			f.expectDataKept(gateway)
 		}
-	})
+		f.expectDataKept(gateway)
+	}
 }
 
 func describeDifference(expected, actual string) string {
@@ -81,8 +86,7 @@ func listReplayAPIs() []replayAPI {
 	}
 }
 
-func writeReplayFixture(t *testing.T) {
-	f := startFormatCluster(t)
+func (f fixture) writeReplayFixture(archivePath string) {
 	f.setServerFaults(throttled)
 	var replays []storedReplay
 	for _, api := range listReplayAPIs() {
@@ -101,7 +105,7 @@ func writeReplayFixture(t *testing.T) {
 		}
 	}
 	f.waitForCheckpoints()
-	f.writeFixture(currentReplayFixture, replays)
+	f.writeFixture(archivePath, replays)
 }
 
 // storeReplays runs a streamed request to its end, and records each way to read it again.

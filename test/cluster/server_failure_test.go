@@ -98,7 +98,7 @@ func TestProbeDecidesWhetherCrashedReplyContinues(t *testing.T) {
 		t.Run(mode, func(t *testing.T) {
 			f := startFixture(t, devcluster.Options{
 				ServerArguments: []string{"--continuation", mode},
-				EditConfig:      func(c *config.Config) { c.Pools[0].Continuation = "auto" },
+				EditConfig:      func(c *config.Config) { c.Pools[0].Continuation = "probed" },
 			})
 			s, _, _ := f.startLongStream("")
 			server := f.findServer(s)

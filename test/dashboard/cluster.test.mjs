@@ -53,6 +53,28 @@ test("selects a slow request by click, and names the cause of a failed lookup", 
   assert.equal(await page.textContent("#timeline code"), idleModel);
 });
 
+test("looks up the shortened ID that the list shows", async () => {
+  const [id, shortID] = await page.locator("#slowest a").last().evaluate((link) => [link.title, link.textContent]);
+  await submitInput("#request-id", shortID);
+  await waitForText("#timeline a", id);
+});
+
+test("shows a server's details for a tap, a key and a search", async () => {
+  const urls = (await (await fetch(`${dashboardURL}/admin/v1/status`, { headers: { Authorization: `Bearer ${secret}` } })).json())
+    .pools.find(({ model }) => model === "sim").servers.url;
+  await page.click("#slot-map", { position: { x: 5, y: 5 } });
+  await page.mouse.move(0, 0);
+  await waitForText("#server-details", `${urls[0]} `);
+  await page.keyboard.press("ArrowRight");
+  await waitForText("#server-details", `${urls[1]} `);
+  await page.fill("#server-search", ` ${urls[5].slice(-7)}`);
+  await waitForText("#server-details", `${urls[5]} `);
+  await saveScreenshot("selected");
+  await page.fill("#server-search", "absent");
+  await waitForText("#server-details", "No server matches");
+  await page.fill("#server-search", "");
+});
+
 test("shows the request of a shared link in the viewport, with its pool", async () => {
   const id = await page.locator("#slowest a").last().getAttribute("title");
   await page.goto("about:blank");
@@ -72,6 +94,20 @@ test("shows an idle pool, with its name as text", async () => {
   assert.equal(await page.locator("#markup").count(), 0);
   await saveScreenshot("idle");
   await page.locator("#pools a", { hasText: /^sim$/ }).click();
+});
+
+test("shows the progress of a batch while it is open", async () => {
+  const callAPI = async (path, body) => (await fetch(`${apiURL}/v1/${path}`, { method: "POST", body })).json();
+  const body = { model: "sim", prompt: "Hi", sim_reply: { nonce: "1", tokens: 4000 } }, form = new FormData();
+  form.set("purpose", "batch");
+  form.set("file", new Blob([`${JSON.stringify({ custom_id: "long", body })}\n{"custom_id":"invalid","body":{}}`]));
+  const file = await callAPI("files", form);
+  const batch = await callAPI("batches", JSON.stringify({ input_file_id: file.id, endpoint: "/v1/completions", completion_window: "1h" }));
+  await waitForText("#batches tr", new RegExp(`^${batch.id}anonymoussimin progress012`));
+  await waitForText("#batch-note", /^open: 1, pending lines: 1,/);
+  await saveScreenshot("batch");
+  await callAPI(`batches/${batch.id}/cancel`);
+  await page.locator("#batch-panel").waitFor({ state: "hidden" });
 });
 
 test("follows the system theme unless one is selected", async () => {
@@ -117,6 +153,16 @@ test("marks the figures stale while its replica is paused, and recovers", async 
     process.kill(pids.gw1, "SIGCONT");
   }
   await page.locator("#connection-error").waitFor({ state: "hidden" });
+});
+
+test("describes a paused replica without the transport's error", async () => {
+  process.kill(pids.gw2, "SIGSTOP");
+  try {
+    await waitForText("#replicas tr", /^gw2unreachable it is silent: paused, cut off or powered down/);
+  } finally {
+    process.kill(pids.gw2, "SIGCONT");
+  }
+  await waitForText("#figures", "3 of 3");
 });
 
 test("reports a proxy error before the first status", async () => {

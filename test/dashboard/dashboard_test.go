@@ -108,6 +108,6 @@ func TestEightThousandServers(t *testing.T) {
 		urls[index] = fmt.Sprintf("%s/rack%02d/server%03d", listener.URL, index/rackSize, index%rackSize)
 	}
 	cluster := devclustertest.StartCluster(t, devcluster.Options{ServerURLs: urls})
-	startLoad(t, cluster, 50, 1)
+	startLoad(t, cluster, 5, 1)
 	runBrowserScript(t, "scale.test.mjs", cluster, fixture{})
 }

@@ -5,6 +5,7 @@ package dashboard
 import (
 	"fmt"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -23,15 +24,16 @@ func (s *scenario) setFaults(server *scenarioServer, faults simserver.Faults) {
 	testutil.RequireNoError(s, server.SetFaults(faults))
 }
 
-// The load needs 10 × 9.1 s = 91 slots, which at 80% is 7.1 servers.
+// The load needs 10 × 9.1 s = 91 slots, which at 80% is 7.1 servers. The lost replica does not change that.
 func TestDiagnosisOfCapacity(t *testing.T) {
 	s := startScenario(t, simserver.Options{}, devcluster.Options{})
-	s.startLoad(load{ratePerSecond: 10, tokenCount: 300})
+	s.cluster.Gateways[2].Kill()
+	s.startLoad(load{ratePerSecond: 10, tokenCount: 300, urls: s.cluster.GetURLs()[:2]})
 	time.Sleep(usualDuration)
-	s.expectDiagnosis(`the pool needs [3-5] more servers`,
+	s.expectDiagnosis(`the pool needs [3-5] more servers, and replica gw3 is down`,
 		`Add [3-5] servers: the load needs \d+, and the pool has 4 healthy`,
 		map[string][]string{
-			"#figures": {`Servers needed[7-9]and 4 healthy`},
+			"#figures": {`Servers needed[7-9]and 4 healthy`, `Time per token, p50\d.* ms in the last hour`, `Prefill, p50\d`},
 			"#verdict": {`refused with 429 in the last minute: \d+ for max_.*predicted lengths are \d+% `},
 		})
 	s.expectMetric(1, `lengthwise_servers_needed\{model="sim"\} [7-9]`)
@@ -86,8 +88,22 @@ func TestDiagnosisOfSlowPool(t *testing.T) {
 		s.setFaults(server, simserver.Faults{SlowdownFactor: 5})
 	}
 	s.expectDiagnosis(`the servers are [45]\.\d times slower than usual`,
-		`A token takes 1\d\d ms, against a median of 3\d`,
+		`A token takes 1\d\d ms, against usually 3\d`,
 		map[string][]string{"#figures": {`Time per token, p501\d\d ms`}})
+}
+
+// The load needs 10 × 4.3 s = 43 of the 64 slots, and 76 on the slower servers.
+func TestDiagnosisOfPoolThatIsLessThanTwiceAsSlow(t *testing.T) {
+	s := startScenario(t, simserver.Options{}, devcluster.Options{})
+	s.startLoad(load{ratePerSecond: 10, tokenCount: 140})
+	time.Sleep(usualDuration + 10*time.Second)
+	s.waitForPool("a pool with the usual speed", func(pool *admin.PoolStatus) bool {
+		return !strings.Contains(pool.Diagnosis.Headline, "times slower") && pool.LastHour.TokenInterval.Count >= 400
+	})
+	for _, server := range s.servers {
+		s.setFaults(server, simserver.Faults{SlowdownFactor: 1.8})
+	}
+	s.expectDiagnosis(`the servers are [12]\.\d times slower than usual`, `restore their speed first`, nil)
 }
 
 func TestDiagnosisOfSlowServer(t *testing.T) {
@@ -97,7 +113,7 @@ func TestDiagnosisOfSlowServer(t *testing.T) {
 	slow := s.servers[2]
 	slow.prefillDelay.Store(int64(time.Second))
 	s.expectDiagnosis(`server `+slow.address+` is slow`, `Server `+slow.address+` takes [\d.]+ m?s to the first token`,
-		map[string][]string{"#slow-servers tbody tr:first-child": {slow.address}})
+		map[string][]string{"#slow-servers tbody tr:first-child": {slow.address}, "#verdict code": {"^lengthwise server drain$"}})
 }
 
 // A sidecar, not a replica, holds the connections to these servers.
@@ -144,7 +160,7 @@ func TestDiagnosisOfReplicaLimit(t *testing.T) {
 	s.expectMetric(2, `lengthwise_refusals_total\{cause="too_many_connections",model=""\} [1-9]\d*`)
 }
 
-// gw1 shows the timeline of a request that gw2 served: it learns of the delay and the silence from gw2.
+// gw1 shows the timeline of a request that gw2 served, after gw2 has crashed.
 func TestTimelineOfSharedLink(t *testing.T) {
 	s := startScenario(t, simserver.Options{}, devcluster.Options{})
 	s.waitForPool("a probed pool", func(pool *admin.PoolStatus) bool { return pool.Continuation == "prefill" })
@@ -161,7 +177,8 @@ func TestTimelineOfSharedLink(t *testing.T) {
 	time.Sleep(2300 * time.Millisecond)
 	setAllFaults(simserver.Faults{})
 	id := <-ids
-	const explanation = `For 2(\.\d)? s it held a slot while its client got no output`
+	s.cluster.Gateways[1].Kill()
+	const explanation = `For 2(\.\d)? s it held a slot without output`
 	s.expectCommand([]string{id}, explanation, `Duration: .* \+ 2\.\ds silent`)
 	s.expectPage(fmt.Sprint("#request=", id), pageExpectation{Patterns: map[string][]string{
 		"#timeline": {explanation, `No output2(\.\d)? s`}, "#timeline .phase:has(.silent)": {"Attempt"},

@@ -120,10 +120,11 @@ func (s *scenario) startLoad(load load) (stop func()) {
 	var calls sync.WaitGroup
 	s.Cleanup(calls.Wait)
 	calls.Go(func() {
-		ticks := time.Tick(time.Duration(float64(time.Second) / load.ratePerSecond))
+		startTime := time.Now()
 		for index := 0; ctx.Err() == nil; index++ {
 			calls.Go(func() { load.sendRequest(s.Context(), load.urls[index%len(load.urls)], time.Now().UnixNano()) })
-			<-ticks
+			// Unlike a ticker, this keeps the rate on a busy machine.
+			time.Sleep(time.Until(startTime.Add(time.Duration(float64(index+1) / load.ratePerSecond * float64(time.Second)))))
 		}
 	})
 	return stop

@@ -8,12 +8,16 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/engine"
+	"lengthwise/internal/engine/interruption"
+	"lengthwise/internal/engine/probe"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/predictor"
@@ -85,7 +89,7 @@ func newReply(t *testing.T, serverURL string, body []byte, afterAppend func(*rep
 }
 
 // complete runs attempts until one finishes. recoverServer, if set, returns true if the test has caused the attempt's failure.
-func (reply *reply) complete(t *testing.T, pool *engine.Pool, recoverServer func() bool) *reply {
+func (reply *reply) complete(t *testing.T, pool *describedPool, recoverServer func() bool) *reply {
 	t.Helper()
 	for reply.result == nil {
 		ctx, stop := context.WithCancel(t.Context())
@@ -109,8 +113,38 @@ type byteConn struct{ net.Conn }
 
 func (conn byteConn) Read(buffer []byte) (int, error) { return conn.Conn.Read(buffer[:1]) }
 
-// startPool returns a pool that has probed the server.
-func startPool(t *testing.T, serverURL string, options engine.Options) *engine.Pool {
+// Write fails if the engine has closed the connection as idle. The pool tests that itself only on a socket.
+func (conn byteConn) Write(data []byte) (int, error) {
+	socket, err := conn.Conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	isClosed := false
+	if err := socket.Control(func(descriptor uintptr) {
+		count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		isClosed = count == 0 && err == nil
+	}); err != nil || isClosed {
+		return 0, cmp.Or(err, error(syscall.EPIPE))
+	}
+	return conn.Conn.Write(data)
+}
+
+// describedPool is a pool of one server, whose profile it gives to each attempt.
+type describedPool struct {
+	*engine.Pool
+	profile profile.Profile
+}
+
+func (pool *describedPool) Generate(ctx context.Context, attempt engine.Attempt, sink engine.Sink) engine.Outcome {
+	attempt.Profile = pool.profile
+	return pool.Pool.Generate(ctx, attempt, sink)
+}
+
+func (pool *describedPool) canPreempt(spec *request.Spec) bool {
+	return interruption.DecideForRequest(pool.profile, spec) == interruption.Continue
+}
+
+func startPool(t *testing.T, serverURL string, options engine.Options) *describedPool {
 	t.Helper()
 	// These tests compare text. On a busy machine the adaptive timeouts would report the engine as stalled.
 	options.FirstTokenTimeout, options.StallTimeout = time.Minute, time.Minute
@@ -120,10 +154,7 @@ func startPool(t *testing.T, serverURL string, options engine.Options) *engine.P
 	}
 	pool := engine.NewPool(options)
 	t.Cleanup(pool.Close)
-	if pool.SetServers([]string{serverURL}); !pool.WaitForProbe(t.Context(), time.Minute) {
-		t.Fatalf("the probe of %s has not concluded within a minute", serverURL)
-	}
-	return pool
+	return &describedPool{pool, describeEngine(t, probe.Options{Model: options.Model}, serverURL)}
 }
 
 func predictLongReply(reply *reply) {

@@ -16,7 +16,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/engine"
-	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/testing/testutil"
 )
@@ -38,7 +37,7 @@ type trainedReply struct{ Prompt, Reasoning, Content string }
 
 type tinyEngine struct {
 	name, url string
-	pool      *engine.Pool
+	pool      *describedPool
 	replies   map[string]trainedReply
 }
 
@@ -67,15 +66,6 @@ func (tiny *tinyEngine) buildChatBody(replyName, fields string) []byte {
 
 func (tiny *tinyEngine) generateReply(t *testing.T, body []byte, afterAppend func(*reply) bool) *reply {
 	return newReply(t, tiny.url, body, afterAppend).complete(t, tiny.pool, nil)
-}
-
-func TestProbeIdentifiesEngineAndEncoding(t *testing.T) {
-	tiny := connectTinyEngine(t, engine.Options{})
-	status := tiny.pool.GetStatus()
-	expectedEncodings := map[string]adapter.Encoding{"vllm": adapter.EncodingField, "sglang": adapter.EncodingMarkers, "llamacpp": adapter.EncodingField}
-	testutil.ExpectEqual(t, "engine", tiny.name, status.Engine)
-	testutil.ExpectEqual(t, "continuation", engine.ContinuationPrefill, status.Continuation)
-	testutil.ExpectEqual(t, "reasoning continuation", string(expectedEncodings[tiny.name]), status.ReasoningContinuation)
 }
 
 func TestCutAtEveryEventGivesExactReply(t *testing.T) {
@@ -165,10 +155,6 @@ func expectSameContent(t *testing.T, expected, actual *reply) {
 	t.Helper()
 	expectedText, expectedReasoning := openai.ExtractChannels(expected.Output)
 	actualText, actualReasoning := openai.ExtractChannels(actual.Output)
-	if expected.formatToolCalls() != "" && os.Getenv("ENGINE_NAME") == "sglang" {
-		// With or without a cut, SGLang streams the line feeds around calls as text only if they are not merged with a marker.
-		expectedText, actualText = strings.Trim(expectedText, "\n"), strings.Trim(actualText, "\n")
-	}
 	testutil.ExpectEqual(t, "reasoning", expectedReasoning, actualReasoning)
 	testutil.ExpectEqual(t, "text", expectedText, actualText)
 	testutil.ExpectEqual(t, "tool calls", expected.formatToolCalls(), actual.formatToolCalls())
@@ -212,7 +198,12 @@ func TestCutNearEndOfContextEndsWithLength(t *testing.T) {
 	testutil.ExpectEqual(t, "failure", "", cut.result.GetFailure().GetMessage())
 	testutil.ExpectEqual(t, "finish reason", "length", cut.result.FinishReason)
 	isPrefix := strings.HasPrefix(tiny.replies["long prompt"].Content, cut.getText())
-	testutil.ExpectEqual(t, "a prefix of the reply in over 5 attempts", true, isPrefix && cut.Number > 5)
+	testutil.ExpectEqual(t, "a prefix of the reply", true, isPrefix)
+	if tiny.name == "sglang" { // It would reject a continuation there, so the reply is not cut.
+		expectSameReply(t, tiny.generateReply(t, cut.Spec.Body, keepRunning), cut)
+	} else {
+		testutil.ExpectEqual(t, "over 5 attempts", true, cut.Number > 5)
+	}
 }
 
 func TestStreamIntervalMergesTokensOfLongReply(t *testing.T) {

@@ -3,19 +3,26 @@
 package engine
 
 import (
+	"bufio"
+	"bytes"
 	"io"
+	"log"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
-	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/config"
 	"lengthwise/internal/testing/devclustertest"
+	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
 )
 
@@ -30,7 +37,7 @@ type requestStatus struct {
 func startGateways(t *testing.T, hasSidecars bool, serverURLs ...string) openai.Client {
 	for index, url := range serverURLs {
 		if hasSidecars {
-			serverURLs[index] = startSidecar(t, url)
+			serverURLs[index] = startSidecar(t, url, new(atomic.Int64))
 		}
 	}
 	cluster := devclustertest.StartCluster(t, devcluster.Options{
@@ -44,17 +51,16 @@ func startGateways(t *testing.T, hasSidecars bool, serverURLs ...string) openai.
 	return openai.NewClient(option.WithBaseURL(cluster.Gateways[0].URL+"/v1"), option.WithAPIKey("unused"), option.WithMaxRetries(0))
 }
 
-// streamReply calls onChunk with the number of chunks so far, and checks that the stored text equals the streamed text.
-func streamReply(t *testing.T, client openai.Client, body requestBody, onChunk func(chunkCount int)) requestStatus {
+// streamReply checks that the stored text equals the streamed text.
+func streamReply(t *testing.T, client openai.Client, body requestBody) requestStatus {
 	stream := client.Chat.Completions.NewStreaming(t.Context(), openai.ChatCompletionNewParams{},
 		option.WithRequestBody("application/json", body.encodeJSON()))
 	defer stream.Close()
 	var text strings.Builder
 	var id string
-	for chunkCount := 1; stream.Next(); chunkCount++ {
+	for stream.Next() {
 		id = stream.Current().ID
 		text.WriteString(stream.Current().Choices[0].Delta.Content)
-		onChunk(chunkCount)
 	}
 	var status requestStatus
 	if err := stream.Err(); err != nil {
@@ -66,14 +72,47 @@ func streamReply(t *testing.T, client openai.Client, body requestBody, onChunk f
 	return status
 }
 
-func (server *llamaServer) isGenerating(t *testing.T) bool {
-	response, err := http.Get(server.url + "/slots")
-	if err != nil {
-		t.Fatal(err)
+// eventBody calls beforeEvent with the number of each event of a stream. Its error breaks the stream.
+type eventBody struct {
+	io.Closer
+	reader      *bufio.Reader
+	line        []byte
+	eventCount  int
+	beforeEvent func(eventNumber int) error
+}
+
+func (body *eventBody) Read(buffer []byte) (count int, err error) {
+	if len(body.line) == 0 {
+		if body.line, err = body.reader.ReadBytes('\n'); bytes.HasPrefix(body.line, []byte("data:")) {
+			body.eventCount++
+			if err := body.beforeEvent(body.eventCount); err != nil {
+				return 0, err
+			}
+		}
 	}
-	defer response.Body.Close()
-	slots, err := io.ReadAll(response.Body)
-	return err == nil && gjson.GetBytes(slots, "0.is_processing").Bool()
+	count = copy(buffer, body.line)
+	body.line = body.line[count:]
+	return count, err
+}
+
+// startEventProxy returns the URL of a proxy that passes the events of each attempt on server to an eventBody. A test
+// can thus act at a fixed position of a reply, however far its client lags behind the engine.
+func startEventProxy(t *testing.T, server *llamaServer, beforeEvent func(eventNumber int) error) string {
+	target, err := url.Parse(server.url)
+	testutil.RequireNoError(t, err)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(call *httputil.ProxyRequest) { call.SetURL(target) }, FlushInterval: -1,
+		Transport: &http.Transport{DisableKeepAlives: true}, ErrorLog: log.New(io.Discard, "", 0),
+		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
+		ModifyResponse: func(response *http.Response) error {
+			if response.Request.Header.Get("X-Lengthwise-Attempt") != "" {
+				response.Body = &eventBody{Closer: response.Body, reader: bufio.NewReader(response.Body), beforeEvent: beforeEvent}
+			}
+			return nil
+		},
+	})
+	t.Cleanup(proxy.Close)
+	return proxy.URL
 }
 
 func TestSmolLMGatewayContinuesAfterEngineKills(t *testing.T) {
@@ -81,20 +120,43 @@ func TestSmolLMGatewayContinuesAfterEngineKills(t *testing.T) {
 }
 
 func testEngineKills(t *testing.T, hasSidecars bool) {
-	servers := []*llamaServer{startLlamaServer(t), startLlamaServer(t)}
-	client := startGateways(t, hasSidecars, servers[0].url, servers[1].url)
-	status := streamReply(t, client, newCopyRequest(120), func(chunkCount int) {
-		for _, server := range servers {
-			if chunkCount%19 == 0 && server.isGenerating(t) {
-				server.killProcess()
-				server.startProcess(t)
-				return
+	const killCount, killEventNumber = 3, 20
+	var (
+		urls         []string
+		reachedCount atomic.Int64
+		status       requestStatus
+	)
+	victims, killed, done := make(chan *llamaServer), make(chan struct{}), make(chan struct{})
+	for range 2 {
+		server := startLlamaServer(t)
+		urls = append(urls, startEventProxy(t, server, func(eventNumber int) error {
+			if eventNumber != killEventNumber || reachedCount.Add(1) > killCount {
+				return nil
 			}
+			victims <- server
+			<-killed
+			return http.ErrAbortHandler
+		}))
+	}
+	client := startGateways(t, hasSidecars, urls...)
+	go func() {
+		defer close(done)
+		status = streamReply(t, client, newCopyRequest(120))
+	}()
+	for range killCount {
+		select {
+		case server := <-victims:
+			server.killProcess()
+			killed <- struct{}{}
+			server.startProcess(t)
+		case <-done:
+			t.Fatalf("kills: expected %d, actual %d", killCount, reachedCount.Load())
 		}
-	})
+	}
+	<-done
 	assertCopiesPassage(t, status.OutputText)
-	if status.AttemptCount < 3 {
-		t.Errorf("attempts: expected at least 3, actual %d", status.AttemptCount)
+	if status.AttemptCount <= killCount {
+		t.Errorf("attempts: expected more than %d, actual %d", killCount, status.AttemptCount)
 	}
 }
 
@@ -103,13 +165,20 @@ func TestSmolLMGatewayPreemptsLongReplyForShortOne(t *testing.T) {
 }
 
 func testPreemption(t *testing.T, hasSidecars bool) {
-	client := startGateways(t, hasSidecars, startLlamaServer(t).url)
-	var shortRequest sync.WaitGroup
-	status := streamReply(t, client, newCopyRequest(400), func(chunkCount int) {
-		if chunkCount == 240 { // Past the scheduler's protected quantum of 256 tokens.
-			shortRequest.Go(func() { streamReply(t, client, newCopyRequest(3), func(int) {}) })
+	const arrivalEventNumber = 270 // It is past the scheduler's protected quantum of 256 tokens.
+	var (
+		client       atomic.Pointer[openai.Client]
+		shortRequest sync.WaitGroup
+	)
+	sendShortRequest := sync.OnceFunc(func() { shortRequest.Go(func() { streamReply(t, *client.Load(), newCopyRequest(3)) }) })
+	client.Store(new(startGateways(t, hasSidecars, startEventProxy(t, startLlamaServer(t), func(eventNumber int) error {
+		if eventNumber >= arrivalEventNumber {
+			sendShortRequest()
+			time.Sleep(200 * time.Millisecond) // The rest of this attempt would take over 20 s.
 		}
-	})
+		return nil
+	}))))
+	status := streamReply(t, *client.Load(), newCopyRequest(400))
 	shortRequest.Wait()
 	assertCopiesPassage(t, status.OutputText)
 	if status.PreemptionCount == 0 {

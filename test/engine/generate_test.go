@@ -11,7 +11,7 @@ import (
 )
 
 // generateReply runs attempts until one finishes. It restarts a server that the test has killed.
-func generateReply(t *testing.T, pool *engine.Pool, server *llamaServer, body requestBody, afterAppend func(*reply) bool) *reply {
+func generateReply(t *testing.T, pool *describedPool, server *llamaServer, body requestBody, afterAppend func(*reply) bool) *reply {
 	t.Helper()
 	reply := newReply(t, server.url, body.encodeJSON(), afterAppend)
 	reply.Spec.Caller = request.AnonymousCaller // Any other caller's attempts each repeat the prefill.
@@ -24,7 +24,7 @@ func generateReply(t *testing.T, pool *engine.Pool, server *llamaServer, body re
 	})
 }
 
-func startLlamaPool(t *testing.T) (*engine.Pool, *llamaServer) {
+func startLlamaPool(t *testing.T) (*describedPool, *llamaServer) {
 	server := startLlamaServer(t)
 	return startPool(t, server.url, engine.Options{Model: modelName}), server
 }
@@ -56,8 +56,8 @@ func TestSmolLMPreemptionAfterEveryEventPreservesReply(t *testing.T) {
 			}
 		})
 	}
-	if actual := pool.GetStatus().Continuation; actual != engine.ContinuationPrefill {
-		t.Errorf("probe: expected %q, actual %q", engine.ContinuationPrefill, actual)
+	if !pool.profile.ContinuesText {
+		t.Errorf("probe: expected continuation, actual obstacle %q", pool.profile.TextObstacle)
 	}
 }
 

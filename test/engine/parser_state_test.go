@@ -138,7 +138,8 @@ func TestQuotedMarkerSurvivesCutBeforePinnedOutput(t *testing.T) {
 // vLLM's llama3_json parser streams nothing of an answer that starts with a brace.
 func TestParserStateHidesNoAnswer(t *testing.T) {
 	tiny := connectTinyEngine(t, engine.Options{})
-	for _, fields := range []string{withoutThinking, withoutThinking + withSchema, withSchema, withoutThinking + `,"logprobs":true`} {
+	for _, fields := range []string{withoutThinking, withoutThinking + withSchema, withSchema, withoutThinking + `,"logprobs":true`,
+		withoutThinking + `,"stop":"[none]"`, `,"stop":"[none]"`} {
 		for _, stream := range []string{"", `,"stream":true`} {
 			actual := tiny.generateReply(t, tiny.buildChatBody("schema", fields+stream), keepRunning)
 			testutil.ExpectEqual(t, "text"+fields+stream, tiny.replies["schema"].Content, strings.TrimSpace(actual.getText()))
@@ -148,10 +149,10 @@ func TestParserStateHidesNoAnswer(t *testing.T) {
 
 func TestStopStringInsideCallLeavesItNotRunnable(t *testing.T) {
 	tiny := connectTinyEngine(t, engine.Options{})
-	body := tiny.buildChatBody("tools", withTools+`,"stop":["France","<ZZZ>"]`)
+	body := tiny.buildChatBody("tools", withTools+`,"stream":true,"stop":["France","<ZZZ>"]`)
 	testutil.ExpectEqual(t, "finish reason", "length", tiny.generateReply(t, body, keepRunning).result.FinishReason)
 	if tiny.name == "sglang" {
-		body = tiny.buildChatBody("tools", withTools+`,"stop":"get_time"`)
+		body = tiny.buildChatBody("tools", withTools+`,"stream":true,"stop":"get_time"`)
 		testutil.ExpectEqual(t, "after a whole call", "tool_calls", tiny.generateReply(t, body, keepRunning).result.FinishReason)
 	}
 }

@@ -16,7 +16,7 @@ import (
 func TestDefaultPenaltyPreventsPreemption(t *testing.T) {
 	tiny := connectTinyEngine(t, engine.Options{})
 	spec := newReply(t, tiny.url, tiny.buildChatBody("text", `,"stream":true`), nil).Spec
-	testutil.ExpectEqual(t, "CanPreempt", os.Getenv("ENGINE_HAS_PENALTY") == "", tiny.pool.CanPreempt(spec))
+	testutil.ExpectEqual(t, "CanPreempt", os.Getenv("ENGINE_HAS_PENALTY") == "", tiny.pool.canPreempt(spec))
 }
 
 func TestFrequencyPenaltySurvivesCutAtEveryEvent(t *testing.T) {
@@ -28,7 +28,7 @@ func TestFrequencyPenaltySurvivesCutAtEveryEvent(t *testing.T) {
 			body := tiny.buildChatBody("text", fields+`,"frequency_penalty":-2`)
 			plain := tiny.generateReply(t, tiny.buildChatBody("text", fields), keepRunning)
 			uncut, cut := tiny.generateReply(t, body, keepRunning), tiny.generateReply(t, body, preemptAlways)
-			testutil.ExpectEqual(t, "CanPreempt", true, tiny.pool.CanPreempt(cut.Spec))
+			testutil.ExpectEqual(t, "CanPreempt", true, tiny.pool.canPreempt(cut.Spec))
 			testutil.ExpectEqual(t, "the penalty changes the reply", true, joinChannels(plain) != joinChannels(uncut))
 			testutil.ExpectEqual(t, "reply", joinChannels(uncut), joinChannels(cut))
 			testutil.ExpectEqual(t, "at least 10 attempts", true, cut.Number >= 10)

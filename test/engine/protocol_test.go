@@ -20,7 +20,7 @@ func TestPromptCountEqualsUsage(t *testing.T) {
 	tiny := connectTinyEngine(t, engine.Options{})
 	for _, fields := range []string{"", withTools + withoutThinking} {
 		body := tiny.buildChatBody("tools", fields+`,"stream":true,"max_tokens":2`)
-		actual, _ := tiny.pool.CountPromptTokens(t.Context(), body)
+		actual, _ := tiny.pool.CountPromptTokens(t.Context(), tiny.url, tiny.pool.profile, body)
 		expected := tiny.generateReply(t, body, keepRunning).result.GetUsage().GetPromptTokenCount()
 		testutil.ExpectEqual(t, "prompt tokens with "+fields, int(expected), actual)
 	}
@@ -63,7 +63,7 @@ func TestMessagesPrefillWithThinkingContinuesAsText(t *testing.T) {
 		`"continue_final_message":true,"add_generation_prompt":false,"messages":[{"role":"user","content":%s},`+
 		`{"role":"assistant","reasoning_content":%s,"content":%s}]}`, openai.ThinkingEnabledArguments,
 		jsonwrite.Quote(trained.Prompt), jsonwrite.Quote("\n"+trained.Reasoning+"\n"), jsonwrite.Quote(prefillText))
-	promptTokenCount, _ := tiny.pool.CountPromptTokens(t.Context(), body)
+	promptTokenCount, _ := tiny.pool.CountPromptTokens(t.Context(), tiny.url, tiny.pool.profile, body)
 	for _, afterAppend := range []func(*reply) bool{keepRunning, preemptOnce} {
 		actual := newReply(t, tiny.url, body, afterAppend)
 		actual.Spec.Traits |= uint32(openai.TraitLenientLimit)

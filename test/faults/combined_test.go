@@ -40,7 +40,7 @@ func (h *harness) interruptCatchUp(targets gatewaySet) repairFunc {
 // damageDataInOutage kills every replica, so the targets return with damaged data to a cluster without leaders.
 func damageDataInOutage(damage func(*harness, *devcluster.Gateway)) gatewayAction {
 	return func(h *harness, targets gatewaySet) repairFunc {
-		repair := h.killGateways(h.selectAll())
+		repair := h.cutPower(h.selectAll())
 		damageData(damage)(h, targets)
 		return repair
 	}

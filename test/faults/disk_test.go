@@ -38,7 +38,7 @@ func injectSyncFault(template syncFault) gatewayAction {
 
 // mountResizableDisk puts the last replica's data on a tmpfs. The other replicas use the real disk.
 func (h *harness) mountResizableDisk(directory string) {
-	path := filepath.Join(directory, fmt.Sprint("gw", *replicaCount))
+	path := filepath.Join(directory, fmt.Sprint("gw", countGateways()))
 	h.requireNoError(os.Mkdir(path, 0o700))
 	h.requireNoError(mountTmpfs(path, 0, resizableDiskBytes))
 	h.t.Cleanup(func() { h.requireNoError(unix.Unmount(path, 0)) })

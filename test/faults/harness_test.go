@@ -39,8 +39,8 @@ type harness struct {
 	load       *loadGenerator
 	injections []injection
 	outages    []checker.Interval
-	// dispatchesEarly is set if the old build of an upgrade sends a request to a server before its commit.
-	dispatchesEarly bool
+	// targetPartition is the index of the partition from which the current fault takes its targets.
+	targetPartition int
 }
 
 // injection is one occurrence of a fault kind.
@@ -54,19 +54,22 @@ const clusterSecret = "fault-suite-cluster-secret-0123456789"
 
 // startHarness runs the gateways from gatewayBinary, or from the current build if that is empty.
 func startHarness(t *testing.T, gatewayBinary string) *harness {
-	h := &harness{t: t, random: rand.New(rand.NewPCG(*seed, 0)), disks: make([]syncInterceptor, *replicaCount)}
+	h := &harness{t: t, random: rand.New(rand.NewPCG(*seed, 0)), disks: make([]syncInterceptor, countGateways())}
 	directory := h.createOutputDirectory()
 	h.mountResizableDisk(directory)
-	namespaces, err := createNetwork(*replicaCount)
+	namespaces, err := createNetwork(countGateways())
 	h.requireNoError(err)
 	h.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
-		Directory: directory, GatewayCount: *replicaCount, ServerCount: *serverCount, ServerHost: serverHost, TimeScale: *timeScale,
+		Directory: directory, GatewayCount: countGateways(), PartitionCount: *partitionCount,
+		ServerCount: *serverCount, ServerHost: serverHost, TimeScale: *timeScale,
 		GatewayBinary: gatewayBinary, SidecarCount: *sidecarCount, SidecarSecret: sidecarSecret,
+		FrontendCount: *frontendCount, FrontendSecret: frontendSecret,
 		ClusterSecret: clusterSecret, APIKeys: "faults:" + apiKey,
 		Environment:     []string{config.AllowPlaintextVariable + "=true"},
 		ServerArguments: []string{"--tokens-per-chunk", strconv.Itoa(*tokensPerChunk), "--engine", *engineName},
 		EditConfig: func(generated *config.Config) {
 			generated.Streams.KeepAlive, generated.Limits.MinFreeDisk = keepAliveInterval, minFreeDiskBytes
+			generated.Streams.Coalescing = *coalescing
 			if gatewayBinary == "" { // An upgrade reads its first results again at its end.
 				generated.Retention.Results = 3 * retryTimeout
 			}
@@ -88,9 +91,7 @@ func startHarness(t *testing.T, gatewayBinary string) *harness {
 	h.requireNoError(err)
 	t.Cleanup(func() { h.requireNoError(h.Close()) })
 	h.load = newLoadGenerator(t, h.Cluster)
-	if gatewayBinary == "" { // Pinned replies would prolong each restart of an upgrade by minutes.
-		h.load.kinds = workload.GetMixedKindShares()
-	}
+	h.load.kinds = workload.GetMixedKindShares()
 	return h
 }
 
@@ -115,6 +116,7 @@ func (h *harness) createOutputDirectory() string {
 func (h *harness) runFault(kind faultKind) {
 	current := injection{kind: kind, startTime: time.Now()}
 	h.logEvent("fault %d: %s (%d requests accepted so far)", len(h.injections)+1, kind.name, h.load.acceptedCount.Load())
+	h.drawTargetPartition()
 	stopTracking := h.trackOutage(kind)
 	repair := kind.inject(h)
 	current.injectedTime = time.Now()
@@ -146,6 +148,9 @@ func (h *harness) waitUntilRecovered() {
 			h.t.Error(err) // Not fatal, so that the histories are still checked.
 			return
 		}
+	}
+	for _, frontend := range h.Frontends {
+		h.requireNoError(frontend.WaitUntilReady(ctx))
 	}
 }
 

@@ -43,7 +43,7 @@ func listFaultKinds() []faultKind {
 		{"kill-cell-in-preemption", targetGateways(h.selectPreemptingCellHost, h.killGateways), crashStallTarget},
 		{"kill-minority", targetGateways(h.selectMinority, h.killGateways), crashStallTarget},
 		{"kill-majority", targetGateways(h.selectMajority, h.killGateways), 0},
-		{"kill-all", targetGateways(h.selectAll, h.killGateways), 0},
+		{"kill-all", targetGateways(h.selectAll, h.cutPower), 0},
 		{"terminate-cell", targetGateways(h.selectCellHost, h.terminateGateways), crashStallTarget},
 		{"pause-leader", targetGateways(h.selectLeader, h.pauseGateways), silentStallTarget},
 		{"pause-cell", targetGateways(h.selectCellHost, h.pauseGateways), silentStallTarget},
@@ -135,6 +135,15 @@ func (h *harness) pauseGateways(targets gatewaySet) repairFunc { return pausePro
 func (h *harness) killServers() repairFunc                     { return killProcesses(h, h.selectServers()) }
 func (h *harness) pauseServers() repairFunc                    { return pauseProcesses(h.selectServers()) }
 
+// cutPower kills the targets and removes their sync markers.
+func (h *harness) cutPower(targets gatewaySet) repairFunc {
+	repair := h.killGateways(targets)
+	for _, gateway := range targets {
+		h.requireNoError(gateway.SimulateReboot())
+	}
+	return repair
+}
+
 // terminateGateways allows as long as a client does, because a shutdown waits for the replica's open streams and pinned replies.
 func (h *harness) terminateGateways(targets gatewaySet) repairFunc {
 	for _, gateway := range targets {
@@ -172,6 +181,7 @@ func (h *harness) injectPermanentFaults() repairFunc {
 	actions := selectRandom(h.random, []func(gatewaySet) repairFunc{h.killGateways, h.pauseGateways, h.isolateGateways}, 3)
 	targets := h.selectMinority()
 	h.logEvent("targets: %v", targets.listNames())
+	h.targetPartition = (h.targetPartition + 1) % max(1, *partitionCount) // Its cell's host must answer.
 	for index, action := range actions {
 		action(targets[index*len(targets)/len(actions) : (index+1)*len(targets)/len(actions)])
 	}

@@ -65,6 +65,9 @@ func (generator *loadGenerator) RecordRequest(request *history.Request) error {
 // startRun sends arrivals for duration of real time, in the background. editOptions changes the defaults.
 func (generator *loadGenerator) startRun(duration time.Duration, editOptions func(*bench.Options)) {
 	runNumber, urls := generator.runCount.Add(1), generator.cluster.GetURLs()
+	if *frontendCount > 0 {
+		urls = generator.cluster.GetFrontendURLs()
+	}
 	busiestIndex := int(runNumber) % len(urls)
 	options := bench.Options{
 		Workload: workload.Options{
@@ -93,10 +96,14 @@ func (generator *loadGenerator) startRun(duration time.Duration, editOptions fun
 
 // startBaseLoad sends the steady workload until the returned function is called.
 func (generator *loadGenerator) startBaseLoad() (stopArrivals func()) {
+	return generator.startSteadyLoad(func(*bench.Options) {})
+}
+
+func (generator *loadGenerator) startSteadyLoad(editOptions func(*bench.Options)) (stopArrivals func()) {
 	ctx, cancel := context.WithCancel(generator.t.Context())
 	generator.runs.Go(func() {
 		for ticks := time.Tick(segmentDuration); ctx.Err() == nil; {
-			generator.startRun(segmentDuration, func(*bench.Options) {})
+			generator.startRun(segmentDuration, editOptions)
 			select {
 			case <-ticks:
 			case <-ctx.Done():

@@ -28,8 +28,10 @@ var (
 	replicaCount   = flag.Int("replicas", 5, "number of gateway replicas, at least 5")
 	serverCount    = flag.Int("servers", 8, "number of 16-slot servers, at least 4; the arrival rate is proportional to it")
 	sidecarCount   = flag.Int("sidecars", 0, "number of servers that have a sidecar")
+	frontendCount  = flag.Int("frontends", 0, "number of front ends, through which all clients then go; 0 or at least 2")
 	timeScale      = flag.Float64("time-scale", 5, "divide server costs and arrival times by this factor")
 	tokensPerChunk = flag.Int("tokens-per-chunk", 1, "tokens in each chunk of the servers; more save CPU at a high time scale")
+	coalescing     = flag.String("coalescing", "", "streams.coalescing; by default this load is too low for batches")
 	loadFactor     = flag.Float64("load", 0.8, "arrival rate relative to the reference peak")
 	engineName     = flag.String("engine", simserver.EnginePlain, "engine that the servers imitate; the gateways probe any but plain")
 	faultPattern   = flag.String("faults", "", "inject only the fault kinds that match this regular expression")
@@ -75,17 +77,20 @@ func runInNamespaces() error {
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	if *oldBinary != "" {
-		t.Skip("-old-binary selects TestRollingUpgrade, and one process has the network of one cluster")
+		t.Skip("-old-binary selects TestUpgrade, and one process has the network of one cluster")
 	}
 	pattern, err := regexp.Compile(*faultPattern)
 	if err != nil {
 		t.Fatal(err)
 	}
-	kinds := append(listFaultKinds(), listSidecarFaultKinds()...)
+	kinds := slices.Concat(listFaultKinds(), listSidecarFaultKinds(), listFrontendFaultKinds(), listPartitionFaultKinds())
 	kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return !pattern.MatchString(kind.name) })
 	if len(kinds) == 0 || *replicaCount < 5 || *serverCount < 4 {
 		t.Fatalf("-faults=%q matches %d kinds, -replicas=%d, -servers=%d: expected at least 1, 5 and 4",
 			*faultPattern, len(kinds), *replicaCount, *serverCount)
+	}
+	if *partitionCount < 0 || *partitionCount == 1 || *serverCount < 4**partitionCount {
+		t.Fatalf("-partitions=%d with -servers=%d, expected 0, or 2 to a quarter of the servers", *partitionCount, *serverCount)
 	}
 	if *sidecarCount < 0 || *sidecarCount > *serverCount {
 		t.Fatalf("-sidecars=%d, expected 0 to -servers=%d", *sidecarCount, *serverCount)

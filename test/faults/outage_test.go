@@ -31,7 +31,10 @@ func (h *harness) trackOutage(kind faultKind) (stop func()) {
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var sampler sync.WaitGroup
 	var samples []checker.Interval
-	urls := h.GetURLs()
+	var urls []string
+	for _, gateway := range h.selectAll() {
+		urls = append(urls, gateway.URL)
+	}
 	sampler.Go(func() {
 		timing.RunPeriodically(ctx, readinessInterval, func() {
 			if sampleTime := time.Now(); h.countReadyReplicas(urls) <= len(urls)/2 {

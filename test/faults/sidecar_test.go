@@ -26,9 +26,16 @@ func listSidecarFaultKinds() []faultKind {
 	}
 }
 
-// selectSidecars returns the sidecars of up to a quarter of the servers.
+// selectSidecars returns the sidecars of up to a quarter of the target partition's servers.
 func (h *harness) selectSidecars() []*devcluster.Sidecar {
-	sidecars := selectRandom(h.random, h.Sidecars, min(len(h.Sidecars), len(h.Servers)/4))
+	var candidates []*devcluster.Sidecar
+	servers := h.listTargetServers()
+	for _, server := range servers {
+		if server.Sidecar != nil {
+			candidates = append(candidates, server.Sidecar)
+		}
+	}
+	sidecars := selectRandom(h.random, candidates, min(len(candidates), max(1, len(servers)/4)))
 	for _, sidecar := range sidecars {
 		h.logEvent("target: %s", sidecar.URL)
 	}

@@ -27,16 +27,16 @@ func (h *harness) selectOthers(excluded gatewaySet) gatewaySet {
 	return slices.DeleteFunc(slices.Clone(h.Gateways), func(gateway *devcluster.Gateway) bool { return slices.Contains(excluded, gateway) })
 }
 
-func (h *harness) selectAll() gatewaySet { return h.Gateways }
+func (h *harness) selectAll() gatewaySet { return h.listPartition(h.targetPartition) }
 
 // selectMinority returns the largest set whose loss leaves a majority: 9 of 20.
 func (h *harness) selectMinority() gatewaySet {
-	return selectRandom(h.random, h.Gateways, (len(h.Gateways)-1)/2)
+	return selectRandom(h.random, h.selectAll(), (*replicaCount-1)/2)
 }
 
 // selectMajority returns the smallest set whose loss leaves no majority.
 func (h *harness) selectMajority() gatewaySet {
-	return selectRandom(h.random, h.Gateways, (len(h.Gateways)+1)/2)
+	return selectRandom(h.random, h.selectAll(), (*replicaCount+1)/2)
 }
 
 func (h *harness) selectLeader() gatewaySet {
@@ -54,7 +54,7 @@ func (h *harness) selectCellHost() gatewaySet {
 }
 
 func (h *harness) selectByStatus(description string, matches func(name string, status devcluster.ReplicaStatus) bool) gatewaySet {
-	gateways, index := selectRandom(h.random, h.Gateways, len(h.Gateways)), -1
+	gateways, index := selectRandom(h.random, h.selectAll(), *replicaCount), -1
 	h.waitUntil(description, func() bool {
 		index = slices.IndexFunc(gateways, func(gateway *devcluster.Gateway) bool { return matches(gateway.Name, h.getStatus(gateway)) })
 		return index >= 0
@@ -104,12 +104,14 @@ func (h *harness) triggerPreemption() (id request.ID) {
 		}
 		return found
 	})
+	h.targetPartition = int(id.Partition()) // A new cluster numbers its partitions in the order of their names.
 	return id
 }
 
-// selectServers returns a quarter of the servers.
+// selectServers returns a quarter of the target partition's servers.
 func (h *harness) selectServers() []*devcluster.Server {
-	servers := selectRandom(h.random, h.Servers, len(h.Servers)/4)
+	candidates := h.listTargetServers()
+	servers := selectRandom(h.random, candidates, max(1, len(candidates)/4))
 	var urls []string
 	for _, server := range servers {
 		urls = append(urls, server.URL)

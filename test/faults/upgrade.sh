@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Functions for the CI steps that test a rolling upgrade. Source it in the repository's root.
+# Functions for the CI steps that test the upgrade. Source it in the repository's root.
 
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
@@ -18,8 +18,8 @@ build_binaries() {
   go build -o "$LENGTHWISE_BINARY" ./cmd/lengthwise
 }
 
-# test_rolling_upgrade FLAG... passes further flags to the fault suite.
-test_rolling_upgrade() {
-  go test -tags faults -count 1 -timeout 25m -v -run TestRollingUpgrade ./test/faults -servers 4 \
+# test_upgrade FLAG... passes further flags to the fault suite.
+test_upgrade() {
+  go test -tags faults -count 1 -timeout 25m -v -run TestUpgrade ./test/faults -servers 4 \
     -old-binary "$old_binary" "$@"
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,27 +18,26 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 
-	"lengthwise/internal/admin"
-	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/config"
+	"lengthwise/internal/tools/bench"
 	"lengthwise/internal/tools/devcluster"
 )
 
 // checkpointDuration is long enough for every replica to move its first results from the log to the state.
-const checkpointDuration = 30 * time.Second
+const checkpointDuration = 20 * time.Second
+
+// upgradeGrace is the time that the manual gives the replicas to exit before an upgrade.
+const upgradeGrace = time.Second
 
 // resultReaderCount is the number of concurrent reads of stored results.
 const resultReaderCount = 8
 
-const crashInUpgradeName = "kill-leader-in-upgrade"
+var oldBinary = flag.String("old-binary", "", "run only the upgrade, from this executable of the previous release")
 
-var oldBinary = flag.String("old-binary", "", "run only the rolling upgrade, from this older lengthwise executable")
-
-// TestRollingUpgrade replaces one replica after another under load, with a crash halfway. It then rolls a majority
-// back, upgrades it again and finalizes. At the end every replica restarts, and must still return each result that
-// was completed before the finalization. Half of the sidecars are upgraded before the replicas and half after them,
-// so that each build of a replica meets each build of a sidecar.
-func TestRollingUpgrade(t *testing.T) {
+// TestUpgrade first upgrades one replica alone and rolls it back, and then restarts all replicas together with this
+// build, under load. If there are sidecars, half of them keep the previous release to the end, and so does a proxy. After
+// further crashes, every replica must still return each result that was completed before them.
+func TestUpgrade(t *testing.T) {
 	if *oldBinary == "" {
 		t.Skip("-old-binary is not set")
 	}
@@ -46,70 +46,80 @@ func TestRollingUpgrade(t *testing.T) {
 	h.requireNoError(err)
 	h.load.keepsDigests.Store(true)
 	stopArrivals := h.load.startBaseLoad()
+	if len(h.Sidecars) > 0 {
+		stopArrivals = h.addLoadThroughOldProxy(stopArrivals)
+	}
+	time.Sleep(checkpointDuration / 2)
+	upgradeOne := func(h *harness) repairFunc { return h.upgradeOneReplica(newBinary) }
+	h.runFault(faultKind{"upgrade-one", upgradeOne, crashStallTarget})
+	time.Sleep(checkpointDuration / 2)
 	h.load.startReportBurst()
-	h.upgradeSidecarsDuringCheckpoint(newBinary, h.Sidecars[:len(h.Sidecars)/2])
-	killLeader := targetGateways((*harness).selectLeader, (*harness).killGateways)
-	replaceBinary := func(name, binary string, gateways gatewaySet) {
-		for _, gateway := range gateways {
-			gateway.SetBinary(binary)
-			terminate := func(h *harness) repairFunc { return h.terminateGateways(gatewaySet{gateway}) }
-			h.runFault(faultKind{name, terminate, crashStallTarget})
-		}
+	time.Sleep(warmUpDuration)
+
+	for _, gateway := range h.Gateways {
+		gateway.SetBinary(newBinary)
 	}
-	gateways, half := selectRandom(h.random, h.Gateways, len(h.Gateways)), len(h.Gateways)/2
-	replaceBinary("upgrade", newBinary, gateways[:half])
-	versions := h.readVersions(gateways[0])
-	h.dispatchesEarly = versions.ClusterVersion < replication.ClusterVersion3
-	h.runFault(faultKind{crashInUpgradeName, killLeader, crashStallTarget})
-	if versions.ClusterVersion < versions.LatestClusterVersion {
-		output, err := h.finalizeUpgrade(newBinary, gateways[0])
-		if err == nil || !strings.Contains(output, "upgrade it") {
-			t.Fatalf("expected a refusal that names an old replica, actual %q", output)
+	h.runFault(faultKind{name: "upgrade", inject: targetGateways((*harness).selectAll, (*harness).stopGatewaysTogether)})
+	h.runFault(faultKind{"kill-leader", targetGateways((*harness).selectLeader, (*harness).killGateways), crashStallTarget})
+	if sidecars := h.Sidecars[:len(h.Sidecars)/2]; len(sidecars) > 0 {
+		for _, sidecar := range sidecars {
+			sidecar.SetBinary(newBinary)
+			terminate := func(h *harness) repairFunc { return h.terminateSidecars([]*devcluster.Sidecar{sidecar}) }
+			h.runFault(faultKind{"sidecar-terminate", terminate, crashStallTarget})
 		}
-	}
-	replaceBinary("upgrade", newBinary, gateways[half:])
-	h.upgradeSidecarsDuringCheckpoint(newBinary, h.Sidecars[len(h.Sidecars)/2:])
-	replaceBinary("rollback", *oldBinary, gateways[:half+1])
-	h.checkStoredResults(gateways[:1])
-	replaceBinary("upgrade", newBinary, gateways[:half+1])
-	if output, err := h.finalizeUpgrade(newBinary, gateways[0]); err != nil {
-		t.Fatalf("finalize: %v: %s", err, output)
 	}
 	h.load.keepsDigests.Store(false)
-	h.runFault(faultKind{"kill-leader", killLeader, crashStallTarget})
 	h.runFault(faultKind{name: "kill-all", inject: targetGateways((*harness).selectAll, (*harness).killGateways)})
 	stopArrivals()
-	h.checkStoredResults(gateways)
+	h.checkStoredResults(h.Gateways)
 	h.load.runs.Wait()
 	h.checkHistories()
 }
 
-// upgradeSidecarsDuringCheckpoint takes at least checkpointDuration.
-func (h *harness) upgradeSidecarsDuringCheckpoint(binary string, sidecars []*devcluster.Sidecar) {
-	checkpointEnd := time.After(checkpointDuration)
-	time.Sleep(warmUpDuration)
-	for _, sidecar := range sidecars {
-		sidecar.SetBinary(binary)
-		terminate := func(h *harness) repairFunc { return h.terminateSidecars([]*devcluster.Sidecar{sidecar}) }
-		h.runFault(faultKind{"sidecar-terminate", terminate, crashStallTarget})
+// upgradeOneReplica requires that the replica waits for the others. Its repair starts the previous release on the data.
+func (h *harness) upgradeOneReplica(newBinary string) repairFunc {
+	gateway := h.Gateways[0]
+	gateway.Kill()
+	gateway.SetBinary(newBinary)
+	h.requireNoError(gateway.Start())
+	return func() {
+		h.waitUntil("the replica names the step", func() bool {
+			return strings.Contains(gateway.ReadLogTail(), "restart all replicas together")
+		})
+		h.requireNoError(gateway.Terminate(recoveryTimeout))
+		gateway.SetBinary(*oldBinary)
+		h.requireNoError(gateway.Start())
 	}
-	<-checkpointEnd
 }
 
-func (h *harness) readVersions(gateway *devcluster.Gateway) admin.Versions {
-	client, err := admin.NewClient(gateway.AdminURL, clusterSecret, nil)
-	h.requireNoError(err)
-	status, err := client.GetStatus(h.t.Context())
-	h.requireNoError(err)
-	h.logEvent("%s reports %+v", gateway.Name, status.Versions)
-	return status.Versions
+// addLoadThroughOldProxy adds a quarter of the base load. The result also calls stopArrivals.
+func (h *harness) addLoadThroughOldProxy(stopArrivals func()) func() {
+	const address = "127.0.0.1:8080" // The suite has its own network namespace.
+	command := exec.CommandContext(h.t.Context(), *oldBinary, "proxy", "--listen", address, "--url", h.Gateways[1].URL)
+	command.Env = append(os.Environ(), config.AllowPlaintextVariable+"=true")
+	command.Stderr = h.t.Output()
+	h.requireNoError(command.Start())
+	h.t.Cleanup(func() { _ = command.Wait() }) // The end of the test kills it.
+	h.waitUntil("the proxy is ready", func() bool { return h.countReadyReplicas([]string{"http://" + address}) == 1 })
+	stopProxyArrivals := h.load.startSteadyLoad(func(options *bench.Options) {
+		options.URLs, options.Workload.LoadFactor = []string{"http://" + address}, options.Workload.LoadFactor/4
+		// The proxy cancels a keyless request whose client leaves, and sends nothing while it finds another replica.
+		options.KeylessShare, options.DisconnectShare, options.SilenceTimeout = 1, 0, retryTimeout
+	})
+	return func() {
+		stopArrivals()
+		stopProxyArrivals()
+	}
 }
 
-func (h *harness) finalizeUpgrade(binary string, gateway *devcluster.Gateway) (string, error) {
-	command := exec.CommandContext(h.t.Context(), binary, "upgrade", "finalize", "--admin", gateway.AdminURL)
-	command.Env = append(os.Environ(), config.ClusterSecretVariable+"="+clusterSecret, config.AllowPlaintextVariable+"=true")
-	output, err := command.CombinedOutput()
-	return string(output), err
+// stopGatewaysTogether sends SIGTERM to all targets at once, and SIGKILL after upgradeGrace.
+func (h *harness) stopGatewaysTogether(targets gatewaySet) repairFunc {
+	var stops sync.WaitGroup
+	for _, gateway := range targets {
+		stops.Go(func() { _ = gateway.Terminate(upgradeGrace) }) // The error reports the SIGKILL.
+	}
+	stops.Wait()
+	return func() { startProcesses(h, targets) }
 }
 
 func (h *harness) checkStoredResults(gateways gatewaySet) {

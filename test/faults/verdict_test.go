@@ -54,11 +54,17 @@ type verdict struct {
 	refusalCounts map[string]int
 }
 
+func (h *harness) readAttempts() []simserver.AttemptRecord {
+	records, err := h.ReadAttempts()
+	h.requireNoError(err)
+	return records
+}
+
 func (h *harness) checkHistories() {
 	var attempts checker.AttemptIndex
 	v, records := newVerdict(h), h.readAttempts()
-	if err := lateattempt.Check(records, lateAttemptTolerance, h.couldDelayAttempts); err != nil && *oldBinary == "" {
-		h.t.Error(err) // The previous releases do not check an attempt's age.
+	if err := lateattempt.Check(records, lateAttemptTolerance, h.couldDelayAttempts); err != nil {
+		h.t.Error(err)
 	}
 	for _, record := range records {
 		attempts.AddRecord(record)
@@ -192,12 +198,9 @@ func isPinned(request *history.Request) bool {
 }
 
 // isPlannedStop reports whether the request ended during a SIGTERM that had to let it complete.
-// A sidecar of an earlier release waits for only 25 s, which a report can exceed.
 func (v *verdict) isPlannedStop(request *history.Request) bool {
 	figures := v.findFigures(request.Clients[0].EndTime)
-	isShort := report.ClassifyLength(int(request.OutputTokenCount)) == report.ClassShort
-	return figures == v.figures["terminate-cell"] ||
-		figures == v.figures["sidecar-terminate"] && (isShort || *oldBinary == "")
+	return figures == v.figures["terminate-cell"] || figures == v.figures["sidecar-terminate"]
 }
 
 func (v *verdict) convertOffset(offset int64) time.Time {

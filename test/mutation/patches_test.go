@@ -9,12 +9,12 @@ func insertBefore(path, anchor, code string) patch { return patch{path, anchor, 
 
 // idBeforeCommit makes a shard leader apply and confirm an acceptance when it proposes it.
 var idBeforeCommit = []patch{
-	insertBefore("internal/executor/job_log.go", `return leader.commit(leader.ctx, &request.Record{`, `
-		if record := (&request.Record{Operation: &request.Record_Accept{Accept: accept}}); record != nil {
+	insertBefore("internal/executor/job_log.go", `if err := leader.commit(leader.ctx, record, job.getReader()); err != nil {`, `
+		if record != nil {
 			leader.state.ApplyUncommitted(record, func() {
 				leader.proposer.addRecords([]*request.Record{record}, job.getReader(), urgent, func() {})
 			})
-			return nil
+			return job.resumeAfterAcceptance(accept, proposalTime)
 		}`),
 	{path: "internal/cluster/store/mutant.go", replacement: `package store
 		import ("sync"; "time"; "lengthwise/internal/request")
@@ -34,21 +34,23 @@ const fragmentProposal = `fragment := request.Fragment{`
 // tokenBeforeCommit makes a shard leader show its own clients each token when it proposes it.
 var tokenBeforeCommit = []patch{
 	insertBefore("internal/executor/job_attempt.go", fragmentProposal, `attempt.publishUncommitted(update.Events)`),
-	{"internal/executor/readers.go", `*clientSubscription) Read(`, `*clientSubscription) readCommitted(`},
+	{"internal/router/readers.go", `*clientSubscription) Read(`, `*clientSubscription) readCommitted(`},
 	{path: "internal/executor/mutant.go", replacement: `package executor
 		import ("slices"; "sync"; "lengthwise/internal/request")
-		var outputsByAttempt, outputsByID sync.Map
+		var outputsByAttempt, OutputsByID sync.Map
 		func (attempt *followedAttempt) publishUncommitted(events request.Output) {
 			view, _ := attempt.subscription.Read()
 			previous, _ := outputsByAttempt.LoadOrStore(attempt, view.Output)
 			output := slices.Concat(previous.(request.Output), events)
 			outputsByAttempt.Store(attempt, output)
-			outputsByID.Store(attempt.job.id, output)
+			OutputsByID.Store(attempt.job.id, output)
 			attempt.job.leader.state.WakeSubscribers()
-		}
+		}`},
+	{path: "internal/router/mutant.go", replacement: `package router
+		import ("lengthwise/internal/executor"; "lengthwise/internal/request")
 		func (subscription *clientSubscription) Read() (request.View, error) {
 			view, err := subscription.readCommitted()
-			if output, ok := outputsByID.Load(subscription.id); ok && len(output.(request.Output)) > len(view.Output) {
+			if output, ok := executor.OutputsByID.Load(subscription.id); ok && len(output.(request.Output)) > len(view.Output) {
 				view.Output = output.(request.Output)
 			}
 			return view, err
@@ -57,7 +59,7 @@ var tokenBeforeCommit = []patch{
 
 // noDeduplication ignores idempotency keys.
 var noDeduplication = []patch{
-	insertBefore("internal/executor/client.go", `if idempotencyKey == "" {`, `idempotencyKey = ""`),
+	insertBefore("internal/router/submitter.go", `if idempotencyKey == "" {`, `idempotencyKey = ""`),
 }
 
 // staleAttempts also proposes a continuation's tokens as the previous attempt's. Fencing keeps those out of the reply.

@@ -6,19 +6,26 @@ package mutation
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"lengthwise/internal/testing/testutil"
 )
 
-var runsMutants = flag.Bool("mutate", false, "build a mutant for each safety rule and require that its test fails")
+var (
+	runsMutants    = flag.Bool("mutate", false, "build a mutant for each safety rule and require that its test fails")
+	mutantRunCount = flag.Int("mutant-runs", 1, "with -mutate: runs of each mutant, all of which must fail")
+)
 
 // rule is one entry of a file in the directory rules.
 type rule struct {
@@ -98,28 +105,62 @@ func TestMutantsFailTheirTests(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("requires -mutate")
 	}
-	runForEachRule(t, func(t *testing.T, current *rule) {
-		startTime := time.Now()
-		output, err := current.runTest(t, nil, 10*time.Minute)
-		if err != nil || !strings.Contains(output, "--- PASS: "+current.Test) {
-			t.Fatalf("expected %s to pass without the mutation, actual %v:\n%s", current.Test, err, output)
+	// Rules share the unmutated binary of their package, and the unmutated run of their test.
+	directory := t.TempDir()
+	var binaries onceMap[string]
+	var durations onceMap[time.Duration]
+	runUnmutated := func(t *testing.T, current *rule) (time.Duration, error) {
+		binary, err := binaries.compute(current.Package, func() (string, error) { return current.buildTest(t, directory, nil) })
+		if err != nil {
+			return 0, err
 		}
-		// A mutant that reaches its timeout counts as detected, so the timeout must exceed the unmutated duration.
-		timeout := max(2*time.Minute, 2*time.Since(startTime))
-		switch output, err = current.runTest(t, current.listPatches(), timeout); {
-		case !strings.Contains(output, "=== RUN   "+current.Test):
-			t.Errorf("the mutant did not run %s: %v\n%s", current.Test, err, output)
-		case err == nil:
-			t.Errorf("%s passes without the rule: %s", current.Test, current.Statement)
+		startTime := time.Now()
+		if output, err := current.runTest(t, binary, 10*time.Minute); err != nil || !strings.Contains(output, "--- PASS: "+current.Test) {
+			return 0, fmt.Errorf("expected %s to pass without the mutation, actual %w:\n%s", current.Test, err, output)
+		}
+		return time.Since(startTime), nil
+	}
+	runForEachRule(t, func(t *testing.T, current *rule) {
+		duration, err := durations.compute(current.Package+" "+current.Test, func() (time.Duration, error) { return runUnmutated(t, current) })
+		testutil.RequireNoError(t, err)
+		mutant, err := current.buildTest(t, t.TempDir(), current.listPatches())
+		testutil.RequireNoError(t, err)
+		for run := range *mutantRunCount {
+			// A mutant that reaches its timeout counts as detected, so the timeout must exceed the unmutated duration.
+			switch output, err := current.runTest(t, mutant, max(2*time.Minute, 2*duration)); {
+			case !strings.Contains(output, "=== RUN   "+current.Test):
+				t.Fatalf("the mutant did not run %s: %v\n%s", current.Test, err, output)
+			case err == nil:
+				t.Errorf("%s passes without the rule in run %d: %s", current.Test, run+1, current.Statement)
+			}
 		}
 	})
 }
 
-func (r *rule) runTest(t *testing.T, patches []patch, timeout time.Duration) (output string, err error) {
-	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(r.Test), "/", "$/^") + "$"
-	command := exec.CommandContext(t.Context(), "go", "test", "-v", "-count=1", "-vet=off", "-timeout="+timeout.String(),
-		"-overlay", writeOverlay(t, patches), "-run", pattern, "./"+r.Package)
+// onceMap computes the result for each key once. Its zero value is empty.
+type onceMap[Value any] struct{ functions sync.Map }
+
+func (results *onceMap[Value]) compute(key string, function func() (Value, error)) (Value, error) {
+	stored, _ := results.functions.LoadOrStore(key, sync.OnceValues(function))
+	return stored.(func() (Value, error))()
+}
+
+// buildTest writes the test binary of the rule's package to directory, and returns its path.
+func (r *rule) buildTest(t *testing.T, directory string, patches []patch) (string, error) {
+	binary := filepath.Join(directory, strings.ReplaceAll(r.Package, "/", "_")+".test")
+	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w",
+		"-overlay", writeOverlay(t, patches), "-o", binary, "./"+r.Package)
 	command.Dir = moduleDirectory
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the tests of %s: %w\n%s", r.Package, err, output)
+	}
+	return binary, nil
+}
+
+func (r *rule) runTest(t *testing.T, binary string, timeout time.Duration) (output string, err error) {
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(r.Test), "/", "$/^") + "$"
+	command := exec.CommandContext(t.Context(), binary, "-test.v", "-test.paniconexit0", "-test.timeout="+timeout.String(), "-test.run", pattern)
+	command.Dir = filepath.Join(moduleDirectory, r.Package)
 	combined, err := command.CombinedOutput()
 	return string(combined), err
 }

@@ -11,7 +11,7 @@ import (
 	"lengthwise/internal/tools/devcluster"
 )
 
-// TestBackupRunbook follows docs/backup.md.
+// TestBackupRunbook follows docs/backup.md for the copy of a stopped replica's directory.
 func TestBackupRunbook(t *testing.T) {
 	f := startFixture(t, devcluster.Options{EditConfig: func(generated *config.Config) { generated.ShardCount = 4 }})
 	first, backupDirectory := f.Gateways[0], filepath.Join(t.TempDir(), "backup")

@@ -53,12 +53,16 @@ func startFixture(t *testing.T, options devcluster.Options) fixture {
 
 // tryCommand runs lengthwise against the first gateway. Its error holds the standard error stream.
 func (f fixture) tryCommand(arguments ...string) (string, error) {
+	return f.tryCommandWithInput(nil, arguments...)
+}
+
+func (f fixture) tryCommandWithInput(input io.Reader, arguments ...string) (string, error) {
 	binary, err := devcluster.FindBinary()
 	testutil.RequireNoError(f.t, err)
 	command := exec.CommandContext(f.t.Context(), binary, arguments...)
 	command.Env = append(os.Environ(), "LENGTHWISE_ADMIN="+f.Gateways[0].AdminURL, config.ClusterSecretVariable+"="+clusterSecret)
 	var errorOutput bytes.Buffer
-	command.Stderr = &errorOutput
+	command.Stdin, command.Stderr = input, &errorOutput
 	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("%w: %s", err, &errorOutput)

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,11 +71,32 @@ func (f fixture) startPrometheus() (countSeries func(query string) int) {
 	}
 }
 
+// isPartitionSelector reports whether only a cluster with partitions has the selector's metric.
+func isPartitionSelector(selector string) bool {
+	return strings.HasPrefix(selector, "lengthwise_partition_")
+}
+
+func TestPrometheusEvaluatesAlertsOfPartitions(t *testing.T) {
+	f := startFixture(t, devcluster.Options{
+		GatewayCount: 2, PartitionCount: 2, Environment: []string{config.ReadTokenVariable + "=" + readToken},
+	})
+	countSeries := f.startPrometheus()
+	for _, query := range selectorPattern.FindAllString(readMonitoringFile(t, "alerts.yml"), -1) {
+		if isPartitionSelector(query) {
+			testutil.WaitUntil(t, query+" has data", func() bool { return countSeries(query) > 0 })
+		}
+	}
+	const firing = `ALERTS{alertstate="firing",alertname="LengthwisePartitionDown"}`
+	testutil.WaitUntil(t, "PartitionDown is inactive", func() bool { return countSeries(firing) == 0 })
+	f.Gateways[1].Kill()
+	testutil.WaitUntil(t, "PartitionDown fires", func() bool { return countSeries(firing) == 1 })
+}
+
 func TestPrometheusEvaluatesDashboardAndAlerts(t *testing.T) {
 	f := startFixture(t, devcluster.Options{Environment: []string{config.ReadTokenVariable + "=" + readToken}})
 	stopAndCheck := f.startLoad(f.GetURLs())
 	countSeries := f.startPrometheus()
-	queries := selectorPattern.FindAllString(readMonitoringFile(t, "alerts.yml"), -1)
+	queries := slices.DeleteFunc(selectorPattern.FindAllString(readMonitoringFile(t, "alerts.yml"), -1), isPartitionSelector)
 	variables := strings.NewReplacer("$job", "lengthwise", "$model", ".*", "$__rate_interval", "1m")
 	panelQueries := gjson.Get(readMonitoringFile(t, "grafana-dashboard.json"), "panels.#.targets.#.expr|@flatten").Array()
 	if len(queries) == 0 || len(panelQueries) == 0 {

@@ -104,6 +104,6 @@ func TestProxyAbortsSilentStreamOfLargeBody(t *testing.T) {
 		if text, err := io.ReadAll(response.Body); err == nil {
 			violation = fmt.Errorf("silent stream %q was not aborted", text)
 		}
-		testutil.ExpectKnownBug(t, violation)
+		testutil.ExpectKnownBug(t, `was not aborted`, violation)
 	})
 }

@@ -227,6 +227,7 @@ func TestReadTokenChangesNothing(t *testing.T) {
 		"GET /metrics": http.StatusOK, "GET /admin/v1/status": http.StatusOK, "GET /admin/v1/settings": http.StatusOK,
 		"POST /admin/v1/settings": http.StatusForbidden, "POST /admin/v1/reload": http.StatusForbidden, "POST /admin/v1/replicas": http.StatusForbidden,
 		"DELETE /admin/v1/replicas/gw1": http.StatusForbidden, "GET /debug/pprof/heap": http.StatusForbidden,
+		"POST /admin/v1/replicas/gw1/backup": http.StatusForbidden,
 	} {
 		method, path, _ := strings.Cut(route, " ")
 		f.requireStatus(expected, f.sendRequest(method, gateway.AdminURL+path, readToken, "", nil))

@@ -64,7 +64,10 @@ func TestServersFileIsReloadedUnderLoad(t *testing.T) {
 	stopAndCheck := f.startLoad(f.GetURLs())
 
 	writeServers("- [unterminated")
-	testutil.WaitUntil(t, "every replica logs the invalid file", func() bool { return strings.Count(f.readLogs(), "server discovery failed") == len(f.Gateways) })
+	f.waitForPool("the status names the invalid file", func(pool admin.PoolStatus) bool {
+		return strings.Contains(pool.SourceError, path)
+	})
+	testutil.WaitUntil(t, "a replica logs it", func() bool { return strings.Contains(f.readLogs(), "server discovery failed") })
 	f.waitForNewAttempts(f.Servers[0])
 
 	writeServers(fmt.Sprintf("\ufeff- %s/\r\n", f.Servers[1].URL))

@@ -39,35 +39,41 @@ func TestSettingsApplyUnderLoadAndSurviveRestarts(t *testing.T) {
 	f.waitForPool("the file applies again", func(pool admin.PoolStatus) bool { return pool.Policy != "fcfs" && len(pool.Servers.URLs) == 2 })
 }
 
-// startQueuedRequest fills a pool of one slot with a long reply and returns a request that waits behind it.
-func startQueuedRequest(t *testing.T, scheduler config.Scheduler) (fixture, clientCall, <-chan response) {
+// startQueuedRequest fills a pool of one slot with a long reply, and has a background request accepted behind it.
+// The returned function waits for that request's completion.
+func startQueuedRequest(t *testing.T, scheduler config.Scheduler) (fixture, func()) {
 	f := startFixture(t, devcluster.Options{GatewayCount: 1, ServerCount: 1, SlotCount: 1, EditConfig: func(generated *config.Config) { generated.Scheduler = scheduler }})
 	testutil.RequireNoError(t, f.Servers[0].SetFaults(t.Context(), throttled))
 	f.startCall(f.Gateways[0], clientCall{tokenCount: 3000, headers: map[string]string{"Idempotency-Key": "running"}})
 	testutil.WaitUntil(t, "the slot is busy", func() bool { return f.getServerStatus(f.Servers[0]).RunningCount == 1 })
-	queued := clientCall{headers: map[string]string{"Idempotency-Key": "queued"}}
-	result := f.startCall(f.Gateways[0], queued)
+	body := `{"model":"sim","background":true,"max_output_tokens":16,"input":"a"}`
+	queued := f.requireStatus(http.StatusOK, f.sendRequest(http.MethodPost, f.Gateways[0].URL+"/v1/responses", apiKey, body, nil))
 	f.waitForPool("one request is queued", func(pool admin.PoolStatus) bool { return pool.QueuedCount == 1 })
-	return f, queued, result
+	return f, func() {
+		testutil.WaitUntil(t, "the queued request completes", func() bool {
+			url := f.Gateways[0].URL + "/v1/requests/" + queued.header.Get("X-Request-Id")
+			return f.sendRequest(http.MethodGet, url, apiKey, "", nil).Get("status").Str == "completed"
+		})
+	}
 }
 
 func TestAcceptedRequestsSurviveSettingsChange(t *testing.T) {
 	t.Parallel()
 	t.Run("lower max_wait and a restart", func(t *testing.T) {
-		f, queued, _ := startQueuedRequest(t, config.Scheduler{Policy: "fcfs", MaxWait: 24 * time.Hour})
+		f, waitForCompletion := startQueuedRequest(t, config.Scheduler{Policy: "fcfs", MaxWait: 24 * time.Hour})
 		f.runCommand("settings", "set", "max_wait=100ms")
 		f.requireStatus(http.StatusTooManyRequests, f.sendCall(f.Gateways[0], clientCall{}))
 		time.Sleep(200 * time.Millisecond)
 		f.Gateways[0].Kill()
 		testutil.RequireNoError(t, f.StartGateways(t.Context()))
 		testutil.RequireNoError(t, f.Servers[0].SetFaults(t.Context(), simserver.Faults{}))
-		f.requireStatus(http.StatusOK, f.sendCall(f.Gateways[0], queued))
+		waitForCompletion()
 	})
 	t.Run("policy without preemption", func(t *testing.T) {
 		// The running reply keeps its slot for twice the release delay.
-		f, _, result := startQueuedRequest(t, config.Scheduler{MaxWait: 12 * time.Second, QuantumTokenCount: 128, ReleaseDelay: 2 * time.Second})
+		f, waitForCompletion := startQueuedRequest(t, config.Scheduler{MaxWait: 12 * time.Second, QuantumTokenCount: 128, ReleaseDelay: 2 * time.Second})
 		f.runCommand("settings", "set", "policy=fcfs")
-		f.requireStatus(http.StatusOK, <-result)
+		waitForCompletion()
 	})
 }
 

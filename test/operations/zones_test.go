@@ -25,7 +25,7 @@ func TestStatusReportsZonesLeadersAndVersion(t *testing.T) {
 		expectText(t, replicaSentence, output)
 		expectText(t, slotSentence, output)
 	}
-	expectText(t, "The cluster version is 4.", f.runCommand("upgrade", "finalize"))
+	expectText(t, "The cluster version is 5.", f.runCommand("upgrade", "finalize"))
 	testutil.WaitUntil(t, "every shard has a leader", func() bool {
 		status, ledShardCount := f.getStatus(f.Gateways[0]), 0
 		for _, replica := range status.Replicas {

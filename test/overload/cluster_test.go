@@ -4,66 +4,39 @@
 package overload
 
 import (
+	"cmp"
 	"flag"
 	"os"
-	"strconv"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"lengthwise/internal/testing/devclustertest"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
 )
 
-const (
-	replicaCoreCount = 2
-	// minCoreCount leaves the load generator and the servers enough CPU to outrun the replicas.
-	minCoreCount = 4
+var (
+	gatewayBinary = flag.String("gateway-binary", "", "run the replicas from this executable instead of this build")
+	usesDisk      = flag.Bool("disk", false, "keep the data of the CPU tests on the disk instead of in /dev/shm")
 )
-
-var gatewayBinary = flag.String("gateway-binary", "", "run the replicas from this executable instead of this build")
 
 // startCluster starts three replicas.
 func startCluster(t *testing.T, options devcluster.Options) *devcluster.Cluster {
-	options.GatewayBinary, options.Directory = *gatewayBinary, t.TempDir()
-	cluster, err := devcluster.Start(t.Context(), options)
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() {
-		for _, gateway := range cluster.Gateways {
-			if t.Failed() {
-				t.Logf("log of %s:\n%s", gateway.Name, gateway.ReadLogTail())
-			}
-		}
-		testutil.RequireNoError(t, cluster.Close())
-	})
-	return cluster
+	options.GatewayBinary, options.Directory = *gatewayBinary, cmp.Or(options.Directory, t.TempDir())
+	return devclustertest.StartCluster(t, options)
 }
 
-// reserveReplicaCores moves this process, and so its children, off the cores that it returns, until the test ends.
-func reserveReplicaCores(t *testing.T) (replicaCores unix.CPUSet) {
-	var allCores unix.CPUSet
-	testutil.RequireNoError(t, unix.SchedGetaffinity(0, &allCores))
-	if allCores.Count() < minCoreCount {
-		t.Skipf("core count=%d, expected at least %d", allCores.Count(), minCoreCount)
+// createMemoryDirectory returns a temporary directory on tmpfs, or "" if that lacks the space. All replicas would share
+// one disk, where the writes of any other process can stall a sync for longer than maxNormalWait.
+func createMemoryDirectory(t *testing.T) string {
+	const parent, minFreeBytes = "/dev/shm", 4 << 30
+	var status unix.Statfs_t
+	if *usesDisk || unix.Statfs(parent, &status) != nil || status.Bavail*uint64(status.Bsize) < minFreeBytes {
+		return ""
 	}
-	otherCores := allCores
-	for core := 0; replicaCores.Count() < replicaCoreCount; core++ {
-		if allCores.IsSet(core) {
-			replicaCores.Set(core)
-			otherCores.Clear(core)
-		}
-	}
-	setProcessAffinity(t, &otherCores)
-	t.Cleanup(func() { setProcessAffinity(t, &allCores) })
-	return replicaCores
-}
-
-func setProcessAffinity(t *testing.T, cores *unix.CPUSet) {
-	threads, err := os.ReadDir("/proc/self/task")
+	directory, err := os.MkdirTemp(parent, "lengthwise-overload-")
 	testutil.RequireNoError(t, err)
-	for _, thread := range threads {
-		threadID, err := strconv.Atoi(thread.Name())
-		testutil.RequireNoError(t, err)
-		_ = unix.SchedSetaffinity(threadID, cores) // It fails only for a thread that has exited.
-	}
+	t.Cleanup(func() { testutil.RequireNoError(t, os.RemoveAll(directory)) })
+	return directory
 }

@@ -112,7 +112,7 @@ var (
 		"/v1/responses", `{"model":"sim","background":true,"input":"Hi","metadata":{"a":"%s"},%s}`,
 	}
 	slowServerOptions = devcluster.Options{
-		ServerCount: 2, SlotCount: slotCount,
+		ServerCount: 2, SlotCount: 1024,
 		ServerArguments: []string{"--input-token-cost", "1ns", "--output-token-cost", "100ms"},
 	}
 )

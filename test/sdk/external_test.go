@@ -3,11 +3,15 @@
 package sdk
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"lengthwise/internal/config"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simtext"
 )
@@ -79,3 +83,32 @@ func TestNodeAnthropicAndVercelSDKs(t *testing.T) {
 func TestNodeExample(t *testing.T) {
 	verifyExample(t, getNodePath(t), installNodeScript(t, "../../examples/node/resume.mjs"))
 }
+
+func runScript(t *testing.T, arguments ...string) {
+	ctx, cluster := startCluster(t)
+	command := buildClientCommand(ctx, t, cluster, arguments...)
+	command.Stdout = command.Stderr
+	testutil.RequireNoError(t, command.Run())
+}
+
+func runApplicationScript(t *testing.T, retention config.Retention, arguments ...string) {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	cluster := startApplicationCluster(t, retention)
+	command := buildClientCommand(ctx, t, cluster.Cluster, arguments...)
+	command.Env, command.Stdout = append(command.Env, "ENTRY_URLS="+strings.Join(cluster.urls, ",")), command.Stderr
+	testutil.RequireNoError(t, command.Run())
+}
+
+func TestPythonApplicationFeatures(t *testing.T) {
+	runApplicationScript(t, config.Retention{}, getPythonPath(t), "applications.py")
+}
+
+func TestNodeConversationOutlastsResults(t *testing.T) {
+	retention := config.Retention{Results: 2 * time.Second, Responses: time.Hour}
+	runApplicationScript(t, retention, getNodePath(t), installNodeScript(t, "conversation.mjs"))
+}
+
+func TestPythonBatchAPI(t *testing.T) { runScript(t, getPythonPath(t), "batch.py") }
+
+func TestNodeBatchAPI(t *testing.T) { runScript(t, getNodePath(t), installNodeScript(t, "batch.mjs")) }

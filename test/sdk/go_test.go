@@ -48,6 +48,7 @@ func TestGoSDK(t *testing.T) {
 	t.Run("choices and logprobs", s.testChoices)
 	t.Run("tool calls", s.testToolCalls)
 	t.Run("background response", s.testBackgroundResponse)
+	t.Run("batch", s.testBatch)
 	t.Run("gateway crash", s.testGatewayCrash)
 }
 

@@ -82,6 +82,12 @@ func startProxiedCluster(t *testing.T) *proxiedCluster {
 		started.links = append(started.links, startLink(t, url))
 		urls = append(urls, started.links[len(urls)].url)
 	}
+	started.url = startProxy(t, urls)
+	return started
+}
+
+// startProxy returns the URL of a `lengthwise proxy`.
+func startProxy(t *testing.T, urls []string) string {
 	binary, err := devcluster.FindBinary()
 	testutil.RequireNoError(t, err)
 	// With discovery, the proxy would go around a link that is cut.
@@ -97,8 +103,7 @@ func startProxiedCluster(t *testing.T) *proxiedCluster {
 	})
 	line, err := bufio.NewReader(output).ReadString('\n')
 	testutil.RequireNoError(t, err)
-	started.url = strings.TrimSpace(line)
-	return started
+	return strings.TrimSpace(line)
 }
 
 func (cluster *proxiedCluster) getProxyStatus() (status proxy.Status) {

@@ -1,37 +1,24 @@
 package simulation
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simserver"
 )
 
-// checkCompletedOrRefused sends a short request, and returns an error if it ends in one of knownCodes.
-// Any other answer than 200 or 429 fails the test.
-func (c *cluster) checkCompletedOrRefused(prompt string, knownCodes ...string) error {
-	reply, err := c.sendCall(c.replicas[0].buildChatCall(prompt, `"max_tokens":10,`), 10*time.Minute)
-	if !c.checkNoError(err) || reply.statusCode == http.StatusOK || reply.statusCode == http.StatusTooManyRequests {
-		return nil
-	}
-	code := gjson.GetBytes(reply.body, "error.code").Str
-	if !slices.Contains(knownCodes, code) {
-		c.t.Errorf("code=%q, expected one of %q", code, knownCodes)
-	}
-	return fmt.Errorf("status=%d code=%s, expected 200 or 429", reply.statusCode, code)
-}
-
 // Prefills go from 0.3 s to 3 s once the requests are queued.
 func TestQueueSurvivesSlowdownOfPrefills(t *testing.T) {
+	expectQueueToSurviveSlowdownOfPrefills(t, "")
+	expectQueueToSurviveSlowdownOfPrefills(t, streamField)
+}
+
+func expectQueueToSurviveSlowdownOfPrefills(t *testing.T, fields string) {
 	runConfiguredScript(t, 1, func(*cluster) {}, func(c *cluster) {
 		var slowdownFactor atomic.Int64
 		slowdownFactor.Store(1)
@@ -44,20 +31,34 @@ func TestQueueSurvivesSlowdownOfPrefills(t *testing.T) {
 		for range 10 {
 			c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
 		}
-		violations := make([]error, 20)
-		for index := range violations {
-			c.clients.Go(func() { violations[index] = c.checkCompletedOrRefused(fmt.Sprint(index), "start_timeout") })
+		for index := range 20 {
+			c.clients.Go(func() { c.checkNoError(c.checkCompletedOrRefused(fmt.Sprint(index), fields)) })
 		}
 		time.Sleep(200 * time.Millisecond)
 		slowdownFactor.Store(10)
 		c.clients.Wait()
-		testutil.ExpectKnownBug(c.t, cmp.Or(violations...))
 	})
 }
 
-// The request is accepted while both replies are text. Before their quanta end, they turn to reasoning that this pool
+// The requests arrive while both replies are text. Before their quanta end, they turn to reasoning that this pool
 // cannot continue.
 func TestQueueSurvivesRepliesThatBecomePinned(t *testing.T) {
+	runWithRepliesThatBecomePinned(t, func(c *cluster) {
+		time.Sleep(1800 * time.Millisecond)
+		c.clients.Go(func() { c.checkNoError(c.checkCompletedOrRefused("d", streamField)) })
+		c.checkNoError(c.checkCompletedOrRefused("c", ""))
+		c.clients.Wait()
+	})
+}
+
+// The stream has been accepted for its keep-alives when that happens.
+func TestAcceptedStreamSurvivesRepliesThatBecomePinned(t *testing.T) {
+	runWithRepliesThatBecomePinned(t, func(c *cluster) {
+		testutil.ExpectKnownBug(c.t, `start_timeout`, c.checkCompletedOrRefused("c", streamField))
+	})
+}
+
+func runWithRepliesThatBecomePinned(t *testing.T, script func(c *cluster)) {
 	configure := func(c *cluster) { c.config.Pools[0].Scheduler.QuantumTokenCount = 100 }
 	runConfiguredScript(t, 1, configure, func(c *cluster) {
 		c.servers[0].replaceProcess(func(writer http.ResponseWriter, _ []byte) {
@@ -73,8 +74,7 @@ func TestQueueSurvivesRepliesThatBecomePinned(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		c.submitReply("a", "", 600)
 		c.submitReply("b", "", 600)
-		time.Sleep(1800 * time.Millisecond)
-		testutil.ExpectKnownBug(c.t, c.checkCompletedOrRefused("c", "start_timeout"))
+		script(c)
 	})
 }
 
@@ -94,7 +94,9 @@ func TestPoolThatBeginsToFailAcceptsNoRequest(t *testing.T) {
 				c.setFaultsOfAllServers(testCase.faults)
 				c.submitReply("a", "", 5)
 				time.Sleep(testCase.delay)
-				testutil.ExpectKnownBug(c.t, c.checkCompletedOrRefused("b", "start_timeout", "attempts_exhausted"))
+				c.clients.Go(func() { c.checkNoError(c.checkCompletedOrRefused("c", streamField)) })
+				c.checkNoError(c.checkCompletedOrRefused("b", ""))
+				c.clients.Wait()
 			})
 		})
 	}

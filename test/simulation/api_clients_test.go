@@ -79,12 +79,12 @@ func (c *cluster) startAPIStreams(seed uint64) {
 		stream.nonce = xxhash.Sum64String(prompt)
 		stream.body = fmt.Sprintf(`{"model":"sim","stream":true,`+api.bodyFormat+`}`, prompt)
 		c.apiStreams.streams = append(c.apiStreams.streams, stream)
-		for index, replicaIndex := range random.Perm(len(c.replicas))[:clientsPerStream] {
+		for index, replicaIndex := range random.Perm(len(c.listEntries()))[:min(clientsPerStream, len(c.listEntries()))] {
 			reader, readerRandom := &streamReader{cluster: c}, newRandom(random.Uint64())
 			stream.readers = append(stream.readers, reader)
 			c.clients.Go(func() {
 				time.Sleep(time.Until(stream.startTime))
-				c.checkNoError(reader.followStream(stream, c.replicas[replicaIndex], readerRandom))
+				c.checkNoError(reader.followStream(stream, c.listEntries()[replicaIndex], readerRandom))
 				if index == 0 && reader.requestID != "" {
 					c.apiStreams.addFinishedID(reader.requestID)
 				}
@@ -138,7 +138,7 @@ func (reader *streamReader) followStream(stream *apiStream, target *replica, ran
 		case time.Now().After(deadline):
 			return fmt.Errorf("%s with key=%s has not ended after %s: %w", stream.api.path, stream.key, pinnedDrainTimeout, err)
 		}
-		target = drawElement(random, c.replicas...)
+		target = drawElement(random, c.listEntries()...)
 	}
 	return nil
 }

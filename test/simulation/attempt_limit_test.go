@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simserver"
 )
@@ -121,7 +120,7 @@ func TestRequestLeavesCellWhoseOnlySuitableServerFails(t *testing.T) {
 		hasSuitableServer := map[int]bool{}
 		for index, s := range c.servers {
 			s.contextLength = 400
-			if cellIndex := cell.FindServerCell(c.config.Pools[0].Servers[index].URL, 2); !hasSuitableServer[cellIndex] {
+			if cellIndex := c.findCell(c.servers[index]); !hasSuitableServer[cellIndex] {
 				hasSuitableServer[cellIndex], s.contextLength = true, 4096
 			}
 		}
@@ -131,10 +130,7 @@ func TestRequestLeavesCellWhoseOnlySuitableServerFails(t *testing.T) {
 		id := c.submitAndDisconnect(strings.Repeat(" abc", 600), 200, "a")
 		time.Sleep(time.Second)
 		c.requireNoError(c.findBusiestServer().process.SetFaults(simserver.Faults{CutAfterTokenCount: 1}))
-		var violation error
-		if actual := c.waitForResult(c.replicas[0], id).Get("[status,error.code]").Raw; actual != `["completed"]` {
-			violation = fmt.Errorf("state=%s, expected completed", actual)
-		}
-		testutil.ExpectKnownBug(c.t, violation)
+		actual := c.waitForResult(c.replicas[0], id).Get("[status,error.code]").Raw
+		testutil.ExpectEqual(t, "state", `["completed"]`, actual)
 	})
 }

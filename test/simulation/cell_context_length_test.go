@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simserver"
 	"lengthwise/internal/tools/simtext"
@@ -46,7 +45,7 @@ func TestRequestLeavesCellWithoutSuitableServer(t *testing.T) {
 			for index, s := range c.servers {
 				configured := &c.config.Pools[0].Servers[index]
 				s.contextLength = 400
-				if cellIndex := cell.FindServerCell(configured.URL, 2); !hasSuitableServer[cellIndex] {
+				if cellIndex := c.findCell(s); !hasSuitableServer[cellIndex] {
 					hasSuitableServer[cellIndex], s.contextLength = true, 4096
 				} else {
 					configured.Slots = 1
@@ -83,7 +82,7 @@ func runBeforeLongCellStarts(t *testing.T, script func(c *cluster, longServer *s
 		c.SlotCount = 32
 		c.config = c.buildConfig()
 		for _, s := range c.servers {
-			if s.contextLength = 400; cell.FindServerCell(s.getPoolURL(), 2) == 1 {
+			if s.contextLength = 400; c.findCell(s) == 1 {
 				s.contextLength, longServers = 4096, append(longServers, s)
 			}
 		}
@@ -111,29 +110,23 @@ func TestPinnedStreamAwaitsCellOfUnknownContextLength(t *testing.T) {
 		}, 5*time.Minute)
 		c.requireNoError(err)
 		c.clients.Wait()
-		var violation error
 		if reply.statusCode != http.StatusTooManyRequests && !strings.Contains(string(reply.body), `"finish_reason":"stop"`) {
-			violation = fmt.Errorf("status=%d without finish_reason stop, expected the whole reply or 429", reply.statusCode)
+			t.Errorf("status=%d without finish_reason stop, expected the whole reply or 429", reply.statusCode)
 		}
-		testutil.ExpectKnownBug(c.t, violation)
 	})
 }
 
-// The short cell starts the replies. Its grants tell of no longer context.
-func TestReplyMovesToLongerContextThatItsGrantDidNotKnow(t *testing.T) {
+func TestUnstreamedReplyAwaitsCellWithLongerContext(t *testing.T) {
 	runBeforeLongCellStarts(t, func(c *cluster, longServer *server) {
-		var requestIDs []string
-		for index := range 4 {
-			requestIDs = append(requestIDs, c.submitReply(fmt.Sprint("key", index), "", 600))
+		var waits []func() gjson.Result
+		for nonce, fields := range []string{"", "", "", withSchema} {
+			waits = append(waits, c.startReply(c.replicas[0], replyCall{simtext.Reply{Nonce: uint64(nonce), TokenCount: 600}, fields}))
 		}
-		pinnedID := c.submitReply("pinned", `"response_format":{"type":"json_object"},`, 600)
-		time.Sleep(12 * time.Second)
+		time.Sleep(14 * time.Second)
 		longServer.startProcess()
-		for _, requestID := range requestIDs {
-			actual := c.waitForResult(c.replicas[0], requestID).Get("result.choices.0.finish_reason").Str
-			testutil.ExpectEqual(c.t, "finish reason", "stop", actual)
+		for _, waitForStatus := range waits {
+			testutil.ExpectEqual(t, "attempts", 2, waitForStatus().Get("attempt_count").Int())
 		}
-		c.expectState(pinnedID, `["failed",1,"server_lost"]`)
 	})
 }
 
@@ -169,7 +162,7 @@ func TestPinnedStreamAvoidsShortContextWhileCellCountChanges(t *testing.T) {
 	})
 }
 
-// A server fails together with the host of its cell, so the new cell awaits that server's length for a minute.
+// Servers fail together with the host of their cell.
 func TestEqualContextsDelayNoReplyAfterFailover(t *testing.T) {
 	configure := func(c *cluster) {
 		c.SlotCount, c.ShardCount = 32, 6

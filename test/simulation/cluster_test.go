@@ -44,6 +44,7 @@ type cluster struct {
 
 	replicas   []*replica
 	servers    []*server
+	frontends  []*frontendHost
 	partitions partitionSet
 	// processes includes crashed replicas that have not returned yet.
 	processes, clients sync.WaitGroup
@@ -56,8 +57,6 @@ type cluster struct {
 	// mayAwaitDeadMember and roundLinkDelay belong to the current round.
 	mayAwaitDeadMember bool
 	roundLinkDelay     time.Duration
-	// clusterVersion, if not 0, is the version at which the cluster is founded and stays.
-	clusterVersion uint64
 	// forcedMembers is the --force-members of the processes that start.
 	forcedMembers  []string
 	firstFaultTime atomic.Pointer[time.Time]
@@ -70,7 +69,9 @@ type cluster struct {
 	// lossPeriods holds the rounds in which a fault could end an attempt.
 	lossPeriods []checker.Interval
 	histories   []*history.History
-	faultCount  atomic.Int64
+	// frontendSecrets, if set, replaces frontendSecret for the processes that start or reload.
+	frontendSecrets atomic.Pointer[config.SecretPair]
+	faultCount      atomic.Int64
 }
 
 func newCluster(t *testing.T, settings settings, operations *operationLog) *cluster {
@@ -81,8 +82,11 @@ func newCluster(t *testing.T, settings settings, operations *operationLog) *clus
 	c.partitions.network = c.network
 	c.client = &http.Client{Transport: &http.Transport{DialContext: c.network.NewDialer(clientHost), DisableKeepAlives: true}}
 	c.attemptLog = simserver.NewAttemptLog(&c.attemptBuffer)
-	for index := range c.ReplicaCount {
+	for index := range c.ReplicaCount * max(1, c.PartitionCount) {
 		c.replicas = append(c.replicas, newReplica(c, fmt.Sprint("gw", index)))
+		if c.PartitionCount > 0 {
+			c.replicas[index].Partition = formatPartitionName(index / c.ReplicaCount)
+		}
 	}
 	for index := range c.ServerCount {
 		c.servers = append(c.servers, &server{cluster: c, name: fmt.Sprint("server", index)})
@@ -116,7 +120,7 @@ func (c *cluster) buildConfig() *config.Config {
 	pool := config.Pool{Model: simserver.DefaultModel, Slots: c.SlotCount, Continuation: "prefill"}
 	if c.Kinds != (workload.KindShares{}) {
 		if pool.ReasoningContinuation = "field"; c.Engine != simserver.EnginePlain {
-			pool.Continuation, pool.ReasoningContinuation = "auto", "auto"
+			pool.Continuation, pool.ReasoningContinuation = "probed", "auto"
 		}
 	}
 	pool.Scheduler.QuantumTokenCount = c.QuantumTokenCount
@@ -124,7 +128,10 @@ func (c *cluster) buildConfig() *config.Config {
 		pool.Servers = append(pool.Servers, config.Server{URL: s.getPoolURL()})
 	}
 	file := config.Config{Pools: []config.Pool{pool}, ShardCount: c.ShardCount, Streams: config.Streams{KeepAlive: time.Second}}
-	if c.ExpiresResults {
+	if c.AlwaysBatches {
+		file.Streams.Coalescing = config.CoalescingAlways
+	}
+	if file.Retention = c.Retention; c.ExpiresResults {
 		file.Retention.Results = shortRetention
 	}
 	for _, r := range c.replicas {
@@ -160,7 +167,20 @@ func (c *cluster) startAll() {
 	for _, r := range c.replicas {
 		r.startProcess()
 	}
+	c.foundCluster()
 	c.requireNoError(waitUntilSuccess(c.checkReady))
+}
+
+func (r *replica) buildInitCall() httpCall {
+	return httpCall{method: http.MethodPost, address: r.Admin, path: "/admin/v1/init", body: "{}"}
+}
+
+// foundCluster does what `lengthwise init` does, because the simulated hosts are not loopback.
+func (c *cluster) foundCluster() {
+	c.requireNoError(waitUntilSuccess(func() error {
+		_, err := c.fetchBody(c.replicas[0].buildInitCall(), callTimeout)
+		return err
+	}))
 }
 
 func (c *cluster) stopAll() {

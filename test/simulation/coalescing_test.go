@@ -24,7 +24,7 @@ func (r *replica) countOutputUpdates(id string) int {
 func TestLongReplyIsCoalescedOnlyUnderLoad(t *testing.T) {
 	runConfiguredScript(t, 16, func(c *cluster) { c.SlotCount = 16; c.config = c.buildConfig() }, func(c *cluster) {
 		id := c.submitAndDisconnect("a", 4000, "a")
-		time.Sleep(10 * time.Second) // The reply passes engine.CoalescingThreshold.
+		time.Sleep(10 * time.Second) // The reply passes engine.EarlyTokenCount.
 		testutil.ExpectInRange(t, "updates per second of the only stream", 20, 40, c.replicas[0].countOutputUpdates(id))
 
 		for index := range 200 {

@@ -67,7 +67,7 @@ func TestPromptOfOverHalfTheShorterContextFallsBack(t *testing.T) {
 	}
 	for _, serverCount := range []int{3, twoCellServerCount} {
 		runConfiguredScript(t, serverCount, configure, func(c *cluster) {
-			testutil.ExpectKnownBug(c.t, c.checkFittingRequestsComplete(600))
+			c.checkNoError(c.checkFittingRequestsComplete(600))
 		})
 	}
 }

@@ -64,19 +64,30 @@ func setUnderestimatedPrompts(maxInputTokenCount int) func(*cluster) {
 	}
 }
 
-func (c *cluster) checkRefusedWithoutLongestContext(promptTokenCount int) error {
+// expectSurvivalWithoutLongestContext sends prompts that only a server shows to need the context of one that is down.
+// They run if it returns within max_wait, and otherwise end in start_timeout. They are never rejected as too long.
+func (c *cluster) expectSurvivalWithoutLongestContext(promptTokenCount int) {
 	time.Sleep(3 * time.Second)
-	c.servers[0].killProcess()
-	time.Sleep(5 * time.Second)
 	for _, fields := range []string{"", `"response_format":{"type":"json_object"},`} {
-		reply, err := c.sendCall(c.replicas[0].buildChatCall(strings.Repeat(" abc", promptTokenCount), fields), time.Minute)
-		c.requireNoError(err)
-		testutil.ExpectEqual(c.t, "rejected as too long", false, reply.statusCode == http.StatusBadRequest)
-		if reply.statusCode != http.StatusTooManyRequests {
-			return fmt.Errorf("status=%d body=%s, expected 429", reply.statusCode, reply.body)
+		call := c.replicas[0].buildChatCall(strings.Repeat(" abc", promptTokenCount), fields)
+		for _, returnsInTime := range []bool{true, false} {
+			c.servers[0].killProcess()
+			time.Sleep(time.Minute)
+			expectedStatus, delay := http.StatusOK, 3*time.Second
+			if !returnsInTime {
+				expectedStatus, delay = http.StatusGatewayTimeout, 12*time.Second
+			}
+			c.clients.Go(func() {
+				time.Sleep(delay)
+				c.servers[0].startProcess()
+			})
+			reply, err := c.sendCall(call, 11*time.Second)
+			c.requireNoError(err)
+			testutil.ExpectEqual(c.t, "status", expectedStatus, reply.statusCode)
+			c.clients.Wait()
+			time.Sleep(5 * time.Second)
 		}
 	}
-	return nil
 }
 
 func TestUnderestimatedPromptSurvivesOutageOfLongestContext(t *testing.T) {
@@ -87,7 +98,7 @@ func TestUnderestimatedPromptSurvivesOutageOfLongestContext(t *testing.T) {
 			setUnderestimatedPrompts(500)(c)
 		}
 		runConfiguredScript(t, serverCount, configure, func(c *cluster) {
-			c.checkNoError(c.checkRefusedWithoutLongestContext(600))
+			c.expectSurvivalWithoutLongestContext(600)
 		})
 	}
 }
@@ -95,7 +106,33 @@ func TestUnderestimatedPromptSurvivesOutageOfLongestContext(t *testing.T) {
 // The prompt has four times its estimated size, as digits do with a tokenizer that gives each a token.
 func TestPromptOfOverTwiceItsEstimateSurvivesOutageOfLongestContext(t *testing.T) {
 	runConfiguredScript(t, 3, setUnderestimatedPrompts(250), func(c *cluster) {
-		testutil.ExpectKnownBug(c.t, c.checkRefusedWithoutLongestContext(300))
+		c.expectSurvivalWithoutLongestContext(300)
+	})
+}
+
+// A request that cannot start must be refused, and not accepted and then failed.
+func TestUnderestimatedPromptIsRefusedWithoutLongestContext(t *testing.T) {
+	runConfiguredScript(t, 3, setUnderestimatedPrompts(500), func(c *cluster) {
+		time.Sleep(3 * time.Second)
+		c.servers[0].killProcess()
+		time.Sleep(5 * time.Second)
+		reply, err := c.sendCall(c.replicas[0].buildChatCall(strings.Repeat(" abc", 600), ""), time.Minute)
+		c.requireNoError(err)
+		var violation error
+		if reply.statusCode != http.StatusTooManyRequests {
+			violation = fmt.Errorf("status=%d body=%s, expected 429", reply.statusCode, reply.body)
+		}
+		testutil.ExpectKnownBug(c.t, `status=504 .*start_timeout`, violation)
+	})
+}
+
+func TestRejectedPromptMakesItsLikeRefusedWithoutLongestContext(t *testing.T) {
+	runConfiguredScript(t, 3, setUnderestimatedPrompts(500), func(c *cluster) {
+		time.Sleep(3 * time.Second)
+		c.servers[0].killProcess()
+		time.Sleep(5 * time.Second)
+		counts := c.sendLongPrompts(20, time.Millisecond)
+		testutil.ExpectEqual(t, "refused requests", 19, counts[http.StatusTooManyRequests])
 	})
 }
 
@@ -160,21 +197,19 @@ func TestBurstOfLongPromptsFillsIdleServersWithShorterContext(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		c.sendLongPrompts(2, 0)
 		counts := c.sendLongPrompts(24, 50*time.Millisecond)
-		testutil.ExpectEqual(c.t, "served or refused", 24, counts[http.StatusOK]+counts[http.StatusTooManyRequests])
-		var violation error
-		if counts[http.StatusOK] < 24 {
-			violation = fmt.Errorf("counts by status are %v, expected 24 with status 200", counts)
-		}
-		testutil.ExpectKnownBug(c.t, violation)
+		testutil.ExpectEqual(c.t, "served requests", 24, counts[http.StatusOK])
 	})
 }
 
-func TestStartedReplyFallsBackToShorterContext(t *testing.T) {
+func TestStartedStreamWaitsForItsOwnContext(t *testing.T) {
 	runConfiguredScript(t, 3, setContextLengths(1200), func(c *cluster) {
 		time.Sleep(3 * time.Second)
 		id := c.submitAndDisconnect(strings.Repeat(" abc", 600), 200, "a")
 		time.Sleep(2 * time.Second)
 		c.servers[0].killProcess()
+		time.Sleep(10 * time.Second)
+		c.expectState(id, `["paused",1]`)
+		c.servers[0].startProcess()
 		time.Sleep(10 * time.Second)
 		c.expectState(id, `["completed",2]`)
 	})

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -21,10 +20,23 @@ func TestCancellationOnCutOffLeaderIsNoServerLoss(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		repair()
 		c.clients.Wait()
-		var violation error
 		if code := c.waitForResult(follower, id).Get("error.code").Str; code != "" && code != "cancelled" {
-			violation = fmt.Errorf("error code: expected cancelled or none, actual %s", code)
+			t.Errorf("error code: expected cancelled or none, actual %s", code)
 		}
-		testutil.ExpectKnownBug(t, violation)
+	})
+}
+
+func TestCommittedCancellationSurvivesLossOfLeader(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		id := c.submitReply("key", `"n":2,`, 400)
+		time.Sleep(time.Second)
+		leader.setPeerDelay(100 * time.Millisecond)
+		c.clients.Go(func() {
+			call := httpCall{method: http.MethodPost, address: leader.Listen, path: requestsPath + id + "/cancel"}
+			_, _ = c.sendCall(call, 5*time.Second)
+		})
+		time.Sleep(150 * time.Millisecond) // The followers have the cancellation, and the leader has no answer yet.
+		leader.killProcess(newRandom(1))
+		testutil.ExpectEqual(t, "error code", "cancelled", c.waitForResult(follower, id).Get("error.code").Str)
 	})
 }

@@ -1,8 +1,8 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -102,10 +102,10 @@ func TestReplyFinishesOnDrainedServerWithLongestContext(t *testing.T) {
 
 // runOnLongestContext passes a keyless reply of tokenCount tokens that runs on c.servers[0], whose context of 4096 tokens
 // exceeds the other server's 1000. disconnect closes the reply's stream.
-func runOnLongestContext(t *testing.T, clusterVersion uint64, tokenCount int, script func(c *cluster, id string, disconnect func())) {
+func runOnLongestContext(t *testing.T, tokenCount int, script func(c *cluster, id string, disconnect func())) {
 	configure := func(c *cluster) {
-		c.clusterVersion = clusterVersion
 		setContextLengths(1000)(c)
+		c.config.Pools[0].ResumeTimeout = time.Minute
 	}
 	runConfiguredScript(t, 2, configure, func(c *cluster) {
 		time.Sleep(3 * time.Second)
@@ -142,7 +142,7 @@ func TestReplyOnDrainedServerSurvivesRestartAndReconnect(t *testing.T) {
 	for name, trigger := range triggers {
 		for _, key := range []string{"drain_servers", "remove_servers"} {
 			t.Run(name+" after "+key, func(t *testing.T) {
-				runOnLongestContext(t, 0, 2000, func(c *cluster, id string, disconnect func()) {
+				runOnLongestContext(t, 2000, func(c *cluster, id string, disconnect func()) {
 					c.changeServer(key, c.servers[0])
 					time.Sleep(time.Second)
 					trigger(c, disconnect)
@@ -155,30 +155,33 @@ func TestReplyOnDrainedServerSurvivesRestartAndReconnect(t *testing.T) {
 }
 
 func TestReplyIsNotTruncatedAfterLossOfRemovedServer(t *testing.T) {
-	faults := map[string]func(c *cluster){
-		"server": func(c *cluster) { c.servers[0].killProcess() },
-		"leader": func(c *cluster) { c.findLeader().killProcess(newRandom(1)) },
+	const lostOutcome = `["failed","resume_timeout"]`
+	killLeader := func(c *cluster) { c.findLeader().killProcess(newRandom(1)) }
+	faults := map[string]struct {
+		inject func(c *cluster)
+		// expected is empty if the removed server must complete the reply.
+		expected string
+	}{
+		"server":            {func(c *cluster) { c.servers[0].killProcess() }, lostOutcome},
+		"leader and server": {func(c *cluster) { killLeader(c); c.servers[0].killProcess() }, lostOutcome},
+		"leader":            {killLeader, ""},
 	}
-	const lostOutcome = `["failed","server_lost"]`
 	cases := map[string]struct {
 		tokenCount int
 		delay      time.Duration
-		expected   string
-	}{
-		"fits":                  {600, time.Second, `["completed","stop"]`},
-		"fills":                 {2000, time.Second, lostOutcome},
-		"exceeds at its resume": {2000, 25 * time.Second, lostOutcome},
-	}
-	for faultName, injectFault := range faults {
+	}{"fits": {600, time.Second}, "fills": {2000, time.Second}, "exceeds at its resume": {2000, 25 * time.Second}}
+	for faultName, fault := range faults {
 		for name, testCase := range cases {
 			t.Run(faultName+" killed, reply "+name, func(t *testing.T) {
-				runOnLongestContext(t, 0, testCase.tokenCount, func(c *cluster, id string, _ func()) {
+				runOnLongestContext(t, testCase.tokenCount, func(c *cluster, id string, _ func()) {
 					c.changeServer("remove_servers", c.servers[0])
 					time.Sleep(testCase.delay)
-					injectFault(c)
+					fault.inject(c)
 					time.Sleep(5 * time.Second)
-					actual := c.waitForResult(c.replicas[0], id).Get("[status,error.code,result.choices.0.finish_reason]").Raw
-					testutil.ExpectEqual(t, "outcome", testCase.expected, actual)
+					actual := c.waitForResult(c.replicas[0], id).Get(
+						"[status,error.code,result.choices.0.finish_reason,result.usage.completion_tokens]").Raw
+					expected := cmp.Or(fault.expected, fmt.Sprintf(`["completed","stop",%d]`, testCase.tokenCount))
+					testutil.ExpectEqual(t, "outcome", expected, actual)
 				})
 			})
 		}
@@ -186,23 +189,10 @@ func TestReplyIsNotTruncatedAfterLossOfRemovedServer(t *testing.T) {
 }
 
 func TestReplyThatFillsContextOfRemovedServerCompletes(t *testing.T) {
-	runOnLongestContext(t, 0, 5000, func(c *cluster, id string, _ func()) {
+	runOnLongestContext(t, 5000, func(c *cluster, id string, _ func()) {
 		c.changeServer("remove_servers", c.servers[0])
 		time.Sleep(time.Minute)
 		actual := c.waitForResult(c.replicas[0], id).Get("[attempt_count,result.choices.0.finish_reason]").Raw
 		testutil.ExpectEqual(t, "attempt count and finish reason", `[1,"length"]`, actual)
-	})
-}
-
-func TestReplyIsNotTruncatedAfterLossOfUnrecordedContext(t *testing.T) {
-	runOnLongestContext(t, 3, 2000, func(c *cluster, id string, _ func()) {
-		c.changeServer("remove_servers", c.servers[0])
-		time.Sleep(time.Second)
-		c.servers[0].killProcess()
-		var violation error
-		if c.waitForResult(c.replicas[0], id).Get("result.choices.0.finish_reason").Str == "length" {
-			violation = errors.New("finish_reason=length at a context of 1000 tokens, expected server_lost")
-		}
-		testutil.ExpectKnownBug(t, violation)
 	})
 }

@@ -1,14 +1,11 @@
 package simulation
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
 	"time"
-
-	"lengthwise/internal/testing/testutil"
 )
 
 // llama.cpp answers an image for a text model with status 500. Large bodies stand in for those requests.
@@ -32,15 +29,13 @@ func TestFailingPromptsCauseNoRefusalOfOthers(t *testing.T) {
 				}
 			})
 		}
-		var violation error
 		for ; time.Now().Before(endTime); time.Sleep(1500 * time.Millisecond) {
 			reply, err := c.sendCall(c.replicas[0].buildChatCall("Hi", `"token_count":5,`), time.Minute)
 			c.requireNoError(err)
 			if reply.statusCode != http.StatusOK {
-				violation = fmt.Errorf("status=%d body=%s, expected 200", reply.statusCode, reply.body)
+				t.Errorf("status=%d body=%s, expected 200", reply.statusCode, reply.body)
 			}
 		}
 		clients.Wait()
-		testutil.ExpectKnownBug(c.t, violation)
 	})
 }

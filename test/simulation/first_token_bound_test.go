@@ -39,6 +39,6 @@ func TestRequestOnHungServerEndsSoonAfterMaxWait(t *testing.T) {
 		if status := gjson.GetBytes(body, "status").Str; status != "failed" {
 			violation = fmt.Errorf("status=%s without a token after 4 times max_wait, expected failed", status)
 		}
-		testutil.ExpectKnownBug(c.t, violation)
+		testutil.ExpectKnownBug(c.t, `status=running without a token`, violation)
 	})
 }

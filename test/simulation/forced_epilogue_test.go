@@ -92,10 +92,23 @@ func (c *cluster) forceMembers(survivors []*replica, names []string) {
 		for _, r := range survivors {
 			r.startProcess()
 		}
+		if c.forcedMembers == nil && len(survivors) > 1 {
+			c.requireWaitAndRelease(survivors)
+		}
 		for _, r := range survivors {
 			c.requireNoError(waitUntilSuccess(r.checkReady))
 		}
 	}
+}
+
+// requireWaitAndRelease applies to replicas that have restarted together while their files list stopped ones.
+func (c *cluster) requireWaitAndRelease(replicas []*replica) {
+	time.Sleep(5 * time.Second)
+	for _, r := range replicas {
+		c.expectReply(httpCall{address: r.Listen, path: "/readyz"}, http.StatusServiceUnavailable, "waiting for peers")
+	}
+	call := httpCall{method: http.MethodPost, address: replicas[0].Admin, path: "/admin/v1/release", body: "{}"}
+	c.expectReply(call, http.StatusOK, `"was_waiting":true}`)
 }
 
 // startShortRequests sends requests until endTime. The returned function waits for the last answer.

@@ -24,11 +24,17 @@ func checkRetryAvoidsFaultyServer(t *testing.T, movesCell bool) (violation error
 		entry := c.listFollowers(host)[0]
 		c.useEntryReplica(entry)
 		host.setPeerDelay(peerDelay)
-		faulty := c.servers[0].process // The first of two idle servers gets the request.
-		c.requireNoError(faulty.SetFaults(simserver.Faults{CutAfterTokenCount: 30}))
+		for _, s := range c.servers { // The server that gets the request stays faulty.
+			c.requireNoError(s.process.SetFaults(simserver.Faults{CutAfterTokenCount: 30}))
+		}
 		toolCall := simtext.Reply{Nonce: 1, TokenCount: 40, CallTokenCount: 40} // A cut discards all of it.
 		requestID := c.submitFields("call", "a", string(toolCall.AppendField(nil))+withTools)
 		time.Sleep(100 * time.Millisecond)
+		faulty, healthy := c.servers[0].process, c.servers[1].process
+		if healthy.GetStatus().RunningCount > 0 {
+			faulty, healthy = healthy, faulty
+		}
+		c.requireNoError(healthy.SetFaults(simserver.Faults{}))
 		testutil.ExpectEqual(c.t, "attempts on the faulty server", 1, faulty.GetStatus().RunningCount)
 		for faulty.GetStatus().RunningCount > 0 {
 			time.Sleep(time.Millisecond)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +28,8 @@ type httpCall struct {
 	method, address, path string
 	body, idempotencyKey  string
 	lastEventID           string
+	// maxWait is sent in x-llm-d-slo-ttft-ms unless it is 0.
+	maxWait time.Duration
 }
 
 type httpReply struct {
@@ -60,6 +63,9 @@ func (c *cluster) openCall(ctx context.Context, call httpCall) (*http.Response, 
 	}
 	if call.lastEventID != "" {
 		request.Header.Set("Last-Event-ID", call.lastEventID)
+	}
+	if call.maxWait > 0 {
+		request.Header.Set("X-Llm-D-Slo-Ttft-Ms", fmt.Sprint(call.maxWait.Milliseconds()))
 	}
 	return c.client.Do(request)
 }
@@ -102,13 +108,17 @@ func (r *replica) fetchStatus() (status replicaStatus, err error) {
 	return status, err
 }
 
+// checkReady accepts a replica whose partition has finished its drain.
 func (r *replica) checkReady() error {
-	_, err := r.cluster.fetchBody(httpCall{address: r.Listen, path: "/readyz"}, callTimeout)
+	body, err := r.cluster.fetchBody(httpCall{address: r.Listen, path: "/readyz"}, callTimeout)
+	if strings.Contains(string(body), "partition "+r.Partition+" is retired") {
+		return nil
+	}
 	return err
 }
 
 func (c *cluster) checkReady() error {
-	for _, r := range c.replicas {
+	for _, r := range slices.Concat(c.replicas, c.listEntries()[:len(c.frontends)]) {
 		if err := r.checkReady(); err != nil {
 			return err
 		}

@@ -1,12 +1,12 @@
 package simulation
 
 import (
-	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"testing"
 	"time"
 
-	"lengthwise/internal/testing/testutil"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // unstoredRetention is the documented retention of a result with store: false.
@@ -40,12 +40,44 @@ func TestResultExpiresWhileAllReplicasAreDown(t *testing.T) {
 			r.startProcess()
 		}
 		c.requireNoError(waitUntilSuccess(c.checkReady))
-		reply, err := c.sendCall(statusCall, callTimeout)
-		c.requireNoError(err)
-		var violation error
-		if reply.statusCode != http.StatusGone {
-			violation = fmt.Errorf("status=%d after the retention, expected %d", reply.statusCode, http.StatusGone)
-		}
-		testutil.ExpectKnownBug(c.t, violation)
+		c.requireStatus(statusCall, http.StatusGone)
 	})
+}
+
+func TestOutagesOfAllReplicasCountOnceTowardsRetention(t *testing.T) {
+	runScript(t, func(c *cluster, leader, _ *replica) {
+		statusCall, endTime := c.createUnstoredResult(leader), time.Now()
+		for range 2 {
+			time.Sleep(20 * time.Second)
+			c.stopAllReplicas((*replica).killProcess, 25*time.Second)
+			c.findLeader().terminateProcess(nil)()
+		}
+		time.Sleep(time.Until(endTime.Add(unstoredRetention - time.Second)))
+		c.requireStatus(statusCall, http.StatusOK)
+		time.Sleep(6 * time.Second)
+		c.requireStatus(statusCall, http.StatusGone)
+	})
+}
+
+func TestPowerLossOfAllReplicasExpiresNoResult(t *testing.T) {
+	runScript(t, func(c *cluster, leader, _ *replica) {
+		statusCall := c.createUnstoredResult(leader)
+		time.Sleep(5 * time.Second)
+		c.stopAllReplicas(func(r *replica, random *rand.Rand) repairFunc {
+			r.process.cutPower(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
+			return r.startProcess
+		}, 2*unstoredRetention)
+		c.requireStatus(statusCall, http.StatusOK)
+	})
+}
+
+func (c *cluster) stopAllReplicas(stop func(*replica, *rand.Rand) repairFunc, duration time.Duration) {
+	for _, r := range c.replicas {
+		stop(r, newRandom(1))
+	}
+	time.Sleep(duration)
+	for _, r := range c.replicas {
+		r.startProcess()
+	}
+	c.requireNoError(waitUntilSuccess(c.checkReady))
 }

@@ -15,7 +15,7 @@ import (
 // A request without output that a restarted cluster inherits must not start before the probe has verified reasoning.
 func TestReasoningThatStartsAfterFullRestartIsContinued(t *testing.T) {
 	configure := func(c *cluster) {
-		c.config.Pools[0].Continuation, c.config.Pools[0].ReasoningContinuation = "auto", "auto"
+		c.config.Pools[0].Continuation, c.config.Pools[0].ReasoningContinuation = "probed", "auto"
 	}
 	runConfiguredScript(t, 4, configure, func(c *cluster) {
 		setFaults := func(faults simserver.Faults) {

@@ -91,7 +91,7 @@ func TestKeylessRetryAttachesToFinishedRequestOfPausedReplica(t *testing.T) {
 		if count := c.countRequestsAfterPausedCall(follower, leader, 2500*time.Millisecond); count > 1 {
 			violation = fmt.Errorf("expected 1 request at the servers, actual %d", count)
 		}
-		testutil.ExpectKnownBug(c.t, violation)
+		testutil.ExpectKnownBug(c.t, `at the servers, actual 2`, violation)
 	})
 }
 
@@ -116,5 +116,34 @@ func checkCallBehindFailedLink(t *testing.T, failLink func(c *cluster, from, to 
 		retryTime := time.Now()
 		c.expectCreation("retry of another call", followers[1].sendAsSDK(1, callTimeout), retryTime, false)
 		c.clients.Wait()
+	})
+}
+
+func TestKeylessRetryLeavesCallOfUnreachableReplicaAlone(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		calls.Go(func() { follower.sendAsSDK(0, callTimeout) })
+		time.Sleep(100 * time.Millisecond)
+		follower.disconnectFromPeers(nil)
+		time.Sleep(time.Second)
+		retryTime := time.Now()
+		c.expectCreation("retry of another call", leader.sendAsSDK(1, callTimeout), retryTime, false)
+	})
+}
+
+// The first try has timed out, but its retry waits on the same replica.
+func TestKeylessRetryLeavesRetryOfUnreachableReplicaAlone(t *testing.T) {
+	runScript(t, func(c *cluster, leader, follower *replica) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		follower.sendAsSDK(0, time.Second)
+		time.Sleep(50 * time.Millisecond)
+		calls.Go(func() { follower.sendAsSDK(1, callTimeout) })
+		time.Sleep(100 * time.Millisecond)
+		follower.disconnectFromPeers(nil)
+		time.Sleep(time.Second)
+		retryTime := time.Now()
+		c.expectCreation("retry of another call", leader.sendAsSDK(1, callTimeout), retryTime, false)
 	})
 }

@@ -68,7 +68,8 @@ func TestKeylessRetryAttachesAfterRestartOfHandoverRecipient(t *testing.T) {
 	}
 }
 
-// The leader claims a request, hands it over, and claims it again for another call while the recipient is paused.
+// The leader claims a request, hands it over, and claims it again for another call while a firewall makes the recipient
+// look exited.
 func TestSecondClaimOfOneReplicaRevokesItsHandover(t *testing.T) {
 	runWithSlowReplies(t, func(c *cluster, first, second, leader *replica) {
 		c.clients.Go(func() { first.sendAsSDK(0, time.Minute) })
@@ -81,11 +82,11 @@ func TestSecondClaimOfOneReplicaRevokesItsHandover(t *testing.T) {
 		ids := make([]string, 2)
 		c.clients.Go(func() { ids[0] = second.sendAsSDK(2, time.Minute) })
 		time.Sleep(time.Second)
-		resume := second.pauseProcess(nil)
-		time.Sleep(1100 * time.Millisecond)
+		c.network.SetRejected(second.Name, second.listPeerNames(), true)
+		time.Sleep(200 * time.Millisecond)
 		c.clients.Go(func() { ids[1] = leader.sendAsSDK(1, time.Minute) })
 		time.Sleep(100 * time.Millisecond)
-		resume()
+		c.network.SetRejected(second.Name, second.listPeerNames(), false)
 		c.clients.Wait()
 		c.expectCreation("retry of another call", ids[1], retryTime, true)
 		testutil.ExpectEqual(t, "distinct IDs", 2, len(slices.Compact(ids)))

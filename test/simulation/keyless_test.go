@@ -32,6 +32,7 @@ func (r *replica) sendAsSDK(retryCount int, timeout time.Duration) string {
 	c.checkNoError(err)
 	request.Header.Set("Authorization", "Bearer "+apiKey)
 	request.Header.Set("X-Stainless-Retry-Count", fmt.Sprint(retryCount))
+	request.Header.Set("X-Stainless-Timeout", fmt.Sprint(int(timeout.Seconds())))
 	response, err := c.client.Do(request)
 	if err != nil {
 		return ""

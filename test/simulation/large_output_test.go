@@ -53,14 +53,14 @@ func (s *server) serveLargeToolCalls(fragmentCount int) <-chan struct{} {
 
 // replaceProcess replaces the simulated server with one that passes each POST to generate.
 func (s *server) replaceProcess(generate func(writer http.ResponseWriter, body []byte)) {
-	s.cluster.network.Crash(s.name)
-	listener, err := s.cluster.network.Listen(s.getAddress())
-	s.cluster.requireNoError(err)
-	handler := http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+	handler := s.keepIdentity(http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
 		if body, err := io.ReadAll(call.Body); err == nil && call.Method == http.MethodPost {
 			generate(writer, body)
 		}
-	})
+	}))
+	s.cluster.network.Crash(s.name)
+	listener, err := s.cluster.network.Listen(s.getAddress())
+	s.cluster.requireNoError(err)
 	s.cluster.processes.Go(func() { _ = http.Serve(listener, handler) }) // Serve fails when killProcess closes the listener.
 }
 
@@ -214,20 +214,5 @@ func TestStreamShowsNoPartOfLargeCallThatIsGeneratedAgain(t *testing.T) {
 		}
 		testutil.ExpectEqual(t, "size of the arguments", len(`[""]`)+fragmentCount*argumentFragmentBytes, arguments.Len())
 		testutil.ExpectEqual(t, "the stream is complete", true, strings.HasSuffix(string(events), "[DONE]\n\n"))
-	})
-}
-
-func TestLargeOutputSurvivesCrashBeforeUpgradeIsFinalized(t *testing.T) {
-	runConfiguredScript(t, 1, func(c *cluster) { c.clusterVersion = 3 }, func(c *cluster) {
-		sent, leader := c.servers[0].serveLargeToolCalls(160), c.findLeader()
-		c.useEntryReplica(c.listFollowers(leader)[0])
-		c.runBetweenParts(sent, func() { leader.killProcess(newRandom(1)) })
-		requestID := c.submitFields("large", "large", largeCallFields)
-		time.Sleep(10 * time.Second)
-		var violation error
-		if code := c.waitForResult(c.listFollowers(leader)[0], requestID).Get("error.code").Str; code != "" {
-			violation = fmt.Errorf("expected a reply that was generated again, actual error %s", code)
-		}
-		testutil.ExpectKnownBug(c.t, violation)
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -63,12 +64,14 @@ func TestDeposedLeaderStartsNoAttemptAfterSlowDial(t *testing.T) {
 func TestDelayedLinkDeliversNoAttemptAfterItsSuccessor(t *testing.T) {
 	runConfiguredScript(t, 2, func(*cluster) {}, func(c *cluster) {
 		leader, target, startTime := c.findLeader(), c.occupyOneServer(), time.Now()
+		c.requireStatus(leader.buildShortRequest(), http.StatusOK) // It leaves a verified connection to target.
 		c.network.SetLinkDelay(leader.Name, target.name, 5*time.Second)
 		_, err := c.sendCall(leader.buildKeyedRequest(), time.Minute)
 		c.requireNoError(err)
 		time.Sleep(5 * time.Second)
 		c.deliveryDelays.recordFault([]*server{target}, startTime)
-		testutil.ExpectKnownBug(c.t, lateattempt.Check(c.listKeyedAttempts(), 0, func(string, time.Time, time.Time) bool { return false }))
+		testutil.ExpectKnownBug(c.t, `attempt 1 of .* after attempt 2`,
+			lateattempt.Check(c.listKeyedAttempts(), 0, func(string, time.Time, time.Time) bool { return false }))
 	})
 }
 

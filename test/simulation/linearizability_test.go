@@ -84,7 +84,7 @@ func (key *contendedKey) drawCall(random *rand.Rand) (httpCall, []step) {
 
 func (key *contendedKey) performCall(random *rand.Rand) {
 	call, steps := key.drawCall(random)
-	call.address = drawElement(random, key.cluster.replicas...).Listen
+	call.address = drawElement(random, key.cluster.listEntries()...).Listen
 	callTime := time.Now()
 	reply, err := key.cluster.sendCall(call, callTimeout)
 	description := fmt.Sprintf("%s to %s: %s %s%s: status=%d", formatTime(callTime), formatTime(time.Now()), call.method, call.address, call.path, reply.statusCode)

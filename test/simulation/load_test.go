@@ -54,7 +54,7 @@ func (c *cluster) startTrace(seed uint64, rows []workload.TraceRow) *history.His
 		KeylessShare: 0.25, DuplicateShare: 0.2, MaxDuplicateCount: 3, DisconnectShare: 0.2, StopReadingShare: 0.03, StatusReadShare: 0.5,
 		SilenceTimeout: silenceTimeout, RetryTimeout: recoveryTimeout, DrainTimeout: pinnedDrainTimeout,
 	}
-	for _, r := range c.replicas {
+	for _, r := range c.listEntries() {
 		options.URLs = append(options.URLs, "http://"+r.Listen)
 	}
 	c.clients.Go(func() {

@@ -19,6 +19,7 @@ var (
 	seedCount     = flag.Uint64("seeds", 4, "number of seeds")
 	logsCells     = flag.Bool("log-cells", false, "with -seed: log the slots and queues of every cell twice a second")
 	focusedFaults = flag.String("focus", "", "comma-separated fault kinds that make up three quarters of the faults")
+	frontendCount = flag.Int("frontends", 0, "number of front ends, which take most calls and one fault in each round")
 	seedTimeout   = flag.Duration("seed-timeout", 5*time.Minute, "real time after which a seed counts as deadlocked")
 )
 
@@ -49,25 +50,33 @@ func runSeedInChildProcess(t *testing.T, seed uint64) {
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0],
 		"-test.v", "-test.run=^TestFaultSchedules$", "-test.timeout="+seedTimeout.String(), fmt.Sprint("-seed=", seed),
-		"-focus="+*focusedFaults)
+		"-focus="+*focusedFaults, fmt.Sprint("-frontends=", *frontendCount))
 	child.Env = append(os.Environ(), threadSetting, "GOGC=300")
 	output, err := child.CombinedOutput()
 	if err != nil {
-		t.Fatalf("%v\n%s\nrerun: %s go test ./test/simulation -count 1 -v -run TestFaultSchedules -seed %d -focus=%s",
-			err, output, threadSetting, seed, *focusedFaults)
+		t.Fatalf("%v\n%s\nrerun: %s go test ./test/simulation -count 1 -v -run TestFaultSchedules -seed %d -focus=%s -frontends %d",
+			err, output, threadSetting, seed, *focusedFaults, *frontendCount)
 	}
 	t.Logf("%s", summaryPattern.Find(output))
 }
 
+// firstBatchingSeed starts the seeds whose tokens travel in batches, which these small loads would not cause.
+const firstBatchingSeed = 500_000
+
 // runSeed also fails if a goroutine outlives the cluster, which synctest reports as a deadlock.
 func runSeed(t *testing.T, seed uint64) {
 	scenario := generateScenario(seed)
+	if seed >= firstPartitionedSeed {
+		scenario = generatePartitionedScenario(seed)
+	}
+	scenario.AlwaysBatches = seed%firstPartitionedSeed >= firstBatchingSeed
 	t.Log(scenario)
 	var operations operationLog
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, scenario.settings, &operations)
 		defer c.stopAll()
 		c.startAll()
+		c.startFrontends(*frontendCount)
 		if *logsCells {
 			c.processes.Go(c.logCells)
 		}
@@ -80,6 +89,7 @@ func runSeed(t *testing.T, seed uint64) {
 		c.checkAfterRepair()
 		records := c.readAttempts()
 		c.checkNoError(c.checkNoOverflowBeforeFaults(records))
+		c.checkNoError(checkOnePartitionPerServer(records))
 		c.checkNoError(c.checkOneIDPerKey(records))
 		c.checkNoError(c.checkLateAttempts(records))
 	})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/simserver"
 )
@@ -27,12 +26,19 @@ func (c *cluster) getRequestState(id string) string {
 	return gjson.GetBytes(body, "status").Str
 }
 
-// runWithOneContinuingServer passes the only server of two that continues replies. The probe has tried both.
+// runWithOneContinuingServer passes the only server of two that continues replies.
 func runWithOneContinuingServer(t *testing.T, sidecarCount int, script func(c *cluster, continuing *server)) {
+	runWithOneContinuingServerAndTimeout(t, sidecarCount, 0, script)
+}
+
+// runWithOneContinuingServerAndTimeout also sets resume_timeout, unless resumeTimeout is 0.
+func runWithOneContinuingServerAndTimeout(
+	t *testing.T, sidecarCount int, resumeTimeout time.Duration, script func(*cluster, *server),
+) {
 	configure := func(c *cluster) {
 		c.addSidecars(sidecarCount)
 		c.config = c.buildConfig()
-		c.servers[0].ignoresContinuation = true
+		c.servers[0].ignoresContinuation, c.config.Pools[0].ResumeTimeout = true, resumeTimeout
 		enableProbe(c)
 	}
 	runConfiguredScript(t, 2, configure, func(c *cluster) {
@@ -62,44 +68,55 @@ func (c *cluster) submitRepliesWithPause(tokenCount int) (ids []string) {
 	return ids
 }
 
-func TestNoReplyStaysPausedAfterRemovalOfOnlyContinuingServer(t *testing.T) {
-	for _, sidecarCount := range []int{0, 2} {
-		t.Run(fmt.Sprintf("%d sidecars", sidecarCount), func(t *testing.T) {
-			runWithOneContinuingServer(t, sidecarCount, func(c *cluster, continuing *server) {
-				ids := c.submitRepliesWithPause(1500)
-				c.changeServer("remove_servers", continuing)
-				time.Sleep(2 * time.Minute)
-				expected := []string{"", "continuation_unsupported", "server_lost"}
-				for _, id := range ids {
-					if code := c.waitForResult(c.replicas[0], id).Get("error.code").Str; !slices.Contains(expected, code) {
-						t.Errorf("error code: expected one of %q, actual %q", expected, code)
-					}
-				}
+// runWithFaultOfContinuingServer passes the replies of submitRepliesWithPause, for each fault and kind of runner.
+func runWithFaultOfContinuingServer(t *testing.T, script func(c *cluster, faultName string, ids []string)) {
+	for name, injectFault := range listContinuingServerFaults() {
+		for _, sidecarCount := range []int{0, 2} {
+			t.Run(fmt.Sprintf("%s with %d sidecars", name, sidecarCount), func(t *testing.T) {
+				runWithOneContinuingServerAndTimeout(t, sidecarCount, 150*time.Second, func(c *cluster, continuing *server) {
+					ids := c.submitRepliesWithPause(1500)
+					injectFault(c, continuing)
+					script(c, name, ids)
+				})
 			})
-		})
+		}
 	}
 }
 
-func TestPausedRepliesBlockNoSlotWithoutContinuingServer(t *testing.T) {
-	runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
-		c.submitRepliesWithPause(1500)
-		continuing.killProcess()
-		time.Sleep(2 * time.Minute) // The replies that ran on the other server have finished.
-		var err error
-		for range 8 {
-			time.Sleep(10 * time.Second)
-			result, callErr := c.sendCall(c.replicas[0].buildShortRequest(), time.Minute)
-			c.requireNoError(callErr)
-			if result.statusCode != http.StatusOK {
-				err = fmt.Errorf("status of a new request: expected 200, actual %d", result.statusCode)
-			}
+// expectResultsAfterShortRequests sends short requests for two minutes. Each reply must then end as its fault allows.
+func (c *cluster) expectResultsAfterShortRequests(faultName string, ids []string) {
+	for range 40 {
+		_, _ = c.sendCall(c.replicas[0].buildShortRequest(), time.Second)
+		time.Sleep(3 * time.Second)
+	}
+	c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
+	expected := []string{"", "resume_timeout"}
+	if faultName == "ejected" { // Each attempt on that server fails.
+		expected = append(expected, "attempts_exhausted")
+	}
+	for _, id := range ids {
+		if code := c.waitForResult(c.replicas[0], id).Get("error.code").Str; !slices.Contains(expected, code) {
+			c.t.Errorf("error code: expected one of %q, actual %q", expected, code)
 		}
-		testutil.ExpectKnownBug(t, err)
+	}
+}
+
+func TestNoReplyStaysPausedWithoutContinuingServer(t *testing.T) {
+	runWithFaultOfContinuingServer(t, (*cluster).expectResultsAfterShortRequests)
+}
+
+func TestPausedRepliesBlockNoSlotWithoutContinuingServer(t *testing.T) {
+	runWithFaultOfContinuingServer(t, func(c *cluster, _ string, _ []string) {
+		time.Sleep(50 * time.Second) // The replies that ran on the other server have finished.
+		for range 9 {
+			time.Sleep(10 * time.Second)
+			c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
+		}
 	})
 }
 
 func TestNoReplyStaysPausedBehindEjectedContinuingServer(t *testing.T) {
-	runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
+	runWithOneContinuingServerAndTimeout(t, 0, 150*time.Second, func(c *cluster, continuing *server) {
 		ids := c.submitRepliesWithPause(1500)
 		listContinuingServerFaults()["ejected"](c, continuing)
 		for range 40 { // An ejection needs requests that succeed elsewhere.
@@ -107,13 +124,11 @@ func TestNoReplyStaysPausedBehindEjectedContinuingServer(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 		time.Sleep(90 * time.Second)
-		var err error
 		for _, id := range ids {
 			if status := c.getRequestState(id); status != "completed" && status != "failed" {
-				err = fmt.Errorf("status: expected completed or failed, actual %s", status)
+				t.Errorf("status: expected completed or failed, actual %s", status)
 			}
 		}
-		testutil.ExpectKnownBug(t, err)
 	})
 }
 
@@ -178,7 +193,7 @@ func TestReplyWaitsForRestartOfOnlyContinuingServer(t *testing.T) {
 	runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
 		ids := []string{c.submitReply("a", "", 300), c.submitReply("b", "", 300)}
 		time.Sleep(2 * time.Second)
-		testutil.ExpectEqual(t, "replies on the continuing server", 1, continuing.process.GetStatus().RunningCount)
+		testutil.ExpectEqual(t, "replies on the continuing server", 2, continuing.process.GetStatus().RunningCount)
 		continuing.killProcess()
 		for range 10 {
 			time.Sleep(3 * time.Second)
@@ -186,46 +201,17 @@ func TestReplyWaitsForRestartOfOnlyContinuingServer(t *testing.T) {
 		}
 		continuing.startProcess()
 		time.Sleep(20 * time.Second)
-		var violation error
 		for _, id := range ids {
-			testutil.ExpectEqual(t, "status", "completed", c.getRequestState(id))
-			if actual := c.readStatusField(c.replicas[0], id, "attempt_count").Int(); actual > 3 {
-				violation = fmt.Errorf("attempt_count: expected at most 3, actual %d", actual)
-			}
+			c.expectState(id, `["completed",2]`, `["completed",3]`)
 		}
-		testutil.ExpectKnownBug(t, violation)
 	})
-}
-
-func TestPausedReplyEndsAtResumeTimeoutWithoutContinuingServer(t *testing.T) {
-	for _, name := range []string{"drained", "dead"} {
-		for _, sidecarCount := range []int{0, 2} {
-			configure := func(c *cluster) {
-				c.addSidecars(sidecarCount)
-				c.config = c.buildConfig()
-				c.servers[0].ignoresContinuation, c.config.Pools[0].ResumeTimeout = true, 150*time.Second
-				enableProbe(c)
-			}
-			runConfiguredScript(t, 2, configure, func(c *cluster) {
-				time.Sleep(5 * time.Second)
-				ids := c.submitRepliesWithPause(1500)
-				listContinuingServerFaults()[name](c, c.servers[1])
-				time.Sleep(2 * time.Minute)
-				for _, id := range ids {
-					if code := c.waitForResult(c.replicas[0], id).Get("error.code").Str; code != "" && code != "resume_timeout" {
-						t.Errorf("%s with %d sidecars: expected resume_timeout or no error, actual %s", name, sidecarCount, code)
-					}
-				}
-			})
-		}
-	}
 }
 
 func TestReplyLeavesCellWithoutContinuingServer(t *testing.T) {
 	configure := func(c *cluster) {
 		enableProbe(c)
 		for _, s := range c.servers {
-			s.ignoresContinuation = cell.FindServerCell(s.getPoolURL(), 2) != cell.FindServerCell(c.servers[0].getPoolURL(), 2)
+			s.ignoresContinuation = c.findCell(s) != c.findCell(c.servers[0])
 		}
 	}
 	runConfiguredScript(t, twoCellServerCount, configure, func(c *cluster) {
@@ -272,7 +258,6 @@ func TestNoReplyIsPreemptedAfterNegativeResultExpires(t *testing.T) {
 	})
 }
 
-// The initial probe passes on the first server, and does not try the second.
 func TestNoReplyIsPreemptedBesideUnprobedServer(t *testing.T) {
 	configure := func(c *cluster) {
 		c.servers[1].ignoresContinuation = true
@@ -280,7 +265,7 @@ func TestNoReplyIsPreemptedBesideUnprobedServer(t *testing.T) {
 	}
 	runConfiguredScript(t, 2, configure, func(c *cluster) {
 		time.Sleep(5 * time.Second)
-		testutil.ExpectKnownBug(t, c.checkRepliesSurviveDrain(c.servers[0]))
+		c.checkNoError(c.checkRepliesSurviveDrain(c.servers[0]))
 	})
 }
 
@@ -320,17 +305,15 @@ func TestStoppingSidecarFinishesReplyWithoutContinuingServer(t *testing.T) {
 	})
 }
 
-// A sidecar receives the state of its pool only with the start of an attempt.
 func TestStoppingSidecarLearnsOfDrainWithoutNewAttempt(t *testing.T) {
 	runWithOneContinuingServer(t, 2, func(c *cluster, continuing *server) {
-		c.changeServer("drain_servers", c.servers[0])
-		c.submitReply("other", "", 700) // The next reply then starts on the idle server.
-		c.changeServer("add_servers", c.servers[0])
-		time.Sleep(3 * time.Second)
+		for _, key := range []string{"first", "second"} { // They take the slots of the continuing server.
+			c.submitReply(key, "", 700)
+		}
 		id := c.submitReply("a", "", 700)
 		time.Sleep(time.Second)
 		c.changeServer("drain_servers", continuing)
-		testutil.ExpectKnownBug(t, c.checkReplySurvivesSidecarShutdown(id))
+		c.checkNoError(c.checkReplySurvivesSidecarShutdown(id))
 	})
 }
 
@@ -353,10 +336,18 @@ func TestPausedReplyWaitsForReturnOfOnlyContinuingServer(t *testing.T) {
 			runWithOneContinuingServer(t, 0, func(c *cluster, continuing *server) {
 				ids := c.submitRepliesWithPause(1000)
 				restore := beginAbsence(c, continuing)
-				time.Sleep(2 * time.Minute)
+				time.Sleep(40 * time.Second)
+				for range 8 { // The paused replies occupy no slot, even after max_pause.
+					time.Sleep(10 * time.Second)
+					c.requireStatus(c.replicas[0].buildShortRequest(), http.StatusOK)
+				}
 				restore()
-				for _, id := range ids {
-					testutil.ExpectEqual(t, "status", "completed", c.waitForResult(c.replicas[0], id).Get("status").Str)
+				for index, id := range ids {
+					expected := `["completed"]`
+					if name != "drain" && (index == 2 || index == 3) { // They ran on the other server, and were lost with it.
+						expected = `["failed","server_lost"]`
+					}
+					testutil.ExpectEqual(t, "state", expected, c.waitForResult(c.replicas[0], id).Get("[status,error.code]").Raw)
 				}
 			})
 		})
@@ -376,6 +367,15 @@ func TestStoppingReplicaFinishesReplyWhileOnlyContinuingServerIsDown(t *testing.
 		<-leader.process.exited
 		leader.startProcess()
 		time.Sleep(30 * time.Second)
+		c.expectState(id, `["completed",1]`)
+	})
+}
+
+func TestStoppingSidecarKeepsReplyOfLastServer(t *testing.T) {
+	runConfiguredScript(t, 2, func(c *cluster) { c.addSidecars(2); c.config = c.buildConfig() }, func(c *cluster) {
+		c.changeServer("drain_servers", c.servers[1])
+		id := c.submitReply("a", "", 700)
+		c.checkNoError(c.checkReplySurvivesSidecarShutdown(id))
 		c.expectState(id, `["completed",1]`)
 	})
 }

@@ -30,6 +30,6 @@ func TestOrphansOfPausedReplicaOverfillNoServer(t *testing.T) {
 		if count := countFullArrivals(); count > 0 {
 			violation = fmt.Errorf("attempts that reached a full server: expected 0, actual %d", count)
 		}
-		testutil.ExpectKnownBug(c.t, violation)
+		testutil.ExpectKnownBug(c.t, `reached a full server`, violation)
 	})
 }

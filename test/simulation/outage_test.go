@@ -101,7 +101,7 @@ func (c *cluster) newOutageTracker() *outageTracker {
 	return &outageTracker{
 		cluster:  c,
 		replicas: faultBudget{maxTargetCount: (c.ReplicaCount - 1) / 2},
-		servers:  faultBudget{maxTargetCount: c.ServerCount / 4},
+		servers:  faultBudget{maxTargetCount: c.countSmallestPool() / 4},
 	}
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -20,8 +21,22 @@ type saturateFunc func(*replica)
 
 // runGatedScript is runScript with a gate on each replica, whose scheduling delay the script controls.
 func runGatedScript(t *testing.T, script func(c *cluster, leader, follower *replica, saturate saturateFunc)) {
+	runWithDelays(t, func(c *cluster, leader *replica, delays map[*replica]*atomic.Int64) {
+		script(c, leader, c.claimReplica(nil, newRandom(c.Seed)), func(r *replica) {
+			for range 1000 { // More than the least limit of 8 cores.
+				c.requireNoError(r.gate.Enter(c.ctx, overload.Peer))
+			}
+			delays[r].Store(int64(time.Second))
+			time.Sleep(time.Second)
+		})
+	})
+}
+
+// runWithDelays gives each replica a gate that samples its entry of delays, and sees 8 cores in use.
+func runWithDelays(t *testing.T, script func(c *cluster, leader *replica, delays map[*replica]*atomic.Int64)) {
 	delays := map[*replica]*atomic.Int64{}
 	configure := func(c *cluster) {
+		startTime := time.Now()
 		c.SlotCount = 4
 		c.config = c.buildConfig()
 		for _, r := range c.replicas {
@@ -29,20 +44,13 @@ func runGatedScript(t *testing.T, script func(c *cluster, leader, follower *repl
 			delays[r], r.gate = delay, overload.NewGate(func() time.Duration {
 				time.Sleep(5 * time.Millisecond)
 				return time.Duration(delay.Load())
-			})
+			}, func() time.Duration { return 8 * time.Since(startTime) })
 			c.processes.Go(func() { r.gate.Run(c.ctx) })
 		}
 	}
 	runConfiguredScript(t, 4, configure, func(c *cluster) {
 		random := newRandom(c.Seed)
-		leader := c.claimReplica(c.findTarget(shardLeader, random), random)
-		script(c, leader, c.claimReplica(nil, random), func(r *replica) {
-			for range 100 {
-				c.requireNoError(r.gate.Enter(c.ctx, overload.Peer))
-			}
-			delays[r].Store(int64(time.Second))
-			time.Sleep(time.Second)
-		})
+		script(c, c.claimReplica(c.findTarget(shardLeader, random), random), delays)
 	})
 }
 
@@ -93,6 +101,43 @@ func TestSaturatedReplicaRefusesOnlyNewRequests(t *testing.T) {
 			c.expectMetric(follower, `lengthwise_refusals_total{cause="cpu",model="sim"} 2`)
 		})
 	}
+}
+
+func TestStreamsThatOverloadMajorityRefuseNewRequests(t *testing.T) {
+	const readerCount = 600
+	runWithDelays(t, func(c *cluster, leader *replica, delays map[*replica]*atomic.Int64) {
+		stored := buildKeyedRequest(leader, "stored")
+		c.requireStatus(stored, http.StatusOK)
+		path := requestsPath + c.startBackgroundReply(leader, "Hi", 3000)
+		overloadWithStreams := func(r *replica) {
+			for range readerCount {
+				c.clients.Go(func() {
+					response, err := c.openCall(c.ctx, httpCall{address: r.Listen, path: path + "/stream"})
+					if err == nil {
+						_, err = io.Copy(io.Discard, response.Body)
+						response.Body.Close()
+					}
+					c.checkNoError(err)
+				})
+			}
+			delays[r].Store(int64(time.Second))
+			time.Sleep(5 * time.Second)
+		}
+		followers := c.listFollowers(leader)
+		overloadWithStreams(followers[0])
+		c.expectRefusal(followers[0].buildShortRequest(), "CPU")
+		c.requireStatus(leader.buildShortRequest(), http.StatusOK)
+		overloadWithStreams(followers[1])
+		c.expectRefusal(leader.buildShortRequest(), "CPU")
+		c.requireStatus(stored, http.StatusOK)
+
+		c.requireStatus(httpCall{method: http.MethodPost, address: leader.Listen, path: path + "/cancel"}, http.StatusOK)
+		c.clients.Wait()
+		time.Sleep(2 * time.Second)
+		for _, r := range c.replicas { // The delay remains, but few streams cannot be its cause.
+			c.requireStatus(r.buildShortRequest(), http.StatusOK)
+		}
+	})
 }
 
 func TestSaturatedDeposedLeaderDoesNotRefuseStoredKey(t *testing.T) {

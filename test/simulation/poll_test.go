@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -104,10 +105,37 @@ func TestUnreadRequestIsCancelledAcrossLeaderChanges(t *testing.T) {
 	runScript(t, func(c *cluster, leader, _ *replica) {
 		id := c.submitAndDisconnect("a", 8000, "")
 		c.restartLeaders(func() {})
-		var violation error
-		if status := c.readStatusField(leader, id, "status").Str; status != "failed" {
-			violation = fmt.Errorf("status=%s after 80 s without a reader, expected failed", status)
-		}
-		testutil.ExpectKnownBug(t, violation)
+		testutil.ExpectEqual(t, "status after 80 s without a reader", "failed", c.readStatusField(leader, id, "status").Str)
 	})
+}
+
+// The read reaches a leader that crashes at once, when the unread time has nearly reached its limit.
+func TestReadRestartsUnreadTimeOfEarlierLeaders(t *testing.T) {
+	for _, isCutOff := range []bool{false, true} {
+		runScript(t, func(c *cluster, _, _ *replica) {
+			id := c.submitAndDisconnect("a", 8000, "")
+			for range 3 {
+				c.findLeader().terminateProcess(nil)()
+				time.Sleep(19 * time.Second)
+			}
+			leader := c.findLeader()
+			follower := c.listFollowers(leader)[0]
+			leader.setPeerDelay(100 * time.Millisecond)
+			if isCutOff { // The read barrier has passed by then, and no later entry has arrived.
+				time.AfterFunc(250*time.Millisecond, func() { leader.disconnectFromPeers(nil) })
+			}
+			url := "http://" + leader.Listen + requestsPath + id + "/stream"
+			request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, url, nil)
+			c.requireNoError(err)
+			request.Header.Set("Authorization", "Bearer "+apiKey)
+			response, err := c.client.Do(request)
+			c.requireNoError(err)
+			leader.killProcess(newRandom(1))
+			_ = response.Body.Close()
+			time.Sleep(25 * time.Second)
+			expected := map[bool]string{false: "200 ", true: "503 cancelled"}[isCutOff]
+			actual := fmt.Sprint(response.StatusCode, " ", c.readStatusField(follower, id, "error.code").Str)
+			testutil.ExpectEqual(t, "status of the read, and error code 25 s later", expected, actual)
+		})
+	}
 }

@@ -28,6 +28,6 @@ func TestLongBlockingPrefillEjectsNoServer(t *testing.T) {
 		if ejectionCount := cells[0].EjectionCount; ejectionCount > 0 {
 			violation = fmt.Errorf("ejections of healthy servers: expected 0, actual %d", ejectionCount)
 		}
-		testutil.ExpectKnownBug(c.t, violation)
+		testutil.ExpectKnownBug(c.t, `ejections of healthy servers`, violation)
 	})
 }

@@ -5,11 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"lengthwise/internal/testing/testutil"
 )
 
-// A replica announces the addresses of its own file, so only one that has already moved announces a new address.
 func TestProxyFollowsAddressChangeOfAllReplicas(t *testing.T) {
 	runConfiguredScript(t, 2, func(*cluster) {}, func(c *cluster) {
 		c.startProxy()
@@ -30,7 +27,7 @@ func TestProxyFollowsAddressChangeOfAllReplicas(t *testing.T) {
 			r.startProcess()
 			c.requireNoError(waitUntilSuccess(c.checkReady))
 		}
-		testutil.ExpectKnownBug(c.t, waitUntilSuccess(func() error {
+		c.requireNoError(waitUntilSuccess(func() error {
 			_, err := c.fetchBody(listModels, callTimeout)
 			return err
 		}))

@@ -23,8 +23,13 @@ const proxyAddress = clientHost + ":8080"
 var measuresProxy = flag.Bool("measure-proxy", false, "run TestMeasureProxyRouting")
 
 // startProxy runs a proxy on the clients' host. It is given only the first replica.
-func (c *cluster) startProxy() {
-	options := proxy.Options{URLs: []string{"http://" + c.replicas[0].Listen}}
+func (c *cluster) startProxy() { c.startProxyFor(c.replicas[0]) }
+
+func (c *cluster) startProxyFor(entries ...*replica) {
+	var options proxy.Options
+	for _, entry := range entries {
+		options.URLs = append(options.URLs, "http://"+entry.Listen)
+	}
 	options.Dial, options.Logger = c.network.NewDialer(clientHost), c.logger.With("host", "proxy")
 	options.RequiresAPIKeys = true
 	started, err := proxy.New(options)
@@ -86,7 +91,7 @@ func TestProxyHidesTheLossOfReplicasInEveryAPI(t *testing.T) {
 					testCase.inject(c.replicas[0])
 					testCase.inject(c.replicas[1])
 				})
-				longestStall := c.verifyProxiedCalls(c.replicas[2])
+				longestStall := c.verifyCallsThrough(proxyAddress, c.replicas[2])
 				c.t.Logf("summary: longest stall %s", longestStall)
 				testutil.ExpectInRange(c.t, "longest stall", 0, testCase.maxStall, longestStall)
 				if testCase.name == "pause" {
@@ -98,19 +103,20 @@ func TestProxyHidesTheLossOfReplicasInEveryAPI(t *testing.T) {
 	}
 }
 
-// verifyProxiedCalls starts calls for 4 s, and compares each response with the survivor's replay of that request.
-func (c *cluster) verifyProxiedCalls(survivor *replica) (longestStall time.Duration) {
+// verifyCallsThrough starts calls for 4 s, and compares each response with the survivor's replay of that request.
+func (c *cluster) verifyCallsThrough(address string, survivor *replica) (longestStall time.Duration) {
 	var clients sync.WaitGroup
 	var mutex sync.Mutex
 	for index := range 40 {
 		reply := simtext.Reply{Nonce: uint64(index + 1), TokenCount: 150}
 		call := buildProxiedCall(clientAPIs[index%4], fmt.Sprint("prompt ", index), reply, index%5 != 0)
+		call.address = address
 		clients.Go(func() {
 			requestID, body, stall := c.readResponse(call)
 			call.address, call.idempotencyKey = survivor.Listen, requestID
 			_, replay, _ := c.readResponse(call)
 			testutil.ExpectEqual(c.t, "response of "+call.path, replay, body)
-			status, err := c.fetchBody(httpCall{address: proxyAddress, path: requestsPath + requestID}, callTimeout)
+			status, err := c.fetchBody(httpCall{address: address, path: requestsPath + requestID}, callTimeout)
 			c.checkNoError(err)
 			c.checkNoError(simtext.VerifyText(reply, gjson.GetBytes(status, "output_text").Str))
 			mutex.Lock()
@@ -131,12 +137,13 @@ func (c *cluster) verifyProxiedCalls(survivor *replica) (longestStall time.Durat
 }
 
 func TestProxyCancelsTheRequestOfAClientThatLeft(t *testing.T) {
+	const streamNonce, unstreamedNonce = 1, 2
 	runConfiguredScript(t, 4, func(*cluster) {}, func(c *cluster) {
 		c.startProxy()
 		for index := range 8 {
 			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-			reply := simtext.Reply{Nonce: 1, TokenCount: 400}
-			call := buildProxiedCall(clientAPIs[index/2], "a", reply, index%2 == 0)
+			reply := simtext.Reply{Nonce: []uint64{streamNonce, unstreamedNonce}[index%2], TokenCount: 400}
+			call := buildProxiedCall(clientAPIs[index/2], "a", reply, reply.Nonce == streamNonce)
 			if response, err := c.openCall(ctx, call); err == nil {
 				_, _ = io.Copy(io.Discard, response.Body)
 				_ = response.Body.Close()
@@ -144,11 +151,46 @@ func TestProxyCancelsTheRequestOfAClientThatLeft(t *testing.T) {
 			cancel()
 		}
 		time.Sleep(500 * time.Millisecond)
+		unstreamedCount := 0
+		for _, record := range c.readAttempts() {
+			if record.Nonce == unstreamedNonce {
+				unstreamedCount++
+				c.expectState(record.RequestID, `["failed",1,"cancelled"]`)
+			}
+		}
+		testutil.ExpectEqual(c.t, "start and end records of unstreamed requests", 2*4, unstreamedCount)
+		time.Sleep(1500 * time.Millisecond) // The last stream has then had no reader for 3 s.
 		records := c.readAttempts()
 		testutil.ExpectEqual(c.t, "start and end records", 2*8, len(records))
+		time.Sleep(c.config.Streams.AbandonAfter)
 		for _, record := range records {
 			c.expectState(record.RequestID, `["failed",1,"cancelled"]`)
 		}
+	})
+}
+
+// Only one of two clients returns, through a front end. The shard changes its leader after both have left.
+func TestStreamBehindProxyResumesAfterPageReload(t *testing.T) {
+	runConfiguredScript(t, 2, func(*cluster) {}, func(c *cluster) {
+		c.startProxy()
+		c.startFrontends(1)
+		reply := simtext.Reply{Nonce: 1, TokenCount: 400}
+		reloaded := c.requireStatus(buildProxiedCall(clientAPIs[0], "a", reply, true), http.StatusOK).requestID
+		closed := c.requireStatus(buildProxiedCall(clientAPIs[0], "b", reply, true), http.StatusOK).requestID
+		time.Sleep(5 * time.Second)
+		c.findLeader().killProcess(newRandom(1))()
+		c.requireNoError(waitUntilSuccess(c.checkReady))
+
+		resumption := httpCall{address: c.frontends[0].entry.Listen, path: requestsPath + reloaded + "/stream"}
+		_, body, _ := c.readResponse(resumption)
+		testutil.ExpectEqual(t, "the resumed stream is complete", true, strings.HasSuffix(body, "data: [DONE]\n\n"))
+		resumption.lastEventID = fmt.Sprint(strings.Count(body, "\n\n"))
+		for _, resumption.address = range []string{resumption.address, proxyAddress} {
+			c.requireStatus(resumption, http.StatusNoContent)
+		}
+		time.Sleep(c.config.Streams.AbandonAfter)
+		status := c.requireStatus(httpCall{address: proxyAddress, path: requestsPath + closed}, http.StatusOK).body
+		testutil.ExpectEqual(t, "error of the other request", "cancelled", gjson.GetBytes(status, "error.code").Str)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/history"
 	"lengthwise/internal/tools/simserver"
 )
 
@@ -35,20 +36,19 @@ func TestRequestBehindSlowedPinnedRepliesIsRefused(t *testing.T) {
 }
 
 func TestLongMaxWaitSurvivesSlowdownOfPinnedReplies(t *testing.T) {
-	var violation error
-	if statusCode := sendBehindPinnedReplies(t, 30*time.Second, 30); statusCode == http.StatusGatewayTimeout {
-		violation = fmt.Errorf("status=%d, expected 200 or 429", statusCode)
-	}
-	testutil.ExpectKnownBug(t, violation)
+	testutil.ExpectEqual(t, "status", http.StatusTooManyRequests, sendBehindPinnedReplies(t, 30*time.Second, 30))
 }
 
 // fullQueueFault describes a full queue that loses a server and its cell's host, on links that become slow.
 type fullQueueFault struct {
 	shardCount, tokenCount     int
 	cutsPower, refusesWhenFull bool
+	// isAccepted sends only as many streams as are accepted without a slot. Those of a deeper queue await their slots.
+	isAccepted bool
 }
 
 func (fault fullQueueFault) checkQueueSurvives(t *testing.T) (violation error) {
+	const faultDelay = 2 * time.Second
 	configure := func(c *cluster) {
 		c.SlotCount, c.ShardCount, c.RefuseWhenFull = 4, fault.shardCount, fault.refusesWhenFull
 		c.config = c.buildConfig()
@@ -59,8 +59,12 @@ func (fault fullQueueFault) checkQueueSurvives(t *testing.T) (violation error) {
 			c.clients.Wait()
 		}
 		host := c.findTarget(cellHost, newRandom(c.Seed))
-		recorded := c.startBurst(400, fault.tokenCount)
-		time.Sleep(2 * time.Second)
+		requestCount := 400
+		if fault.isAccepted {
+			requestCount = 2*c.ServerCount*c.SlotCount - 1
+		}
+		recorded := c.startBurst(requestCount, fault.tokenCount)
+		time.Sleep(faultDelay)
 		c.delayAllPeerLinks(300 * time.Millisecond)
 		c.network.SetSilent(c.servers[0].name, true)
 		if fault.cutsPower {
@@ -70,8 +74,30 @@ func (fault fullQueueFault) checkQueueSurvives(t *testing.T) (violation error) {
 		}
 		c.clients.Wait()
 		violation = checkNoExplicitError(recorded)
+		if fault.isAccepted {
+			testutil.ExpectInRange(t, "accepted requests without a token at the fault",
+				requestCount-c.ServerCount*c.SlotCount, requestCount, countAcceptedWithoutToken(recorded, faultDelay))
+		}
 	})
 	return violation
+}
+
+func countAcceptedWithoutToken(recorded *history.History, offset time.Duration) (count int) {
+	for _, request := range recorded.Requests {
+		client := request.Clients[0]
+		if first := client.Exchanges[0]; first.HttpStatus == http.StatusOK && first.ResponseTime < int64(offset) &&
+			(client.FirstTokenTime == 0 || client.FirstTokenTime > int64(offset)) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAcceptedQueueSurvivesLossOfServerAndCellHostOnSlowLinks(t *testing.T) {
+	for _, shardCount := range []int{1, 5} {
+		fault := fullQueueFault{shardCount: shardCount, tokenCount: 200, isAccepted: true}
+		testutil.ExpectEqual(t, fmt.Sprint("violation with shardCount=", shardCount), nil, fault.checkQueueSurvives(t))
+	}
 }
 
 func TestFullQueueSurvivesLossOfServerAndCellHostOnSlowLinks(t *testing.T) {
@@ -84,13 +110,18 @@ func TestFullQueueSurvivesLossOfServerAndCellHostOnSlowLinks(t *testing.T) {
 
 // A start by a leader on another replica than the cell's holds a slot for three round trips.
 func TestFullQueueOfSeveralShardsSurvivesFailoverOnSlowLinks(t *testing.T) {
-	testutil.ExpectKnownBug(t, fullQueueFault{shardCount: 5, tokenCount: 20}.checkQueueSurvives(t))
+	testutil.ExpectEqual(t, "violation", nil, fullQueueFault{shardCount: 5, tokenCount: 20}.checkQueueSurvives(t))
 }
 
 // The servers go on generating for the connections of a machine without power.
 func TestQueueSurvivesOrphansInAllSlots(t *testing.T) {
 	fault := fullQueueFault{shardCount: 1, tokenCount: 600, cutsPower: true, refusesWhenFull: true}
-	testutil.ExpectKnownBug(t, fault.checkQueueSurvives(t))
+	testutil.ExpectEqual(t, "violation", nil, fault.checkQueueSurvives(t))
+}
+
+func TestAcceptedQueueSurvivesOrphansInAllSlots(t *testing.T) {
+	fault := fullQueueFault{shardCount: 1, tokenCount: 600, cutsPower: true, refusesWhenFull: true, isAccepted: true}
+	testutil.ExpectKnownBug(t, `start_timeout`, fault.checkQueueSurvives(t))
 }
 
 func TestBurstSurvivesLateReleaseOnRefusingEngine(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 )
 
 func enableReasoningProbe(c *cluster) {
-	c.config.Pools[0].Continuation, c.config.Pools[0].ReasoningContinuation = "auto", "auto"
+	c.config.Pools[0].Continuation, c.config.Pools[0].ReasoningContinuation = "probed", "auto"
 }
 
 func (c *cluster) submitReasoningReply(idempotencyKey string, tokenCount int) string {
@@ -162,23 +162,25 @@ func (c *cluster) restartUntilReady(restarted *replica) {
 	c.requireNoError(waitUntilSuccess(c.checkReady))
 }
 
+// expectReasoningToSurviveRollingRestart restarts the replicas with options under which reasoning is continued.
+func (c *cluster) expectReasoningToSurviveRollingRestart() {
+	for _, restarted := range c.replicas {
+		c.restartUntilReady(restarted)
+		time.Sleep(10 * time.Second)
+		for round := range 2 {
+			ids := c.submitReasoningReplies(fmt.Sprint(restarted.Name, round), 4, 800)
+			testutil.ExpectEqual(c.t, "failures after the restart of "+restarted.Name, 0, c.countFailuresUnderPreemption(ids))
+		}
+	}
+	for _, r := range c.replicas {
+		testutil.ExpectEqual(c.t, "final reasoning_continuation of "+r.Name, "field", c.getReasoningContinuation(r))
+	}
+}
+
 func TestReasoningIsNotTurnedOnByResultOfOtherEngineOptions(t *testing.T) {
 	runConfiguredScript(t, 2, func(c *cluster) { c.configureEngine("generic") }, func(c *cluster) {
 		c.configureEngine("vllm")
-		for restartedIndex, restarted := range c.replicas {
-			c.restartUntilReady(restarted)
-			time.Sleep(10 * time.Second)
-			for round := range 2 {
-				ids := c.submitReasoningReplies(fmt.Sprint(restarted.Name, round), 4, 800)
-				testutil.ExpectEqual(t, "failures after the restart of "+restarted.Name, 0, c.countFailuresUnderPreemption(ids))
-			}
-			for _, r := range c.replicas[restartedIndex+1:] {
-				testutil.ExpectEqual(t, "reasoning_continuation of "+r.Name, "none", c.getReasoningContinuation(r))
-			}
-		}
-		for _, r := range c.replicas {
-			testutil.ExpectEqual(t, "final reasoning_continuation of "+r.Name, "field", c.getReasoningContinuation(r))
-		}
+		c.expectReasoningToSurviveRollingRestart()
 	})
 }
 
@@ -188,22 +190,7 @@ func TestReasoningIsNotTurnedOnBySidecarWithOtherEngineOptions(t *testing.T) {
 		c.configureEngine("generic")
 	}, func(c *cluster) {
 		c.configureEngine("vllm")
-		var violation error
-		for restartedIndex, restarted := range c.replicas {
-			c.restartUntilReady(restarted)
-			time.Sleep(10 * time.Second)
-			for round := range 2 {
-				if count := c.countFailuresUnderPreemption(c.submitReasoningReplies(fmt.Sprint(restarted.Name, round), 4, 800)); count > 0 {
-					violation = fmt.Errorf("failures after the restart of %s: expected 0, actual %d", restarted.Name, count)
-				}
-			}
-			for _, r := range c.replicas[restartedIndex+1:] {
-				if actual := c.getReasoningContinuation(r); actual != "none" {
-					violation = fmt.Errorf("reasoning_continuation of %s: expected none, actual %s", r.Name, actual)
-				}
-			}
-		}
-		testutil.ExpectKnownBug(t, violation)
+		c.expectReasoningToSurviveRollingRestart()
 	})
 }
 
@@ -234,7 +221,7 @@ func TestReasoningSurvivesEngineOptionThatCannotContinueIt(t *testing.T) {
 			err = fmt.Errorf("failures: expected 0, actual %d", failureCount)
 		}
 		testutil.ExpectEqual(t, "failures after the probes", 0, c.countFailuresUnderPreemption(c.submitReasoningReplies("second", 4, 800)))
-		testutil.ExpectKnownBug(t, err)
+		c.checkNoError(err)
 	})
 }
 
@@ -259,7 +246,7 @@ func TestReplyEndsIfOnlyNonContinuingServerHasLongestContext(t *testing.T) {
 		if status := gjson.GetBytes(body, "status").Str; status != "completed" && status != "failed" {
 			err = fmt.Errorf("status: expected completed or failed, actual %s", status)
 		}
-		testutil.ExpectKnownBug(t, err)
+		c.checkNoError(err)
 	})
 }
 
@@ -271,6 +258,7 @@ func TestPausedReasoningEndsAfterItsContinuationIsConfiguredOff(t *testing.T) {
 			s.killProcess()
 		}
 		c.config = c.buildConfig() // It has continuation: prefill, and so no continuation of reasoning.
+		c.config.Pools[0].ResumeTimeout = time.Minute
 		for _, r := range c.replicas {
 			r.process.terminate()
 			<-r.process.exited
@@ -278,6 +266,6 @@ func TestPausedReasoningEndsAfterItsContinuationIsConfiguredOff(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		}
 		c.servers[0].startProcess()
-		testutil.ExpectEqual(t, "error code", "continuation_unsupported", c.waitForResult(c.replicas[0], id).Get("error.code").Str)
+		testutil.ExpectEqual(t, "error code", "resume_timeout", c.waitForResult(c.replicas[0], id).Get("error.code").Str)
 	})
 }

@@ -25,7 +25,7 @@ func TestRepairedPoolContinuesRepliesAgain(t *testing.T) {
 				runConfiguredScript(t, 2, func(c *cluster) {
 					c.addSidecars(sidecarCount)
 					c.quirks, c.config = defect, c.buildConfig()
-					c.config.Pools[0].Continuation, c.config.Pools[0].ReasoningContinuation = "auto", "auto"
+					c.config.Pools[0].Continuation, c.config.Pools[0].ReasoningContinuation = "probed", "auto"
 				}, checkRepairedPool)
 			})
 		}

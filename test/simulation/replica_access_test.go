@@ -11,11 +11,12 @@ import (
 // serveWithErrors replaces each server with a silentServer that answers a request with the status that selectStatus
 // returns, unless that is 0. The caller must call stop.
 func (c *cluster) serveWithErrors(selectStatus func(*http.Request) int) (stop func()) {
+	handler := c.servers[0].keepIdentity(new(silentServer))
 	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if status := selectStatus(request); status != 0 {
 			writer.WriteHeader(status)
 		} else {
-			new(silentServer).ServeHTTP(writer, request)
+			handler.ServeHTTP(writer, request)
 		}
 	})}
 	for _, s := range c.servers {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,12 +9,15 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/base/boot"
 	"lengthwise/internal/base/overload"
 	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/cluster/store"
+	"lengthwise/internal/cluster/syncmarker"
 	"lengthwise/internal/config"
 	"lengthwise/internal/gateway"
 )
@@ -23,9 +27,18 @@ type replica struct {
 	config.Replica
 	cluster *cluster
 	// files is the disk that the next process starts on.
-	files      *vfs.MemFS
+	files *vfs.MemFS
+	// marker survives the process and every replacement of files, but no power loss.
+	marker *syncmarker.Memory
+	// bootCount rises with each power loss.
+	bootCount  atomic.Int64
 	process    *process
 	isTargeted atomic.Bool
+	// damagedIDs lists the requests that damageResult has received.
+	damagedIDs []string
+	damageWait atomic.Pointer[damageWait]
+	// hasSecondCaller adds a caller to the API keys that the replica reads next.
+	hasSecondCaller atomic.Bool
 	// gate, if set before the start, is the replica's gateway.Options.Gate.
 	gate *overload.Gate
 	// bytesPerSecond, if positive, limits both directions of each connection that the replica opens.
@@ -49,7 +62,7 @@ type process struct {
 func newReplica(c *cluster, name string) *replica {
 	return &replica{
 		Replica: config.Replica{Name: name, Listen: name + ":8080", Peer: name + ":7080", Admin: name + adminPort},
-		cluster: c, files: vfs.NewCrashableMem(),
+		cluster: c, files: vfs.NewCrashableMem(), marker: &syncmarker.Memory{},
 	}
 }
 
@@ -75,17 +88,28 @@ func (p *process) buildOptions() gateway.Options {
 		config.ClusterSecretVariable: clusterSecret, config.APIKeysVariable: "simulation:" + apiKey,
 		config.AllowPlaintextVariable: "true",
 	}
-	handler := slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: &p.logLevel, ReplaceAttr: formatLogTime})
+	c.addPartitionVariables(environment)
+	handler := slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: &p.logLevel, ReplaceAttr: p.recordDamageWait})
 	return gateway.Options{
 		Config: c.config, Name: p.replica.Name, DataDirectory: dataDirectory,
-		Logger:      slog.New(handler).With("replica", p.replica.Name),
-		Replication: replication.Options{LogRetention: c.LogRetention, ForceMembers: c.forcedMembers, SupportedVersion: c.clusterVersion},
-		Store:       store.Options{CheckpointInterval: c.CheckpointInterval, MemoryBytes: 2 << 20},
-		Bodies:      c.Bodies,
-		Gate:        p.replica.gate,
-		FS:          p.disk, Listen: p.openListener, Dial: p.openConnection, Descriptors: c.descriptors,
+		Logger: slog.New(handler).With("replica", p.replica.Name),
+		Replication: replication.Options{
+			LogRetention: c.LogRetention, ForceMembers: c.forcedMembers, SyncMarker: p.replica.marker,
+		},
+		Store:  store.Options{CheckpointInterval: c.CheckpointInterval, MemoryBytes: 2 << 20},
+		Bodies: c.Bodies,
+		ReadBootClock: func() (boot.Clock, error) {
+			return boot.Clock{ID: fmt.Sprint(p.replica.Name, p.replica.bootCount.Load()), Uptime: time.Since(time.Unix(0, 0))}, nil
+		},
+		Gate: p.replica.gate,
+		FS:   p.disk, Listen: p.openListener, Dial: p.openConnection, Descriptors: c.descriptors,
 		ReloadConfig: func() (*config.Config, error) { return c.config, nil },
-		Getenv:       func(name string) string { return environment[name] },
+		Getenv: func(name string) string {
+			if name == config.APIKeysVariable && p.replica.hasSecondCaller.Load() {
+				return environment[name] + ",second:" + apiKey + "-2"
+			}
+			return cmp.Or(c.readFrontendSecret(name), environment[name])
+		},
 	}
 }
 
@@ -125,14 +149,17 @@ func (p *process) kill(survival vfs.CrashCloneCfg) {
 	p.isKilled = true
 	p.logLevel.Set(slog.LevelError + 1)
 	p.replica.cluster.network.Crash(p.replica.Name)
+	p.replica.marker = p.replica.marker.Clone()
 	p.replica.files = p.replica.files.CrashClone(survival)
 	p.terminate()
 }
 
-// cutPower kills the process without closing its connections.
+// cutPower kills the process without closing its connections, and deletes its sync marker.
 func (p *process) cutPower(survival vfs.CrashCloneCfg) {
 	if !p.wasKilled() {
 		p.replica.cluster.network.SetSilent(p.replica.Name, true)
 		p.kill(survival)
 	}
+	p.replica.marker = &syncmarker.Memory{}
+	p.replica.bootCount.Add(1)
 }

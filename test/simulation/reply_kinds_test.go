@@ -70,6 +70,7 @@ func TestEveryReplyKindSurvivesLossOfServerOrLeader(t *testing.T) {
 		"tool call alone":             {simtext.Reply{TokenCount: 120, CallTokenCount: 120}, streamed + withTools},
 		"unstreamed schema":           {simtext.Reply{TokenCount: 120}, withSchema},
 		"reasoning before its schema": {simtext.Reply{TokenCount: 120, ReasoningTokenCount: 110}, streamed + withSchema},
+		"stream with a seed":          {simtext.Reply{TokenCount: 120}, streamed + `,"seed":7`},
 		"unstreamed penalty":          {simtext.Reply{TokenCount: 120}, `,"frequency_penalty":1`},
 	}
 	for name, call := range calls {
@@ -94,14 +95,40 @@ func TestEveryReplyKindSurvivesLossOfServerOrLeader(t *testing.T) {
 	}
 }
 
+// A continuation would reset the penalty's counts, so the stream ends in an explicit error.
+func TestStreamWithPenaltyIsNeverContinued(t *testing.T) {
+	for _, fault := range []string{"server", "leader"} {
+		t.Run(fault, func(t *testing.T) {
+			runConfiguredScript(t, 1, enableProbe, func(c *cluster) {
+				time.Sleep(3 * time.Second)
+				leader := c.findLeader()
+				follower := c.listFollowers(leader)[0]
+				c.useEntryReplica(follower)
+				id := c.submitReply("key", `"frequency_penalty":1,`, 120)
+				time.Sleep(1500 * time.Millisecond)
+				if fault == "leader" {
+					leader.killProcess(newRandom(1))
+				} else {
+					c.servers[0].killProcess()
+					c.servers[0].startProcess()
+				}
+				actual := c.waitForResult(follower, id).Get("[attempt_count,error.code]").Raw
+				testutil.ExpectEqual(t, "attempt count and error code", `[1,"server_lost"]`, actual)
+			})
+		})
+	}
+}
+
 func TestShortRequestPreemptsOnlyWhatResumesExactly(t *testing.T) {
 	testCases := map[string]struct {
 		call        replyCall
 		isPreempted bool
 	}{
 		"reasoning":          {replyCall{simtext.Reply{TokenCount: 500, ReasoningTokenCount: 490}, streamed}, true},
-		"start of tool call": {replyCall{simtext.Reply{TokenCount: 500, CallTokenCount: 130}, streamed + withTools}, true},
+		"start of tool call": {replyCall{simtext.Reply{TokenCount: 500, CallTokenCount: 130}, streamed + withTools}, false},
+		"text before a call": {replyCall{simtext.Reply{TokenCount: 500, CallTokenCount: 10}, streamed + withTools}, true},
 		"long tool call":     {replyCall{simtext.Reply{TokenCount: 500, CallTokenCount: 400}, streamed + withTools}, false},
+		"seed":               {replyCall{simtext.Reply{TokenCount: 500}, streamed + `,"seed":7`}, false},
 		"penalty":            {replyCall{simtext.Reply{TokenCount: 500}, streamed + `,"frequency_penalty":1`}, false},
 	}
 	for name, testCase := range testCases {

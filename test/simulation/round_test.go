@@ -41,6 +41,9 @@ func (c *cluster) runRound(current round) {
 	if current.damagesResults {
 		c.damageResultsEverywhere()
 	}
+	if current.isOutage {
+		defer c.startDamageOperator()()
+	}
 	var injectors, pollers sync.WaitGroup
 	tracker := c.newOutageTracker()
 	defer tracker.recordOutages()
@@ -56,6 +59,12 @@ func (c *cluster) runRound(current round) {
 			period, hasRecovered := c.runFault(planned, current, tracker)
 			pollers.Go(func() { period.pollRecovery(ctx, hasRecovered) })
 		})
+	}
+	for _, event := range current.partitionEvents {
+		injectors.Go(func() { c.runPartitionEvent(event, newRandom(current.seed)) })
+	}
+	if len(c.frontends) > 0 {
+		injectors.Go(func() { c.runFrontendFault(current.seed) })
 	}
 	injectors.Wait()
 	time.Sleep(time.Until(startTime.Add(roundDuration)))
@@ -86,7 +95,8 @@ func (c *cluster) runFault(
 		delayedServers = planned.kind.listDelayedServers([]*server{target})
 		logger, repair = logger.With("target", target.name), planned.kind.injectIntoServer(target, random)
 	} else {
-		target := c.claimReplica(c.findTarget(planned.target, random), random)
+		candidates := c.listReplicas(current.targetPartition)
+		target := claimReplicaAmong(candidates, c.findTargetAmong(candidates, planned.target, random), random)
 		if current.isRolling {
 			defer target.isTargeted.Store(false)
 		}
@@ -117,14 +127,18 @@ func (c *cluster) claimServer(random *rand.Rand) *server {
 
 // claimReplica returns preferred or, if that is nil or has another fault, waits for a random replica without one.
 func (c *cluster) claimReplica(preferred *replica, random *rand.Rand) *replica {
-	order := random.Perm(len(c.replicas))
+	return claimReplicaAmong(c.replicas, preferred, random)
+}
+
+func claimReplicaAmong(candidates []*replica, preferred *replica, random *rand.Rand) *replica {
+	order := random.Perm(len(candidates))
 	if preferred != nil && !preferred.isTargeted.Swap(true) {
 		return preferred
 	}
 	for ; ; time.Sleep(pollInterval) {
 		for _, index := range order {
-			if !c.replicas[index].isTargeted.Swap(true) {
-				return c.replicas[index]
+			if !candidates[index].isTargeted.Swap(true) {
+				return candidates[index]
 			}
 		}
 	}
@@ -132,12 +146,19 @@ func (c *cluster) claimReplica(preferred *replica, random *rand.Rand) *replica {
 
 // findTarget returns nil if no reachable replica matches rule.
 func (c *cluster) findTarget(rule targetRule, random *rand.Rand) *replica {
+	return c.findTargetAmong(c.replicas, rule, random)
+}
+
+func (c *cluster) findTargetAmong(candidates []*replica, rule targetRule, random *rand.Rand) *replica {
+	if c.PartitionCount > 0 {
+		candidates = c.listReplicas(drawElement(random, candidates...).Partition)
+	}
 	if rule == anyTarget {
 		return nil
 	}
 	var leader, host *replica
 	shard := random.IntN(c.ShardCount)
-	for _, r := range c.replicas {
+	for _, r := range candidates {
 		status, err := r.fetchStatus()
 		if err == nil && status.Shards[shard].Leader == r.Name {
 			leader = r

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lengthwise/internal/cluster/bodystore"
+	"lengthwise/internal/config"
 	"lengthwise/internal/tools/simserver"
 	"lengthwise/internal/tools/workload"
 )
@@ -42,10 +43,18 @@ type settings struct {
 	Kinds workload.KindShares
 	// SidecarCount is the number of servers, the first ones, that have a sidecar.
 	SidecarCount int
+	// AlwaysBatches sets streams.coalescing to always.
+	AlwaysBatches bool
 	// ExpiresResults shortens the retention, so that results expire during the rounds.
 	ExpiresResults bool
 	// LosesMajority destroys a majority after the last round, and forces the membership of the survivors.
 	LosesMajority bool
+	// PartitionCount, unless it is 0, is the number of partitions. Each has ReplicaCount replicas.
+	PartitionCount int
+	// KeepsPoolWhole leaves all servers to one partition.
+	KeepsPoolWhole bool
+	// Retention replaces the default, unless it is the zero value.
+	Retention config.Retention
 }
 
 // round is a set of overlapping faults under load. The cluster recovers between rounds.
@@ -62,6 +71,9 @@ type round struct {
 	linkDelay time.Duration
 	// damagesResults damages a result of an earlier round on every replica, before the faults begin.
 	damagesResults bool
+	// targetPartition, if set, has the targets of all faults on replicas.
+	targetPartition string
+	partitionEvents []partitionEvent
 }
 
 type fault struct {
@@ -101,6 +113,9 @@ func generateScenario(seed uint64) *scenario {
 	}}
 	if seed%2 == 1 { // Every body leaves the log, and unused ones are erased within a round.
 		generated.Bodies = bodystore.Options{MaxInlineBytes: 1, Retention: 2 * time.Second}
+	}
+	if seed%4 == 2 { // Every body stays in the log as a delta.
+		generated.Bodies = bodystore.Options{MaxInlineBytes: 1, MaxDeltaBytes: 16 << 10}
 	}
 	if random.IntN(25) == 0 {
 		generated.ServerCount, generated.SlotCount = twoCellServerCount, 1
@@ -206,6 +221,9 @@ func (s *scenario) String() string {
 	for index, round := range s.rounds {
 		fmt.Fprintf(&text, "\nround %d: outage=%t permanent=%t rolling=%t link_delay=%s damage=%t",
 			index, round.isOutage, round.isPermanent, round.isRolling, round.linkDelay, round.damagesResults)
+		if s.PartitionCount > 0 {
+			fmt.Fprintf(&text, " target_partition=%q partition_events=%v", round.targetPartition, round.partitionEvents)
+		}
 		for _, fault := range round.faults {
 			fmt.Fprintf(&text, "\n  at %s for %s: %s (%s)", fault.start, fault.duration, fault.kind.name, fault.target)
 		}

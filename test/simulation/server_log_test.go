@@ -3,9 +3,11 @@ package simulation
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"lengthwise/internal/request"
 	"lengthwise/internal/tools/simserver"
 )
 
@@ -55,6 +57,27 @@ func (c *cluster) checkNoOverflowBeforeFaults(records []simserver.AttemptRecord)
 			(firstFaultTime == nil || arrivalTime.Before(*firstFaultTime)) {
 			return fmt.Errorf("a request reached a full server at %s, before any fault: %+v", formatTime(arrivalTime), record)
 		}
+	}
+	return nil
+}
+
+// checkOnePartitionPerServer requires that no server has attempts of two partitions at once, whatever the faults.
+func checkOnePartitionPerServer(records []simserver.AttemptRecord) error {
+	open := map[uint64][]simserver.AttemptRecord{}
+	for _, record := range records {
+		id, isValid := request.ParseID(record.RequestID)
+		others := slices.DeleteFunc(open[record.InstanceID],
+			func(other simserver.AttemptRecord) bool { return other.AttemptID == record.AttemptID })
+		if open[record.InstanceID] = others; !isValid || record.Phase != simserver.PhaseStart {
+			continue
+		}
+		for _, other := range others {
+			if otherID, _ := request.ParseID(other.RequestID); otherID.Partition() != id.Partition() {
+				return fmt.Errorf("%s got %s at %s, while it had %s of another partition", record.Server, id,
+					formatTime(time.Unix(0, record.ArrivalTime)), otherID)
+			}
+		}
+		open[record.InstanceID] = append(others, record)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/catalog"
 	"lengthwise/internal/tools/simserver"
 )
 
@@ -121,4 +122,27 @@ func (s *server) listenAndServe() error {
 func (s *server) killProcess() {
 	s.cluster.network.Crash(s.name)
 	s.cluster.checkNoError(s.process.Close())
+}
+
+// findCell returns the index of the catalog's cell that s has while the pool has its first servers.
+func (c *cluster) findCell(s *server) int {
+	spec := catalog.PoolSpec{}
+	for _, listed := range c.servers {
+		spec.Servers = append(spec.Servers, catalog.Server{URL: listed.getPoolURL(), Slots: 1})
+	}
+	return catalog.Build(spec).FindPool("").FindServer(s.getPoolURL()).Cell
+}
+
+// keepIdentity lets handler replace the process of s unnoticed, by answering with the same list of models.
+func (s *server) keepIdentity(handler http.Handler) http.Handler {
+	const modelsPath = "/v1/models"
+	models, err := s.cluster.fetchBody(httpCall{address: s.getAddress(), path: modelsPath}, callTimeout)
+	s.cluster.requireNoError(err)
+	return http.HandlerFunc(func(writer http.ResponseWriter, call *http.Request) {
+		if call.URL.Path == modelsPath {
+			_, _ = writer.Write(models) // The gateway may have closed the connection.
+		} else {
+			handler.ServeHTTP(writer, call)
+		}
+	})
 }

@@ -84,6 +84,6 @@ func TestPinnedReplyOnPlainServerSurvivesCrashOfItsReplica(t *testing.T) {
 		if code := c.waitForResult(follower, requestID).Get("error.code").Str; code != "" {
 			violation = fmt.Errorf("expected a completed reply, actual error %s", code)
 		}
-		testutil.ExpectKnownBug(c.t, violation)
+		testutil.ExpectKnownBug(c.t, `actual error server_lost`, violation)
 	})
 }

@@ -55,6 +55,7 @@ func TestSidecarStopsPinnedAttemptOfLostCluster(t *testing.T) {
 			c.clients.Go(restart)
 		}
 		c.clients.Wait()
+		c.foundCluster()
 		time.Sleep(30 * time.Second)
 		testutil.ExpectEqual(c.t, "the attempt runs while no slot is needed", true, c.countRunningAttempts() > 0)
 		c.requireStatus(c.replicas[0].buildChatCall("a", `"n":3,`), http.StatusOK)

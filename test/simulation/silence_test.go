@@ -59,10 +59,10 @@ func runOnSilentServers(t *testing.T, serverCount, shardCount int, script func(c
 	}
 	runConfiguredScript(t, serverCount, configure, func(c *cluster) {
 		for _, s := range c.servers {
+			server := &http.Server{Handler: s.keepIdentity(new(silentServer))}
 			s.killProcess()
 			listener, err := c.network.Listen(s.getAddress())
 			c.requireNoError(err)
-			server := &http.Server{Handler: new(silentServer)}
 			go func() { _ = server.Serve(listener) }()
 			defer func() { _ = server.Close() }()
 		}

@@ -23,7 +23,7 @@ func TestReasoningThatIsInheritedDuringSlowProbeIsContinued(t *testing.T) {
 			c.quirks, err = simserver.GetEngineQuirks("vllm")
 			c.requireNoError(err)
 			pool := &c.config.Pools[0]
-			pool.Continuation, pool.ReasoningContinuation, pool.Scheduler.MaxWait = "auto", "auto", testCase.maxWait
+			pool.Continuation, pool.ReasoningContinuation, pool.Scheduler.MaxWait = "probed", "auto", testCase.maxWait
 		}
 		t.Run(name, func(t *testing.T) {
 			runConfiguredScript(t, 4, configure, func(c *cluster) {

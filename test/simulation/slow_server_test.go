@@ -77,7 +77,7 @@ func TestReplyThatIsSlowFromItsStartLeavesServer(t *testing.T) {
 			}
 		}
 		testutil.ExpectEqual(t, "running generations", 1, c.countRunningGenerations())
-		testutil.ExpectKnownBug(t, c.checkLeavesSlowServer(id))
+		testutil.ExpectKnownBug(t, `status=running after a minute`, c.checkLeavesSlowServer(id))
 	})
 }
 
@@ -92,6 +92,7 @@ func TestLongToolCallLeavesSlowServer(t *testing.T) {
 		c.requireNoError(err)
 		c.requireNoError(response.Body.Close())
 		time.Sleep(4 * time.Second)
-		testutil.ExpectKnownBug(c.t, c.checkLeavesSlowServer(response.Header.Get("X-Request-Id")))
+		testutil.ExpectKnownBug(c.t, `status=running after a minute`,
+			c.checkLeavesSlowServer(response.Header.Get("X-Request-Id")))
 	})
 }

@@ -49,7 +49,7 @@ func (c *cluster) startSteadyLoad(load steadyLoad) (finish func(isFaulty bool) *
 		Workload: workload.Options{Name: workload.Replay, Seed: c.Seed, Corpus: c.corpus, Trace: rows, TimeScale: 1, Kinds: load.kinds},
 		APIKey:   apiKey, Dial: c.network.NewDialer(clientHost), Recorders: []history.Recorder{recorded}, ExactGaps: true,
 	}
-	for _, r := range c.replicas {
+	for _, r := range c.listEntries() {
 		options.URLs = append(options.URLs, "http://"+r.Listen)
 	}
 	if load.proxyURL != "" {

@@ -81,7 +81,7 @@ func TestTakeoverOfRequestsWithoutTokensStaysWithinBudget(t *testing.T) {
 		if runningBytes > 2*liveBudgetBytes {
 			violation = fmt.Errorf("2 replicas with max_live_bytes=%d run requests of %d bytes", liveBudgetBytes, runningBytes)
 		}
-		testutil.ExpectKnownBug(t, violation)
+		testutil.ExpectKnownBug(t, `max_live_bytes=`, violation)
 		time.Sleep(30 * time.Second)
 	})
 }

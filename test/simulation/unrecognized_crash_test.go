@@ -41,14 +41,37 @@ func TestUnrecognizedCrashesExhaustAttempts(t *testing.T) {
 						testCase.crash(s)
 					})
 				}
-				c.submitReply("key", "", 4000)
+				id := c.submitReply("key", "", 4000)
 				time.Sleep(time.Minute)
-				var violation error
-				if actual := crashCount.Load(); actual > maxAttempts {
-					violation = fmt.Errorf("crashes: expected at most %d, actual %d", maxAttempts, actual)
-				}
-				testutil.ExpectKnownBug(c.t, violation)
+				testutil.ExpectEqual(t, "crashed servers", maxAttempts, crashCount.Load())
+				c.expectState(id, `["failed",5,"attempts_exhausted"]`)
 			})
 		})
 	}
+}
+
+// Each attempt crashes the engine, whose /health passes again before the cell checks it.
+func TestCrashesBehindPassingHealthCheckExhaustAttempts(t *testing.T) {
+	const maxAttempts = 5
+	runConfiguredScript(t, 8, func(*cluster) {}, func(c *cluster) {
+		var crashCount atomic.Int32
+		for _, s := range c.servers {
+			s.replaceProcess(func(writer http.ResponseWriter, _ []byte) {
+				for range 300 {
+					writeDelta(writer, `{"content":" a"}`)
+				}
+				time.Sleep(time.Second)
+				crashCount.Add(1)
+				panic(http.ErrAbortHandler)
+			})
+		}
+		id := c.submitReply("key", `"max_tokens":4000,`, 4000)
+		c.waitForResult(c.replicas[0], id)
+		time.Sleep(2 * time.Second)
+		var violation error
+		if actual := crashCount.Load(); actual > maxAttempts {
+			violation = fmt.Errorf("crashes: expected at most %d, actual %d", maxAttempts, actual)
+		}
+		testutil.ExpectKnownBug(t, `^crashes: expected at most 5, actual \d+$`, violation)
+	})
 }

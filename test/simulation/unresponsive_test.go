@@ -33,7 +33,7 @@ func runConfiguredScript(t *testing.T, serverCount int, configure, script func(c
 	})
 }
 
-func enableProbe(c *cluster) { c.config.Pools[0].Continuation = "auto" }
+func enableProbe(c *cluster) { c.config.Pools[0].Continuation = "probed" }
 
 func (c *cluster) restartReplicas() {
 	for _, r := range c.replicas {
@@ -110,10 +110,16 @@ func TestLongPrefillOnColdPoolRunsOnce(t *testing.T) {
 
 func TestOneProbeServesAllReplicasAndRestarts(t *testing.T) {
 	runConfiguredScript(t, 2, enableProbe, func(c *cluster) {
+		countRecords := func() int {
+			c.requireNoError(c.attemptLog.GetError())
+			return bytes.Count(c.attemptBuffer.Bytes(), []byte("\n"))
+		}
+		time.Sleep(5 * time.Second)
+		initialCount := countRecords()
 		c.restartReplicas()
-		c.requireNoError(c.attemptLog.GetError())
-		if recordCount := bytes.Count(c.attemptBuffer.Bytes(), []byte("\n")); recordCount != 10 {
-			c.t.Errorf("attempt records: expected the start and end of 3 probe requests for reasoning and 2 for text, actual %d", recordCount)
+		time.Sleep(5 * time.Second)
+		if actual := countRecords(); initialCount == 0 || actual != initialCount {
+			c.t.Errorf("attempt records: expected only the %d of the first descriptions, actual %d", initialCount, actual)
 		}
 	})
 }

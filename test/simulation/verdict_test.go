@@ -63,7 +63,10 @@ func (c *cluster) checkRecovered() error {
 		for _, status := range hosted.Servers {
 			if status.State != cell.ServerHealthy {
 				// An ejected server is readmitted only by a request that it completes.
-				_, trialError := c.fetchBody(c.replicas[0].buildShortRequest(), callTimeout)
+				var trialError error
+				for index := 0; index < max(1, c.PartitionCount); index++ { // A replica prefers its own partition.
+					_, trialError = c.fetchBody(c.replicas[index*c.ReplicaCount].buildShortRequest(), callTimeout)
+				}
 				return errors.Join(fmt.Errorf("%s has state=%s, expected it in service", status.URL, status.State), trialError)
 			}
 		}

@@ -1,7 +1,6 @@
 package adminclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +23,7 @@ func (console Console) ListReplicas(ctx context.Context) error {
 func writeReplicas(output io.Writer, replicas []admin.ReplicaHealth) {
 	fmt.Fprintln(output, "REPLICA\tPEER ADDRESS\tVERSION\tSHARDS\tSTREAMS\tDATA\tDISK FREE\tFIRST TOKEN P99\tSTATE")
 	for _, replica := range replicas {
-		writeText(output, "%s\t%s\t", replica.Name, replica.PeerAddress)
+		writeText(output, "%s\t%s\t", strings.TrimPrefix(replica.Partition+"/"+replica.Name, "/"), replica.PeerAddress)
 		if replica.Version == "" {
 			fmt.Fprint(output, "-\t-\t-\t-\t-\t-\t")
 		} else {
@@ -40,8 +39,8 @@ func writeReplicas(output io.Writer, replicas []admin.ReplicaHealth) {
 }
 
 // AddReplica waits until member votes in every shard, and prints the members.
-func (console Console) AddReplica(ctx context.Context, member admin.Member) error {
-	err := console.Client.AddReplica(ctx, member)
+func (console Console) AddReplica(ctx context.Context, member admin.AddedMember) error {
+	err := console.Client.AddPartitionReplica(ctx, member)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("replica %s has not caught up within --timeout; check that it runs at %s and that a majority is ready, "+
 			"then repeat this command, or revert it with `replica remove`", member.Name, member.PeerAddress)
@@ -55,17 +54,6 @@ func (console Console) AddReplica(ctx context.Context, member admin.Member) erro
 // RemoveReplica waits until the named member has left every shard. The name's letter case is ignored.
 // A name that is not a member succeeds, so that the command can be repeated.
 func (console Console) RemoveReplica(ctx context.Context, name string) error {
-	// The status may be outdated. It only supplies what a replica of an earlier release does not: see Membership.
-	status, err := console.Client.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	var listed *admin.Member
-	for _, replica := range status.Replicas {
-		if strings.EqualFold(replica.Name, name) {
-			listed, name = &replica.Member, replica.Name
-		}
-	}
 	membership, err := console.Client.RemoveReplica(ctx, name)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("the removal of replica %s has not ended within --timeout, and may continue; "+
@@ -74,7 +62,7 @@ func (console Console) RemoveReplica(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if removed := cmp.Or(membership.Removed, listed); removed != nil && removed.Name != "" {
+	if removed := membership.Removed; removed != nil && removed.Name != "" {
 		return printResult(console, *removed, func(output io.Writer, member admin.Member) {
 			writeText(output, "Removed replica %s. Stop it, delete its data directory and take it out of the "+
 				"configuration file.\n", member.Name)

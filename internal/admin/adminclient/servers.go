@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -15,6 +16,9 @@ import (
 type ServerRow struct {
 	Model string `json:"model"`
 	cell.ServerStatus
+	// Profile is the ID of the profile of a server in service, and Reason tells why another is not.
+	Profile string `json:"profile,omitempty"`
+	Reason  string `json:"reason,omitempty"`
 	// Prefill and TokenInterval are the server's recent means in milliseconds, or 0 without samples.
 	Prefill       float64 `json:"prefill_ms,omitempty"`
 	TokenInterval float64 `json:"token_interval_ms,omitempty"`
@@ -26,12 +30,10 @@ func listServerRows(status *admin.ClusterStatus, model string) []ServerRow {
 	for _, pool := range slices.Concat(status.Pools, status.RemovedPools) {
 		if table := pool.Servers; model == "" || model == pool.Model {
 			for index, url := range table.URLs {
-				slots := cell.SlotCounts{Short: table.Short[index], Long: table.Long[index], Free: table.Free[index], Blocked: table.Blocked[index], Down: table.Down[index]}
-				row := ServerRow{Model: pool.Model}
-				row.ServerStatus = cell.ServerStatus{URL: url, State: table.States[index], SlotCounts: slots}
-				row.Fault = table.Faults[url]
-				if len(table.Prefill) > 0 { // A replica of cluster version 2 has no such columns.
-					row.Prefill, row.TokenInterval = table.Prefill[index], table.TokenInterval[index]
+				row := ServerRow{Model: pool.Model, ServerStatus: table.GetServer(index), Reason: table.Reasons[url]}
+				row.Prefill, row.TokenInterval = table.Prefill[index], table.TokenInterval[index]
+				if profileIndex := table.ProfileIndexes[index]; profileIndex >= 0 {
+					row.Profile = pool.Profiles[profileIndex].ID
 				}
 				rows = append(rows, row)
 			}
@@ -41,11 +43,12 @@ func listServerRows(status *admin.ClusterStatus, model string) []ServerRow {
 }
 
 func writeServers(output io.Writer, rows []ServerRow) {
-	fmt.Fprintln(output, "MODEL\tSERVER\tSTATE\tSHORT\tLONG\tFREE\tBLOCKED\tDOWN\tPREFILL\tPER TOKEN")
+	fmt.Fprintln(output, "MODEL\tSERVER\tSTATE\tSHORT\tLONG\tFREE\tBLOCKED\tDOWN\tPREFILL\tPER TOKEN\tPROFILE\tREASON")
 	for _, row := range rows {
-		writeText(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t%s\t%s\n", row.Model, row.URL, row.State,
+		writeText(output, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%.8s\t%s\n", row.Model, row.URL, row.State,
 			row.Short, row.Long, row.Free, row.Blocked, row.Down,
-			formatSample(row.Prefill), formatSample(row.TokenInterval))
+			formatSample(row.Prefill), formatSample(row.TokenInterval),
+			cmp.Or(row.Profile, "-"), cmp.Or(row.Reason, "-"))
 	}
 }
 
@@ -63,14 +66,19 @@ func (console Console) ListServers(ctx context.Context, model string) error {
 		if err == nil && pool.IsIncomplete && (model == "" || model == pool.Model) {
 			err = fmt.Errorf("a cell of model %q did not answer or is recovering, so busy servers and slots may be missing", pool.Model)
 		}
+		if err == nil && len(pool.UnreportedBuckets) > 0 && (model == "" || model == pool.Model) {
+			err = fmt.Errorf("a partition with servers of model %q is down, so they may be missing", pool.Model)
+		}
 	}
 	return err
 }
 
-// AddServers adds servers or ends their drain, and prints them once a cell has taken them on. slots may be 0 for the default.
+// AddServers adds servers or ends their drain, and prints them once they have been examined.
+// slots may be 0 for the default.
 func (console Console) AddServers(ctx context.Context, model string, urls []string, slots int) error {
 	rows, err := console.changeServers(ctx, settings.Change{Model: model, AddServers: urls, Slots: slots}, func(row ServerRow) bool {
-		return row.State == admin.ServerUnknown || row.State == cell.ServerDraining
+		return row.State == admin.ServerUnknown || row.State == cell.ServerDraining ||
+			row.State == admin.ServerPending && row.Reason == ""
 	})
 	if err != nil {
 		return err
@@ -112,7 +120,9 @@ func (console Console) changeServers(ctx context.Context, change settings.Change
 	}
 	_, err = console.Client.WaitForStatus(ctx, func(status *admin.ClusterStatus) bool {
 		rows = slices.DeleteFunc(listServerRows(status, change.Model), func(row ServerRow) bool { return !slices.Contains(urls, row.URL) })
-		return !slices.ContainsFunc(rows, isPending) && !slices.ContainsFunc(status.Pools, func(pool admin.PoolStatus) bool { return pool.IsIncomplete })
+		return !slices.ContainsFunc(rows, isPending) && !slices.ContainsFunc(status.Pools, func(pool admin.PoolStatus) bool {
+			return pool.IsIncomplete || cmp.Or(change.Model, pool.Model) == pool.Model && slices.ContainsFunc(urls, pool.IsUnreported)
+		})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the change is stored and continues, see `server list`; waiting for it failed: %w", err)

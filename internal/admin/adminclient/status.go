@@ -31,6 +31,11 @@ func (console Console) PrintStatus(ctx context.Context, requireHealthy bool) err
 }
 
 func listProblems(status *admin.ClusterStatus) (problems []string) {
+	for _, listed := range status.Partitions {
+		if listed.Problem != "" {
+			problems = append(problems, "partition "+listed.Name+" does not serve")
+		}
+	}
 	var names []string
 	for _, replica := range status.Replicas {
 		if replica.State != admin.ReplicaReady {
@@ -48,6 +53,9 @@ func listProblems(status *admin.ClusterStatus) (problems []string) {
 		if serverCount := len(pool.Servers.States); unavailableCount > 0 || serverCount == 0 {
 			problems = append(problems, fmt.Sprintf("%d of %d servers of %s available", serverCount-unavailableCount, serverCount, pool.Model))
 		}
+		if pool.SourceError != "" {
+			problems = append(problems, "a source of the servers of "+pool.Model+" cannot be read")
+		}
 		if pool.IsMostlySilent() {
 			problems = append(problems, "most servers of "+pool.Model+" produce nothing")
 		}
@@ -61,6 +69,7 @@ func countUnavailableServers(servers *admin.ServerTable) (count int) {
 	for index, state := range servers.States {
 		switch {
 		case state == cell.ServerDown, state == cell.ServerEjected, state == admin.ServerUnknown,
+			state == admin.ServerPending, state == admin.ServerRejected,
 			servers.Faults[servers.URLs[index]] == cell.FaultDown:
 			count++
 		case state == cell.ServerDraining:
@@ -81,7 +90,12 @@ func writeStatus(output io.Writer, status *admin.ClusterStatus) {
 	writeText(output, "Cluster %s, seen from %s, is %s.\n",
 		cmp.Or(status.ClusterID, "(not founded)"), status.Replica, verdict)
 	fmt.Fprintln(output)
+	if len(status.Partitions) > 0 {
+		writePartitions(output, status.Partitions)
+		fmt.Fprintln(output)
+	}
 	writeReplicas(output, status.Replicas)
+	writeFrontends(output, status.Frontends)
 	if status.UnparsedRefusalCount > 0 {
 		writeText(output, "Calls refused in the last minute before their model was known: %d\n",
 			status.UnparsedRefusalCount)
@@ -89,6 +103,7 @@ func writeStatus(output io.Writer, status *admin.ClusterStatus) {
 	for _, pool := range status.Pools {
 		writePool(output, pool)
 	}
+	writeBatches(output, status.Batches)
 }
 
 func writePool(output io.Writer, pool admin.PoolStatus) {
@@ -96,12 +111,20 @@ func writePool(output io.Writer, pool admin.PoolStatus) {
 	writeText(output, "\nModel %s: %d servers, policy %s, max_wait %s, continuation %s, reasoning continuation %s, engine %s\n",
 		pool.Model, len(pool.Servers.URLs), pool.Policy, formatMilliseconds(pool.MaxWait), pool.Continuation, pool.ReasoningContinuation, pool.Engine)
 	writeDiagnosis(output, pool.Diagnosis)
-	for _, state := range []cell.ServerState{cell.ServerDown, cell.ServerEjected, cell.ServerHalfOpen, admin.ServerUnknown, cell.ServerDraining} {
+	writeProfiles(output, pool.Profiles)
+	for _, state := range []cell.ServerState{
+		cell.ServerDown, cell.ServerEjected, cell.ServerHalfOpen, admin.ServerRejected, admin.ServerPending,
+		admin.ServerUnknown, cell.ServerDraining,
+	} {
 		writeServersInState(output, pool.Servers, state)
 	}
 	writeText(output, "Slots:\t%d short, %d long, %d free, %d blocked, %d down\n", slots.Short, slots.Long, slots.Free, slots.Blocked, slots.Down)
-	writeText(output, "Servers:\t%d needed, %d healthy\n", pool.Demand.NeededServerCount, pool.Demand.HealthyServerCount)
-	writeText(output, "Requests:\t%d running, %d queued, %d paused\n", pool.RunningCount, pool.QueuedCount, pool.PausedCount)
+	writeText(output, "Servers:\t%s\n", describeDemand(&pool))
+	writeText(output, "Requests:\t%d running, %d queued, %d paused", pool.RunningCount, pool.QueuedCount, pool.PausedCount)
+	if pool.YieldedCount > 0 {
+		writeText(output, ", %d of low priority waiting", pool.YieldedCount)
+	}
+	writeText(output, "\n")
 	writeText(output, "Last minute:\t%d completed, %d failed, %d refused, %d unavailable\n\n",
 		recent.CompletedCount, recent.FailedCount, recent.RefusedCount, recent.UnavailableCount)
 	fmt.Fprintln(output, "LENGTH\tCOUNT\tFIRST TOKEN P50\tP99\tSLOT WAIT P99\tPER TOKEN P50\tP99")
@@ -117,11 +140,25 @@ func writePool(output io.Writer, pool admin.PoolStatus) {
 	}
 }
 
-// writeDiagnosis writes nothing for a replica of cluster version 2, which has no diagnosis.
-func writeDiagnosis(output io.Writer, diagnosis admin.Diagnosis) {
-	if diagnosis.Headline == "" {
-		return
+func describeDemand(pool *admin.PoolStatus) string {
+	demand := pool.Demand
+	switch {
+	case !pool.IsFullyReported():
+		return fmt.Sprintf("%d healthy among those that are reported", demand.HealthyServerCount)
+	case demand.BurstServerCount > 0:
+		return fmt.Sprintf("%d needed (%d if this burst lasts), %d healthy", demand.NeededServerCount, demand.BurstServerCount, demand.HealthyServerCount)
+	default:
+		return fmt.Sprintf("%d needed, %d healthy", demand.NeededServerCount, demand.HealthyServerCount)
 	}
+}
+
+func writeProfiles(output io.Writer, profiles []admin.ProfileStatus) {
+	for _, listed := range profiles {
+		writeText(output, "Profile %.8s:\t%d active, %s\n", listed.ID, listed.ServerCount, listed.Summary)
+	}
+}
+
+func writeDiagnosis(output io.Writer, diagnosis admin.Diagnosis) {
 	writeText(output, "\n[%s] %s. %s\n", diagnosis.Severity, diagnosis.Headline, diagnosis.Evidence)
 	for _, finding := range diagnosis.Findings {
 		writeText(output, "  [%s] %s\n", finding.Severity, finding.Text)
@@ -190,5 +227,15 @@ func writeTimeline(output io.Writer, timeline *admin.Timeline) {
 	for _, phase := range timeline.Phases {
 		writeText(output, "%s\t%s\t%s\t%s\t%s\n", formatMilliseconds(phase.StartOffset), formatMilliseconds(phase.EndOffset-phase.StartOffset),
 			phase.Kind, cmp.Or(phase.Server, "-"), cmp.Or(phase.StopReason, "-"))
+	}
+}
+
+func writeFrontends(output io.Writer, frontends []admin.FrontendHealth) {
+	if len(frontends) > 0 {
+		fmt.Fprintln(output, "\nFRONT END\tVERSION\tCONNECTIONS\tSTREAMS\tFIRST TOKEN P99")
+	}
+	for _, frontend := range frontends {
+		writeText(output, "%s\t%s\t%d\t%d\t%s\n", frontend.Name, frontend.Version,
+			frontend.ConnectionCount, frontend.StreamCount, formatSample(frontend.FirstToken.P99))
 	}
 }

@@ -63,8 +63,17 @@ func (dialect *dialect) buildFinishChunk(result *request.Result) []byte {
 }
 
 // buildEnvelope returns the fields that open every chunk and result, and a comma.
-func buildEnvelope(id request.ID, object, model string) []byte {
-	return fmt.Appendf(nil, `{"id":"%s","object":"%s","created":%d,"model":%s,`, id, object, id.Time().Unix(), jsonwrite.Encode(model))
+func buildEnvelope(id request.ID, object string, spec *request.Spec) []byte {
+	envelope := fmt.Appendf(nil, `{"id":"%s","object":"%s","created":%d,"model":%s,`,
+		id, object, id.Time().Unix(), jsonwrite.Encode(spec.GetServedModel()))
+	if tier := spec.GetServiceTier(); tier != "" {
+		return fmt.Appendf(envelope, `"service_tier":%s,`, jsonwrite.Encode(tier))
+	}
+	return envelope
+}
+
+var countNames = request.CountNames{
+	Input: "prompt_tokens", Cached: "cached_tokens", Output: "completion_tokens", Reasoning: "reasoning_tokens",
 }
 
 // EncodeUsage returns the OpenAI usage object.
@@ -72,6 +81,9 @@ func EncodeUsage(usage *request.Usage) []byte {
 	promptCount, completionCount := int64(usage.GetPromptTokenCount()), int64(usage.GetCompletionTokenCount())
 	encoded := fmt.Appendf(nil, `{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d`, promptCount, completionCount,
 		promptCount+completionCount)
+	if estimates := usage.ListEstimates(countNames); len(estimates) > 0 {
+		encoded = append(append(encoded, `,"estimated":`...), jsonwrite.Encode(estimates)...)
+	}
 	if details := usage.GetDetails(); len(details) > len("{}") {
 		return append(append(encoded, ','), details[1:]...)
 	}
@@ -83,13 +95,17 @@ type Renderer struct {
 	dialect      *dialect
 	envelope     []byte
 	includeUsage bool
+	// envelopeBuffer holds envelope, unless the model's name is long. That saves a cache miss for each update.
+	envelopeBuffer [176]byte
 }
 
 // NewRenderer returns a renderer that does not retain spec.
 func NewRenderer(id request.ID, spec *request.Spec, includeUsage bool) *Renderer {
 	dialect := selectDialect(spec)
-	envelope := buildEnvelope(id, dialect.chunkObject, spec.GetServedModel())
-	return &Renderer{dialect: dialect, envelope: envelope, includeUsage: includeUsage}
+	envelope := buildEnvelope(id, dialect.chunkObject, spec)
+	renderer := &Renderer{dialect: dialect, includeUsage: includeUsage}
+	renderer.envelope = append(renderer.envelopeBuffer[:0], envelope...)
+	return renderer
 }
 
 // GetFirstNumber returns 1, so that Last-Event-ID 0 means the whole stream.

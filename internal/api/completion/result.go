@@ -47,7 +47,7 @@ func BuildResult(id request.ID, view request.View) []byte {
 		}
 	}
 	result.getMember("usage").setLiteral(string(EncodeUsage(view.Result.Usage)))
-	return append(result.appendChildren(buildEnvelope(id, dialect.resultObject, view.Spec.GetServedModel())), '}')
+	return append(result.appendChildren(buildEnvelope(id, dialect.resultObject, view.Spec)), '}')
 }
 
 func convertDeltaToMessage(message *node) {

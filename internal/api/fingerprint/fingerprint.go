@@ -6,21 +6,20 @@ package fingerprint
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"math"
 	"slices"
 	"strconv"
-	"unicode/utf16"
-	"unicode/utf8"
+	"strings"
+
+	"lengthwise/internal/base/jsonindex"
 )
 
 // Size is the length of a fingerprint in bytes.
 const Size = 16
 
-// Compute returns the fingerprint of body, which must have passed
-// openai.ValidateJSON. Equal bodies have different fingerprints in different domains.
-func Compute(domain string, body []byte) []byte {
-	encoder := canonicalEncoder{input: body, output: make([]byte, 0, min(2*len(body)+64, 2*blockBytes))}
+// Compute returns the fingerprint of a document. Equal documents have different fingerprints in different domains.
+func Compute(domain string, root jsonindex.Value) []byte {
+	encoder := canonicalEncoder{input: root.NewReader(), output: make([]byte, 0, min(2*len(root.Raw)+64, 4*blockBytes))}
 	encoder.output = append(append(encoder.output, domain...), 0)
 	encoder.encodeValue()
 	digest := sha256.Sum256(encoder.output)
@@ -30,34 +29,22 @@ func Compute(domain string, body []byte) []byte {
 const (
 	// blockBytes is the length at which the encoding of a string or array is replaced by its digest.
 	blockBytes = 4096
-	// These tags are not valid in UTF-8, so they cannot occur in a string.
+	// These tags and jsonindex.SurrogateTag are not valid in UTF-8, so they cannot occur in a string.
 	digestTag    = 0xfe
 	stringEndTag = 0xff
-	surrogateTag = 0xfd
 )
 
 // canonicalEncoder converts JSON to a prefix-free encoding in one pass.
 type canonicalEncoder struct {
-	input  []byte
+	input  jsonindex.Reader
 	output []byte
+	// text is the buffer for a string that the index has not decoded.
+	text []byte
 	// members is a stack of the open objects' members, as ranges of output.
 	members []byteRange
 }
 
 type byteRange struct{ start, keyEnd, end int }
-
-// peekToken skips whitespace and separators, and returns the next byte.
-func (encoder *canonicalEncoder) peekToken() byte {
-	for encoder.input[0] <= ' ' || encoder.input[0] == ',' || encoder.input[0] == ':' {
-		encoder.input = encoder.input[1:]
-	}
-	return encoder.input[0]
-}
-
-func (encoder *canonicalEncoder) copyBytes(count int) {
-	encoder.output = append(encoder.output, encoder.input[:count]...)
-	encoder.input = encoder.input[count:]
-}
 
 // compactBlock replaces output[start:] with its digest once it has blockBytes.
 func (encoder *canonicalEncoder) compactBlock(start int) {
@@ -68,15 +55,17 @@ func (encoder *canonicalEncoder) compactBlock(start int) {
 }
 
 func (encoder *canonicalEncoder) encodeValue() {
-	switch encoder.peekToken() {
+	switch encoder.input.Peek() {
 	case '{':
 		encoder.encodeObject()
 	case '[':
-		encoder.copyBytes(1)
-		for start := len(encoder.output); encoder.peekToken() != ']'; encoder.compactBlock(start) {
+		encoder.input.Enter()
+		encoder.output = append(encoder.output, '[')
+		for start := len(encoder.output); !encoder.input.IsAtEnd(); encoder.compactBlock(start) {
 			encoder.encodeValue()
 		}
-		encoder.copyBytes(1)
+		encoder.input.Leave()
+		encoder.output = append(encoder.output, ']')
 	case '"':
 		encoder.encodeString()
 	default:
@@ -86,9 +75,10 @@ func (encoder *canonicalEncoder) encodeValue() {
 
 // encodeObject sorts members by key. Duplicate keys keep their order, which decides their value.
 func (encoder *canonicalEncoder) encodeObject() {
-	encoder.copyBytes(1)
+	encoder.input.Enter()
+	encoder.output = append(encoder.output, '{')
 	start, stackSize := len(encoder.output), len(encoder.members)
-	for encoder.peekToken() != '}' {
+	for !encoder.input.IsAtEnd() {
 		member := byteRange{start: len(encoder.output)}
 		encoder.encodeString()
 		member.keyEnd = len(encoder.output)
@@ -109,82 +99,33 @@ func (encoder *canonicalEncoder) encodeObject() {
 	encoder.output = append(encoder.output[:start], encoder.output[len(output):]...)
 	encoder.members = encoder.members[:stackSize]
 	encoder.compactBlock(start)
-	encoder.copyBytes(1)
+	encoder.input.Leave()
+	encoder.output = append(encoder.output, '}')
 }
 
 // encodeString unescapes a string. Blocks end at fixed offsets of the unescaped text, whatever its spelling.
 func (encoder *canonicalEncoder) encodeString() {
-	encoder.copyBytes(1)
+	encoder.output = append(encoder.output, '"')
 	start := len(encoder.output)
-	for quoteIndex := -1; ; {
-		if quoteIndex < 0 {
-			quoteIndex = bytes.IndexByte(encoder.input, '"')
-		}
-		escapeIndex := bytes.IndexByte(encoder.input[:quoteIndex], '\\')
-		if escapeIndex < 0 {
-			encoder.appendText(start, encoder.input[:quoteIndex])
-			encoder.input = encoder.input[quoteIndex+1:]
-			encoder.output = append(encoder.output, stringEndTag)
-			return
-		}
-		encoder.appendText(start, encoder.input[:escapeIndex])
-		var scratch [utf8.UTFMax]byte
-		text, size := decodeEscape(scratch[:0], encoder.input[escapeIndex:])
-		encoder.appendText(start, text)
-		encoder.input = encoder.input[escapeIndex+size:]
-		quoteIndex -= escapeIndex + size
-	}
-}
-
-func (encoder *canonicalEncoder) appendText(start int, text []byte) {
-	for len(text) > 0 {
+	for text := encoder.input.ReadValue().GetExactText(&encoder.text); len(text) > 0; encoder.compactBlock(start) {
 		count := min(len(text), start+blockBytes-len(encoder.output))
 		encoder.output, text = append(encoder.output, text[:count]...), text[count:]
-		encoder.compactBlock(start)
 	}
-}
-
-// decodeEscape appends the character of the escape sequence that starts input, and returns the sequence's length.
-func decodeEscape(output, input []byte) ([]byte, int) {
-	if input[1] != 'u' {
-		return append(output, "\"\\/\b\f\n\r\t"[bytes.IndexByte([]byte(`"\/bfnrt`), input[1])]), 2
-	}
-	unit := parseCodeUnit(input)
-	if !utf16.IsSurrogate(unit) {
-		return utf8.AppendRune(output, unit), 6
-	}
-	if bytes.HasPrefix(input[6:], []byte(`\u`)) {
-		if character := utf16.DecodeRune(unit, parseCodeUnit(input[6:])); character != utf8.RuneError {
-			return utf8.AppendRune(output, character), 12
-		}
-	}
-	return binary.BigEndian.AppendUint16(append(output, surrogateTag), uint16(unit)), 6
-}
-
-func parseCodeUnit(escape []byte) (unit rune) {
-	for _, digit := range escape[2:6] {
-		unit = unit<<4 | rune(digit&15+9*(digit>>6))
-	}
-	return unit
+	encoder.output = append(encoder.output, stringEndTag)
 }
 
 // encodeLiteral keeps integers exact, because a seed may exceed the precision of float64.
 func (encoder *canonicalEncoder) encodeLiteral() {
 	const maxExactInteger = 1 << 53
-	length, isFloat := 0, false
-	for ; encoder.input[length] > ' ' && encoder.input[length] != ',' && encoder.input[length] != ']' && encoder.input[length] != '}'; length++ {
-		isFloat = isFloat || encoder.input[length] == '.' || (encoder.input[length] > '9' && encoder.input[0] <= '9')
-	}
-	literal := encoder.input[:length]
-	encoder.input = encoder.input[length:]
-	if isFloat {
-		var scratch [32]byte
-		if number, err := strconv.ParseFloat(string(literal), 64); err == nil && math.Abs(number) < maxExactInteger {
+	literal := encoder.input.ReadValue().Raw
+	if isNumber := literal[0] <= '9'; isNumber && strings.ContainsAny(literal, ".eE") {
+		if number, err := strconv.ParseFloat(literal, 64); err == nil && math.Abs(number) < maxExactInteger {
 			format := byte('e')
 			if number == math.Trunc(number) {
 				format = 'f'
 			}
-			literal = strconv.AppendFloat(scratch[:0], number, format, -1, 64)
+			encoder.output = append(strconv.AppendFloat(encoder.output, number, format, -1, 64), ',')
+			return
 		}
 	}
 	encoder.output = append(append(encoder.output, literal...), ',')

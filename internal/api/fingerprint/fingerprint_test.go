@@ -2,12 +2,32 @@ package fingerprint
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"lengthwise/internal/openai"
+	"lengthwise/internal/testing/prompttest"
+	"lengthwise/internal/testing/testutil"
 )
+
+func computeFingerprint(t *testing.T, domain string, body []byte) []byte {
+	document, err := openai.ValidateJSON(body)
+	testutil.RequireNoError(t, err)
+	return Compute(domain, document.Root)
+}
+
+// The expected digest comes from the implementation of release 0.4.
+func TestFingerprintsEqualThoseOfEarlierReleases(t *testing.T) {
+	random, digest := rand.New(rand.NewPCG(1, 1)), sha256.New()
+	for range 2000 {
+		digest.Write(computeFingerprint(t, "CHAT", prompttest.GenerateObject(random)))
+	}
+	testutil.ExpectEqual(t, "digest of the fingerprints", "4d123128de382144fa10d48c1805cbc2", hex.EncodeToString(digest.Sum(nil)[:Size]))
+}
 
 func TestComputeComparesMeaning(t *testing.T) {
 	longText, longArray := strings.Repeat("é", 3*blockBytes), strings.Repeat("1,", 3*blockBytes)
@@ -33,12 +53,12 @@ func TestComputeComparesMeaning(t *testing.T) {
 		{"start of long array", `[2,` + longArray + `0]`, `[3,` + longArray + `0]`, false},
 	}
 	for _, testCase := range testCases {
-		left, right := Compute("", []byte(`{"v":`+testCase.left+`}`)), Compute("", []byte(`{"v":`+testCase.right+`}`))
+		left, right := computeFingerprint(t, "", []byte(`{"v":`+testCase.left+`}`)), computeFingerprint(t, "", []byte(`{"v":`+testCase.right+`}`))
 		if actual := bytes.Equal(left, right); actual != testCase.expectedEqual {
 			t.Errorf("%s: expected equality %t, actual %t", testCase.name, testCase.expectedEqual, actual)
 		}
 	}
-	if bytes.Equal(Compute("a", []byte("{}")), Compute("b", []byte("{}"))) {
+	if bytes.Equal(computeFingerprint(t, "a", []byte("{}")), computeFingerprint(t, "b", []byte("{}"))) {
 		t.Error("expected different fingerprints in different domains")
 	}
 }
@@ -46,16 +66,17 @@ func TestComputeComparesMeaning(t *testing.T) {
 func FuzzComputeIgnoresFormatting(f *testing.F) {
 	f.Add([]byte(`{"b":[1.50,-0,1e999,"<\\\"\ud83d\u0041"],"a":{"":false}}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		body, err := openai.ValidateJSON(body)
+		document, err := openai.ValidateJSON(body)
 		if err != nil {
 			return
 		}
+		body = document.Body
 		var indented, escaped bytes.Buffer
 		if err := json.Indent(&indented, body, "", "\t"); err != nil {
 			t.Fatal(err)
 		}
 		json.HTMLEscape(&escaped, indented.Bytes())
-		if !bytes.Equal(Compute("", body), Compute("", escaped.Bytes())) {
+		if !bytes.Equal(computeFingerprint(t, "", body), computeFingerprint(t, "", escaped.Bytes())) {
 			t.Errorf("expected equal fingerprints for %s and %s", body, &escaped)
 		}
 	})

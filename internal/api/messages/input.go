@@ -2,6 +2,7 @@ package messages
 
 import (
 	"strings"
+	"sync"
 
 	"lengthwise/internal/api/translation"
 	"lengthwise/internal/base/jsonwrite"
@@ -14,28 +15,55 @@ const sourceAdvice = "The gateway stores no files; send the data inline."
 // conversations, which would keep them from sharing the cached system prompt and tools.
 const billingHeaderPrefix = "x-anthropic-billing-header:"
 
-func (translator *translator) translateSystem(content openai.Field) {
-	translator.VisitContent(content, translator.AddSystemText, func(block openai.Field) {
-		text := block.GetMember("text")
-		if !strings.HasPrefix(text.Str, billingHeaderPrefix) || strings.Contains(strings.TrimSpace(text.Str), "\n") {
-			translator.AddSystemText(translator.RequireRawString(text))
+// translateSystem adds the text of content unless isCleared is set.
+func (translator *translator) translateSystem(content openai.Field, isCleared bool) {
+	addText := func(raw string) {
+		if !isCleared {
+			translator.AddSystemText(raw)
+		}
+	}
+	translator.VisitContent(content, addText, func(block openai.Field) {
+		switch blockType, text := block.Get("type").Str, block.GetMember("text"); {
+		case blockType == "tool_addition", blockType == "tool_removal":
+			translator.translateToolChange(block, blockType == "tool_addition")
+		case !strings.HasPrefix(text.Str, billingHeaderPrefix) || strings.Contains(strings.TrimSpace(text.Str), "\n"):
+			addText(translator.RequireRawString(text))
 		}
 	})
 }
 
+func (translator *translator) translateSystemMessage(message *openai.Object, precedesUserMessage bool) {
+	clearAt, config := message.GetMember("clear_at"), message.GetMember("output_config")
+	translator.Check(clearAt, !clearAt.IsSet() || clearAt.Str == "never" || clearAt.Str == "next_user_message",
+		"'never' or 'next_user_message'")
+	effort := config.GetMember("effort")
+	if effort.IsSet() {
+		translator.effort = effort
+	}
+	if content := message.GetMember("content"); content.IsSet() || !effort.IsSet() {
+		translator.translateSystem(content, clearAt.Str == "next_user_message" && precedesUserMessage)
+	}
+}
+
 // translateMessages joins consecutive messages of one role, as the API does. A final assistant message is a prefill.
 func (translator *translator) translateMessages(messages openai.Field) {
+	userMessageCount, members := 0, &openai.Object{}
+	countUserMessages := sync.OnceValue(func() int { return len(messages.Get(`#(role=="user")#.role`).Array()) })
 	translator.VisitElements(messages, func(message openai.Field) {
-		members := translator.ReadObject(message)
-		switch role, content := members.GetMember("role"), members.GetMember("content"); role.Str {
+		translator.ReadObjectInto(members, message)
+		role, content := members.GetMember("role"), members.GetMember("content")
+		clearAt := members.GetMember("clear_at")
+		translator.Check(clearAt, !clearAt.IsSet() || role.Str == "system", "no value outside a system message")
+		switch role.Str {
 		case "user":
+			userMessageCount++
 			userContent := translator.GetUserContent()
 			translator.VisitContent(content, userContent.AddText,
 				func(block openai.Field) { translator.translateUserBlock(userContent, block) })
 		case "assistant":
 			translator.VisitContent(content, translator.GetTurnContent().AddText, translator.translateAssistantBlock)
 		case "system":
-			translator.translateSystem(content)
+			translator.translateSystemMessage(members, clearAt.IsSet() && userMessageCount < countUserMessages())
 		default:
 			translator.Check(role, false, "'user', 'assistant' or 'system'")
 		}
@@ -43,6 +71,7 @@ func (translator *translator) translateMessages(messages openai.Field) {
 	switch content := translator.GetTurnContent(); {
 	case translator.HasTurnToolCalls():
 	case content.HasData():
+		translator.hasPrefill = true
 		translator.AddParameter("continue_final_message", "true")
 		translator.AddParameter("add_generation_prompt", "false")
 	default: // An empty prefill is none. Engines would render it as a closed turn, or as closed reasoning.
@@ -63,6 +92,7 @@ func (translator *translator) translateAssistantBlock(block openai.Field) {
 	case "tool_use":
 		input := block.GetMember("input")
 		translator.CheckObject(input)
+		translator.tools.setOffered(block.Get("name").Str, true) // A summary may have replaced its tool_reference.
 		translator.AddToolCall(translator.RequireRawString(block.GetMember("id")), translator.RequireRawString(block.GetMember("name")),
 			jsonwrite.QuoteCompact(input.Raw))
 	default:
@@ -80,7 +110,10 @@ func (translator *translator) translateUserBlock(content *translation.Content, b
 			translator.buildURL(block.GetMember("source"))...), "}}")...)
 	case "document":
 		translator.translateDocument(content, block)
+	case "search_result":
+		translator.translateSearchResult(content, block)
 	case "tool_reference": // The result of a client's tool search. The tool itself is in tools.
+		translator.tools.setOffered(block.Get("tool_name").Str, true)
 		name := translator.RequireRawString(block.GetMember("tool_name"))
 		content.AddText(`"This tool is now available: ` + name[1:])
 	case "tool_result":
@@ -88,7 +121,7 @@ func (translator *translator) translateUserBlock(content *translation.Content, b
 	default:
 		translator.RequireRawString(blockType)
 		translator.RejectUnsupported(blockType,
-			"Expected 'text', 'image', 'document', 'tool_result' or 'tool_reference'.")
+			"Expected 'text', 'image', 'document', 'search_result', 'tool_result' or 'tool_reference'.")
 	}
 }
 
@@ -97,9 +130,7 @@ func (translator *translator) translateToolResult(userContent *translation.Conte
 	var result translation.Content
 	if content := block.GetMember("content"); content.IsSet() {
 		translator.VisitContent(content, result.AddText, func(part openai.Field) {
-			partType := part.Get("type").Str
-			isTextDocument := partType == "document" && part.Get("source.type").Str == "text"
-			if partType == "text" || partType == "tool_reference" || isTextDocument {
+			if hasOnlyText(part) {
 				translator.translateUserBlock(&result, part)
 			} else {
 				translator.translateUserBlock(userContent, part)
@@ -109,11 +140,57 @@ func (translator *translator) translateToolResult(userContent *translation.Conte
 	translator.AddToolResult(translator.RequireRawString(block.GetMember("tool_use_id")), result)
 }
 
+func hasOnlyText(block openai.Field) bool {
+	switch block.Get("type").Str {
+	case "text", "tool_reference", "search_result":
+		return true
+	case "document":
+		sourceType := block.Get("source.type").Str
+		return sourceType == "text" || sourceType == "content" && !block.Get(`source.content.#(type!="text")`).Exists()
+	default:
+		return false
+	}
+}
+
+func (translator *translator) translateSearchResult(content *translation.Content, block openai.Field) {
+	translator.RequireRawString(block.GetMember("title"))
+	translator.RequireRawString(block.GetMember("source"))
+	translator.addPassages(content, translator.buildHeading(block, "Search result", "title", "source"),
+		block.GetMember("content"), false)
+}
+
+// addPassages adds heading, which is escaped, and the blocks of passages. Consecutive texts form one part, with a line
+// feed between them, because engines differ in how they join parts.
+func (translator *translator) addPassages(
+	content *translation.Content, heading string, passages openai.Field, allowsImages bool,
+) {
+	var texts []string
+	endText := func() {
+		if heading != "" || len(texts) > 0 {
+			content.AddText(`"` + heading + strings.Join(texts, `\n`) + `"`)
+		}
+		heading, texts = "", nil
+	}
+	addText := func(raw string) { texts = append(texts, raw[1:len(raw)-1]) }
+	translator.VisitContent(passages, addText, func(passage openai.Field) {
+		switch passageType := passage.GetMember("type"); {
+		case passageType.Str == "image" && allowsImages:
+			endText()
+			translator.translateUserBlock(content, passage)
+		case translator.Check(passageType, passageType.Str == "text", "'text', or in a document 'image'"):
+			addText(translator.RequireRawString(passage.GetMember("text")))
+		}
+	})
+	endText()
+}
+
 func (translator *translator) translateDocument(content *translation.Content, block openai.Field) {
-	source, heading := block.GetMember("source"), translator.buildDocumentHeading(block)
+	source, heading := block.GetMember("source"), translator.buildHeading(block, "Document", "title", "context")
 	switch sourceType := source.GetMember("type"); sourceType.Str {
 	case "text":
 		content.AddText(`"` + heading + translator.RequireRawString(source.GetMember("data"))[1:])
+	case "content":
+		translator.addPassages(content, heading, source.GetMember("content"), true)
 	case "base64":
 		if heading != "" {
 			content.AddText(`"` + heading + `"`)
@@ -125,13 +202,13 @@ func (translator *translator) translateDocument(content *translation.Content, bl
 	}
 }
 
-// buildDocumentHeading returns the title and the context of a document, escaped and without quotes.
-func (translator *translator) buildDocumentHeading(block openai.Field) string {
+// buildHeading returns a line for each of the named members that block has, escaped and without quotes.
+func (translator *translator) buildHeading(block openai.Field, label string, names ...string) string {
 	var lines []string
-	for _, name := range []string{"title", "context"} {
+	for _, name := range names {
 		if value := block.GetMember(name); value.IsSet() {
 			raw := translator.RequireRawString(value)
-			lines = append(lines, "Document "+name+": "+raw[1:len(raw)-1])
+			lines = append(lines, label+" "+name+": "+raw[1:len(raw)-1])
 		}
 	}
 	if len(lines) == 0 {

@@ -41,9 +41,10 @@ type stopObject struct {
 }
 
 type usageObject struct {
-	InputTokens          int64 `json:"input_tokens"`
-	CacheReadInputTokens int64 `json:"cache_read_input_tokens"`
-	OutputTokens         int64 `json:"output_tokens"`
+	InputTokens          int64    `json:"input_tokens"`
+	CacheReadInputTokens int64    `json:"cache_read_input_tokens"`
+	OutputTokens         int64    `json:"output_tokens"`
+	Estimated            []string `json:"estimated,omitempty"`
 }
 
 type blockObject struct {
@@ -68,7 +69,7 @@ func BuildMessage(id request.ID, view request.View, presentation Presentation) [
 		}
 		message.Content = append(message.Content, block.buildObject(text, renderer.buildSignature(block)))
 	}
-	message.stopObject, message.Usage = renderer.buildStop(view.Result), convertUsage(view.Result.Usage)
+	message.stopObject, message.Usage = renderer.buildStop(view.Result), renderer.convertUsage(view.Result.Usage)
 	return jsonwrite.Encode(message)
 }
 
@@ -97,6 +98,8 @@ func (renderer *Renderer) buildStop(result *request.Result) stopObject {
 	choice := gjson.GetBytes(result.FinalChunk, "choices.0")
 	stopSequence := cmp.Or(choice.Get("stop_reason").Str, choice.Get("matched_stop").Str) // vLLM's and SGLang's fields.
 	switch ending := translation.ClassifyEnding(result.FinishReason); {
+	case renderer.hasNoOutput:
+		return stopObject{StopReason: new("max_tokens")}
 	case choice.Get(openai.ContextFilledField).Bool() && renderer.presentation.Version >= 3:
 		return stopObject{StopReason: new("model_context_window_exceeded")}
 	case ending == translation.Truncated:
@@ -113,11 +116,20 @@ func (renderer *Renderer) buildStop(result *request.Result) stopObject {
 }
 
 // convertUsage counts cached tokens apart from input_tokens, as the API does.
-func convertUsage(stored *request.Usage) usageObject {
+func (renderer *Renderer) convertUsage(stored *request.Usage) usageObject {
 	promptCount := int64(stored.GetPromptTokenCount())
 	cachedCount := min(gjson.GetBytes(stored.GetDetails(), "prompt_tokens_details.cached_tokens").Int(), promptCount)
-	return usageObject{InputTokens: promptCount - cachedCount, CacheReadInputTokens: cachedCount,
-		OutputTokens: int64(stored.GetCompletionTokenCount())}
+	usage := usageObject{
+		InputTokens: promptCount - cachedCount, CacheReadInputTokens: cachedCount,
+		OutputTokens: int64(stored.GetCompletionTokenCount()),
+		Estimated: stored.ListEstimates(request.CountNames{
+			Input: "input_tokens", Cached: "cache_read_input_tokens", Output: "output_tokens",
+		}),
+	}
+	if renderer.hasNoOutput {
+		usage.OutputTokens = 0
+	}
+	return usage
 }
 
 func (block *block) buildObject(text []byte, signature string) blockObject {

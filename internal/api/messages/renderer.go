@@ -31,9 +31,9 @@ type block struct {
 
 // Presentation holds the stored parameters of a message's rendering.
 type Presentation struct {
-	// Version is the cluster version at the request's creation. Each keeps its events, so that replays agree.
+	// Version is that of the events at the request's creation. A request keeps it, so that its replays agree.
 	// Version 3 adds signatures, ThinkingOmitted and model_context_window_exceeded, and
-	// trims the text after reasoning.
+	// trims the text after reasoning. Version 4 marks the estimate in message_start.
 	Version  int
 	Thinking ThinkingDisplay
 }
@@ -44,10 +44,12 @@ type Renderer struct {
 	model            string
 	promptTokenCount uint32
 	presentation     Presentation
-	reader           translation.DeltaReader
-	hasRefusal       bool
-	blocks           []*block
-	callBlocks       []*block
+	// hasNoOutput is set by openai.TraitNoOutput.
+	hasNoOutput bool
+	reader      translation.DeltaReader
+	hasRefusal  bool
+	blocks      []*block
+	callBlocks  []*block
 	// startedCount is the number of blocks whose start was sent. The last of them is open. Blocks
 	// are sequential but tool calls may be interleaved, so the later ones wait until it is complete.
 	startedCount int
@@ -57,18 +59,24 @@ type Renderer struct {
 func NewRenderer(id request.ID, spec *request.Spec, presentation Presentation) *Renderer {
 	return &Renderer{
 		id: id, model: spec.GetServedModel(), promptTokenCount: spec.GetPromptTokenCount(), presentation: presentation,
-		reader: translation.DeltaReader{TrimsAnswer: presentation.Version >= 3},
+		hasNoOutput: openai.HasTrait(spec, openai.TraitNoOutput),
+		reader:      translation.DeltaReader{TrimsAnswer: presentation.Version >= 3},
 	}
 }
 
 // GetFirstNumber returns 1, so that Last-Event-ID 0 means the whole stream.
 func (renderer *Renderer) GetFirstNumber() int { return 1 }
 
-// RenderStart emits message_start. Its input_tokens is an estimate, which message_delta corrects.
+// RenderStart emits message_start. Its input_tokens is an estimate, which message_delta corrects. The mark is outside
+// the message, because an SDK would carry it into the final one.
 func (renderer *Renderer) RenderStart(encoder *eventstream.Encoder) {
 	message := renderer.newMessage()
 	message.Usage.InputTokens = int64(renderer.promptTokenCount)
-	renderEvent(encoder, "message_start", `,"message":%s`, jsonwrite.Encode(message))
+	var mark string
+	if renderer.presentation.Version >= 4 {
+		mark = `,"estimated":["input_tokens"]`
+	}
+	renderEvent(encoder, "message_start", `,"message":%s%s`, jsonwrite.Encode(message), mark)
 }
 
 // RenderEvent emits the deltas of event, and starts and stops blocks as their kind changes.
@@ -90,7 +98,7 @@ func (renderer *Renderer) RenderEnd(encoder *eventstream.Encoder, view request.V
 	}
 	renderer.stopOpenBlock(encoder)
 	renderEvent(encoder, "message_delta", `,"delta":%s,"usage":%s`, jsonwrite.Encode(renderer.buildStop(view.Result)),
-		jsonwrite.Encode(convertUsage(view.Result.Usage)))
+		jsonwrite.Encode(renderer.convertUsage(view.Result.Usage)))
 	renderEvent(encoder, "message_stop", "")
 	return false
 }
@@ -100,7 +108,7 @@ func (renderer *Renderer) renderDelta(encoder *eventstream.Encoder, delta transl
 		delta.Channel, renderer.hasRefusal = translation.Text, true
 	}
 	isHidden := delta.Channel == translation.Reasoning && renderer.presentation.Thinking == ThinkingHidden
-	if isHidden || delta.Call == nil && len(delta.Text) == 0 {
+	if isHidden || renderer.hasNoOutput || delta.Call == nil && len(delta.Text) == 0 {
 		return
 	}
 	target := renderer.selectBlock(encoder, delta)

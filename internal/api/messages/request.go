@@ -7,14 +7,9 @@ import (
 	"math"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
 	"lengthwise/internal/api/translation"
-	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/openai"
 )
-
-const toolAdvice = "Only client tools, with an input_schema, are supported."
 
 // unsupportedParameters maps each refused parameter to the advice in its error.
 var unsupportedParameters = map[string]string{
@@ -22,38 +17,46 @@ var unsupportedParameters = map[string]string{
 	"mcp_servers": toolAdvice,
 	"n":           "A message has one choice.",
 	"stop":        "Use 'stop_sequences'.",
+	"thread":      "The gateway keeps no threads; send the whole conversation in 'messages'.",
 }
 
 // Request is a validated Messages request.
 type Request struct {
-	// Body is the client's JSON without a byte order mark and surrounding whitespace.
-	Body     []byte
+	// Document is the client's JSON.
+	Document openai.Document
 	Chat     *openai.Request
 	Thinking ThinkingDisplay
 }
 
 type translator struct {
 	translation.Builder
-	parameters openai.Object
+	parameters *openai.Object
 	thinking   ThinkingDisplay
+	tools      toolSet
+	// effort is that of output_config, or of the last system message that has one.
+	effort openai.Field
+	// isCount is set for a request that is only counted.
+	isCount    bool
+	hasPrefill bool
 }
 
 // ParseRequest translates the body of POST /v1/messages. Parameters that it does
 // not know pass to the chat request unchanged. Its errors are of type *openai.Error.
-func ParseRequest(body []byte) (*Request, error) { return translateBody(body, true) }
+func ParseRequest(body []byte) (*Request, error) { return translateBody(body, false) }
 
 // ParseCountRequest translates the body of POST /v1/messages/count_tokens, which has no max_tokens.
-func ParseCountRequest(body []byte) (*Request, error) { return translateBody(body, false) }
+func ParseCountRequest(body []byte) (*Request, error) { return translateBody(body, true) }
 
-func translateBody(body []byte, needsLimit bool) (*Request, error) {
-	body, err := openai.ValidateJSON(body)
+func translateBody(body []byte, isCount bool) (*Request, error) {
+	document, err := openai.ValidateJSON(body)
 	if err != nil {
 		return nil, err
 	}
-	translator := translator{Builder: translation.Builder{InputSize: len(body)}}
-	translator.parameters = translator.ReadObject(openai.ParseBody(body))
+	translator := translator{Builder: translation.Builder{InputSize: len(document.Body)}, isCount: isCount}
+	translator.parameters = translator.ReadObject(document.GetRootField())
 	limit := translator.parameters.GetMember("max_tokens")
-	translator.Check(limit, translator.GetInteger(limit, 1, math.MaxInt32) > 0 || !needsLimit, "a positive integer")
+	translator.GetInteger(limit, 0, math.MaxInt32)
+	translator.Check(limit, limit.IsSet() || isCount, "an integer")
 	for _, value := range translator.parameters.Members {
 		if value.IsSet() {
 			translator.translateParameter(value)
@@ -61,6 +64,8 @@ func translateBody(body []byte, needsLimit bool) (*Request, error) {
 	}
 	translator.translateThinking(translator.parameters.GetMember("thinking"))
 	translator.translateMessages(translator.parameters.GetMember("messages"))
+	translator.translateEffort()
+	translator.offerTools()
 	chat, err := translator.Build()
 	if chatError, ok := errors.AsType[*openai.Error](err); ok && chatError.Param == "stop" && chatError.Code == "invalid_value" {
 		chatError.Param, chatError.Message = "stop_sequences", strings.Replace(chatError.Message, "stop", "stop_sequences", 1)
@@ -69,19 +74,45 @@ func translateBody(body []byte, needsLimit bool) (*Request, error) {
 		return nil, err
 	}
 	chat.AddTrait(openai.TraitLenientLimit)
-	return &Request{Body: body, Chat: chat, Thinking: translator.thinking}, nil
+	if translator.parameters.GetMember("stop_sequences").Get("0").Exists() {
+		chat.AddTrait(openai.TraitAnswerStops)
+	}
+	if translator.hasPrefill { // The unstreamed response of llama.cpp repeats it.
+		chat.AddTrait(openai.TraitNeedsStream)
+	}
+	if translator.tools.isEager {
+		chat.AddTrait(openai.TraitStreamedCalls)
+	}
+	if limit.Num == 0 {
+		chat.AddTrait(openai.TraitNoOutput)
+	}
+	return &Request{Document: document, Chat: chat, Thinking: translator.thinking}, nil
 }
 
 func (translator *translator) translateParameter(value openai.Field) {
 	switch value.Name {
 	case "messages", "thinking":
 	case "cache_control", "context_management", "diagnostics", "inference_geo", "speed": // Hints that change no reply.
+	case "billing_policy", "fallback_credit_token", "fallbacks", "server_timeout_minutes": // For Anthropic's service.
+	case "max_tokens":
+		if value.Num == 0 { // vLLM processes no prompt without generating a token.
+			value.Raw = "1"
+		}
+		translator.CopyParameter(value.Name, value)
+	case "compaction":
+		if !translator.isCount {
+			translator.RejectUnsupported(value, "The gateway writes no summaries; ask the model for one in a message.")
+		}
+	case "resumption":
+		if value.Get("type").Str != "disabled" {
+			translator.RejectUnsupported(value, "To continue a reply, send its text as a final assistant message.")
+		}
 	case "service_tier":
-		if value.Str == "flex" { // Anthropic's own values mean nothing to a chat server.
+		if value.Str != "auto" && value.Str != "standard_only" { // Anthropic's own values mean nothing to a chat server.
 			translator.CopyParameter(value.Name, value)
 		}
 	case "system":
-		translator.translateSystem(value)
+		translator.translateSystem(value, false)
 	case "stop_sequences":
 		translator.CopyParameter("stop", value)
 	case "metadata":
@@ -92,7 +123,7 @@ func (translator *translator) translateParameter(value openai.Field) {
 	case "output_format":
 		translator.AddSchemaFormat(value)
 	case "tools":
-		translator.VisitElements(value, translator.translateTool)
+		translator.VisitElements(value, translator.defineTool)
 	case "tool_choice":
 		translator.translateToolChoice(value)
 	default:
@@ -122,52 +153,16 @@ func (translator *translator) translateThinking(thinking openai.Field) {
 
 func (translator *translator) translateOutputConfig(config openai.Field) {
 	translator.CheckObject(config)
-	if effort := config.GetMember("effort"); effort.Str == "xhigh" || effort.Str == "max" {
-		translator.AddParameter("reasoning_effort", `"high"`)
-	} else {
-		translator.CopyParameter("reasoning_effort", effort)
-	}
+	translator.effort = config.GetMember("effort")
 	if format := config.GetMember("format"); format.IsSet() {
 		translator.AddSchemaFormat(format)
 	}
 }
 
-func (translator *translator) translateTool(tool openai.Field) {
-	translator.CheckObject(tool)
-	if toolType := tool.GetMember("type"); toolType.IsSet() && toolType.Str != "custom" {
-		translator.RejectUnsupported(toolType, toolAdvice)
-	}
-	name, schema := translator.RequireRawString(tool.GetMember("name")), tool.GetMember("input_schema")
-	translator.CheckObject(schema)
-	translator.AddTool(name, translator.describeTool(tool),
-		translation.FormatMember("parameters", schema), translation.FormatMember("strict", tool.GetMember("strict")))
-}
-
-// describeTool includes input_examples, for which a chat function has no field.
-func (translator *translator) describeTool(tool openai.Field) string {
-	description, examples := tool.GetMember("description"), tool.GetMember("input_examples")
-	translator.Check(examples, !examples.IsSet() || examples.IsArray(), "an array of objects")
-	if !examples.Get("0").Exists() {
-		return translation.FormatMember("description", description)
-	}
-	text := description.Str + "\n\nExample inputs: " + examples.Raw
-	return `,"description":` + jsonwrite.QuoteCompact(strings.TrimLeft(text, "\n"))
-}
-
-func (translator *translator) translateToolChoice(choice openai.Field) {
-	translator.CheckObject(choice)
-	switch choiceType := choice.GetMember("type"); choiceType.Str {
-	case "auto": // It is the default, and some engines refuse it without tools.
-	case "any":
-		translator.AddParameter("tool_choice", `"required"`)
-	case "none":
-		translator.AddParameter("tool_choice", `"none"`)
-	case "tool":
-		translator.ForceTool(translator.RequireRawString(choice.GetMember("name")))
-	default:
-		translator.Check(choiceType, false, "'auto', 'any', 'tool' or 'none'")
-	}
-	if choice.Get("disable_parallel_tool_use").Type == gjson.True {
-		translator.AddParameter("parallel_tool_calls", "false")
+func (translator *translator) translateEffort() {
+	if effort := translator.effort; effort.Str == "xhigh" || effort.Str == "max" {
+		translator.AddParameter("reasoning_effort", `"high"`)
+	} else {
+		translator.CopyParameter("reasoning_effort", effort)
 	}
 }

@@ -27,7 +27,9 @@ type Reference struct {
 type History struct {
 	// ChatBody is the response's chat request, if the Reference needs it.
 	ChatBody []byte
-	items    []gjson.Result
+	// Ancestors lists the responses whose turns ChatBody includes.
+	Ancestors []request.ID
+	items     []gjson.Result
 	// additionalTools is a JSON array, or empty.
 	additionalTools string
 	instructionSize int
@@ -49,6 +51,7 @@ func NewHistory(id request.ID, view request.View, presentation Presentation) His
 	presentation.omitsLogprobs = true
 	items := gjson.GetBytes(BuildResponse(id, view, presentation), "output").Array()
 	history := History{items: items, instructionSize: presentation.InstructionSize, isUsable: true}
+	history.Ancestors = presentation.Ancestors
 	if count := int(presentation.AdditionalToolCount); count > 0 {
 		tools := gjson.GetBytes(presentation.Settings, "tools").Array()
 		var list []byte
@@ -58,6 +61,11 @@ func NewHistory(id request.ID, view request.View, presentation Presentation) His
 		history.additionalTools = "[" + string(list) + "]"
 	}
 	return history
+}
+
+// NewErasedHistory returns the History of a response whose prompt includes the turn of the deleted one.
+func NewErasedHistory(deleted request.ID) History {
+	return History{obstacle: fmt.Sprintf("continues the response %s, which was deleted", deleted)}
 }
 
 // GetSize returns the history's approximate size in bytes.
@@ -93,6 +101,10 @@ func (translator *translator) addPreviousResponse(value openai.Field) {
 	default:
 		translator.AddHistory(history.ChatBody, history.instructionSize)
 		translator.inheritedTools = history.additionalTools
+		translator.ancestors[id] = struct{}{}
+		for _, ancestor := range history.Ancestors {
+			translator.ancestors[ancestor] = struct{}{}
+		}
 		for _, item := range history.items {
 			translator.translateItem(openai.Field{Result: item, Name: value.Name})
 		}
@@ -110,6 +122,7 @@ func (translator *translator) addReferencedItem(value openai.Field) {
 		translator.rejectReference(value, "item_not_found", history)
 		return
 	}
+	translator.ancestors[id] = struct{}{}
 	translator.referencedByteCount += len(history.items[index].Raw)
 	translator.translateItem(openai.Field{Result: history.items[index], Name: value.Name})
 	translator.checkExpandedSize(value)

@@ -11,7 +11,7 @@ import (
 const fileAdvice = "The gateway stores no files; send the data inline."
 
 // translateInput returns the size of the instructions within the system text.
-func (translator *translator) translateInput(parameters openai.Object) (instructionSize int) {
+func (translator *translator) translateInput(parameters *openai.Object) (instructionSize int) {
 	if instructions := parameters.GetMember("instructions"); instructions.IsSet() {
 		translator.AddSystemText(translator.RequireRawString(instructions))
 	}
@@ -71,10 +71,10 @@ func (translator *translator) translateItem(item openai.Field) {
 // readArguments returns a JSON string with an object, because engines reject a history with any other arguments.
 func (translator *translator) readArguments(arguments openai.Field) string {
 	raw := translator.RequireRawString(arguments)
-	if object := string(translation.ConvertArguments([]byte(arguments.Str))); object != arguments.Str {
-		return jsonwrite.QuoteCompact(object)
+	if translation.IsObject(arguments.Str) {
+		return raw
 	}
-	return raw
+	return jsonwrite.QuoteCompact(string(translation.ConvertArguments([]byte(arguments.Str))))
 }
 
 func (translator *translator) translateMessage(message openai.Field) {
@@ -128,7 +128,7 @@ func (translator *translator) appendPart(content *translation.Content, part open
 }
 
 // readInlinePart refuses references to files.
-func (translator *translator) readInlinePart(part openai.Field) openai.Object {
+func (translator *translator) readInlinePart(part openai.Field) *openai.Object {
 	members := translator.ReadObject(part)
 	for _, name := range []string{"file_id", "file_url"} {
 		if reference := members.GetMember(name); reference.IsSet() {

@@ -13,10 +13,13 @@ import (
 
 // Presentation holds the stored parameters of a response's rendering.
 type Presentation struct {
-	// Version is the cluster version at the request's creation. Each keeps its events, so that replays agree.
+	// Version is that of the events at the request's creation. A request keeps it, so that its replays agree.
 	// Version 2 adds response.queued and withholds whitespace.
 	// Version 3 names a context overflow and trims the text after reasoning.
+	// Version 4 has the same events, and stores Ancestors.
 	Version int
+	// Ancestors lists the responses whose turns the prompt includes, except those that had expired.
+	Ancestors []request.ID
 	// InstructionSize is the size of the instructions within the chat request's system text.
 	InstructionSize int
 	// Settings is a one-line JSON object of the parameters that a Response repeats.
@@ -49,7 +52,7 @@ type Renderer struct {
 // NewRenderer returns a renderer that does not retain spec.
 func NewRenderer(id request.ID, spec *request.Spec, presentation Presentation) *Renderer {
 	response := responseObject{ID: id.String(), Object: "response", CreatedAt: id.Time().Unix(),
-		Model:  spec.GetServedModel(),
+		Model: spec.GetServedModel(), ServiceTier: spec.GetServiceTier(),
 		Status: statusInProgress}
 	if spec.GetBackground() {
 		response.Status = statusQueued

@@ -15,6 +15,7 @@ import (
 	"lengthwise/internal/api/translation"
 	"lengthwise/internal/base/jsonwrite"
 	"lengthwise/internal/openai"
+	"lengthwise/internal/request"
 )
 
 const (
@@ -48,8 +49,8 @@ var echoedParameters = []struct{ name, defaultValue string }{
 
 // Request is a validated Responses request.
 type Request struct {
-	// Body is the client's JSON without a byte order mark and surrounding whitespace.
-	Body []byte
+	// Document is the client's JSON.
+	Document openai.Document
 	// Missing lists the responses to add to Options.Histories. Unless it is empty, no other field is set.
 	Missing      []Reference
 	Chat         *openai.Request
@@ -74,9 +75,10 @@ type translator struct {
 	// echoedTools is the bare list of the tools and the additional tools.
 	echoedTools     []byte
 	echoedToolCount uint32
-	// omittedToolType is the type of a web search tool, which no server is offered.
-	omittedToolType openai.Field
-	inheritedTools  string
+	isCodex         bool
+	// ancestors becomes Presentation.Ancestors.
+	ancestors      map[request.ID]struct{}
+	inheritedTools string
 	// referencedByteCount is the total size of the items that references have repeated, dropped reasoning included.
 	referencedByteCount int
 }
@@ -84,16 +86,17 @@ type translator struct {
 // ParseRequest translates the body of POST /v1/responses. Parameters that it does
 // not know pass to the chat request unchanged. Its errors are of type *openai.Error.
 func ParseRequest(body []byte, options Options) (*Request, error) {
-	body, err := openai.ValidateJSON(body)
+	document, err := openai.ValidateJSON(body)
 	if err != nil {
 		return nil, err
 	}
-	translator := translator{options: options, isAliasedByName: map[string]bool{}}
-	translator.InputSize = len(body)
+	translator := translator{options: options, isAliasedByName: map[string]bool{}, ancestors: map[request.ID]struct{}{}}
+	translator.InputSize = len(document.Body)
 	for _, history := range options.Histories {
 		translator.InputSize += history.GetSize()
 	}
-	parameters := translator.ReadObject(openai.ParseBody(body))
+	parameters := translator.ReadObject(document.GetRootField())
+	translator.isCodex = isCodexRequest(parameters)
 	for _, value := range parameters.Members {
 		if value.IsSet() {
 			translator.translateParameter(value)
@@ -120,11 +123,15 @@ func ParseRequest(body []byte, options Options) (*Request, error) {
 	}
 	chat.Transient = parameters.GetMember("store").Type == gjson.False
 	chat.AddTrait(openai.TraitTextLogprobs | openai.TraitNoPrefill)
+	if translator.needsLogprobs { // A whole response has those of the text and of the calls in one list.
+		chat.AddTrait(openai.TraitNeedsStream)
+	}
 	return &Request{
-		Body: body, Chat: chat, Background: parameters.GetMember("background").Bool(),
+		Document: document, Chat: chat, Background: parameters.GetMember("background").Bool(),
 		Presentation: Presentation{
 			InstructionSize: instructionSize, Settings: translator.encodeSettings(parameters),
 			AdditionalToolCount: translator.echoedToolCount - parameterToolCount,
+			Ancestors:           slices.Collect(maps.Keys(translator.ancestors)),
 		},
 	}, nil
 }
@@ -141,7 +148,7 @@ func renameChatParameter(err error) error {
 
 func (translator *translator) translateParameter(value openai.Field) {
 	switch value.Name {
-	case "input", "instructions", "previous_response_id", "stream_options":
+	case "input", "instructions", "previous_response_id", "stream_options", "client_metadata":
 	case "background", "store":
 		translator.GetBool(value)
 	case "metadata":
@@ -201,7 +208,7 @@ func (translator *translator) translateFormat(format openai.Field) {
 	}
 }
 
-func (translator *translator) encodeSettings(parameters openai.Object) []byte {
+func (translator *translator) encodeSettings(parameters *openai.Object) []byte {
 	settings := make(map[string]json.RawMessage, len(echoedParameters))
 	for _, parameter := range echoedParameters {
 		text := parameter.defaultValue

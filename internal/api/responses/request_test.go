@@ -53,7 +53,10 @@ var translationTestCases = []struct{ fields, path, expected string }{
 	{`"input":"a","tool_choice":{"type":"function","name":"f"}`, "tool_choice", `{"type":"function","function":{"name":"f"}}`},
 	{`"input":"a","text":{"format":{"type":"json_schema","name":"s","schema":{}}}`, "response_format", `{"type":"json_schema","json_schema":{"name":"s","schema":{}}}`},
 	{`"input":"a","max_output_tokens":9,"reasoning":{"effort":"low"},"top_k":{"x": 1}`, "[max_tokens,reasoning_effort,top_k]", `[9,"low",{"x": 1}]`},
-	{`"input":"a","tools":[{"type":"web_search"},{"type":"function","name":"f"}]`, "tools.#.function.name", `["f"]`},
+	{
+		codexMetadata + `"input":"a","tools":[{"type":"web_search"},{"type":"function","name":"f"}]`,
+		"[tools.#.function.name,client_metadata]", `[["f"]]`,
+	},
 	{`"input":"a","prompt_cache_key":"k"`, "prompt_cache_key", `"k"`},
 	{`"input":"a","include":["message.output_text.logprobs"],"top_logprobs":2`, "[logprobs,top_logprobs]", `[true,2]`},
 }
@@ -93,7 +96,7 @@ func TestParseRequestNamesInvalidParameter(t *testing.T) {
 		`"input":"a","background":"yes"`:                                             "background",
 		`"input":"a","truncation":"auto"`:                                            "truncation",
 		`"input":"a","include":["file_search_call.results"]`:                         "include[0]",
-		`"input":"a","temperature":9`:                                                "temperature",
+		`"input":"a","temperature":-1`:                                               "temperature",
 	} {
 		_, err := ParseRequest(wrapFields(fields), Options{})
 		apiError, ok := errors.AsType[*openai.Error](err)

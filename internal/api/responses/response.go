@@ -32,6 +32,7 @@ type responseObject struct {
 	CreatedAt         int64              `json:"created_at"`
 	CompletedAt       *int64             `json:"completed_at"`
 	Model             string             `json:"model"`
+	ServiceTier       string             `json:"service_tier,omitempty"`
 	Status            string             `json:"status"`
 	Error             *responseError     `json:"error"`
 	IncompleteDetails *incompleteDetails `json:"incomplete_details"`
@@ -62,6 +63,7 @@ type usageObject struct {
 	OutputDetails struct {
 		ReasoningTokens int64 `json:"reasoning_tokens"`
 	} `json:"output_tokens_details"`
+	Estimated []string `json:"estimated,omitempty"`
 }
 
 // BuildResponse returns the Response object of a view in any status.
@@ -113,5 +115,8 @@ func convertUsage(stored *request.Usage) *usageObject {
 	usage.InputDetails.CachedTokens = gjson.GetBytes(stored.Details, "prompt_tokens_details.cached_tokens").Int()
 	usage.InputDetails.CacheWriteTokens = gjson.GetBytes(stored.Details, "prompt_tokens_details.cache_write_tokens").Int()
 	usage.OutputDetails.ReasoningTokens = gjson.GetBytes(stored.Details, "completion_tokens_details.reasoning_tokens").Int()
+	usage.Estimated = stored.ListEstimates(request.CountNames{
+		Input: "input_tokens", Cached: "cached_tokens", Output: "output_tokens", Reasoning: "reasoning_tokens",
+	})
 	return usage
 }

@@ -93,8 +93,7 @@ func (translator *translator) addTools(tools openai.Field, isInherited bool) {
 	}
 	translator.VisitElements(tools, func(tool openai.Field) {
 		toolType := tool.GetMember("type")
-		if strings.HasPrefix(toolType.Str, "web_search") {
-			translator.omittedToolType = toolType
+		if strings.HasPrefix(toolType.Str, "web_search") && translator.isCodex {
 			return
 		}
 		defer func(previousCount int) {
@@ -122,10 +121,21 @@ func (translator *translator) finishTools() {
 	if translator.inheritedTools != "" {
 		translator.addTools(openai.Field{Result: gjson.Parse(translator.inheritedTools), Name: "previous_response_id"}, true)
 	}
-	// Codex offers web_search to every provider, beside its own tools. A caller that offers nothing else needs it.
-	if translator.omittedToolType.IsSet() && translator.echoedToolCount == 0 {
-		translator.RejectUnsupported(translator.omittedToolType, toolAdvice)
+}
+
+// isCodexRequest reports whether Codex has sent the request. It offers web_search to every provider, although its user
+// has not asked for that, and works without the tool. Its releases without client_metadata switch live access off,
+// store nothing, and name their session in prompt_cache_key.
+func isCodexRequest(parameters *openai.Object) bool {
+	for key := range parameters.GetMember("client_metadata").ForEach {
+		if strings.HasPrefix(key.Str, "x-codex-") {
+			return true
+		}
 	}
+	tools := parameters.GetMember("tools")
+	return tools.Get(`#(type=="web_search").external_web_access`).Type == gjson.False &&
+		tools.Get(`#(type=="function")`).Exists() && parameters.GetMember("store").Type == gjson.False &&
+		parameters.GetMember("prompt_cache_key").Str != ""
 }
 
 // describeTool includes a custom tool's grammar, which a chat server cannot enforce on one argument.

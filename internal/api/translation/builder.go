@@ -31,6 +31,7 @@ type Builder struct {
 	turn       assistantTurn
 	// userContent is the next user message. It waits for the tool results, which must directly follow their calls.
 	userContent Content
+	escaper     tagEscaper
 	// endsWithSystemText is set if the last addition to userContent was a system text.
 	endsWithSystemText bool
 }
@@ -107,9 +108,9 @@ func (builder *Builder) GetSystemTextSize() int { return len(builder.systemText)
 // AddHistory adds the messages of a chat request that a Builder built, without the first omittedSize bytes of its system text.
 func (builder *Builder) AddHistory(chatBody []byte, omittedSize int) {
 	builder.EndTurn()
-	for _, message := range openai.ParseBody(chatBody).Get("messages").ForEach {
+	for _, message := range openai.ParseBody(chatBody).GetMember("messages").ForEach {
 		if message.Get("role").Str != "system" {
-			builder.messages = jsonwrite.AppendItem(builder.messages, message.Raw)
+			builder.messages = builder.startMessage(message.Raw)
 			continue
 		}
 		text := removeQuotes(message.Get("content").Raw)
@@ -123,9 +124,7 @@ func (builder *Builder) AddHistory(chatBody []byte, omittedSize int) {
 // GetUserContent ends the assistant's turn, and returns the content of the user message that follows it.
 func (builder *Builder) GetUserContent() *Content {
 	builder.EndTurn()
-	if builder.userContent.escaper == nil {
-		builder.userContent.escaper = &tagEscaper{}
-	}
+	builder.userContent.escaper = &builder.escaper
 	return &builder.userContent
 }
 
@@ -139,18 +138,26 @@ func (builder *Builder) BeginUserMessage() *Content {
 	return builder.GetUserContent()
 }
 
+// startMessage returns messages with the first fragments of another one. It allocates the whole list at once.
+func (builder *Builder) startMessage(fragments ...string) []byte {
+	if builder.messages == nil {
+		builder.messages = make([]byte, 0, builder.InputSize+builder.InputSize/8)
+	}
+	return jsonwrite.AppendItem(builder.messages, fragments...)
+}
+
 func (builder *Builder) endUserMessage() {
 	if !builder.userContent.IsEmpty() {
-		builder.messages = jsonwrite.AppendItem(builder.messages, `{"role":"user","content":`)
+		builder.messages = builder.startMessage(`{"role":"user","content":`)
 		builder.messages = append(builder.userContent.appendJSON(builder.messages), '}')
 	}
-	builder.userContent, builder.endsWithSystemText = Content{}, false
+	builder.userContent, builder.endsWithSystemText, builder.escaper.previousSuffix = Content{}, false, ""
 }
 
 // AddToolResult adds a tool message.
 func (builder *Builder) AddToolResult(rawCallID string, content Content) {
 	builder.EndTurn()
-	builder.messages = jsonwrite.AppendItem(builder.messages, `{"role":"tool","tool_call_id":`, rawCallID, `,"content":`)
+	builder.messages = builder.startMessage(`{"role":"tool","tool_call_id":`, rawCallID, `,"content":`)
 	builder.messages = append(content.appendJSON(builder.messages), '}')
 }
 
@@ -174,20 +181,20 @@ func (builder *Builder) AddToolCall(rawCallID, rawName, rawArguments string) {
 // EndTurn completes the current assistant message. Reasoning that led to no content or call is dropped.
 func (builder *Builder) EndTurn() {
 	turn := builder.turn
-	builder.turn = assistantTurn{}
+	builder.turn = assistantTurn{reasoning: turn.reasoning[:0], toolCalls: turn.toolCalls[:0]}
 	if turn.isEmpty() {
 		return
 	}
 	builder.endUserMessage()
-	data := jsonwrite.AppendItem(builder.messages, `{"role":"assistant"`)
+	data := builder.startMessage(`{"role":"assistant"`)
 	if !turn.content.IsEmpty() {
 		data = turn.content.appendJSON(jsonwrite.AppendKey(data, `"content"`))
 	}
 	if len(turn.reasoning) > 0 {
-		data = jsonwrite.AppendItem(data, `"reasoning_content":"`, string(turn.reasoning), `"`)
+		data = append(append(jsonwrite.AppendItem(data, `"reasoning_content":"`), turn.reasoning...), '"')
 	}
 	if len(turn.toolCalls) > 0 {
-		data = jsonwrite.AppendItem(data, `"tool_calls":[`, string(turn.toolCalls), "]")
+		data = append(append(jsonwrite.AppendItem(data, `"tool_calls":[`), turn.toolCalls...), ']')
 	}
 	data = append(data, '}')
 	builder.messages = data
@@ -196,8 +203,8 @@ func (builder *Builder) EndTurn() {
 // GetMessageSize returns the size of all messages so far, in bytes.
 func (builder *Builder) GetMessageSize() int {
 	turn := &builder.turn
-	return len(builder.systemText) + len(builder.messages) + len(builder.userContent.parts) +
-		len(turn.content.parts) + len(turn.reasoning) + len(turn.toolCalls)
+	return len(builder.systemText) + len(builder.messages) + builder.userContent.getSize() +
+		turn.content.getSize() + len(turn.reasoning) + len(turn.toolCalls)
 }
 
 // Build returns the chat request, or the first error. Errors are of type *openai.Error.

@@ -6,9 +6,9 @@ const textPartPrefix = `{"type":"text","text":`
 
 // Content is the content of one chat message. Its zero value is empty.
 type Content struct {
-	// parts is a bare list.
-	parts        []byte
-	isSingleText bool
+	// singleText is the JSON string of a text that is the only part. Otherwise parts is the bare list of the parts.
+	singleText string
+	parts      []byte
 	// hasData is set by every part other than an empty text.
 	hasData bool
 	// escaper is set for a user message, which can also hold system text.
@@ -16,7 +16,9 @@ type Content struct {
 }
 
 // IsEmpty reports whether the content has no part.
-func (content *Content) IsEmpty() bool { return len(content.parts) == 0 }
+func (content *Content) IsEmpty() bool { return content.getSize() == 0 }
+
+func (content *Content) getSize() int { return len(content.singleText) + len(content.parts) }
 
 // HasData reports whether the content has more than empty texts.
 func (content *Content) HasData() bool { return content.hasData }
@@ -30,14 +32,21 @@ func (content *Content) AddText(raw string) {
 }
 
 func (content *Content) addUnescapedText(raw string) {
-	isFirst, hasData := content.IsEmpty(), content.hasData || raw != `""`
-	content.AddPart(textPartPrefix, raw, "}")
-	content.isSingleText, content.hasData = isFirst, hasData
+	hasData := content.hasData || raw != `""`
+	if content.IsEmpty() {
+		content.singleText = raw
+	} else {
+		content.AddPart(textPartPrefix, raw, "}")
+	}
+	content.hasData = hasData
 }
 
 // AddPart adds a content part from fragments of JSON text.
 func (content *Content) AddPart(raw ...string) {
-	content.parts, content.isSingleText, content.hasData = jsonwrite.AppendItem(content.parts, raw...), false, true
+	if content.singleText != "" {
+		content.parts, content.singleText = jsonwrite.AppendRaw(nil, textPartPrefix, content.singleText, "}"), ""
+	}
+	content.parts, content.hasData = jsonwrite.AppendItem(content.parts, raw...), true
 }
 
 // appendJSON writes a single text as a string, which every chat template accepts.
@@ -45,8 +54,8 @@ func (content *Content) appendJSON(data []byte) []byte {
 	switch {
 	case content.IsEmpty():
 		return append(data, `""`...)
-	case content.isSingleText:
-		return append(data, content.parts[len(textPartPrefix):len(content.parts)-1]...)
+	case content.singleText != "":
+		return append(data, content.singleText...)
 	default:
 		return append(append(append(data, '['), content.parts...), ']')
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/base/jsonindex"
 	"lengthwise/internal/base/jsonwrite"
 )
 
@@ -15,12 +16,21 @@ const systemTag = "<system>"
 type tagEscaper struct {
 	// previousSuffix is the end of the earlier texts. Some chat templates join texts without a separator.
 	previousSuffix string
+	// buffer holds the decoded text during a call.
+	buffer []byte
 }
 
 // escapeText takes and returns a JSON string.
 func (escaper *tagEscaper) escapeText(raw string) string {
-	text, copiedLength := escaper.previousSuffix+gjson.Parse(raw).Str, len(escaper.previousSuffix)
-	escaper.previousSuffix = text[max(0, len(text)-len(systemTag)+1):]
+	const suffixBytes = len(systemTag) - 1
+	previousSuffix, decoded := escaper.previousSuffix, jsonindex.View(raw).GetExactText(&escaper.buffer)
+	ending := previousSuffix + decoded[max(0, len(decoded)-suffixBytes):]
+	escaper.previousSuffix = strings.Clone(ending[max(0, len(ending)-suffixBytes):])
+	junction := previousSuffix + decoded[:min(len(decoded), suffixBytes)]
+	if !strings.Contains(decoded, systemTag) && !strings.Contains(junction, systemTag) {
+		return raw
+	}
+	text, copiedLength := previousSuffix+gjson.Parse(raw).Str, len(previousSuffix)
 	var escaped strings.Builder
 	for end := len(systemTag); end <= len(text); end++ {
 		if !strings.HasSuffix(text[:end], systemTag) {

@@ -16,6 +16,8 @@ const (
 	maxLimit = 1 << 20
 	// minReservedCount covers the databases, peers and listeners under a small limit.
 	minReservedCount = 512
+	// MaxClientLimit bounds the memory of the clients under a large limit.
+	MaxClientLimit = 50_000
 )
 
 // Budget shares descriptors between client connections and running generations. An eighth of
@@ -48,7 +50,7 @@ func readProcessLimit() int {
 
 // GetClientLimit returns the default limit of client connections.
 func (budget *Budget) GetClientLimit() int {
-	return min(budget.limit*9/16, int(budget.sharedCount)*7/10, 50_000)
+	return min(budget.limit*9/16, int(budget.sharedCount)*7/10, MaxClientLimit)
 }
 
 // GetRefusalLimit returns the number of connections outside the budget that may receive an error response.

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"container/list"
+	"context"
 	"net"
 	"net/http"
 	"strings"
@@ -13,6 +14,7 @@ import (
 type connection struct {
 	server          *Server
 	conn            net.Conn
+	ctx             context.Context
 	acceptTime      time.Time
 	isAuthenticated atomic.Bool
 	// resetsOnClose is set while an HTTP/1.0 stream is unfinished.
@@ -25,7 +27,7 @@ type connection struct {
 	stateChangeTime time.Time
 	// element is, or was, part of server.unauthenticated.
 	element *list.Element
-	// isHTTP1 is set by the first call. An idle HTTP/2 connection can have unsent frames, so net/http closes it.
+	// isHTTP1 is set by the first call. An idle HTTP/2 connection can have unsent frames, so its own server closes it.
 	isHTTP1 bool
 	// isRetired is set before the server closes the connection, so that no call starts on it.
 	isRetired bool

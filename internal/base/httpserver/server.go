@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"lengthwise/internal/base/multiplex"
 	"lengthwise/internal/base/timing"
 )
 
@@ -32,6 +33,8 @@ type Server struct {
 	// MaxConnections, if positive, makes a further connection evict another or wait. It must be set before Serve.
 	MaxConnections int
 	inner          *http.Server
+	// http2 is nil without EnableHTTP2.
+	http2 *multiplex.Server
 
 	mutex sync.Mutex
 	// changed is signalled when a connection ends or isStopping is set.
@@ -50,9 +53,12 @@ func New(inner *http.Server) *Server {
 	server.changed.L = &server.mutex
 	buildContext, observeState := inner.ConnContext, inner.ConnState
 	inner.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.ProtoMajor >= 2 {
+		switch {
+		case server.http2 != nil && isHTTP2Preface(request):
+			server.serveHTTP2(writer)
+		case request.ProtoMajor >= 2:
 			server.Handler.ServeHTTP(writer, request)
-		} else {
+		default:
 			getConnection(request).serveCall(server.Handler, writer, request)
 		}
 	})
@@ -60,7 +66,10 @@ func New(inner *http.Server) *Server {
 		if buildContext != nil {
 			ctx = buildContext(ctx, conn)
 		}
-		return context.WithValue(ctx, connectionKey{}, server.addConnection(conn))
+		added := server.addConnection(conn)
+		limitSendQueue(added.getSocket())
+		added.ctx = context.WithValue(ctx, connectionKey{}, added)
+		return added.ctx
 	}
 	inner.ConnState = func(conn net.Conn, state http.ConnState) {
 		if server.recordState(conn, state) {
@@ -103,7 +112,7 @@ func (server *Server) recordState(conn net.Conn, state http.ConnState) bool {
 	if tracked == nil {
 		return false
 	}
-	if tracked.state = state; state == http.StateClosed || state == http.StateHijacked {
+	if tracked.state = state; state == http.StateClosed {
 		server.removeConnectionLocked(tracked)
 	}
 	tracked.stateChangeTime = time.Now()
@@ -134,6 +143,9 @@ func (server *Server) Shutdown(ctx context.Context) {
 		if !timing.Sleep(ctx, shutdownPollInterval) {
 			return
 		}
+	}
+	if server.http2 != nil {
+		server.http2.Shutdown(ctx)
 	}
 	_ = server.inner.Shutdown(ctx) // Close aborts the calls that remain.
 }

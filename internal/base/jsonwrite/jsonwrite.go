@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 )
@@ -66,7 +68,37 @@ func EncodeCompact(value any) []byte {
 }
 
 // QuoteCompact returns text as a JSON string in the form of EncodeCompact. It is for a client's text of any size.
-func QuoteCompact(text string) string { return string(EncodeCompact(text)) }
+func QuoteCompact(text string) string {
+	if !utf8.ValidString(text) {
+		return string(EncodeCompact(text))
+	}
+	var quoted strings.Builder
+	quoted.Grow(len(text) + len(text)/8 + len(`""`))
+	quoted.WriteByte('"')
+	start := 0
+	for index := range len(text) {
+		switch character := text[index]; {
+		case !mayNeedEscape[character]:
+		case character == '"', character == '\\':
+			quoted.WriteString(text[start:index])
+			quoted.WriteByte('\\')
+			start = index
+		case character < ' ', strings.HasPrefix(text[index:], "\u2028"), strings.HasPrefix(text[index:], "\u2029"):
+			return string(EncodeCompact(text))
+		}
+	}
+	quoted.WriteString(text[start:])
+	quoted.WriteByte('"')
+	return quoted.String()
+}
+
+// mayNeedEscape includes the first byte of the Unicode line separators.
+var mayNeedEscape = func() (table [256]bool) {
+	for character := range table {
+		table[character] = character < ' ' || character == '"' || character == '\\' || character == int("\u2028"[0])
+	}
+	return table
+}()
 
 // Encode is for types that hold only strings, integers and validated JSON, which always encode.
 func Encode(value any) []byte {

@@ -14,8 +14,7 @@ import (
 type Conn interface {
 	// TryRead returns os.ErrDeadlineExceeded, which TLS treats as temporary, if no data has arrived.
 	TryRead(buffer []byte) (int, error)
-	// TryWrite returns the number of bytes that fit. An error appears at the next blocking write.
-	TryWrite(data []byte) int
+	TryWriter
 }
 
 // Wrap returns non-blocking access to conn, or nil if conn offers none.
@@ -33,6 +32,21 @@ func Wrap(conn net.Conn) Conn {
 		}
 	}
 	return nil
+}
+
+// HasUnreadData reports whether conn is a TCP connection on which a read would return data. It may run beside a read.
+func HasUnreadData(conn net.Conn) (hasData bool) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return false
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // It fails only for a closed connection.
+			byteCount, _, _ := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+			hasData = byteCount > 0
+		})
+	}
+	return hasData
 }
 
 type tcpConn struct {

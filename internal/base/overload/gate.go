@@ -1,8 +1,8 @@
 // Package overload keeps a replica's own CPU from being exhausted by new work.
 //
-// A Gate bounds the number of submissions in progress, and adapts that limit to the delay of the Go scheduler. The
-// other submissions wait, which costs no CPU, so heartbeats, commits and accepted streams run first. Waiting absorbs
-// a burst or a pause; only a queue that persists leads to refusals. See journal/overload.md.
+// A Gate bounds the submissions in progress and the streams that follow from them, and adapts both limits to the delay
+// of the Go scheduler. The other submissions wait, which costs no CPU, so heartbeats, commits and accepted streams run
+// first. Waiting absorbs a burst or a pause; only a queue that persists leads to refusals. See journal/overload.md.
 package overload
 
 import (
@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,9 +22,14 @@ const (
 	// targetDelay is the scheduling delay above which the limit falls. It is far below the failure detector's timeouts.
 	// A higher one keeps more calls open during an overload, and their goroutines lengthen each collection.
 	targetDelay = 20 * time.Millisecond
-	// minLimit keeps new work flowing while the delay has another cause, such as other processes or the
-	// refusals themselves.
-	minLimit = 64
+	// minLimit, or minLimitPerCore for each core in use, keeps new work flowing while the delay has another cause, such
+	// as other processes or the refusals themselves.
+	minLimit, minLimitPerCore = 32, 64
+	// New submissions yield to the accepted streams after a delay over criticalDelay, and to the refusals and
+	// handshakes while those have a backlog. The limit is then yieldingLimitPerCore for each core in use, and at least
+	// minYieldingLimit. It is not that low otherwise, because smaller batches cost 15% of the throughput.
+	criticalDelay                          = 150 * time.Millisecond
+	yieldingLimitPerCore, minYieldingLimit = 24, 8
 	// A sample within the target adds 1 and a growthDivisor-th to the limit.
 	growthDivisor = 64
 	// A sample above it keeps a share of what is in progress. A long delay keeps less, because samples are then rare.
@@ -36,14 +42,31 @@ const (
 	maxLimit = 1 << 14
 	// burstDuration is the age from which a queue that has not been empty counts as standing.
 	burstDuration = time.Second
+	// A standing queue loses drainFactor times the time for which it is empty from that age, and is normal again at 0.
+	// Occasional refusals therefore do not sustain the short queue that causes them.
+	drainFactor = 3
+	// The recent delay is the highest of the samples, each of which loses 1/e of its weight in delayMemory.
+	delayMemory = 3 * time.Second
+	// A sample counts as at most maxDelayPerCPUTime times the CPU time that was used meanwhile. The rest is a pause.
+	maxDelayPerCPUTime = 10
+	// starvedDelay is about twice the recent delay at which the limit of streams settles.
+	starvedDelay = 250 * time.Millisecond
+	// A message and its answer wait for a processor about allowanceFactor times, in both processes together.
+	allowanceFactor, maxAllowance = 10, 4 * time.Second
+	// saturationHoldTime keeps a replica saturated after its last refusal, so that the last one to recover from an
+	// overload does not look impaired and lose its shards.
+	saturationHoldTime = 5 * time.Second
 	// A queue of maxBurstFactor times the limit is standing at once. It would not empty within burstDuration, and each
-	// waiter holds a connection, here and in a proxy.
-	maxBurstFactor = 8
+	// waiter holds a connection, here and in a proxy. minBurstSize may wait at any limit.
+	maxBurstFactor, minBurstSize = 8, 512
 	// maxRefusalsPerSample spreads the refusals of the queue that a burst has left.
 	maxRefusalsPerSample = 256
 	// maxClockStep is the most that one sample adds to the gate's clock, so that a pause of the process expires nothing.
 	maxClockStep = 100 * time.Millisecond
 )
+
+// RefusalCause names a refusal for lack of CPU time in the logs and metrics.
+const RefusalCause = "cpu"
 
 // ErrSaturated reports that a submission found no capacity.
 var ErrSaturated = errors.New("the replica's CPU is saturated")
@@ -70,34 +93,44 @@ type queue struct {
 	activeCount int
 	// waiters holds each *waiter, oldest first.
 	waiters list.List
-	// emptyTime is when the queue was last empty without a refusal in the preceding burstDuration.
-	emptyTime, refusalTime time.Duration
+	// backlogAge is the time for which submissions have waited or been refused, up to burstDuration.
+	backlogAge  time.Duration
+	isStanding  bool
+	refusalTime time.Duration
 }
 
 // Gate admits new submissions. A nil Gate admits all.
 type Gate struct {
-	sampleDelay func() time.Duration
+	sampleDelay, readCPUTime func() time.Duration
 	// activity wakes Run, which takes no samples while the gate is unused.
-	activity    chan struct{}
-	isSaturated atomic.Bool
-	// stopped is closed when Run returns.
-	stopped chan struct{}
+	activity                  chan struct{}
+	isSaturated, isShortOfCPU atomic.Bool
+	recentDelay               atomic.Int64
 
 	mutex  sync.Mutex
 	limit  int
 	queues [2]queue
 	intake intake
+	// intakeWait is the longest wait in the intake at the last sample.
+	intakeWait time.Duration
+	streams    streamLimit
+	// isMajorityOverloaded leaves no room for a stream.
+	isMajorityOverloaded bool
+	retries              retrySchedule
 	// now is the gate's clock, which advances with each sample.
 	now, lastUseTime, lastWaitTime time.Duration
 }
 
 // NewGate returns a gate whose signal is sampleDelay, such as SampleSchedulingDelay. Each call of it must block for a
-// few milliseconds. The caller must call Run.
-func NewGate(sampleDelay func() time.Duration) *Gate {
-	return &Gate{
-		sampleDelay: sampleDelay, activity: make(chan struct{}, 1), stopped: make(chan struct{}),
-		limit: maxLimit, now: burstDuration, intake: intake{credit: intakePerSample},
+// few milliseconds. readCPUTime returns the CPU time that the process has used. The caller must call Run.
+func NewGate(sampleDelay, readCPUTime func() time.Duration) *Gate {
+	gate := &Gate{
+		sampleDelay: sampleDelay, readCPUTime: readCPUTime,
+		activity: make(chan struct{}, 1),
+		limit:    maxLimit, now: burstDuration, streams: streamLimit{processorCount: runtime.GOMAXPROCS(0)},
 	}
+	gate.intake.startRound(relaxedCredit)
+	return gate
 }
 
 // Enter waits until the submission may proceed. After a nil result the caller must call Leave.
@@ -110,7 +143,7 @@ func (gate *Gate) Enter(ctx context.Context, origin Origin) error {
 	gate.mutex.Lock()
 	gate.recordUse()
 	if gate.hasRoom(origin) { // Then nothing waits.
-		queue.activeCount++
+		gate.admit(origin)
 		gate.mutex.Unlock()
 		return nil
 	}
@@ -149,11 +182,18 @@ func (gate *Gate) RefuseEarly() bool {
 
 func (gate *Gate) refuseIfFull(origin Origin) bool {
 	queue := &gate.queues[origin]
-	if queue.waiters.Len() >= maxBurstFactor*gate.limit {
-		queue.emptyTime = min(queue.emptyTime, gate.now-2*burstDuration)
+	if queue.waiters.Len() >= max(maxBurstFactor*gate.limit, minBurstSize) {
+		queue.backlogAge, queue.isStanding = burstDuration, true
 	}
 	// Only the limits of the other replicas bound the Peer queue, because a refusal there wastes their work.
-	if origin == Peer || !queue.isStanding(gate.now) || queue.waiters.Len() < gate.limit/queueDivisor {
+	if origin == Peer || !queue.isStanding {
+		return false
+	}
+	limit := gate.limit
+	if !gate.hasStreamRoom() { // The limit of submissions may never have been reached.
+		limit = min(limit, gate.getMinLimit())
+	}
+	if queue.waiters.Len() < limit/queueDivisor {
 		return false
 	}
 	queue.refusalTime = gate.now
@@ -171,57 +211,128 @@ func (gate *Gate) Leave(origin Origin) {
 	gate.admitWaiters()
 }
 
-// IsSaturated reports whether a submission has had to wait within the last second. It does not block.
+// IsSaturated reports whether a submission has recently had to wait or was refused, or the process's own work has
+// long delayed it. It does not block.
 func (gate *Gate) IsSaturated() bool { return gate != nil && gate.isSaturated.Load() }
 
-// Run adapts the limit and refuses overdue waiters until ctx ends.
+// IsShortOfCPU reports whether goroutines have recently queued behind the process's own work. It does not block.
+func (gate *Gate) IsShortOfCPU() bool { return gate.isShortOfCPU.Load() }
+
+// GetAllowance returns the time that a saturated process's own load may add to an exchange with a peer, or 0 if it is
+// not saturated. Timeouts grow by it, because what follows their expiry would add to that load. It does not block.
+func (gate *Gate) GetAllowance() time.Duration {
+	if !gate.IsSaturated() {
+		return 0
+	}
+	return min(allowanceFactor*time.Duration(gate.recentDelay.Load()), maxAllowance)
+}
+
+// IsStarved reports whether the accepted streams are far beyond what the process's CPU time carries. It does not block.
+func (gate *Gate) IsStarved() bool { return gate.GetAllowance() >= allowanceFactor*starvedDelay }
+
+// SetStreamLoad replaces the load, and states whether so many replicas are overloaded that the others are no majority.
+// It returns whether this replica is overloaded. The caller must repeat it several times a second.
+func (gate *Gate) SetStreamLoad(load StreamLoad, isMajorityOverloaded bool) (isOverloaded bool) {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	if gate.streams.load, gate.isMajorityOverloaded = load, isMajorityOverloaded; load.Count > minStreamLimit {
+		gate.recordUse()
+	}
+	gate.admitWaiters()
+	return gate.streams.isExceeded()
+}
+
+// Run adapts the limits and refuses overdue waiters until ctx ends.
 func (gate *Gate) Run(ctx context.Context) {
-	defer close(gate.stopped)
+	defer gate.stopIntake()
 	for {
 		select {
 		case <-gate.activity:
 		case <-ctx.Done():
 			return
 		}
+		startTime, startCPUTime := time.Now(), gate.readCPUTime()
 		for isInUse := true; isInUse && ctx.Err() == nil; {
-			startTime := time.Now()
 			delay := gate.sampleDelay()
-			isInUse = gate.addSample(delay, time.Since(startTime))
+			now, cpuTime := time.Now(), gate.readCPUTime()
+			isInUse = gate.addSample(sample{delay: delay, elapsed: now.Sub(startTime), cpuTime: cpuTime - startCPUTime})
+			startTime, startCPUTime = now, cpuTime
 		}
 	}
 }
 
 // addSample reports whether the gate is still in use.
-func (gate *Gate) addSample(delay, elapsed time.Duration) bool {
+func (gate *Gate) addSample(sample sample) bool {
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
-	gate.now += min(elapsed, maxClockStep)
-	switch activeCount := gate.countActive(); {
-	case delay <= targetDelay:
-		gate.limit = min(gate.limit+1+gate.limit/growthDivisor, maxLimit)
-	case activeCount > minLimit:
-		share := min(max(math.Sqrt(float64(targetDelay)/float64(delay)), minKeptShare), maxKeptShare)
-		gate.limit = max(int(share*float64(min(gate.limit, activeCount))), minLimit)
+	clockStep := min(sample.elapsed, maxClockStep)
+	gate.now += clockStep
+	keptShare := math.Exp(-clockStep.Seconds() / delayMemory.Seconds())
+	ownDelay := min(sample.delay, maxDelayPerCPUTime*sample.cpuTime)
+	gate.recentDelay.Store(max(int64(keptShare*float64(gate.recentDelay.Load())), int64(ownDelay)))
+	gate.streams.addSample(sample)
+	gate.retries.advanceClock(gate.now)
+	gate.adaptLimit(sample.delay)
+	gate.intakeWait = gate.intake.getLongestWait()
+	credit := relaxedCredit
+	if gate.isShortOfCPU.Store(gate.streams.isShortOfCPU()); gate.isShortOfCPU.Load() {
+		credit = computeCredit(sample.getCoreCount(), gate.intakeWait)
+		gate.limit = min(gate.limit, gate.computeYieldingLimit(sample.delay))
 	}
-	gate.intake.refill()
+	gate.intake.startRound(credit)
 	gate.admitWaiters()
 	for origin := range gate.queues {
 		if gate.queues[origin].waiters.Len() > 0 {
 			gate.lastWaitTime = gate.now
 		}
+		gate.queues[origin].updateBacklog(gate.now, clockStep)
 		gate.queues[origin].refuseOverdue(gate.now)
 	}
 	if gate.intake.hasWaiters() {
 		gate.lastWaitTime = gate.now
 	}
-	gate.isSaturated.Store(gate.now-gate.lastWaitTime < burstDuration)
-	if gate.countActive() > 0 || gate.intake.hasWaiters() {
+	hasRefused := gate.queues[Client].refusalTime > 0 && gate.now-gate.queues[Client].refusalTime < saturationHoldTime
+	gate.isSaturated.Store(gate.now-gate.lastWaitTime < burstDuration || hasRefused || gate.streams.isBusy())
+	if gate.countActive() > 0 || gate.intake.hasWaiters() || gate.lastWaitTime == gate.now {
 		gate.lastUseTime = gate.now
 	}
 	if !gate.isInUse() {
-		gate.limit = maxLimit
+		gate.intake.startRound(relaxedCredit)
+		gate.limit, gate.retries = maxLimit, retrySchedule{}
+		gate.streams.forgetSamples()
+		gate.recentDelay.Store(0)
+		gate.isSaturated.Store(false)
+		gate.isShortOfCPU.Store(false)
 	}
 	return gate.isInUse()
+}
+
+func (gate *Gate) adaptLimit(delay time.Duration) {
+	switch activeCount := gate.countActive(); {
+	case delay <= targetDelay:
+		gate.limit = min(gate.limit+1+gate.limit/growthDivisor, maxLimit)
+	case activeCount > gate.getMinLimit():
+		share := min(max(math.Sqrt(float64(targetDelay)/float64(delay)), minKeptShare), maxKeptShare)
+		gate.limit = int(share * float64(min(gate.limit, activeCount)))
+	}
+	gate.limit = max(gate.limit, gate.getMinLimit())
+}
+
+func (gate *Gate) getMinLimit() int {
+	return max(minLimit, int(minLimitPerCore*gate.streams.meanCoreCount))
+}
+
+// computeYieldingLimit returns the submissions that more urgent work leaves room for.
+func (gate *Gate) computeYieldingLimit(delay time.Duration) int {
+	hasBacklog := gate.intakeWait >= backlogWait && gate.queues[Client].isStanding
+	// A refusal is an answer, but a handshake that waits for too long is a failure. Past maxOrderedWait it is too late.
+	if wait := gate.intake.handshakes.getLongestWait(); hasBacklog && wait >= criticalHandshakeWait && wait < maxOrderedWait {
+		return 1
+	}
+	if hasBacklog || delay > criticalDelay {
+		return max(int(yieldingLimitPerCore*gate.streams.meanCoreCount), minYieldingLimit)
+	}
+	return maxLimit
 }
 
 func (gate *Gate) recordUse() {
@@ -238,30 +349,52 @@ func (gate *Gate) countActive() int {
 }
 
 func (gate *Gate) hasRoom(origin Origin) bool {
+	if !gate.hasStreamRoom() {
+		return false
+	}
 	if origin == Peer {
 		return gate.queues[Peer].activeCount < gate.limit
 	}
 	return gate.countActive() < gate.limit
 }
 
+func (gate *Gate) hasStreamRoom() bool {
+	return !gate.isMajorityOverloaded && gate.streams.countRoom() > 0
+}
+
+// admit counts the submission as a stream until the next SetStreamLoad.
+func (gate *Gate) admit(origin Origin) {
+	gate.queues[origin].activeCount++
+	gate.streams.load.Count++
+	gate.retries.counts.admissionCount++
+}
+
 func (gate *Gate) admitWaiters() {
 	for origin := range gate.queues {
 		queue := &gate.queues[origin]
 		for queue.waiters.Len() > 0 && gate.hasRoom(Origin(origin)) {
-			queue.activeCount++
+			gate.admit(Origin(origin))
 			queue.waiters.Remove(queue.waiters.Front()).(*waiter).result <- nil
 		}
 	}
 }
 
-func (queue *queue) isStanding(now time.Duration) bool { return now-queue.emptyTime > burstDuration }
+// updateBacklog follows a step of the gate's clock to now.
+func (queue *queue) updateBacklog(now, clockStep time.Duration) {
+	switch {
+	case queue.waiters.Len() > 0 || queue.isStanding && queue.refusalTime >= now-clockStep:
+		queue.backlogAge = min(queue.backlogAge+clockStep, burstDuration)
+	case queue.isStanding:
+		queue.backlogAge = max(queue.backlogAge-drainFactor*clockStep, 0)
+	default:
+		queue.backlogAge = 0
+	}
+	queue.isStanding = queue.backlogAge == burstDuration || queue.isStanding && queue.backlogAge > 0
+}
 
 // refuseOverdue runs at every sample, because refusals in larger batches delay other goroutines and return in waves.
 func (queue *queue) refuseOverdue(now time.Duration) {
-	if queue.waiters.Len() == 0 && now-queue.refusalTime >= burstDuration {
-		queue.emptyTime = now
-	}
-	if !queue.isStanding(now) {
+	if !queue.isStanding {
 		return
 	}
 	for range maxRefusalsPerSample {

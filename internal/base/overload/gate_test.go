@@ -18,12 +18,15 @@ type model struct {
 	gate *Gate
 	// foreignDelay is added to every sample, and pause lengthens the next one.
 	foreignDelay, pause atomic.Int64
+	streamCount         atomic.Int64
+	// extraSlowdown is the time that other processes run for each unit of this one's CPU time.
+	extraSlowdown atomic.Int64
 	// commitLatency follows the work of each submission, and uses no CPU.
 	commitLatency time.Duration
 
 	mutex                        sync.Mutex
 	busyUntil                    time.Time
-	maxDelay                     time.Duration
+	maxDelay, workTime           time.Duration
 	completedCount, refusalCount int
 }
 
@@ -34,9 +37,10 @@ func runModel(t *testing.T, test func(*model)) {
 		m := &model{t: t}
 		m.gate = NewGate(func() time.Duration {
 			delay := time.Duration(m.pause.Swap(0) + m.foreignDelay.Load())
+			m.gate.SetStreamLoad(StreamLoad{Count: int(m.streamCount.Load())}, false)
 			time.Sleep(sampleInterval + delay)
 			return delay + m.useProcessor(0)
-		})
+		}, m.readCPUTime)
 		var runner sync.WaitGroup
 		ctx, cancel := context.WithCancel(t.Context())
 		runner.Go(func() { m.gate.Run(ctx) })
@@ -46,11 +50,19 @@ func runModel(t *testing.T, test func(*model)) {
 	})
 }
 
+func (m *model) readCPUTime() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return (m.workTime - max(time.Until(m.busyUntil), 0)) / time.Duration(1+m.extraSlowdown.Load())
+}
+
 // useProcessor returns the time for which the work waited.
 func (m *model) useProcessor(cost time.Duration) time.Duration {
+	cost *= time.Duration(1 + m.extraSlowdown.Load())
 	m.mutex.Lock()
 	delay := max(time.Until(m.busyUntil), 0)
 	m.busyUntil, m.maxDelay = time.Now().Add(delay+cost), max(m.maxDelay, delay)
+	m.workTime += cost
 	m.mutex.Unlock()
 	time.Sleep(delay + cost)
 	return delay
@@ -199,7 +211,7 @@ func TestOversizedBurstIsRefusedWithoutWait(t *testing.T) {
 		defer m.fillGate(Peer)()
 		var clients sync.WaitGroup
 		defer clients.Wait()
-		for range maxBurstFactor*minLimit + 10 {
+		for range minBurstSize + 10 {
 			clients.Go(m.submit)
 		}
 		synctest.Wait()
@@ -231,7 +243,7 @@ func TestIntakeIsPacedOnlyWhileSaturated(t *testing.T) {
 	runModel(t, func(m *model) {
 		measureIntake := func() time.Duration {
 			startTime := time.Now()
-			for range 4 * intakePerSample {
+			for range 4 * relaxedCredit {
 				m.gate.WaitForIntake(Screened)
 			}
 			return time.Since(startTime)
@@ -251,7 +263,7 @@ func TestUrgentAndNewRequestsPassIntakeBacklog(t *testing.T) {
 		var clients sync.WaitGroup
 		defer clients.Wait()
 		addBacklog := func() {
-			for range 5 * intakePerSample {
+			for range 5 * relaxedCredit {
 				clients.Go(func() { m.gate.WaitForIntake(Screened) })
 			}
 			synctest.Wait()
@@ -270,12 +282,47 @@ func TestUrgentAndNewRequestsPassIntakeBacklog(t *testing.T) {
 	})
 }
 
-func TestRetryAfterIsSpread(t *testing.T) {
-	delays := map[time.Duration]bool{}
-	for range 100 {
-		delay := DrawRetryAfter()
-		testutil.ExpectInRange(t, "delay", 500*time.Millisecond, time.Second, delay)
-		delays[delay] = true
-	}
-	testutil.ExpectInRange(t, "distinct delays", 90, 100, len(delays))
+// The late thread delays each sample, but the processor has time left.
+func TestStallsOfOneCoreRefuseNothing(t *testing.T) {
+	const coreCount = 8
+	runModel(t, func(m *model) {
+		m.commitLatency = 400 * time.Millisecond
+		m.streamCount.Store(1000)
+		m.foreignDelay.Store(int64(combineDelays(80*time.Millisecond, 0, coreCount)))
+		m.offerLoad(0.5, 10*time.Second)
+		testutil.ExpectEqual(t, "refusals", 0, m.refusalCount)
+	})
+	testutil.ExpectEqual(t, "delay in the run queue", time.Second, combineDelays(0, time.Second, coreCount))
+}
+
+// Each burst exceeds a standing queue, but not a normal one.
+func TestOccasionalBurstsDoNotProlongOverload(t *testing.T) {
+	runModel(t, func(m *model) {
+		m.offerLoad(3, 3*time.Second)
+		var load sync.WaitGroup
+		load.Go(func() { m.offerLoad(0.1, 4*time.Second) })
+		m.foreignDelay.Store(int64(2 * targetDelay))
+		for range 5 {
+			m.submitAtOnce(200)
+			time.Sleep(600 * time.Millisecond)
+		}
+		load.Wait()
+		testutil.ExpectInRange(t, "refusals after the overload", 0, 200, m.refusalCount)
+	})
+}
+
+func TestAllowanceFollowsOnlyOwnWork(t *testing.T) {
+	runModel(t, func(m *model) {
+		defer m.fillGate(Peer)()
+		testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
+		m.pause.Store(int64(time.Second))
+		time.Sleep(1200 * time.Millisecond)
+		testutil.ExpectEqual(t, "allowance after a pause", 0, m.gate.GetAllowance())
+		m.useProcessor(400 * time.Millisecond)
+		time.Sleep(sampleInterval)
+		testutil.ExpectInRange(t, "allowance after long work", 3*time.Second, maxAllowance, m.gate.GetAllowance())
+		testutil.ExpectEqual(t, "starvation", true, m.gate.IsStarved())
+		time.Sleep(2 * saturationHoldTime)
+		testutil.ExpectEqual(t, "allowance afterwards", 0, m.gate.GetAllowance())
+	})
 }

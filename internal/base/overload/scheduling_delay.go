@@ -13,6 +13,14 @@ const sampleInterval = 5 * time.Millisecond
 func SampleSchedulingDelay() time.Duration {
 	dueTime := time.Now().Add(sampleInterval)
 	time.Sleep(sampleInterval)
+	timerLateness := time.Since(dueTime)
 	runtime.Gosched()
-	return time.Since(dueTime)
+	return combineDelays(timerLateness, time.Since(dueTime)-timerLateness, runtime.NumCPU())
+}
+
+// combineDelays tells a stall from a shortage. A late timer shows that one thread did not run, as when a hypervisor is
+// slow to wake an idle core. That holds up one core's part of the work, and less work would not shorten it. A wait in
+// the global run queue shows that no processor was free, so it counts in full.
+func combineDelays(timerLateness, queueWait time.Duration, coreCount int) time.Duration {
+	return timerLateness/time.Duration(coreCount) + queueWait
 }

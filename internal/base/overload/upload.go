@@ -8,10 +8,13 @@ const InitialUploadBytes = 4 << 10
 // the share of small holders.
 func (reservation *Reservation) TryGrowUpload(data []byte, declaredBytes, maxBytes int64) ([]byte, bool) {
 	growthFactor := int64(2)
-	if len(data) >= SmallBytes { // Larger steps save copies.
+	if len(data) >= SmallBytes || declaredBytes > SmallBytes { // Larger steps save copies.
 		growthFactor = 8
 	}
-	capacity := min(max(InitialUploadBytes, growthFactor*int64(len(data))), maxBytes+1)
+	capacity := maxBytes + 1
+	for capacity > max(InitialUploadBytes, growthFactor*int64(len(data))) { // Steps that divide the final size copy the least.
+		capacity = (capacity + growthFactor - 1) / growthFactor
+	}
 	if !reservation.tryResize(capacity, max(capacity, declaredBytes) > SmallBytes) {
 		return nil, false
 	}

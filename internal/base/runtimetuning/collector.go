@@ -10,6 +10,9 @@ import (
 const (
 	// minHeapGrowth is the least allocation between two collections.
 	minHeapGrowth = 96 << 20
+	// shortageHeapGrowth replaces it while the process is short of CPU time. A collection then delays every call, and
+	// the clients open further connections meanwhile, which make the next collection longer.
+	shortageHeapGrowth = 384 << 20
 	// goalFactor is the distance of the runtime's heap goal, as a multiple of the growth at which a collection starts.
 	goalFactor = 2
 )
@@ -17,8 +20,9 @@ const (
 // collectorController starts each collection long before the runtime's heap goal. The runtime starts one as late as it
 // can, and then makes every goroutine that allocates help with marking, even while it holds a lock. See journal/scale.md.
 type collectorController struct {
-	samples []metrics.Sample
-	percent int
+	samples      []metrics.Sample
+	percent      int
+	isShortOfCPU bool
 	// cycleCount is the number of collections that had ended at the last sample.
 	cycleCount uint64
 	// baseAllocatedBytes is the total allocation at the first sample after that collection.
@@ -32,10 +36,11 @@ func newCollectorController() *collectorController {
 	}
 }
 
-func (controller *collectorController) update() {
+func (controller *collectorController) update(isShortOfCPU bool) {
+	controller.isShortOfCPU = isShortOfCPU
 	metrics.Read(controller.samples)
 	liveBytes := controller.samples[0].Value.Uint64()
-	if percent := goalFactor * computeGCPercent(liveBytes); percent != controller.percent {
+	if percent := goalFactor * controller.computeGCPercent(liveBytes); percent != controller.percent {
 		controller.percent = percent
 		debug.SetGCPercent(percent)
 	}
@@ -53,11 +58,16 @@ func (controller *collectorController) addSample(liveBytes, allocatedBytes, cycl
 	if cycleCount != controller.cycleCount {
 		controller.cycleCount, controller.baseAllocatedBytes = cycleCount, allocatedBytes
 	}
-	return liveBytes > 0 && allocatedBytes-controller.baseAllocatedBytes >= liveBytes*uint64(computeGCPercent(liveBytes))/100
+	growthBytes := liveBytes * uint64(controller.computeGCPercent(liveBytes)) / 100
+	return liveBytes > 0 && allocatedBytes-controller.baseAllocatedBytes >= growthBytes
 }
 
 // computeGCPercent returns the heap growth between two collections. It is a multiple of 100, because each change stops the world.
-func computeGCPercent(liveBytes uint64) int {
+func (controller *collectorController) computeGCPercent(liveBytes uint64) int {
 	const maxMultiple = 8
-	return 100 * int(max(1, min(maxMultiple, minHeapGrowth/max(liveBytes, 1))))
+	growthBytes := uint64(minHeapGrowth)
+	if controller.isShortOfCPU {
+		growthBytes = shortageHeapGrowth
+	}
+	return 100 * int(max(1, min(maxMultiple, growthBytes/max(liveBytes, 1))))
 }

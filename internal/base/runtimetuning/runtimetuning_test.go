@@ -18,26 +18,54 @@ func TestProcessorCountRisesAtOnceAndFallsAfterAWindow(t *testing.T) {
 	}{
 		{"light load for part of a window", 0.3, windowSampleCount - 1, 8},
 		{"light load for a whole window", 0.3, 1, minProcessorCount},
-		{"one busy sample", 1.5, 1, 8},
-		{"moderate load", 2, windowSampleCount, 4},
-		{"the same load stays", 2, 3 * windowSampleCount, 4},
+		{"one busy sample", 1.3, 1, 4},
+		{"a second busy sample", 3.3, 1, 8},
+		{"moderate load", 1.25, windowSampleCount, 4},
+		{"a checkpoint", 2.25, 2, 4},
+		{"the same load stays", 1.25, 3*windowSampleCount - 2, 4},
+		{"load just above a threshold", 1.55, windowSampleCount, 5},
+		{"load just below it", 1.45, windowSampleCount, 5},
 		{"saturation", 8, 3 * windowSampleCount, 8},
 	} {
 		for range step.sampleCount {
-			controller.addSample(step.usage)
+			controller.addSample(usageSample{coreCount: step.usage})
 		}
 		testutil.ExpectEqual(t, step.name, step.expectedCount, controller.count)
 	}
 }
 
+func TestCollectionAddsProcessorsOnlyInAShortage(t *testing.T) {
+	controller := processorController{limit: 8, count: 4}
+	for range 2 * windowSampleCount {
+		testutil.ExpectEqual(t, "count has changed", false, controller.addSample(usageSample{coreCount: 4, isCollecting: true}))
+	}
+	controller.addSample(usageSample{coreCount: 4, isCollecting: true, isShortOfCPU: true})
+	testutil.ExpectEqual(t, "count", 8, controller.count)
+}
+
 func TestSingleProcessorStaysSingle(t *testing.T) {
 	controller := processorController{limit: 1, count: 1}
 	for range 2 * windowSampleCount {
-		testutil.ExpectEqual(t, "count has changed", false, controller.addSample(0))
+		testutil.ExpectEqual(t, "count has changed", false, controller.addSample(usageSample{}))
+	}
+}
+
+func TestShortageOnSharedCoreEndsHoldingAndKeepsTwoProcessors(t *testing.T) {
+	controller := processorController{limit: 1, count: 1, mayHold: true}
+	for _, isShortOfCPU := range []bool{false, true, false} {
+		for range windowSampleCount {
+			controller.addSample(usageSample{coreCount: 0.3, isShortOfCPU: isShortOfCPU})
+		}
+		testutil.ExpectEqual(t, "isHolding", !isShortOfCPU, controller.isHolding)
+		testutil.ExpectEqual(t, "second working processor", isShortOfCPU, controller.count == 2)
 	}
 }
 
 func TestOnlySmallHeapsGrowFurther(t *testing.T) {
+	computeGCPercent := new(collectorController).computeGCPercent
+	shortage := collectorController{isShortOfCPU: true}
+	testutil.ExpectEqual(t, "percent for 64 MiB in a shortage", 600, shortage.computeGCPercent(64<<20))
+	testutil.ExpectEqual(t, "percent for 2 GiB in a shortage", 100, shortage.computeGCPercent(2<<30))
 	for liveBytes, expected := range map[uint64]int{0: 800, 24 << 20: 400, 64 << 20: 100, 2 << 30: 100} {
 		testutil.ExpectEqual(t, fmt.Sprint("percent for live bytes ", liveBytes), expected, computeGCPercent(liveBytes))
 	}
@@ -79,7 +107,7 @@ func TestProcessorIsHeldOnlyUnderModerateLoad(t *testing.T) {
 		{"idle again", 0.01, windowSampleCount, false},
 	} {
 		for range step.sampleCount {
-			controller.addSample(step.usage)
+			controller.addSample(usageSample{coreCount: step.usage})
 		}
 		testutil.ExpectEqual(t, step.name, step.isHolding, controller.isHolding)
 	}

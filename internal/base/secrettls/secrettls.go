@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"fmt"
 	"math/big"
 )
@@ -63,4 +64,17 @@ func DeriveConfig(salt, secret, secondarySecret string, mismatchError error) (*t
 			return nil
 		},
 	}, nil
+}
+
+// DeriveToken returns a text that proves the knowledge of secret, and is no key of any other salt. It returns "" for an
+// empty secret.
+func DeriveToken(salt, secret string) (string, error) {
+	if secret == "" {
+		return "", nil
+	}
+	privateKey, err := derivePrivateKey(salt, secret)
+	if err != nil {
+		return "", err
+	}
+	return hex.EncodeToString(privateKey.Seed()), nil
 }

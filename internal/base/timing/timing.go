@@ -1,4 +1,4 @@
-// Package timing provides sleeps and periodic loops that end with a context. It starts no goroutines.
+// Package timing provides sleeps, timeouts and periodic loops that end with a context.
 package timing
 
 import (

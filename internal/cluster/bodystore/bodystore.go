@@ -5,7 +5,8 @@
 // callers share none. The shard leader sends new chunks to every voter, and the
 // log record, which lists the digests, is proposed once a majority has synced
 // them. Each replica fetches the chunks that its state machine refers to and that
-// it lacks, and erases those that nothing has used for a while. See journal/body-store.md.
+// it lacks, and erases those that nothing has used for a while. A few new chunks
+// travel in the log record instead; see delta.go and journal/body-store.md.
 package bodystore
 
 import (
@@ -26,17 +27,8 @@ import (
 )
 
 const (
-	kindPut     transport.Kind = 160 + iota // records; the reply lists the digests that are still missing
-	kindFetch                               // digests; the reply holds the first records that exist
-	kindRepair                              // no payload; the reply follows a complete repair
-	kindRestart                             // no payload; the sender may have lost the chunks that it confirmed
-)
-
-const (
 	defaultMaxInlineBytes = 16 << 10
 	defaultRetention      = 2 * time.Minute
-	// presentationClusterVersion is the first version in which a presentation may be in the body store.
-	presentationClusterVersion = 3
 
 	// maxPayloadBytes is the size at which a call takes no further record.
 	maxPayloadBytes = 1 << 20
@@ -54,14 +46,13 @@ var (
 
 	errClosed    = errors.New("body store is closed")
 	errRepairing = errors.New("this replica is fetching request bodies from its peers")
-	// errUnreadable is a reply to kindFetch, which the caller recognizes by its text.
+	// errUnreadable is a reply to transport.KindFetchChunks, which the caller recognizes by its text.
 	errUnreadable   = errors.New("this replica cannot read some of its request bodies")
 	errUnobtainable = errors.New("no reachable replica can read a chunk of the request body")
 )
 
 // Cluster is implemented by replication.Node.
 type Cluster interface {
-	GetClusterVersion() int
 	GetVoters() []string
 	// GetRemainingVoters returns the voters that are not being removed.
 	GetRemainingVoters() []string
@@ -86,6 +77,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// MaxInlineBytes is the size of the largest body that stays in the log. The default is 16 KiB.
 	MaxInlineBytes int
+	// MaxDeltaBytes is the size of the largest delta. The default is MaxInlineBytes.
+	MaxDeltaBytes int
 	// Retention is the least time that a chunk outlives its last use, for the conversation's
 	// next turn. The chunk leaves the disk within three times as long. The default is 2 minutes.
 	Retention time.Duration
@@ -93,19 +86,23 @@ type Options struct {
 
 // Store is one replica's body store. It is safe for concurrent use.
 type Store struct {
-	options Options
-	chunks  *chunkStore
+	options  Options
+	chunks   *chunkStore
+	splitter *splitter
 	// ctx ends with Close.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 	// preparations limits chunking and compression to a quarter of the processors, so that they do not delay other work.
 	preparations chan struct{}
-	// senders maps a replica's name to the *batcher of its kindPut calls.
+	// senders maps a replica's name to the *batcher of its transport.KindPutChunks calls.
 	senders sync.Map
+	deltas  deltaQueue
+	// lastMajority lists the voters that have answered the last call to a majority first.
+	lastMajority atomic.Pointer[[]string]
 	// isRepaired is set once the replica has had every body that it needed and could obtain.
 	isRepaired atomic.Bool
-	// restartCount counts the kindRestart calls that this replica received.
+	// restartCount counts the transport.KindBodyStoreRestart calls that this replica received.
 	restartCount atomic.Uint64
 	// unobtainableTime is the time since which every complete repair has ended in errUnobtainable, or nil.
 	unobtainableTime atomic.Pointer[time.Time]
@@ -117,20 +114,24 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.Default())
 	options.MaxInlineBytes = cmp.Or(options.MaxInlineBytes, defaultMaxInlineBytes)
+	options.MaxDeltaBytes = cmp.Or(options.MaxDeltaBytes, options.MaxInlineBytes)
 	options.Retention = cmp.Or(options.Retention, defaultRetention)
-	store := &Store{options: options, preparations: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))}
+	store := &Store{options: options, splitter: newSplitter(), preparations: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))}
+	store.deltas.added = make(chan struct{}, 1)
 	store.ctx, store.cancel = context.WithCancelCause(context.Background())
 	var err error
 	directory := packfile.Directory{FS: options.FS, Path: options.Directory}
 	if store.chunks, err = openChunkStore(store.ctx, directory, options.Logger); err != nil {
 		return nil, err
 	}
-	options.Transport.HandleCall(kindPut, func(ctx context.Context, _ string, records []byte) ([]byte, error) {
-		return store.chunks.storePayload(ctx, records)
-	})
-	options.Transport.HandleCall(kindFetch, store.handleFetch)
-	options.Transport.HandleCall(kindRepair, store.handleRepair)
-	options.Transport.HandleCall(kindRestart, store.handleRestart)
+	options.Transport.HandleCall(transport.KindPutChunks,
+		func(ctx context.Context, _ string, records []byte) ([]byte, error) {
+			return store.chunks.storePayload(ctx, records)
+		})
+	options.Transport.HandleCall(transport.KindRenewChunks, store.handleRenew)
+	options.Transport.HandleCall(transport.KindFetchChunks, store.handleFetch)
+	options.Transport.HandleCall(transport.KindRepairChunks, store.handleRepair)
+	options.Transport.HandleCall(transport.KindBodyStoreRestart, store.handleRestart)
 	store.workers.Go(func() {
 		store.chunks.indexFiles()
 		store.runMaintenance()

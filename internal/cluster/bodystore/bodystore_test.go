@@ -40,8 +40,6 @@ func TestLargePresentationLeavesLogFromVersion3(t *testing.T) {
 		actual, err := c.b.LoadPresentation(c.Context(), logged)
 		testutil.RequireNoError(t, err)
 		testutil.ExpectEqual(t, "the loaded presentation is equal", true, bytes.Equal(presentation, actual))
-		c.a.version = 2
-		testutil.ExpectEqual(t, "presentation in the log at version 2", 1<<20, len(commit().Presentation))
 	})
 }
 

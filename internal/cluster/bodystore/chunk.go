@@ -6,16 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/restic/chunker"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // The chunk boundaries are not part of any format: other values only lose the sharing with existing chunks.
 const (
-	polynomial = chunker.Pol(0x3DA3358B4DC173)
 	// A chunk has at least 2^smallChunkBits bytes, and twice that on average.
 	smallChunkBits = 12
 	// From largeChunkOffset on chunks are larger, which keeps the log record of an image small.
@@ -51,36 +51,40 @@ var codecs = sync.Pool{New: func() any {
 	return &codec{encoder, decoder}
 }}
 
-// splitBody iterates over the chunks of body.
-func splitBody(body []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		var splitter chunker.BaseChunker
-		for offset, currentBits := 0, 0; offset < len(body); {
-			bits := smallChunkBits
-			if offset >= largeChunkOffset {
-				bits = largeChunkBits
-			}
-			if bits != currentBits {
-				currentBits = bits
-				splitter.Reset(polynomial, chunker.WithBaseAverageBits(bits), chunker.WithBaseBoundaries(1<<bits, maxChunkFactor<<bits))
-			}
-			size := splitter.NextSplitPoint(body[offset:])
-			if size < 0 {
-				size = len(body) - offset
-			}
-			if !yield(body[offset : offset+size]) {
-				return
-			}
-			offset += size
+// gearValues holds a fixed random number for each byte.
+var gearValues = func() (values [256]uint64) {
+	random := rand.NewPCG(1, 1)
+	for index := range values {
+		values[index] = random.Uint64()
+	}
+	return values
+}()
+
+// findBoundary returns the size of the first chunk of data. It ends after the first byte, from 2^bits on, at which the
+// Gear hash starts with that many zero bits. That hash depends on the last gearWindowBytes, so it skips the bytes before.
+func findBoundary(data []byte, bits int) (size int) {
+	const gearWindowBytes = 64
+	minSize, limit, hash := 1<<bits, uint64(1)<<(64-bits), uint64(0)
+	if len(data) <= minSize {
+		return len(data)
+	}
+	for _, value := range data[minSize-gearWindowBytes : minSize] {
+		hash = hash<<1 + gearValues[value]
+	}
+	for index, value := range data[minSize:] {
+		if hash = hash<<1 + gearValues[value]; hash < limit {
+			return minSize + index + 1
 		}
 	}
+	return len(data)
 }
 
 func computeDigest(caller string, chunk []byte) digest {
+	var buffer [sha256.BlockSize]byte
 	hash := sha256.New()
-	hash.Write(append(binary.AppendUvarint(nil, uint64(len(caller))), caller...))
+	hash.Write(append(binary.AppendUvarint(buffer[:0], uint64(len(caller))), caller...))
 	hash.Write(chunk)
-	return digest(hash.Sum(nil))
+	return digest(hash.Sum(buffer[:0]))
 }
 
 func compressChunk(name digest, chunk []byte) record {
@@ -101,6 +105,9 @@ func (record record) estimateContentSize() int {
 
 // appendChunk appends the verified content of stored to body.
 func appendChunk(body []byte, caller string, stored record) ([]byte, error) {
+	if len(stored) <= digestSize {
+		return nil, fmt.Errorf("%w: a chunk has no record", ErrLost)
+	}
 	decompressor := codecs.Get().(*codec)
 	defer codecs.Put(decompressor)
 	extended, err := decompressor.decoder.DecodeAll(stored[digestSize:], body)
@@ -124,9 +131,22 @@ func splitDigests(digests []byte) iter.Seq[digest] {
 	}
 }
 
-// appendRecord extends a payload. The concatenation of two payloads is a payload.
-func appendRecord(payload []byte, added record) []byte {
-	return append(binary.AppendUvarint(payload, uint64(len(added))), added...)
+// getEncodedSize returns the bytes that the record takes in a payload.
+func (record record) getEncodedSize() int {
+	return protowire.SizeBytes(len(record))
+}
+
+// joinRecords returns a payload. The concatenation of two payloads is a payload.
+func joinRecords(records []record) []byte {
+	size := 0
+	for _, added := range records {
+		size += added.getEncodedSize()
+	}
+	payload := make([]byte, 0, size)
+	for _, added := range records {
+		payload = protowire.AppendBytes(payload, added)
+	}
+	return payload
 }
 
 // splitRecords returns slices of payload.

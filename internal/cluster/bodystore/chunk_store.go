@@ -145,17 +145,46 @@ func (chunks *chunkStore) storePayload(ctx context.Context, payload []byte) (mis
 	if err != nil {
 		return nil, err
 	}
-	var references []byte
+	digests, references := make([]byte, 0, len(records)*digestSize), make([]byte, 0, len(records)*digestSize)
 	for _, received := range records {
-		_, _ = chunks.readRecord(received.getDigest()) // A failure makes the chunk suspect.
-		if received.isReference() {
+		if digests = append(digests, received[:digestSize]...); received.isReference() {
 			references = append(references, received...)
 		}
 	}
+	chunks.visitIntact(digests, func([]byte) {})
 	if len(references) == len(records)*digestSize {
 		return chunks.markUsed(references), nil
 	}
 	return chunks.writes.submit(ctx, payload)
+}
+
+// visitIntact passes the named chunks' intact records to visit, in any order, and makes exactly the damaged ones suspect.
+// A record is valid only during the call.
+func (chunks *chunkStore) visitIntact(digests []byte, visit func(stored []byte)) {
+	count := len(digests) / digestSize
+	found, locations := make([]storedChunk, 0, count), make([]packfile.Location, 0, count)
+	isDoubtful := map[packfile.Location]bool{}
+	chunks.mutex.Lock()
+	for name := range splitDigests(digests) {
+		entry, isStored := chunks.index[name]
+		if found = append(found, storedChunk{name, entry.location}); entry.isSuspect {
+			isDoubtful[entry.location] = true
+		} else if isStored {
+			locations = append(locations, entry.location)
+		}
+	}
+	chunks.mutex.Unlock()
+	for _, location := range chunks.directory.VisitIntact(locations, visit) {
+		isDoubtful[location] = true
+	}
+	for _, chunk := range found {
+		if !isDoubtful[chunk.location] {
+			continue
+		}
+		if stored, err := chunks.readRecord(chunk.name); err == nil && stored != nil {
+			visit(stored)
+		}
+	}
 }
 
 // writePayload processes a batch of storePayload.

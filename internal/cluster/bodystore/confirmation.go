@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/timing"
+	"lengthwise/internal/cluster/transport"
 )
 
 // A replica can confirm a body and lose its disk before the request is committed. The repair at its next start then
@@ -50,7 +51,8 @@ func (store *Store) revokeConfirmations() {
 		calls.Go(func() {
 			// A refused connection does not prove that the voter's process has ended.
 			for voter != peers.GetName() {
-				if _, err := peers.Call(ctx, voter, kindRestart, nil); err == nil || !timing.Sleep(ctx, retryInterval) {
+				_, err := peers.Call(ctx, voter, transport.KindBodyStoreRestart, nil)
+				if err == nil || !timing.Sleep(ctx, retryInterval) {
 					return
 				}
 			}

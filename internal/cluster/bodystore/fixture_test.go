@@ -48,7 +48,6 @@ type testReplica struct {
 	isLagging, isDiskFailing atomic.Bool
 	// beforeOpen, if set, runs before a file is opened for reading, and can fail that.
 	beforeOpen func(path string) error
-	version    int
 }
 
 func runCluster(t *testing.T, test func(c *testCluster)) {
@@ -56,7 +55,7 @@ func runCluster(t *testing.T, test func(c *testCluster)) {
 		c := &testCluster{T: t, network: memnet.New(memnet.Options{Latency: time.Millisecond})}
 		for index, replica := range []**testReplica{&c.a, &c.b, &c.c} {
 			*replica = &testReplica{
-				cluster: c, name: voterNames[index], files: vfs.NewCrashableMem(), version: presentationClusterVersion,
+				cluster: c, name: voterNames[index], files: vfs.NewCrashableMem(),
 			}
 			(*replica).start()
 			defer func() { (*replica).stop() }()
@@ -106,9 +105,8 @@ func (r *testReplica) waitUntilReady() {
 	testutil.WaitUntil(r.cluster, r.name+" is ready", func() bool { return r.CheckReady() == nil })
 }
 
-func (r *testReplica) GetClusterVersion() int { return r.version }
-func (r *testReplica) GetVoters() []string    { return slices.Clone(voterNames) }
-func (r *testReplica) IsCurrent(int) bool     { return true }
+func (r *testReplica) GetVoters() []string { return slices.Clone(voterNames) }
+func (r *testReplica) IsCurrent(int) bool  { return true }
 
 func (r *testReplica) GetRemainingVoters() []string {
 	r.cluster.mutex.Lock()
@@ -147,6 +145,11 @@ func (r *testReplica) tryCommit(caller string, body []byte, beforeApply func()) 
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		logged, c.accepted = spec, append(c.accepted, spec.BodyChunks)
+		for _, applying := range []*testReplica{c.a, c.b, c.c} {
+			if spec.IsBodyDelta && !applying.isLagging.Load() {
+				applying.RecordAcceptance(0, spec)
+			}
+		}
 		return nil
 	})
 	return logged, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,7 +16,8 @@ import (
 // Load returns the body of spec. It fetches the chunks that this replica lacks,
 // and repeats that until it has them, ctx ends, the result is ErrLost, or none has arrived for loadTimeout.
 func (store *Store) Load(ctx context.Context, spec *request.Spec) ([]byte, error) {
-	records, _ := store.chunks.readRecords(spec.BodyChunks, math.MaxInt) // After a read error the peers have the rest.
+	var records []record
+	store.chunks.visitIntact(spec.BodyChunks, func(stored []byte) { records = append(records, slices.Clone(stored)) })
 	progressTime := time.Now()
 	collect := func(found []record) error {
 		records, progressTime = append(records, found...), time.Now()
@@ -42,21 +42,29 @@ func (store *Store) LoadPresentation(ctx context.Context, spec *request.Spec) ([
 	return store.Load(ctx, &request.Spec{Caller: spec.Caller, BodyChunks: spec.PresentationChunks})
 }
 
-// assembleBody takes the records of all chunks of spec, in any order.
+// assembleBody takes the records of Spec.BodyChunks, in any order.
 func assembleBody(spec *request.Spec, records []record) (body []byte, err error) {
-	if len(spec.BodyChunks) == 0 {
+	if !spec.IsBodyChunked() {
 		return spec.Body, nil
+	}
+	digests := spec.BodyChunks
+	if spec.IsBodyDelta {
+		var included []record
+		if digests, included, err = decodeDelta(spec.Body); err != nil {
+			return nil, err
+		}
+		records = append(records, included...)
 	}
 	recordsByDigest := make(map[digest]record, len(records))
 	for _, stored := range records {
 		recordsByDigest[stored.getDigest()] = stored
 	}
 	capacity := 0 // The decoder grows a full buffer by one chunk only, which would copy the body for each chunk.
-	for name := range splitDigests(spec.BodyChunks) {
+	for name := range splitDigests(digests) {
 		capacity += recordsByDigest[name].estimateContentSize()
 	}
 	body = make([]byte, 0, capacity)
-	for name := range splitDigests(spec.BodyChunks) {
+	for name := range splitDigests(digests) {
 		if body, err = appendChunk(body, spec.Caller, recordsByDigest[name]); err != nil {
 			return nil, err
 		}
@@ -117,7 +125,8 @@ func (store *Store) isUnobtainable(peer string, fetchErr error) bool {
 }
 
 func (store *Store) callFetch(ctx context.Context, peer string, digests []byte) ([]record, error) {
-	payload, err := store.options.Transport.CallBulkWithIdleTimeout(ctx, peer, kindFetch, digests, callTimeout)
+	payload, err := store.options.Transport.CallBulkWithIdleTimeout(
+		ctx, peer, transport.KindFetchChunks, digests, callTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -129,12 +138,9 @@ func (store *Store) handleFetch(_ context.Context, _ string, digests []byte) (pa
 	isIndexed := store.chunks.isIndexed.Load()
 	isPartlyIndexed := len(store.chunks.listPartlyIndexedFiles()) > 0
 	records, err := store.chunks.readRecords(digests, maxPayloadBytes)
-	for _, stored := range records {
-		payload = appendRecord(payload, stored)
-	}
 	switch {
-	case len(payload) > 0:
-		return payload, nil
+	case len(records) > 0:
+		return joinRecords(records), nil
 	case !isIndexed:
 		return nil, errRepairing
 	case err != nil || isPartlyIndexed:

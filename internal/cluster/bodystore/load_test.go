@@ -13,8 +13,7 @@ func TestAssemblingAllocatesBodyOnce(t *testing.T) {
 	const bodySize = 8 << 20
 	body, spec := generateBody(1, bodySize), &request.Spec{Caller: "caller"}
 	var records []record
-	for chunk := range splitBody(body) {
-		name := computeDigest(spec.Caller, chunk)
+	for name, chunk := range newSplitter().splitBody(spec.Caller, body) {
 		spec.BodyChunks, records = append(spec.BodyChunks, name[:]...), append(records, compressChunk(name, chunk))
 	}
 	var before, after runtime.MemStats

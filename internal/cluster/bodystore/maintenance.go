@@ -10,6 +10,7 @@ import (
 
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/packfile"
+	"lengthwise/internal/cluster/transport"
 )
 
 const (
@@ -46,6 +47,7 @@ func (store *Store) runMaintenance() {
 		}
 	}
 	store.isRepaired.Store(true)
+	store.workers.Go(store.copyDeltas)
 	timing.RunPeriodically(store.ctx, repairInterval, func() {
 		_ = store.fetchMissing(store.ctx, store.markRecent()) // The next pass repeats it.
 	})
@@ -91,9 +93,7 @@ func (store *Store) markRecent() (missing []byte) {
 func (store *Store) markAll() (missing []byte, err error) {
 	// An upload leaves the list only after its shard has applied the request.
 	for pending := range store.uploads.Range {
-		for name := range pending.(*upload).records {
-			store.chunks.markUsed(name[:])
-		}
+		store.chunks.markUsed(pending.(*upload).digests)
 	}
 	for _, shard := range store.options.Shards {
 		if err := shard.VisitBodies(func(digests []byte) { missing = append(missing, store.chunks.markUsed(digests)...) }); err != nil {
@@ -132,11 +132,7 @@ func (store *Store) fetchAllMissing(ctx context.Context, missing []byte) error {
 // fetchMissing returns nil if this replica then has each chunk that any voter has.
 func (store *Store) fetchMissing(ctx context.Context, missing []byte) (failure error) {
 	storeRecords := func(found []record) error {
-		var payload []byte
-		for _, fetched := range found {
-			payload = appendRecord(payload, fetched)
-		}
-		_, err := store.chunks.storePayload(ctx, payload)
+		_, err := store.chunks.storePayload(ctx, joinRecords(found))
 		return err
 	}
 	for group := range slices.Chunk(removeFound(missing, nil), fetchedChunkCount*digestSize) {
@@ -178,8 +174,8 @@ func (store *Store) collectGarbage() {
 // WaitUntilReplicated returns once a majority of the voters, with and without those that are being removed, has
 // every body that was accepted before the call. That must hold before each change of the membership.
 func (store *Store) WaitUntilReplicated(ctx context.Context) error {
-	return store.runOnMajority(ctx, uploadTimeout, func(ctx context.Context, voter string) error {
-		_, err := store.options.Transport.Call(ctx, voter, kindRepair, nil)
+	return store.runOnMajority(ctx, uploadTimeout, allVoters, func(ctx context.Context, voter string) error {
+		_, err := store.options.Transport.Call(ctx, voter, transport.KindRepairChunks, nil)
 		return err
 	})
 }

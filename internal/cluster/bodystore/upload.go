@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,34 +15,18 @@ import (
 
 const (
 	// uploadTimeout bounds the wait for a majority.
-	uploadTimeout = 30 * time.Second
-	// stragglerTimeout bounds the memory held for replicas that are slower than the majority. Their repair fetches the rest.
-	stragglerTimeout = time.Second
-	// maxConcurrentPuts is the number of calls in flight to one peer.
-	maxConcurrentPuts    = 3
+	uploadTimeout        = 30 * time.Second
 	preparationTurnBytes = 512 << 10
 )
 
 // ErrNotStored reports that no majority stored a body, so its request was not proposed.
 var ErrNotStored = errors.New("no majority of replicas stored the request body")
 
-// upload is one request's chunks on their way to the voters.
-type upload struct {
-	// payloads hold each distinct chunk once, as a reference if this replica already had it.
-	payloads [][]byte
-	// records builds the record of each chunk, for a peer that lacks one that was sent as a reference.
-	records map[digest]func() record
-	// permits maps a voter's name to a channel that admits one transfer at a time. References that overtook
-	// their chunks would make a slow voter ask for those a second time.
-	permits *sync.Map
-}
-
 func (store *Store) findLargeParts(spec *request.Spec) (isBodyLarge, isPresentationLarge bool) {
-	return len(spec.Body) > store.options.MaxInlineBytes, len(spec.Presentation) > store.options.MaxInlineBytes &&
-		store.options.Cluster.GetClusterVersion() >= presentationClusterVersion
+	return len(spec.Body) > store.options.MaxInlineBytes, len(spec.Presentation) > store.options.MaxInlineBytes
 }
 
-// NeedsUpload reports whether Commit would store a part of spec outside the log.
+// NeedsUpload reports whether Commit may store a part of spec outside the log.
 func (store *Store) NeedsUpload(spec *request.Spec) bool {
 	isBodyLarge, isPresentationLarge := store.findLargeParts(spec)
 	return isBodyLarge || isPresentationLarge
@@ -66,42 +49,63 @@ func (store *Store) CanCommit(spec *request.Spec) bool {
 }
 
 // Commit calls propose with the spec to put in the log, and returns its error or ErrNotStored. A large body or
-// presentation is first synced on a majority, and replaced by its digests. propose returns once the spec is applied.
+// presentation is replaced by a delta or by its digests, once a majority has synced the chunks that those refer to.
+// propose returns once the spec is applied.
 func (store *Store) Commit(ctx context.Context, spec *request.Spec, propose func(*request.Spec) error) error {
-	isBodyLarge, isPresentationLarge := store.findLargeParts(spec)
-	if !isBodyLarge && !isPresentationLarge {
-		return propose(spec)
+	logged, chunks := store.buildLoggedSpec(spec)
+	return store.commitChunks(ctx, chunks, func() error { return propose(logged) })
+}
+
+// commitChunks calls propose once a majority has chunks, and returns once it has confirmed them again.
+func (store *Store) commitChunks(ctx context.Context, chunks []preparedChunk, propose func() error) error {
+	if len(chunks) == 0 {
+		return propose()
 	}
-	logged, prepared := spec.WithBody(spec.Body), &upload{records: map[digest]func() record{}, permits: new(sync.Map)}
-	if isBodyLarge {
-		logged.Body, logged.BodyChunks = nil, store.addContent(prepared, spec.Caller, spec.Body)
-		logged.ChunkedByteCount += uint64(len(spec.Body))
-	}
-	if isPresentationLarge {
-		logged.Presentation, logged.PresentationChunks = nil, store.addContent(prepared, spec.Caller, spec.Presentation)
-		logged.ChunkedByteCount += uint64(len(spec.Presentation))
-	}
+	prepared, payloads, selected := newUpload(chunks)
 	store.uploads.Store(prepared, time.Now())
 	defer store.uploads.Delete(prepared)
-	confirmed, err := store.replicate(ctx, prepared)
+	confirmed, err := store.replicate(ctx, prepared, payloads, selected)
 	if err == nil && !store.isValid(confirmed) {
 		// The check after the commit protects the client. This one protects a request whose leader fails before it.
-		_, err = store.replicate(ctx, prepared.convertToReferences())
+		err = store.confirmAgain(ctx, prepared, preferredVoters)
 	}
 	if err != nil {
 		return err
 	}
-	if err := propose(logged); err != nil {
+	if err := propose(); err != nil {
 		return err
 	}
 	// Only a confirmation after the commit is safe whatever the clocks do. See confirmation.go.
 	for ctx.Err() == nil && store.ctx.Err() == nil {
-		if _, err := store.replicate(ctx, prepared.convertToReferences()); err == nil {
+		if store.confirmAgain(ctx, prepared, preferredVoters) == nil {
 			return nil
 		}
 		timing.Sleep(ctx, retryInterval)
 	}
 	return cmp.Or(context.Cause(ctx), errClosed)
+}
+
+// buildLoggedSpec returns the spec for the log, and the chunks that a majority must have for it.
+func (store *Store) buildLoggedSpec(spec *request.Spec) (logged *request.Spec, stored []preparedChunk) {
+	isBodyLarge, isPresentationLarge := store.findLargeParts(spec)
+	if !isBodyLarge && !isPresentationLarge {
+		return spec, nil
+	}
+	logged = spec.WithBody(spec.Body)
+	if isBodyLarge {
+		chunks := store.prepareChunks(spec.Caller, spec.Body)
+		if logged.Body, stored = encodeDelta(chunks, store.options.MaxDeltaBytes); logged.Body == nil {
+			stored = chunks
+		}
+		logged.IsBodyDelta, logged.BodyChunks = logged.Body != nil, listDigests(stored)
+		logged.ChunkedByteCount += uint64(len(spec.Body))
+	}
+	if isPresentationLarge {
+		chunks := store.prepareChunks(spec.Caller, spec.Presentation)
+		logged.Presentation, logged.PresentationChunks, stored = nil, listDigests(chunks), append(stored, chunks...)
+		logged.ChunkedByteCount += uint64(len(spec.Presentation))
+	}
+	return logged, stored
 }
 
 // renewUploads keeps the voters from sweeping the chunks of a slow commit, to which no request refers yet.
@@ -110,60 +114,69 @@ func (store *Store) renewUploads() {
 	for pending, startTime := range store.uploads.Range {
 		if time.Since(startTime.(time.Time)) >= store.getCollectionInterval() {
 			renewals.Go(func() {
-				_, _ = store.replicate(store.ctx, pending.(*upload).convertToReferences()) // The next renewal repeats it.
+				_ = store.confirmAgain(store.ctx, pending.(*upload), allVoters) // The next renewal repeats it.
 			})
 		}
 	}
 	renewals.Wait()
 }
 
-// addContent adds the chunks of content to prepared, and returns their digests in order.
-func (store *Store) addContent(prepared *upload, caller string, content []byte) (digests []byte) {
+// preparedChunk is one chunk of a body or a presentation.
+type preparedChunk struct {
+	name    digest
+	content []byte
+	// record is a reference if this replica has the chunk, or if the content has had it before.
+	record record
+}
+
+// prepareChunks cuts content, and compresses the chunks that this replica lacks.
+// Every chunk goes to every voter, so the peers nearly always have what this replica has.
+func (store *Store) prepareChunks(caller string, content []byte) (chunks []preparedChunk) {
 	store.preparations <- struct{}{}
 	defer func() { <-store.preparations }()
-	turnByteCount := 0
-	for chunk := range splitBody(content) {
+	turnByteCount, isListed := 0, map[digest]bool{}
+	for name, chunk := range store.splitter.splitBody(caller, content) {
 		if turnByteCount += len(chunk); turnByteCount > preparationTurnBytes { // An image takes turns with smaller bodies.
 			<-store.preparations
 			store.preparations <- struct{}{}
 			turnByteCount = 0
 		}
-		name := computeDigest(caller, chunk)
-		if digests = append(digests, name[:]...); prepared.records[name] != nil {
-			continue
+		prepared := preparedChunk{name: name, content: chunk, record: name[:]}
+		if !isListed[name] && store.chunks.markUsed(name[:]) != nil {
+			prepared.record = compressChunk(name, chunk)
 		}
-		prepared.records[name] = sync.OnceValue(func() record { return compressChunk(name, chunk) })
-		// Every chunk goes to every voter, so the peers nearly always have what this replica has.
-		if store.chunks.markUsed(name[:]) == nil {
-			prepared.payloads = appendToPayloads(prepared.payloads, name[:])
-		} else {
-			prepared.payloads = appendToPayloads(prepared.payloads, compressChunk(name, chunk))
-		}
+		isListed[name], chunks = true, append(chunks, prepared)
+	}
+	return chunks
+}
+
+func listDigests(chunks []preparedChunk) (digests []byte) {
+	for _, chunk := range chunks {
+		digests = append(digests, chunk.name[:]...)
 	}
 	return digests
 }
 
-// convertToReferences returns an upload that sends a voter only the chunks that it lacks.
-func (prepared *upload) convertToReferences() *upload {
-	converted := &upload{records: prepared.records, permits: prepared.permits}
-	for name := range prepared.records {
-		converted.payloads = appendToPayloads(converted.payloads, name[:])
+// newUpload also returns the payloads of the first round, and the voters that need them.
+func newUpload(chunks []preparedChunk) (prepared *upload, payloads [][]byte, selected audience) {
+	prepared, selected = &upload{contents: make(map[digest][]byte, len(chunks))}, preferredVoters
+	records := make([]record, 0, len(chunks))
+	for _, chunk := range chunks {
+		if prepared.contents[chunk.name] != nil {
+			continue
+		}
+		prepared.contents[chunk.name], prepared.digests = chunk.content, append(prepared.digests, chunk.name[:]...)
+		if records = append(records, chunk.record); !chunk.record.isReference() {
+			selected = allVoters
+		}
 	}
-	return converted
+	return prepared, buildPayloads(records), selected
 }
 
-func appendToPayloads(payloads [][]byte, added record) [][]byte {
-	if len(payloads) == 0 || len(payloads[len(payloads)-1]) >= maxPayloadBytes {
-		payloads = append(payloads, nil)
-	}
-	payloads[len(payloads)-1] = appendRecord(payloads[len(payloads)-1], added)
-	return payloads
-}
-
-func (store *Store) replicate(ctx context.Context, prepared *upload) (confirmation, error) {
+func (store *Store) replicate(ctx context.Context, prepared *upload, payloads [][]byte, selected audience) (confirmation, error) {
 	confirmed := store.beginConfirmation()
-	err := store.runOnMajority(ctx, uploadTimeout, func(ctx context.Context, voter string) error {
-		return store.sendUpload(ctx, voter, prepared)
+	err := store.runOnMajority(ctx, uploadTimeout, selected, func(ctx context.Context, voter string) error {
+		return store.sendUpload(ctx, voter, prepared, payloads)
 	})
 	if err != nil {
 		return confirmed, fmt.Errorf("%w: %w", ErrNotStored, err)
@@ -171,84 +184,8 @@ func (store *Store) replicate(ctx context.Context, prepared *upload) (confirmati
 	return confirmed, nil
 }
 
-// runOnMajority repeats run for each voter until it has succeeded for a majority, both of the voters and of those
-// that remain after the pending removals. Calls that are running then get stragglerTimeout.
-func (store *Store) runOnMajority(ctx context.Context, timeout time.Duration, run func(ctx context.Context, voter string) error) error {
-	ctx, stopRetries := context.WithTimeout(ctx, timeout)
-	defer stopRetries()
-	callContext, stopCalls := context.WithCancel(store.ctx)
-	defer func() { time.AfterFunc(stragglerTimeout, stopCalls) }()
-	voters, remaining := store.options.Cluster.GetVoters(), store.options.Cluster.GetRemainingVoters()
-	successes, failures := make(chan string, len(voters)), make(chan error, 1)
-	for _, voter := range voters {
-		go func() {
-			err := run(callContext, voter)
-			for err != nil && timing.Sleep(ctx, retryInterval) {
-				select {
-				case failures <- err:
-				default:
-				}
-				err = run(callContext, voter)
-			}
-			if err == nil {
-				successes <- voter
-			}
-		}()
-	}
-	var lastError error
-	for successCount, remainingCount := 0, 0; 2*successCount <= len(voters) || 2*remainingCount <= len(remaining); {
-		select {
-		case voter := <-successes:
-			if successCount++; slices.Contains(remaining, voter) {
-				remainingCount++
-			}
-		case lastError = <-failures:
-		case <-ctx.Done():
-			return fmt.Errorf("%d of %d replicas confirmed: %w", successCount, len(voters), errors.Join(context.Cause(ctx), lastError))
-		}
-	}
-	return nil
-}
-
-func (store *Store) sendUpload(ctx context.Context, voter string, prepared *upload) error {
-	permit, _ := prepared.permits.LoadOrStore(voter, make(chan struct{}, 1))
-	select {
-	case permit.(chan struct{}) <- struct{}{}:
-		defer func() { <-permit.(chan struct{}) }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	var completions [][]byte
-	for _, payload := range prepared.payloads {
-		missing, err := store.sendPayload(ctx, voter, payload)
-		if err != nil {
-			return err
-		}
-		for name := range splitDigests(missing) {
-			if buildRecord := prepared.records[name]; buildRecord != nil { // The others belong to the rest of the batch.
-				completions = appendToPayloads(completions, buildRecord())
-			}
-		}
-	}
-	for _, payload := range completions {
-		if _, err := store.sendPayload(ctx, voter, payload); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (store *Store) sendPayload(ctx context.Context, voter string, payload []byte) (missing []byte, err error) {
-	if voter == store.options.Transport.GetName() {
-		return store.chunks.storePayload(ctx, payload)
-	}
-	sender, isFound := store.senders.Load(voter)
-	if !isFound {
-		sender, _ = store.senders.LoadOrStore(voter, newBatcher(store.ctx, maxConcurrentPuts, func(payload []byte) ([]byte, error) {
-			ctx, cancel := context.WithTimeout(store.ctx, uploadTimeout)
-			defer cancel()
-			return store.options.Transport.CallBulk(ctx, voter, kindPut, payload)
-		}))
-	}
-	return sender.(*batcher).submit(ctx, payload)
+// confirmAgain sends only references, and the chunks that a voter then asks for.
+func (store *Store) confirmAgain(ctx context.Context, prepared *upload, selected audience) error {
+	_, err := store.replicate(ctx, prepared, prepared.listReferences(), selected)
+	return err
 }

@@ -151,11 +151,15 @@ func (directory Directory) modifyFile(file uint32, modify func(vfs.File) error) 
 	return errors.Join(modify(handle), handle.SyncData(), handle.Close())
 }
 
-// Erase durably overwrites the records at locations with zeros. It sorts locations.
-func (directory Directory) Erase(locations []Location) error {
+func sortLocations(locations []Location) {
 	slices.SortFunc(locations, func(left, right Location) int {
 		return cmp.Or(cmp.Compare(left.File, right.File), cmp.Compare(left.Offset, right.Offset))
 	})
+}
+
+// Erase durably overwrites the records at locations with zeros. It sorts locations.
+func (directory Directory) Erase(locations []Location) error {
+	sortLocations(locations)
 	return visitByFile(locations, func(file uint32, locations []Location) error {
 		return directory.modifyFile(file, func(handle vfs.File) error {
 			for _, location := range locations {

@@ -28,6 +28,9 @@ const (
 	// Commits are slow above both slowLatencyRatio times the leaders' median and minLatencyExcess more than it.
 	slowLatencyRatio = 1.5
 	minLatencyExcess = 3 * time.Millisecond
+	// A saturated replica needs saturatedEvidenceFactor times the evidence. As the load rises, the one with the most
+	// clients saturates only seconds before the peers that would take its shards.
+	saturatedEvidenceFactor = 6
 )
 
 // Sample describes a replica since its previous sample.
@@ -70,18 +73,24 @@ func (p *Planner) RecordSample(view *View, sample Sample) {
 	if sample.SyncDuration > 0 {
 		h.slowDisk.recordInterval(view.Now, SampleInterval, sample.SyncDuration >= minStallDuration)
 	}
-	if sample.Lateness >= minStallDuration || sample.IsSaturated {
+	if max(sample.Lateness, sample.SyncDuration) >= minStallDuration || sample.IsSaturated {
 		h.pausingUntil = view.Now + pausingDuration
 	}
-	// If most replicas pause or are saturated, the cluster lacks CPU, and fewer leaders would add to that.
+	// If most reachable replicas pause or are saturated, the cluster lacks CPU, and fewer leaders would add to that.
 	pausingCount := 1 + view.countPeers(func(r Report) bool { return r.IsPausing })
-	lacksCPU := view.Now < h.pausingUntil && 2*pausingCount > len(p.layout.Voters)
+	lacksCPU := view.Now < h.pausingUntil && 2*pausingCount > max(1+len(view.Peers), len(p.layout.Voters)/2+1)
 	h.recordLateness(view, sample.Lateness, lacksCPU)
-	h.recordCommitLatency(view, sample.CommitLatency, lacksCPU)
+	h.recordCommitLatency(view, sample.CommitLatency, sample.IsSaturated, lacksCPU)
 }
 
 // IsDiskSlow reports whether slow syncs keep leadership off the replica.
 func (p *Planner) IsDiskSlow(now time.Duration) bool { return p.health.slowDisk.isActive(now) }
+
+// isImpairmentRecent is false if only the penalty has remained for a while. If all replicas were impaired at once, the
+// first whose penalty ends would otherwise get every shard.
+func (h *health) isImpairmentRecent(now time.Duration) bool {
+	return now < max(h.slowDisk.endTime, h.pauses.endTime)-ImpairmentPenalty+impairmentDelay+EvidenceDuration
+}
 
 func (h *health) recordLateness(view *View, lateness time.Duration, lacksCPU bool) {
 	h.pauses.addEvidence(view.Now, -(SampleInterval+lateness)/pauseDrainDivisor)
@@ -91,14 +100,18 @@ func (h *health) recordLateness(view *View, lateness time.Duration, lacksCPU boo
 }
 
 // recordCommitLatency counts the samples that are slow against those that are not, so outliers decide nothing.
-func (h *health) recordCommitLatency(view *View, sample time.Duration, lacksCPU bool) {
+func (h *health) recordCommitLatency(view *View, sample time.Duration, isSaturated, lacksCPU bool) {
 	if sample == 0 {
 		return
 	}
 	h.latency = (3*cmp.Or(h.latency, sample) + sample) / 4
 	median := h.computeMedianLatency(view)
 	isSlow := sample > median+minLatencyExcess && float64(sample) > slowLatencyRatio*float64(median)
-	h.slowCommits.recordInterval(view.Now, SampleInterval, isSlow && !lacksCPU)
+	interval := SampleInterval
+	if isSlow = isSlow && !lacksCPU; isSlow && isSaturated {
+		interval /= saturatedEvidenceFactor
+	}
+	h.slowCommits.recordInterval(view.Now, interval, isSlow)
 }
 
 // computeMedianLatency returns the lower median of this replica and the other leaders. An idle replica's estimate

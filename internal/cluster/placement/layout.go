@@ -53,14 +53,9 @@ func (l Layout) interleaveZones() []Voter {
 	return voters
 }
 
-// ComputeDigest returns a number that differs between layouts. It is 0 if all voters lead and none has a zone,
-// which is also the layout of a replica that announces no digest.
+// ComputeDigest returns a number that differs between layouts.
 func (l Layout) ComputeDigest() uint16 {
-	hasZones := slices.ContainsFunc(l.Voters, func(voter Voter) bool { return voter.Zone != "" })
-	if !hasZones && l.countLeaders() >= len(l.Voters) {
-		return 0
-	}
-	return uint16(xxhash.Sum64(fmt.Append(nil, l.Voters, l.countLeaders()))) | 1
+	return uint16(xxhash.Sum64(fmt.Append(nil, l.Voters, l.countLeaders())))
 }
 
 // OrderVoters returns the IDs of all voters in a shard's order of preference. Consecutive shards have leaders in

@@ -14,7 +14,7 @@ type Report struct {
 	IsEligible bool
 	// IsFallback means that it is not eligible, but accepts the shards of an Excluded replica if no other does.
 	IsFallback bool
-	// IsPausing means that its process has just paused, or lacks CPU time.
+	// IsPausing means that its process or its disk has just paused, or that it lacks CPU time.
 	IsPausing bool
 	// IsSlow means that its commits take clearly longer than the other leaders'.
 	IsSlow bool
@@ -70,6 +70,17 @@ func (v *View) countPeers(predicate func(Report) bool) (count int) {
 		}
 	}
 	return count
+}
+
+// hasSpareVoter reports whether a majority is reachable without this replica. If not, it delays every commit whoever leads.
+func (v *View) hasSpareVoter(shard int) bool {
+	reachableCount := 0
+	for _, id := range v.Orders[shard] {
+		if _, isReachable := v.Peers[id]; isReachable {
+			reachableCount++
+		}
+	}
+	return 2*reachableCount > len(v.Orders[shard])
 }
 
 func (v *View) countShards(leaderID uint64) (count int) {

@@ -112,10 +112,62 @@ func TestSaturatedClusterKeepsItsLeaders(t *testing.T) {
 			p.view.Peers[voter.ID] = Report{IsEligible: true, IsPausing: arePeersSaturated, Latency: time.Millisecond}
 		}
 		sample := Sample{IsSaturated: true, CommitLatency: 80 * time.Millisecond}
-		report := p.recordSamples(2*EvidenceDuration, sample)
+		testutil.ExpectEqual(t, "slow at first", false, p.recordSamples(2*EvidenceDuration, sample).IsSlow)
+		report := p.recordSamples((saturatedEvidenceFactor-1)*EvidenceDuration, sample)
 		testutil.ExpectEqual(t, "announced lack of CPU", true, report.IsPausing)
 		testutil.ExpectEqual(t, "slow", !arePeersSaturated, report.IsSlow)
 		sample.Lateness = 2 * minStallDuration
 		testutil.ExpectEqual(t, "eligible", arePeersSaturated, p.recordSamples(EvidenceDuration, sample).IsEligible)
+	}
+}
+
+func TestDelaysMoveShardsOnlyWhereThatCanHelp(t *testing.T) {
+	const slowSync = 2 * minStallDuration
+	samples := map[Reason]Sample{Evacuation: {SyncDuration: slowSync}, Latency: {CommitLatency: 50 * time.Millisecond}}
+	for _, testCase := range []struct {
+		name                    string
+		peerCount, pausingCount int
+		expectedIsDue           bool
+	}{
+		{"a majority without this replica", 11, 0, true},
+		{"no majority without this replica", 10, 0, false},
+		{"every peer is late too", 19, 19, false},
+	} {
+		for reason, sample := range samples {
+			p := newTestPlanner()
+			p.view.Peers = map[uint64]Report{}
+			for _, voter := range p.voters[1 : 1+testCase.peerCount] {
+				p.view.Peers[voter.ID] = Report{IsEligible: true, Latency: time.Millisecond}
+			}
+			p.recordSamples(2*EvidenceDuration, sample)
+			for _, voter := range p.voters[1 : 1+testCase.pausingCount] {
+				p.view.Peers[voter.ID] = Report{IsEligible: true, IsPausing: true, Latency: time.Millisecond}
+			}
+			_, isDue := p.PlanTransfer(&p.view, 0, func(uint64) bool { return true })
+			testutil.ExpectEqual(t, testCase.name+": transfer for "+reason.String(), testCase.expectedIsDue, isDue)
+		}
+	}
+	testutil.ExpectEqual(t, "a slow sync is announced", true,
+		newTestPlanner().recordSamples(SampleInterval, samples[Evacuation]).IsPausing)
+}
+
+func TestLackOfCPUIsJudgedAmongReachableReplicas(t *testing.T) {
+	p := newTestPlanner()
+	p.view.Peers = map[uint64]Report{}
+	for index, voter := range p.voters[1:11] {
+		p.view.Peers[voter.ID] = Report{IsEligible: true, IsPausing: index < 5}
+	}
+	report := p.recordSamples(EvidenceDuration, Sample{Lateness: 2 * minStallDuration})
+	testutil.ExpectEqual(t, "eligible while 6 of 11 reachable replicas pause", true, report.IsEligible)
+}
+
+func TestPastImpairmentMovesNoShard(t *testing.T) {
+	p := newTestPlanner()
+	p.recordSamples(2*EvidenceDuration, Sample{SyncDuration: minStallDuration})
+	p.addPeers(time.Millisecond)
+	for _, expectedIsDue := range []bool{true, false} {
+		_, isDue := p.PlanTransfer(&p.view, 0, func(uint64) bool { return true })
+		testutil.ExpectEqual(t, "transfer at "+p.view.Now.String(), expectedIsDue, isDue)
+		p.recordSamples(5*time.Second, Sample{SyncDuration: time.Millisecond})
 	}
 }

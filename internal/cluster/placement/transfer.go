@@ -39,6 +39,10 @@ const (
 	Balance
 )
 
+func (r Reason) String() string {
+	return [...]string{"evacuation", "departure", "latency", "balance"}[r]
+}
+
 // Transfer proposes to move the leadership of a shard to the replica with SuccessorID.
 type Transfer struct {
 	SuccessorID uint64
@@ -69,19 +73,25 @@ func (p *Planner) PlanTransfer(view *View, shard int, canLead func(id uint64) bo
 	findSuccessor := func(candidates []uint64, minFitness Fitness) uint64 {
 		return FindSuccessor(view, candidates, minFitness, canLead)
 	}
+	// Moving a shard costs its successor far more than leading it, which delays a replica that is already late.
+	findRelief := func(candidates []uint64, minFitness Fitness) uint64 {
+		return FindSuccessor(view, candidates, minFitness, func(id uint64) bool { return !view.Peers[id].IsPausing && canLead(id) })
+	}
 	preferredID := uint64(0)
 	switch {
 	case p.availability == Leaving:
 		transfer = Transfer{findSuccessor(view.Orders[shard], Degraded), Departure}
 	case p.availability == Excluded:
 		transfer = Transfer{findSuccessor(view.Orders[shard], Fallback), Evacuation}
+	case p.availability == Impaired:
+		transfer = Transfer{findSuccessor(view.Orders[shard], Degraded), Evacuation}
 	case !report.IsEligible:
-		if p.availability == Impaired || view.Now-p.health.eligibleTime >= impairmentDelay {
-			transfer = Transfer{findSuccessor(view.Orders[shard], Degraded), Evacuation}
+		if view.Now-p.health.eligibleTime >= impairmentDelay && p.health.isImpairmentRecent(view.Now) && view.hasSpareVoter(shard) {
+			transfer = Transfer{findRelief(view.Orders[shard], Degraded), Evacuation}
 		}
 	case report.IsSlow:
-		if p.isShedDue(view, shard) {
-			transfer = Transfer{findSuccessor(p.listFasterVoters(view, shard), Healthy), Latency}
+		if p.isShedDue(view, shard) && view.hasSpareVoter(shard) {
+			transfer = Transfer{findRelief(p.listFasterVoters(view, shard), Healthy), Latency}
 		}
 	default:
 		preferredID = findSuccessor(p.listPreferredVoters(view, shard), Healthy)

@@ -13,7 +13,7 @@ func TestSnapshotOfSilentLeaderDoesNotBlockItsSuccessor(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 1}, func(c *testCluster) {
 		leader, recipient := c.replicas[0], c.replicas[2]
 		_, term := leader.node.GetLeader(0)
-		stream, err := leader.transport.OpenStream(c.t.Context(), recipient.name, kindSnapshot)
+		stream, err := leader.transport.OpenStream(c.t.Context(), recipient.name, transport.KindSnapshot)
 		testutil.RequireNoError(c.t, err)
 		defer stream.Close()
 		header := &schema.SnapshotHeader{

@@ -3,8 +3,8 @@
 // log. An entry is applied only after a majority has synced it.
 //
 // A replica never trusts its own disk to be recent: after every start it takes
-// no part in a shard until enough peers have reported their log positions, and
-// it does not campaign until it has caught up. See docs/replication.md.
+// no part in a shard until enough peers have reported their log positions or
+// confirmed its own, and it does not campaign until it has caught up. See docs/replication.md.
 //
 // Usage: Open and Start (before Transport.Start), then RequestReplication, ReadBarrier,
 // GetLeader and the other methods of Node from any goroutine, and finally Close.
@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lengthwise/internal/cluster/database"
+	"lengthwise/internal/cluster/recovery"
 	"lengthwise/internal/cluster/transport"
 )
 
@@ -31,6 +32,10 @@ var (
 	ErrIncompatible = errors.New("data directory is incompatible")
 	// ErrClosed means that the node has been closed or has failed.
 	ErrClosed = errors.New("replication node is closed")
+	// ErrFoundingPending means that not every configured replica has reported that it is empty.
+	ErrFoundingPending = errors.New("no cluster is founded yet")
+	// ErrFoundingRefused means that a replica has, or once had, the data of a cluster.
+	ErrFoundingRefused = errors.New("no cluster was founded")
 	// ErrInvalidMembership means that a membership change was refused.
 	ErrInvalidMembership = errors.New("invalid membership change")
 )
@@ -73,6 +78,14 @@ type LeadershipObserver interface {
 	OnLeadershipLost(shard int, term uint64)
 }
 
+// MarkerStore holds a replica's sync marker. It must lose the marker rather than return an earlier one.
+type MarkerStore interface {
+	// Load returns the zero value if there is no marker.
+	Load() (recovery.Marker, error)
+	// Store follows every sync of the log. An error is fatal to the node.
+	Store(recovery.Marker) error
+}
+
 // Member is one replica and its addresses.
 type Member struct {
 	Name          string
@@ -88,6 +101,10 @@ type Options struct {
 	// Members lists the founding replicas. Once a cluster exists, the replicated
 	// membership decides who votes, and this list only supplies addresses.
 	Members []Member
+	// Partition names the partition of Members, or is empty. ForeignNames lists the replicas of the other partitions,
+	// with which this one must share no log.
+	Partition    string
+	ForeignNames []string
 	// ShardCount is fixed at founding. The default is len(StateMachines).
 	ShardCount int
 	// Directory holds the log.
@@ -99,10 +116,15 @@ type Options struct {
 	// StateMachines has one element per shard.
 	StateMachines []StateMachine
 	Logger        *slog.Logger
-	// IsTransferSafe, if set, can postpone a transfer for balance, a drain or a removal. It
-	// runs on the event loop and must not block.
-	IsTransferSafe func(shard int) bool
+	// GetAllowance, if set, is overload.Gate.GetAllowance.
+	GetAllowance func() time.Duration
 
+	// SyncMarker lets the replica prove its log after a crash of its process. The default is lost with the Node.
+	SyncMarker MarkerStore
+	// FoundsWithoutInit founds a cluster as soon as all Members run and are empty. It is off because an outdated list
+	// of empty replicas then founds a second cluster. Turn it on only if all replicas run on one machine. Otherwise
+	// call FoundCluster. See journal/founding.md.
+	FoundsWithoutInit bool
 	// HasDiscardedData means that this replica once had data that was moved aside. It may
 	// join a cluster, but no cluster is founded with it: that would hide the loss of the earlier one.
 	HasDiscardedData bool
@@ -123,11 +145,6 @@ type Options struct {
 	// no survivor holds are lost. Set the same names for one start on every
 	// survivor. See journal/recovery-rule.md.
 	ForceMembers []string
-
-	// SupportedVersion, if not 0, replaces transport.LatestVersion in tests.
-	SupportedVersion uint64
-	// readFileID replaces the function of that name in tests.
-	readFileID func(vfs.File) string
 }
 
 // Status is a snapshot of a node's state and counters.

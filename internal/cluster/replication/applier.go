@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"lengthwise/internal/cluster/recovery"
 )
 
 var errStateDiverged = errors.New("state contradicts the committed log; empty this replica's data directory")
@@ -28,7 +30,7 @@ type applier struct {
 	tasks        *queue[applyTask]
 	appliedIndex atomic.Uint64
 	// initialPosition is the last entry in the state machine at the start. Its term is 0 if that is unknown.
-	initialPosition position
+	initialPosition recovery.Position
 	// isDeferred is true while the applier is in deferredAppliers.queue.
 	isDeferred atomic.Bool
 
@@ -38,8 +40,8 @@ type applier struct {
 
 func newApplier(s *shard, stateMachine StateMachine) *applier {
 	a := &applier{shard: s, stateMachine: stateMachine, tasks: newQueue[applyTask]()}
-	a.initialPosition.index, a.initialPosition.term = stateMachine.GetDurablePosition()
-	a.appliedIndex.Store(a.initialPosition.index)
+	a.initialPosition.Index, a.initialPosition.Term = stateMachine.GetDurablePosition()
+	a.appliedIndex.Store(a.initialPosition.Index)
 	return a
 }
 
@@ -105,9 +107,9 @@ func (a *applier) applyEntries(task applyTask) error {
 	for _, entry := range task.entries {
 		byteCount += len(entry.Data)
 		state := a.initialPosition
-		if entry.GetIndex() == state.index && state.term != 0 && entry.GetTerm() != state.term {
+		if entry.GetIndex() == state.Index && state.Term != 0 && entry.GetTerm() != state.Term {
 			return fmt.Errorf("%w: the entry at index=%d has term=%d in the log and term=%d in the state",
-				errStateDiverged, state.index, entry.GetTerm(), state.term)
+				errStateDiverged, state.Index, entry.GetTerm(), state.Term)
 		}
 		if entry.GetIndex() <= a.appliedIndex.Load() {
 			continue

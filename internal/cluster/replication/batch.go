@@ -1,6 +1,12 @@
 package replication
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"lengthwise/internal/cluster/transport"
+)
 
 // A batch is one transport message with the Raft messages of all shards for one peer.
 const maxBatchBytes = 1 << 20
@@ -55,13 +61,16 @@ func (n *Node) sendScheduledBatches() {
 
 // sendBatch ignores a dropped batch: Raft detects the gap with the next message.
 func (n *Node) sendBatch(p *peer) {
-	payload := n.encodeEnvelope(p, p.batchBytes)
+	payload := n.encodeEnvelope(slices.Grow(n.batchBuffer[:0], maxEnvelopeSize+p.batchBytes), p)
 	for _, item := range p.batch {
 		payload = appendMessage(payload, item.shard.number, item.message)
 	}
-	if n.sendPayload(p, kindBatch, payload) {
+	if n.sendPayload(p, transport.KindRaftBatch, payload) {
 		n.counters.sentMessages.Add(uint64(len(p.batch)))
 		n.counters.sentBatches.Add(1)
+	}
+	if cap(payload) <= 2*maxBatchBytes {
+		n.batchBuffer = payload
 	}
 	clear(p.batch)
 	p.batch, p.batchBytes = p.batch[:0], 0

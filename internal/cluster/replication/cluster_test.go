@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lengthwise/internal/cluster/syncmarker"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/cluster/wal"
 	"lengthwise/internal/testing/memnet"
@@ -44,18 +45,22 @@ func (d testDisk) cloneAfterCrash(configuration vfs.CrashCloneCfg) testDisk {
 
 // testReplica proposes continuously to the shards that it leads.
 type testReplica struct {
-	cluster   *testCluster
-	name      string
-	disk      testDisk
+	cluster *testCluster
+	name    string
+	disk    testDisk
+	// marker survives a crash and every replacement of disk, but no power loss.
+	marker    *syncmarker.Memory
 	syncDelay atomic.Int64
-	sources   testSources
+	// wrapWriter, if set, applies to the next start.
+	wrapWriter func(recordWriter) recordWriter
+	sources    testSources
 	// isBusy makes the replica propose faster than it commits, so that its rounds overlap and wait.
 	isBusy atomic.Bool
-	// isOldBuild makes the next start support only minClusterVersion.
-	isOldBuild bool
-	node       *Node // nil while stopped
-	transport  *transport.Transport
-	clients    sync.WaitGroup
+	// isNextBuild makes the next start support nextClusterVersion.
+	isNextBuild bool
+	node        *Node // nil while stopped
+	transport   *transport.Transport
+	clients     sync.WaitGroup
 }
 
 // testCluster runs replicas in virtual time. Its methods belong to the test goroutine.
@@ -78,7 +83,8 @@ type clusterOptions struct {
 func runWithStoppedCluster(t *testing.T, options clusterOptions, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			t: t, options: Options{Directory: logDirectory, LogRetentionBytes: options.retentionBytes},
+			t:       t,
+			options: Options{Directory: logDirectory, LogRetentionBytes: options.retentionBytes, FoundsWithoutInit: true},
 			network: memnet.New(memnet.Options{Seed: options.seed, Latency: time.Millisecond, Jitter: time.Millisecond}),
 		}
 		for range options.shardCount {
@@ -103,6 +109,7 @@ func runWithCluster(t *testing.T, options clusterOptions, test func(*testCluster
 
 func (c *testCluster) configureReplica() *testReplica {
 	r := &testReplica{cluster: c, name: fmt.Sprintf("replica%02d", len(c.replicas)), disk: c.createDisk()}
+	r.marker = &syncmarker.Memory{}
 	c.replicas = append(c.replicas, r)
 	c.options.Members = append(slices.Clone(c.options.Members), r.getMember())
 	return r
@@ -125,9 +132,12 @@ func (r *testReplica) startNode() error {
 	options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("replica", r.name)
 	listener, err := c.network.Listen(r.getMember().PeerAddress)
 	testutil.RequireNoError(c.t, err)
-	r.transport, err = transport.New(transport.Options{Name: r.name, Listener: listener, Dial: c.network.NewDialer(r.name), Logger: options.Logger})
+	r.transport, err = transport.New(transport.Options{
+		Name: r.name, Listener: listener, Dial: c.network.NewDialer(r.name), Logger: options.Logger,
+		SupportedVersion: r.getSupportedVersion(),
+	})
 	testutil.RequireNoError(c.t, err)
-	options.Name, options.Transport, options.FS = r.name, r.transport, r.disk.fs
+	options.Name, options.Transport, options.FS, options.SyncMarker = r.name, r.transport, r.disk.fs, r.marker
 	for _, stateMachine := range r.disk.stateMachines {
 		options.StateMachines = append(options.StateMachines, stateMachine)
 	}
@@ -136,8 +146,8 @@ func (r *testReplica) startNode() error {
 		return err
 	}
 	r.node.writer = delayedWriter{r.node.writer, &r.syncDelay}
-	if r.isOldBuild {
-		r.node.supportedVersion = minClusterVersion
+	if r.wrapWriter != nil {
+		r.node.writer = r.wrapWriter(r.node.writer)
 	}
 	r.node.Start(r)
 	r.transport.Start()
@@ -165,6 +175,14 @@ func startReplicas(replicas ...*testReplica) {
 	}
 }
 
+// cutPower is crashReplicas with the loss of the sync markers, as if the next start were on another machine.
+func cutPower(replicas ...*testReplica) {
+	crashReplicas(replicas...)
+	for _, r := range replicas {
+		r.marker = &syncmarker.Memory{}
+	}
+}
+
 // crashReplicas stops replicas at one instant and discards their unsynced writes.
 func crashReplicas(replicas ...*testReplica) {
 	replicas = slices.DeleteFunc(slices.Clone(replicas), func(r *testReplica) bool { return r.node == nil })
@@ -176,7 +194,7 @@ func crashReplicas(replicas ...*testReplica) {
 	}
 	synctest.Wait()
 	for _, r := range replicas {
-		disks = append(disks, r.disk.cloneSynced())
+		disks, r.marker = append(disks, r.disk.cloneSynced()), r.marker.Clone()
 	}
 	for index, r := range replicas {
 		if err := r.node.Close(); err != nil {
@@ -212,11 +230,15 @@ func (r *testReplica) swapLeaderTerm(shard int, expected, term uint64) {
 
 func (r *testReplica) proposeIfLeader(shard int, delivery Delivery) {
 	m := r.disk.stateMachines[shard]
+	m.proposalMutex.Lock()
+	defer m.proposalMutex.Unlock()
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	if m.lastProposal.Term != 0 {
 		m.lastProposal.Counter++
-		r.proposeEntry(shard, m.lastProposal.Term, encodeProposal(m.lastProposal), delivery)
+	}
+	proposal := m.lastProposal
+	if m.mutex.Unlock(); proposal.Term != 0 {
+		r.proposeEntry(shard, proposal.Term, encodeProposal(proposal), delivery)
 	}
 }
 

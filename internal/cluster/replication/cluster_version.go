@@ -7,6 +7,11 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lengthwise/internal/cluster/transport"
+	"lengthwise/internal/cluster/wal"
 )
 
 // The cluster version selects the formats that replicas may write and send. A new cluster starts at the latest
@@ -15,29 +20,21 @@ import (
 // of every envelope, and a recipient stores it ahead of the entries in that message. A log that holds data of
 // a version therefore also holds a record that older builds refuse.
 
-const (
-	// minClusterVersion is the lowest version that this build runs at. It converts data of version 1 when it starts.
-	minClusterVersion = 2
-	// ClusterVersion3 is the first cluster version in which no member is limited to the formats of version 2. Whatever
-	// such a member would misread may be proposed, stored or sent only if GetClusterVersion() >= ClusterVersion3.
-	ClusterVersion3 = 3
-)
-
 // ErrUpgradeIncomplete means that a member may still run an older build.
 var ErrUpgradeIncomplete = errors.New("upgrade is incomplete")
 
 func (e envelope) getSupportedVersion() uint64 {
-	return max(uint64(uint8(e.flags>>supportedVersionShift)), 1)
+	return uint64(uint8(e.flags >> supportedVersionShift))
 }
 
-// GetClusterVersion returns the version whose formats every member knows, which is at least 2.
+// GetClusterVersion returns the version whose formats every member knows, which is at least transport.MinVersion.
 // It falls only if an empty replica joins another cluster. Replicas learn of a change at slightly different
 // times, so it decides what to propose, store and send, never how an entry is applied.
 func (n *Node) GetClusterVersion() int { return int(n.clusterVersion.Load()) }
 
 // setClusterVersion may lower the version only of a replica without entries.
 func (n *Node) setClusterVersion(version uint64) {
-	version = max(version, minClusterVersion)
+	version = max(version, transport.MinVersion)
 	n.clusterVersion.Store(version)
 	n.options.Transport.SetClusterVersion(int(version))
 }
@@ -108,4 +105,14 @@ func (n *Node) exchangeClusterVersion(header envelope) error {
 		n.raiseClusterVersion(header.clusterVersion)
 	}
 	return nil
+}
+
+// HasOutdatedLog reports whether a release before transport.MinVersion wrote the last record of the log in directory.
+// It changes no file.
+func HasOutdatedLog(files vfs.FS, directory string) (bool, error) {
+	value, err := wal.ReadLastRecord(files, directory)
+	if errors.Is(err, wal.ErrFormat1) {
+		return true, nil
+	}
+	return len(value) > 0 && value[0] < transport.MinVersion, err
 }

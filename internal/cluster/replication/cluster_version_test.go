@@ -7,6 +7,16 @@ import (
 	"lengthwise/internal/cluster/transport"
 )
 
+// nextClusterVersion is the version of the release that follows this one with a rolling upgrade.
+const nextClusterVersion = transport.LatestVersion + 1
+
+func (r *testReplica) getSupportedVersion() int {
+	if r.isNextBuild {
+		return nextClusterVersion
+	}
+	return transport.LatestVersion
+}
+
 func (c *testCluster) requireClusterVersion(expected int, replicas ...*testReplica) {
 	c.t.Helper()
 	for _, r := range replicas {
@@ -28,7 +38,7 @@ func TestNewClusterStartsAtLatestVersion(t *testing.T) {
 
 func (c *testCluster) replaceBuild(r *testReplica, isOldBuild bool) {
 	crashReplicas(r)
-	r.isOldBuild = isOldBuild
+	r.isNextBuild = !isOldBuild
 	startReplicas(r)
 	c.requireProgress(c.replicas...)
 }
@@ -36,9 +46,6 @@ func (c *testCluster) replaceBuild(r *testReplica, isOldBuild bool) {
 func TestOnlyFinalizationOfCompleteUpgradeRaisesVersion(t *testing.T) {
 	runWithStoppedCluster(t, clusterOptions{replicaCount: 3, shardCount: 3}, func(c *testCluster) {
 		c.options.LogRetention = 20 * time.Second
-		for _, r := range c.replicas {
-			r.isOldBuild = true
-		}
 		startReplicas(c.replicas...)
 		c.requireProgress(c.replicas...)
 		outdated, oldDisk := c.replicas[0], c.replicas[0].disk.cloneSynced()
@@ -54,22 +61,22 @@ func TestOnlyFinalizationOfCompleteUpgradeRaisesVersion(t *testing.T) {
 		time.Sleep(time.Second)
 		c.requireError(ErrUpgradeIncomplete, finalize())
 		c.replaceBuild(outdated, false)
-		c.requireClusterVersion(minClusterVersion, c.replicas...)
+		c.requireClusterVersion(transport.LatestVersion, c.replicas...)
 		for range 2 {
 			c.requireError(nil, finalize())
-			c.requireClusterVersion(transport.LatestVersion, c.replicas...)
+			c.requireClusterVersion(nextClusterVersion, c.replicas...)
 		}
 
 		crashReplicas(c.replicas...)
 		startReplicas(c.replicas[1])
-		c.requireClusterVersion(transport.LatestVersion, c.replicas[1])
-		outdated.disk, outdated.isOldBuild = oldDisk, true
+		c.requireClusterVersion(nextClusterVersion, c.replicas[1])
+		outdated.disk, outdated.isNextBuild = oldDisk, false
 		startReplicas(c.replicas...)
 		if time.Sleep(3 * partialPollDelay); outdated.node.IsCurrent(0) {
 			c.t.Error("expected the old build to be refused")
 		}
 		crashReplicas(outdated)
-		outdated.isOldBuild = false
+		outdated.isNextBuild = true
 		startReplicas(outdated)
 		c.requireProgress(c.replicas...)
 	})

@@ -10,7 +10,7 @@ import (
 // are therefore collected across shards, and one goroutine applies them in a row.
 const (
 	// deferredApplyInterval is the least time between two wake-ups.
-	deferredApplyInterval = flushInterval / 4
+	deferredApplyInterval = flushInterval / 8
 	// maxSerialApplyDuration is the time after which a goroutine wakes another for the remaining shards.
 	maxSerialApplyDuration = time.Millisecond
 )

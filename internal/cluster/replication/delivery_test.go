@@ -87,20 +87,35 @@ func TestUrgentEntriesAvoidSlowFollowers(t *testing.T) {
 }
 
 func TestDeferredEntriesShareOnePacketPerPeerAndFlush(t *testing.T) {
+	const flushCount, heartbeatCount = uint64(time.Second/flushInterval) + 1, uint64(time.Second / heartbeatInterval)
+	const windowCount = 10
 	runWithIdleCluster(t, 5, func(c *testCluster, leader *testReplica) {
-		batchCount, syncCount := c.countBatches(), c.replicas[1].node.GetStatus().SyncCount
-		for range 50 {
-			for range 10 {
-				leader.proposeIfLeader(0, Delivery{})
+		expectAtMost := func(name string, expected, actual uint64) {
+			if actual > expected {
+				c.t.Errorf("%s: expected at most %d, actual %d", name, expected, actual)
 			}
-			time.Sleep(20 * time.Millisecond)
 		}
-		batchCount, syncCount = c.countBatches()-batchCount, c.replicas[1].node.GetStatus().SyncCount-syncCount
-		// In each flush a follower gets entries and a commit index, and answers once. The followers exchange 10 heartbeats.
-		const flushCount = uint64(time.Second/flushInterval) + 1
-		if expected := 3*4*flushCount + 4*3*10; batchCount > expected || syncCount > flushCount {
-			c.t.Errorf("expected at most %d batches and %d syncs, actual %d and %d", expected, flushCount, batchCount, syncCount)
+		initialCount := c.countBatches()
+		for range windowCount {
+			batchCount, syncCount := c.countBatches(), c.replicas[1].node.GetStatus().SyncCount
+			leaderCount := leader.node.GetStatus().SentBatchCount
+			for range 50 {
+				for range 10 {
+					leader.proposeIfLeader(0, Delivery{})
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+			leaderCount = leader.node.GetStatus().SentBatchCount - leaderCount
+			followerCount := c.countBatches() - batchCount - leaderCount
+			// Each flush sends entries to two followers and a spare, and then the commit index to all four.
+			expectAtMost("batches of the leader", (3+4)*flushCount, leaderCount)
+			// A follower answers once per flush, and sends heartbeats to its four peers.
+			expectAtMost("batches of the followers", 4*(flushCount+4*heartbeatCount), followerCount)
+			expectAtMost("syncs of a follower", flushCount, c.replicas[1].node.GetStatus().SyncCount-syncCount)
 		}
+		// A heartbeat shares the packet of an answer only if the entries arrive before the follower's own flush, which
+		// is due at the same instant. That order is random, so this tighter limit applies to the mean of the windows.
+		expectAtMost("mean batches", 3*4*flushCount+4*3*heartbeatCount, (c.countBatches()-initialCount)/windowCount)
 	})
 }
 

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 )
 
@@ -15,7 +14,7 @@ const (
 	removalSilenceTimeout = 5 * time.Second
 )
 
-// BeginDrain transfers each shard as soon as Options.IsTransferSafe allows, and takes no other.
+// BeginDrain transfers each shard, and takes no other.
 func (n *Node) BeginDrain() {
 	n.isDraining.Store(true)
 	n.postFunction(n.requestTick)
@@ -26,7 +25,7 @@ func (n *Node) IsLeaving() bool { return n.isDraining.Load() || n.IsBeingRemoved
 
 // IsBeingRemoved reports whether the replica should take no further clients, because its removal waits for them.
 func (n *Node) IsBeingRemoved() bool {
-	return findMember(n.members.Load(), n.options.Name).GetLeaving()
+	return n.members.Load().FindMember(n.options.Name).GetLeaving()
 }
 
 // SetClientLoad states the number of client calls that this replica serves. Its removal waits for 0.
@@ -35,11 +34,10 @@ func (n *Node) SetClientLoad(callCount int) { n.clientLoad.Store(uint64(max(call
 func (n *Node) isRemovalOverdue() bool { return n.now-n.placement.memberTime >= maxRemovalDelay }
 
 func (n *Node) isReadyForRemoval() bool {
-	return n.isRemovalOverdue() || n.now-n.placement.memberTime >= minRemovalDelay && n.clientLoad.Load() == 0 &&
-		!slices.ContainsFunc(n.shards, func(s *shard) bool { return s.leadership != nil && !s.isTransferSafe() })
+	return n.isRemovalOverdue() || n.now-n.placement.memberTime >= minRemovalDelay && n.clientLoad.Load() == 0
 }
 
-// delaysRemoval reports whether a member that is to be removed still serves clients or runs generations.
+// delaysRemoval reports whether a member that is to be removed still serves clients.
 func (n *Node) delaysRemoval(name string) bool {
 	if name == n.options.Name {
 		return n.flags&flagReadyForRemoval == 0
@@ -47,8 +45,4 @@ func (n *Node) delaysRemoval(name string) bool {
 	p := n.getPeer(name)
 	mayReturn := n.now < p.currentTime+removalSilenceTimeout && p.currentTime > 0
 	return (p.hasFlags(flagCurrent) || mayReturn) && p.received.flags&flagReadyForRemoval == 0
-}
-
-func (s *shard) isTransferSafe() bool {
-	return s.node.options.IsTransferSafe == nil || s.node.options.IsTransferSafe(s.number)
 }

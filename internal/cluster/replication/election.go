@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"lengthwise/internal/cluster/recovery"
 )
 
 // maxJitterTermCount is the number of leaderless terms after which the random delay of a campaign stops growing.
@@ -69,7 +71,7 @@ func (s *shard) computeQuorumRoundTrip() time.Duration {
 		}
 	}
 	slices.Sort(roundTrips)
-	return roundTrips[min(computeQuorum(len(s.voters)), len(roundTrips))-1]
+	return roundTrips[min(recovery.ComputeQuorum(len(s.voters)), len(roundTrips))-1]
 }
 
 // computeVoteTimeout returns the time that a candidate gets to collect its votes and announce itself.
@@ -77,6 +79,10 @@ func (s *shard) computeQuorumRoundTrip() time.Duration {
 func (s *shard) computeVoteTimeout() time.Duration {
 	latency := s.computeQuorumRoundTrip() + s.node.diskMonitor.getLastDuration()
 	return min(time.Duration(max(s.election.termCount, 1))*voteTimeout+2*latency, acknowledgementLifetime)
+}
+
+func getCandidatePosition(request *raftpb.Message) recovery.Position {
+	return recovery.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
 }
 
 // yieldToCandidate suspends this replica's own candidacy when it grants a pre-vote. Two pre-votes that cross would
@@ -91,12 +97,12 @@ func (s *shard) yieldToCandidate(p *peer, preVote *raftpb.Message) {
 	if s.leaderID == raft.None {
 		e.recordLastIndex(p.id, preVote.GetIndex())
 	}
-	own, candidate := s.log.getLastPosition(), position{preVote.GetLogTerm(), preVote.GetIndex()}
-	isGranted := s.leaderID == raft.None && preVote.GetTerm() > s.log.term && !candidate.isBehind(own)
+	own, candidate := s.log.getLastPosition(), getCandidatePosition(preVote)
+	isGranted := s.leaderID == raft.None && preVote.GetTerm() > s.log.term && !candidate.IsBehind(own)
 	if !isGranted || slices.Contains(e.supportedIDs, p.id) {
 		return
 	}
-	if e.attemptCount == 0 || own.isBehind(candidate) || s.isPrecededBy(p) {
+	if e.attemptCount == 0 || own.IsBehind(candidate) || s.isPrecededBy(p) {
 		e.supportedIDs, e.yieldEndTime = append(e.supportedIDs, p.id), s.node.now+s.computeVoteTimeout()
 	}
 }
@@ -114,7 +120,7 @@ func (s *shard) checkLeaderTimeout() {
 	if s.leaderID == raft.None {
 		return
 	}
-	if s.node.now-s.freshness.messageTime > electionTimeout || s.isCongestedLeader(s.node.peers[s.leaderID]) {
+	if s.node.now-s.freshness.messageTime > electionTimeout+s.computeAllowance() || s.isCongestedLeader(s.node.peers[s.leaderID]) {
 		s.forgetLeader()
 	}
 }
@@ -155,7 +161,7 @@ func (s *shard) recordPreVoteRefusal(refusingID uint64) {
 			possibleCount++
 		}
 	}
-	if s.leaderID != raft.None || possibleCount >= computeQuorum(len(s.voters)) || slices.Contains(e.lostIDs, s.node.id) {
+	if s.leaderID != raft.None || possibleCount >= recovery.ComputeQuorum(len(s.voters)) || slices.Contains(e.lostIDs, s.node.id) {
 		return
 	}
 	e.lostIDs, e.retryTime = append(e.lostIDs, s.node.id), s.node.now+voteTimeout

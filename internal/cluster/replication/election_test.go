@@ -3,11 +3,9 @@ package replication
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"lengthwise/internal/cluster/placement"
 	"lengthwise/internal/testing/memnet"
 )
 
@@ -52,7 +50,7 @@ func TestWholeClusterPowerLossRecovers(t *testing.T) {
 		runWithCluster(t, clusterOptions{replicaCount: replicaCount, shardCount: 3, retentionBytes: 16 << 10}, func(c *testCluster) {
 			for range 3 {
 				time.Sleep(2 * time.Second)
-				crashReplicas(c.replicas...)
+				cutPower(c.replicas...)
 				startReplicas(c.replicas...)
 				c.requireProgress(c.replicas...)
 			}
@@ -139,24 +137,6 @@ func TestAbortedTransferKeepsProposalOrder(t *testing.T) {
 		if _, term := leader.node.GetLeader(0); term != 1 || stall < electionTimeout/2 {
 			c.t.Errorf("expected a transfer that times out within term 1, actual term %d after %s", term, stall)
 		}
-	})
-}
-
-func TestUnsafeTransferPostponesRebalancing(t *testing.T) {
-	runWithStoppedCluster(t, clusterOptions{replicaCount: 3, shardCount: 3}, func(c *testCluster) {
-		var isSafe atomic.Bool
-		c.options.IsTransferSafe = func(int) bool { return isSafe.Load() }
-		startReplicas(c.replicas...)
-		c.requireProgress(c.replicas...)
-		crashReplicas(c.replicas[0])
-		c.requireProgress(c.replicas[1:]...)
-		startReplicas(c.replicas[0])
-		time.Sleep(2 * placement.RebalanceDelay)
-		if count := c.replicas[0].countLedShards(); count != 0 {
-			c.t.Errorf("expected no transfer, actual %d", count)
-		}
-		isSafe.Store(true)
-		c.waitUntilBalanced()
 	})
 }
 

@@ -1,11 +1,10 @@
 package replication
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"lengthwise/internal/cluster/replication/schema"
+	"lengthwise/internal/cluster/recovery"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -32,27 +31,30 @@ func TestReportWithoutIdentityEndsNoRecovery(t *testing.T) {
 func TestReportWithoutVotersIsInsufficient(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 1}, func(c *testCluster) {
 		node, isSufficient := c.replicas[0].node, make(chan bool, 1)
-		node.postFunction(func() { isSufficient <- node.shards[0].hasEnoughReports(&schema.ShardReport{}) })
-		testutil.ExpectEqual(c.t, "hasEnoughReports", false, <-isSufficient)
+		node.postFunction(func() {
+			isSufficient <- node.recovery.Advance(0, &recovery.View{Own: recovery.Report{ID: node.id}}).IsSufficient
+		})
+		testutil.ExpectEqual(c.t, "IsSufficient", false, <-isSufficient)
+	})
+}
+
+func TestCrashedAndEmptyReplicasRecoverWithoutFifthMember(t *testing.T) {
+	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 1}, func(c *testCluster) {
+		crashReplicas(c.replicas[2:]...)
+		startReplicas(c.replicas[2])
+		c.wipeAndRestart(c.replicas[3])
+		c.requireWithin("recovery", c.requireProgress(c.replicas[:4]...), partialPollDelay+time.Second)
 	})
 }
 
 // The running replicas cannot distinguish this history from that of TestEmptyDiskDoesNotRelyOnOldDisk.
-func TestCrashedAndEmptyReplicasRecoverWithoutFifthMember(t *testing.T) {
+func TestEmptyReplicaAndPowerLossAwaitFifthMemberOrRelease(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 1}, func(c *testCluster) {
-		crashed, wiped := c.replicas[2], c.replicas[3]
-		crashReplicas(c.replicas[2:]...)
-		startReplicas(crashed)
-		c.wipeAndRestart(wiped)
-		time.Sleep(30 * time.Second)
-		var violation error
-		if !crashed.node.IsCurrent(0) {
-			violation = errors.New("four of five replicas run, three of them on intact disks, and do not serve")
-		}
-		crashReplicas(crashed)
-		c.options.AssumeIntactLog = true
-		startReplicas(crashed)
+		cutPower(c.replicas[2:]...)
+		startReplicas(c.replicas[2])
+		c.wipeAndRestart(c.replicas[3])
+		c.requireWaitFor(c.replicas[4], c.replicas[2:4]...)
+		c.releaseReplicas(c.replicas[2:4]...)
 		c.requireProgress(c.replicas[:4]...)
-		testutil.ExpectKnownBug(c.t, violation)
 	})
 }

@@ -53,7 +53,7 @@ func (n *Node) waitUntilClosed(ctx context.Context, done <-chan struct{}) error 
 
 // The event loop is whichever goroutine holds loopMutex. It drives all shards, and never waits
 // for the disk, the network or a state machine. A wake-up costs more than an iteration, so
-// peer readers, the log writer and timers run it themselves.
+// peer readers, urgent proposals, the log writer and timers run it themselves.
 
 // runPostedEvents serves the producers that may hold locks, and therefore cannot use runInline.
 func (n *Node) runPostedEvents() {
@@ -119,10 +119,8 @@ func (n *Node) processPendingShards() {
 
 // scheduleTimer checks the open rounds and sets the timer to the earliest deadline.
 func (n *Node) scheduleTimer() {
-	deadline := n.tickTime
-	if n.round.isRequested {
-		deadline = min(deadline, n.round.nextTime)
-	}
+	deadline := min(n.tickTime, n.round.getDeadline(n.now))
+	n.isFlushScheduled.Store(n.flush.isOpen || n.flush.isRequested)
 	if n.flush.isOpen {
 		deadline = min(deadline, n.flush.sendTime)
 	} else if n.flush.isRequested {
@@ -153,7 +151,6 @@ func (n *Node) handleTick() {
 	n.updatePlacement(isHeartbeatTick)
 	if isHeartbeatTick {
 		n.heartbeatTime = n.computeHeartbeatTime()
-		n.heartbeatCount++
 	}
 	n.tickTime = n.heartbeatTime
 	for _, s := range n.shards {
@@ -182,12 +179,11 @@ func (n *Node) handleHeartbeatTick() {
 	n.advanceRecovery()
 	for _, p := range n.peers {
 		n.deferBatch(p)
-		n.pollPeer(p)
+		n.pollIfRecovering(p)
+		n.announceLineage(p)
 		p.acknowledgementLatency -= p.acknowledgementLatency / latencyDecayDivisor
 	}
 	n.truncateLog()
 	n.counters.logBytes.Store(n.retention.byteCount)
-	if n.heartbeatCount%recoveryWarningHeartbeats == 0 {
-		n.warnIfRecoveryIsBlocked()
-	}
+	n.logWaitIfDue()
 }

@@ -92,7 +92,7 @@ func (f *faultSchedule) injectFault() {
 		{"heal and verify", func() { f.healAll(); f.requireProgress(f.replicas[:len(f.replicas)-1]...) }},
 		{"crash", func() { crashReplicas(r) }},
 		{"restart", func() { crashReplicas(r); startReplicas(r) }},
-		{"power loss", func() { crashReplicas(f.replicas...); startReplicas(f.replicas...) }},
+		{"power loss", func() { cutPower(f.replicas...); startReplicas(f.replicas...) }},
 		{"silence", func() { f.network.SetSilent(r.name, true) }},
 		{"partition", func() { f.network.Partition(f.splitReplicas()) }},
 		{"one-way partition", func() { f.network.PartitionOneWay(f.splitReplicas()) }},

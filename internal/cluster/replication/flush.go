@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 	"time"
+
+	"lengthwise/internal/base/wakeup"
 )
 
 // Whatever nobody waits for is deferred to a flush. It is a round with all proposals and all unsynced records. Once
@@ -31,6 +33,17 @@ type flushState struct {
 
 // requestFlush ensures a flush within flushInterval.
 func (n *Node) requestFlush() { n.flush.isRequested = true }
+
+// postBeforeFlush queues an event that only the next flush needs. It wakes nobody if the timer is already set for one.
+func (n *Node) postBeforeFlush(e event) {
+	if n.ctx.Err() != nil {
+		return
+	}
+	// An iteration that clears isFlushScheduled checks the queue afterwards.
+	if n.events.pushWithoutSignal(e); !n.isFlushScheduled.Load() {
+		wakeup.Send(n.events.signal)
+	}
+}
 
 // deferBatch sends p a batch, even an empty one, at the latest with the next flush.
 func (n *Node) deferBatch(p *peer) {

@@ -3,16 +3,18 @@ package replication
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sort"
 
+	"lengthwise/internal/cluster/recovery"
 	"lengthwise/internal/cluster/replication/schema"
 	"lengthwise/internal/cluster/transport"
 )
 
 // A forced membership has two steps. The survivors first replace the cluster's identity, which excludes the lost
 // replicas should they return. Nothing is stored before all of them have reported the same list. Then one survivor in
-// each shard commits the new membership. See journal/bug-forced-membership.md.
+// each shard commits the new membership. See journal/bugs/forced-membership.md.
 
 // forceState is the state of Options.ForceMembers.
 type forceState struct {
@@ -47,12 +49,8 @@ func (n *Node) getForcedRevision() uint64 { return n.identity.GetGeneration() <<
 // restoreIdentity loads the stored identity, and decides whether Options.ForceMembers asks for a new one.
 func (n *Node) restoreIdentity(stored *schema.ReplicaRecord) {
 	n.setIdentity(stored.Identity)
-	n.recoveryNumbers = recoveryNumbers{
-		written: stored.RecoveryNumber, reported: stored.RecoveryNumber, highest: stored.HighestRecoveryNumbers,
-	}
 	forced := n.options.ForceMembers
 	if len(forced) == 0 {
-		n.restart.stored = stored.RestartToken
 		if len(stored.ForcedMembers) > 0 {
 			n.queueReplicaRecord()
 		}
@@ -74,7 +72,7 @@ func (n *Node) isForceInEffect() bool {
 
 // haveSurvivorsReported also gives the other replicas time to show that they are not lost.
 func (n *Node) haveSurvivorsReported() bool {
-	return len(n.listMissingSurvivors()) == 0 && (n.now >= partialPollDelay || n.haveAllKnownReplicasReported())
+	return len(n.listMissingSurvivors()) == 0 && (n.now >= partialPollDelay || n.haveAllReported(n.listKnownReplicas()))
 }
 
 func (n *Node) listMissingSurvivors() []string {
@@ -110,7 +108,7 @@ func (n *Node) advanceForce() {
 		n.replaceIdentity(&schema.Identity{
 			ClusterId: generateID(), PreviousClusterId: n.identity.ClusterId,
 			FoundingClusterId: getFoundingClusterID(n.identity), ForcedMembers: forced,
-			Founders: n.identity.Founders, Generation: n.identity.Generation + 1,
+			Founders: n.identity.Founders, Generation: n.identity.Generation + 1, Partition: n.identity.Partition,
 		})
 	}
 }
@@ -127,7 +125,7 @@ func (n *Node) mayHearOmittedMember() bool {
 
 // checkOmittedMembers refuses to give up the entries of a member that is running with its data.
 func (n *Node) checkOmittedMembers() error {
-	for _, name := range listNames(n.newestMembership.Load()) {
+	for _, name := range n.newestMembership.Load().ListNames() {
 		if !slices.Contains(n.options.ForceMembers, name) &&
 			slices.ContainsFunc(n.getPeer(name).report.GetShards(), (*schema.ShardReport).GetInitialized) {
 			return fmt.Errorf("%w: --force-members %q omits member %q, which is running with its data; "+
@@ -144,7 +142,7 @@ func (n *Node) replaceIdentity(identity *schema.Identity) {
 	n.queueReplicaRecord()
 	for _, p := range n.peers {
 		if p.report = nil; slices.Contains(n.options.ForceMembers, p.name) {
-			n.sendControlMessage(p, kindReport, transport.MustMarshal(n.buildReport()))
+			n.sendControlMessage(p, transport.KindRecoveryReport, transport.MustMarshal(n.buildReport()))
 		}
 	}
 }
@@ -156,14 +154,14 @@ func (n *Node) exchangeForcedIdentity(p *peer, clusterID uint64, kind transport.
 		return false
 	}
 	isPrevious := clusterID == n.identity.PreviousClusterId
-	if isPrevious && kind == kindPoll {
-		n.sendControlMessage(p, kindReport, transport.MustMarshal(n.buildReport()))
+	if isPrevious && kind == transport.KindRecoveryPoll {
+		n.sendControlMessage(p, transport.KindRecoveryReport, transport.MustMarshal(n.buildReport()))
 	}
 	if !n.force.isPending {
 		return isPrevious
 	}
 	report := &schema.Report{}
-	isSuccessor := kind == kindReport && report.UnmarshalVT(body) == nil &&
+	isSuccessor := kind == transport.KindRecoveryReport && report.UnmarshalVT(body) == nil &&
 		report.Identity.GetPreviousClusterId() == n.identity.ClusterId &&
 		slices.Equal(report.ForcedMembers, n.options.ForceMembers)
 	switch {
@@ -201,7 +199,7 @@ func (n *Node) followForcedIdentity(p *peer, clusterVersion uint64, kind transpo
 	}
 	report := n.readForeignReport(p, kind, body)
 	if report.GetIdentity() == nil || getFoundingClusterID(report.Identity) != getFoundingClusterID(n.identity) ||
-		report.IsForcePending || !findMember(report.Membership, n.options.Name).GetLearner() ||
+		report.IsForcePending || !report.Membership.FindMember(n.options.Name).GetLearner() ||
 		report.Identity.Generation <= n.identity.Generation && n.isMemberOfRunningCluster() {
 		return false
 	}
@@ -209,9 +207,7 @@ func (n *Node) followForcedIdentity(p *peer, clusterVersion uint64, kind transpo
 	if clusterVersion < n.clusterVersion.Load() {
 		n.retention.limitLifetime(0, n.now) // An older build refuses a log with a record of the higher version.
 	}
-	// The previous cluster's version would finalize this one, and its numbers would mark these directories as replaced.
-	n.setClusterVersion(clusterVersion)
-	n.recoveryNumbers.highest = nil
+	n.setClusterVersion(clusterVersion) // The previous cluster's version would finalize this one.
 	n.queueReplicaRecord()
 	n.newestMembership.Store(report.Membership) // The revisions of two restores are not comparable.
 	for _, other := range n.peers {
@@ -224,7 +220,7 @@ func (n *Node) followForcedIdentity(p *peer, clusterVersion uint64, kind transpo
 func (n *Node) isMemberOfRunningCluster() bool {
 	// After a restart this replica knows only the founders, whom the forced membership has replaced.
 	membership := n.newestMembership.Load()
-	if membership.GetRevision() < n.getForcedRevision() || findMember(membership, n.options.Name) == nil {
+	if membership.GetRevision() < n.getForcedRevision() || membership.FindMember(n.options.Name) == nil {
 		return false
 	}
 	for _, p := range n.peers {
@@ -239,24 +235,30 @@ func (n *Node) isMemberOfRunningCluster() bool {
 // isAdoptionUnsynced delays the next identity, after which a crash would leave this replica two identities behind.
 func (n *Node) isAdoptionUnsynced() bool { return n.syncedSequence < n.force.adoptionSequence }
 
-func (n *Node) reportBlockedForce(missingPeers []string) {
+func (n *Node) describeBlockedForce(missingPeers []string) *waitReason {
 	foreign := slices.DeleteFunc(slices.Clone(missingPeers), func(name string) bool {
 		return !slices.Contains(n.force.foreignMembers, name)
 	})
-	if len(foreign) > 0 {
-		n.options.Logger.Error("replicas that --force-members names have another cluster ID, as after an earlier forced "+
-			"start; restore the survivors' data directories from before it, or omit those replicas", "replicas", foreign)
-		return
+	switch {
+	case len(foreign) > 0:
+		return &waitReason{
+			level: slog.LevelError, replicas: foreign,
+			message: "replicas that --force-members names have another cluster ID, as after an earlier forced start",
+			remedy:  "restore the survivors' data directories from before it, or omit those replicas",
+		}
+	case n.isForceInEffect():
+		return &waitReason{
+			level: slog.LevelWarn, replicas: n.listMissingSurvivors(),
+			message: "waiting for peers that --force-members names", remedy: "start each on its data with the same list",
+		}
 	}
-	if n.isForceInEffect() {
-		n.options.Logger.Warn("waiting for peers that --force-members names; start each on its data with the same list",
-			"members", n.options.ForceMembers, "missing_peers", n.listMissingSurvivors())
-		return
+	return &waitReason{
+		isFatal: true, replicas: missingPeers,
+		message: fmt.Sprintf("--force-members %q was already applied to this data directory, the members have "+
+			"changed since, and replicas do not answer", n.options.ForceMembers),
+		remedy: "start once without the flag, and only if those replicas are lost, stop this one after a few seconds " +
+			"and pass the flag again",
 	}
-	n.reportFailure(fmt.Errorf("%w: --force-members %q was already applied to this data directory, the members have "+
-		"changed since, and replicas %q do not answer; start once without the flag, and only if those replicas are "+
-		"lost, stop this one after a few seconds and pass the flag again",
-		ErrInvalidMembership, n.options.ForceMembers, missingPeers))
 }
 
 // awaitsForcedMembership reports whether the log's membership precedes the forced one, and so must elect nobody.
@@ -269,8 +271,8 @@ func (s *shard) awaitsForcedMembership() bool {
 func (s *shard) addForcedFields(report *schema.ShardReport) {
 	report.Commit = s.log.commit
 	report.Committed = &schema.Position{Term: s.log.getTerm(s.log.commit), Index: s.log.commit}
-	if state := s.applier.initialPosition; state.index > s.log.commit {
-		report.Committed = &schema.Position{Term: state.term, Index: state.index}
+	if state := s.applier.initialPosition; state.Index > s.log.commit {
+		report.Committed = &schema.Position{Term: state.Term, Index: state.Index}
 	}
 	for offset := 0; offset < len(s.log.locations); {
 		remaining, index := s.log.locations[offset:], s.log.base.Index+1+uint64(offset)
@@ -312,9 +314,9 @@ func (s *shard) selectSurvivor() (name string, usesLog bool) {
 			name, committed = survivor, other
 		}
 	}
-	var best position
+	var best recovery.Position
 	for index, report := range reports {
-		if containsEntry(report, committed) && (!usesLog || best.isBehind(getReportedPosition(report))) {
+		if containsEntry(report, committed) && (!usesLog || best.IsBehind(getReportedPosition(report))) {
 			name, best, usesLog = names[index], getReportedPosition(report), true
 		}
 	}
@@ -338,7 +340,7 @@ func (s *shard) forceMembership() {
 	})
 	s.abstainThroughTerm(s.log.term + 1)
 	if !usesLog {
-		index := s.applier.initialPosition.index
+		index := s.applier.initialPosition.Index
 		s.log.discardEntries(&schema.Base{Index: index, Term: s.log.term, Membership: membership})
 		s.queueShardRecord()
 	}

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"lengthwise/internal/cluster/recovery"
 )
 
 // freshnessState decides the value of IsCurrent.
@@ -15,10 +17,11 @@ type freshnessState struct {
 	messageTime, contactTime time.Duration
 	// timelyMessageTime is messageTime for the messages of a leader that had heard this replica within electionTimeout.
 	timelyMessageTime time.Duration
-	leaderCommit      uint64
-	// targetIndex was the leader's commit index at targetTime.
-	targetIndex uint64
-	targetTime  time.Duration
+	// leaderCommit has the highest commit index that the latest leader has sent, with that leader's term.
+	leaderCommit recovery.Position
+	// target was leaderCommit at targetTime.
+	target     recovery.Position
+	targetTime time.Duration
 	// catchUpRound is the read barrier whose completion makes the shard current, if that follows soon after catchUpTime.
 	catchUpRound *readRound
 	catchUpTime  time.Duration
@@ -30,7 +33,9 @@ func (s *shard) recordLeaderContact(p *peer, message *raftpb.Message) {
 			f.timelyMessageTime = f.messageTime
 		}
 		f.contactTime = max(f.contactTime, p.confirmTime)
-		f.leaderCommit = max(f.leaderCommit, message.GetCommit())
+		if commit := (recovery.Position{Term: message.GetTerm(), Index: message.GetCommit()}); f.leaderCommit.IsBehind(commit) {
+			f.leaderCommit = commit
+		}
 	}
 }
 
@@ -55,6 +60,7 @@ func (s *shard) isFollowingLeader() bool {
 		// A majority is reachable and is electing a leader.
 		timeout = lagTimeout
 	}
+	now -= s.computeStreamAllowance()
 	return !s.isInstalling() && now-f.contactTime <= timeout && now-f.targetTime <= lagTimeout && !s.isInMinority()
 }
 
@@ -64,7 +70,7 @@ func (s *shard) isInMinority() bool {
 	if leader := s.node.peers[s.leaderID]; s.leadership != nil || len(s.voters) == 0 || leader != nil && leader.hasFlags(flagCurrent) {
 		return false
 	}
-	return s.node.now-s.computeQuorumContactTime() > contactTimeout
+	return s.node.now-s.computeQuorumContactTime() > contactTimeout+s.computeStreamAllowance()
 }
 
 func (s *shard) updateFreshness() {
@@ -72,12 +78,15 @@ func (s *shard) updateFreshness() {
 	if s.leadership != nil {
 		f.contactTime = max(f.contactTime, s.computeQuorumContactTime())
 	}
-	if s.applier.appliedIndex.Load() >= f.targetIndex {
-		f.targetIndex, f.targetTime = f.leaderCommit, s.node.now
+	if s.log.coversCommit(s.applier.appliedIndex.Load(), f.target) {
+		f.target, f.targetTime = f.leaderCommit, s.node.now
 	}
 	switch {
 	case !s.isFollowingLeader():
-		s.published.current.Store(false)
+		if now := s.node.now; s.published.current.Swap(false) {
+			s.logger.Info("shard is no longer current", "contact_age", (now - f.contactTime).String(),
+				"lag", (now - f.targetTime).String(), "allowance", s.computeStreamAllowance().String())
+		}
 		f.catchUpRound = nil
 	case !s.published.current.Load() && s.leaderID != raft.None && (f.catchUpRound == nil || s.isCatchUpOverdue()):
 		f.catchUpRound, f.catchUpTime = s.joinReadRound(), s.node.now

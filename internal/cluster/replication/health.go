@@ -79,9 +79,6 @@ func encodeFlag(flag uint64, isSet bool) uint64 {
 	return 0
 }
 
-// fallbackReportVersion is the first supported version whose builds announce placement.Report.IsFallback.
-const fallbackReportVersion = 4
-
 // encodeReport omits the latency, whose changes need no packet of their own.
 func encodeReport(report placement.Report) uint64 {
 	leaderCount := uint64(report.LeaderCount)
@@ -94,11 +91,8 @@ func encodeReport(report placement.Report) uint64 {
 }
 
 func (e envelope) getReport() placement.Report {
-	var latency time.Duration
-	if e.getSupportedVersion() >= ClusterVersion3 { // Earlier builds announce their round trip in this field.
-		latency = e.getDuration(latencyShift)
-	}
-	isFallback := e.flags&(flagEligible|flagSlow) == flagSlow && e.getSupportedVersion() >= fallbackReportVersion
+	latency := e.getDuration(latencyShift)
+	isFallback := e.flags&(flagEligible|flagSlow) == flagSlow
 	return placement.Report{
 		IsEligible: e.flags&flagEligible != 0, IsFallback: isFallback, IsPausing: e.flags&flagPausing != 0,
 		IsSlow: e.flags&flagSlow != 0 && !isFallback, IsHolding: e.flags&flagHolding != 0, Latency: latency,

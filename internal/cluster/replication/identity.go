@@ -11,7 +11,7 @@ import (
 
 func (n *Node) setIdentity(identity *schema.Identity) {
 	n.identity = identity
-	n.foundingClusterID.Store(getFoundingClusterID(identity))
+	n.publishedIdentity.Store(identity)
 	n.clusterID.Store(identity.ClusterId)
 }
 
@@ -19,58 +19,42 @@ func getFoundingClusterID(identity *schema.Identity) uint64 {
 	return cmp.Or(identity.FoundingClusterId, identity.ClusterId)
 }
 
-// adoptIdentity makes an empty replica part of a cluster.
-func (n *Node) adoptIdentity(identity *schema.Identity) {
-	n.setIdentity(identity)
+// GetFounding returns Status.FoundingClusterID, and the Options.Partition with which the cluster was founded.
+func (n *Node) GetFounding() (clusterID, partition string, isFounded bool) {
+	identity := n.publishedIdentity.Load()
+	if identity == nil {
+		return "", "", false
+	}
+	return fmt.Sprintf("%016x", getFoundingClusterID(identity)), identity.Partition, true
+}
+
+// checkPartition refuses a membership with a replica of another partition.
+func checkPartition(options Options, membership *schema.Membership) error {
+	for _, name := range options.ForeignNames {
+		if membership.FindMember(name) != nil {
+			return fmt.Errorf("%w: replica %s has partition %q, but shares a log with replica %s of another; to move a "+
+				"replica, restore the previous file, run `lengthwise replica remove`, and delete its data directory",
+				ErrIncompatible, options.Name, options.Partition, name)
+		}
+	}
+	return nil
+}
+
+// adoptIdentity makes an empty replica part of the cluster that report describes. With the identity it stores the term
+// of each shard that has had entries, so that the shard never looks newly founded if the reporter's disk is lost too.
+func (n *Node) adoptIdentity(report *schema.Report) {
+	n.setIdentity(report.Identity)
 	n.queueReplicaRecord()
 	for _, s := range n.shards {
-		s.log.discardEntries(&schema.Base{Membership: identity.Founders})
+		s.log.discardEntries(&schema.Base{Membership: report.Identity.Founders})
+		// The term of a first candidacy proves nothing, because a crash can still erase it from all other disks.
+		if reported := report.Shards[s.number]; reported.LastIndex > 0 || !reported.Initialized {
+			s.log.term = reported.Term
+		}
 		s.queueShardRecord()
 	}
+	n.founding.adoptionSequence = n.lastSequence
 	n.updatePeers()
-}
-
-// foundClusterIfAgreed founds a cluster on the first configured member once all
-// others have reported that they belong to none. They adopt the identity from
-// its report, so a founding that a crash interrupts continues or starts again.
-func (n *Node) foundClusterIfAgreed() {
-	founders := n.configured
-	if founders.Members[0].Name != n.options.Name || !n.haveAllReported(listNames(founders)) || len(n.listDiscardingReplicas()) > 0 {
-		return
-	}
-	if len(founders.Members) == 1 && n.mayHearFormerPeer() {
-		return
-	}
-	if err := n.raiseClusterVersionIfSupported(); err != nil {
-		if slices.ContainsFunc(founders.Members[1:], n.isUnreachable) {
-			return
-		}
-		version := n.supportedVersion
-		for _, member := range founders.Members[1:] {
-			version = min(version, n.getPeer(member.Name).received.getSupportedVersion())
-		}
-		n.raiseClusterVersion(version)
-		n.options.Logger.Warn("founding at an earlier cluster version", "reason", err)
-	}
-	n.adoptIdentity(&schema.Identity{ClusterId: generateID(), Founders: founders})
-	n.options.Logger.Info("founded cluster", "members", listNames(founders))
-	for _, member := range founders.Members[1:] {
-		n.sendControlMessage(n.getPeer(member.Name), kindReport, transport.MustMarshal(n.buildReport()))
-	}
-}
-
-func (n *Node) isUnreachable(member *schema.Member) bool {
-	return !n.getPeer(member.Name).isReachable()
-}
-
-// listDiscardingReplicas returns the replicas that prevent a founding.
-func (n *Node) listDiscardingReplicas() []string {
-	return slices.DeleteFunc(listNames(n.configured), func(name string) bool {
-		if name == n.options.Name {
-			return !n.options.HasDiscardedData
-		}
-		return !n.getPeer(name).report.GetHasDiscardedData()
-	})
 }
 
 // checkCompatible refuses the report of a peer with a conflicting configuration.
@@ -82,8 +66,11 @@ func (n *Node) checkCompatible(report *schema.Report) error {
 		}
 		return err
 	}
+	if err := checkPartition(n.options, report.Membership); err != nil && n.identity == nil {
+		return err
+	}
 	if n.identity == nil && report.Identity == nil {
-		if expected, actual := listNames(n.configured), listNames(report.Membership); !slices.Equal(expected, actual) {
+		if expected, actual := n.configured.ListNames(), report.Membership.ListNames(); !slices.Equal(expected, actual) {
 			return fmt.Errorf("peer is configured with replicas %q, expected %q: founding requires equal lists", actual, expected)
 		}
 	}
@@ -92,11 +79,11 @@ func (n *Node) checkCompatible(report *schema.Report) error {
 
 // readForeignReport returns the report in a message with another cluster ID, or asks for one and returns nil.
 func (n *Node) readForeignReport(p *peer, kind transport.Kind, body []byte) *schema.Report {
-	if kind != kindReport {
+	if kind != transport.KindRecoveryReport {
 		// A replica of another cluster answers only a poll without a cluster ID.
 		flags := n.supportedVersion << supportedVersionShift
-		header := envelope{clusterVersion: minClusterVersion, flags: flags, incarnation: n.incarnation}
-		n.options.Transport.Send(p.name, kindPoll, appendEnvelope(nil, header))
+		header := envelope{clusterVersion: transport.MinVersion, flags: flags, incarnation: n.incarnation}
+		n.options.Transport.Send(p.name, transport.KindRecoveryPoll, appendEnvelope(nil, header))
 		return nil
 	}
 	if report := (&schema.Report{}); report.UnmarshalVT(body) == nil {

@@ -116,7 +116,7 @@ func TestMain(m *testing.M) {
 	if json.Unmarshal([]byte(os.Getenv(loadVariable)), &options) != nil {
 		os.Exit(m.Run())
 	}
-	go runtimetuning.Run(context.Background())
+	go runtimetuning.Run(context.Background(), nil)
 	if err := (&loadReplica{loadOptions: options}).run(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"lengthwise/internal/cluster/recovery"
 	"lengthwise/internal/cluster/replication/schema"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/cluster/wal"
@@ -46,13 +47,16 @@ func (n *Node) queueRecord(header, body []byte) uint64 {
 	return n.lastSequence
 }
 
-func (n *Node) queueReplicaRecord() { n.queueRecord(n.encodeReplicaRecord(nil)) }
+func (n *Node) queueReplicaRecord() {
+	n.restart.hasNamedRun = true
+	n.queueRecord(n.encodeReplicaRecord(nil))
+}
 
 func (n *Node) encodeReplicaRecord(token *schema.RestartToken) (header, body []byte) {
 	return []byte{byte(n.clusterVersion.Load()), recordReplica}, transport.MustMarshal(&schema.ReplicaRecord{
 		Name: n.options.Name, ShardCount: uint32(len(n.shards)), Identity: n.identity,
 		ForcedMembers: n.force.appliedMembers, RestartToken: token,
-		RecoveryNumber: n.recoveryNumbers.written, HighestRecoveryNumbers: n.recoveryNumbers.highest,
+		Incarnation: n.incarnation, ContinuedIncarnation: n.recovery.GetContinuedIncarnation(),
 	})
 }
 
@@ -99,7 +103,7 @@ func (n *Node) commitWrites(writes []logWrite) {
 	if len(records) > 0 {
 		startTime := n.readClock()
 		n.diskMonitor.beginSync(startTime)
-		if err := n.writer.WriteRecords(records); err != nil {
+		if err := n.writeRecords(records); err != nil {
 			n.restart.hasWriteFailed = true
 			n.reportFailure(fmt.Errorf("write log in directory %q: %w", n.options.Directory, err))
 			return
@@ -112,9 +116,22 @@ func (n *Node) commitWrites(writes []logWrite) {
 	n.runInline(completions...)
 }
 
+// writeRecords syncs records and then moves the sync marker, so that the marker covers whatever is acknowledged.
+func (n *Node) writeRecords(records []wal.Record) error {
+	if err := n.writer.WriteRecords(records); err != nil {
+		return err
+	}
+	return n.options.SyncMarker.Store(recovery.Marker{
+		LineageID: n.recovery.GetLineageID(), Incarnation: n.incarnation, Sequence: records[len(records)-1].Sequence,
+	})
+}
+
 func (n *Node) completeWrite(write logWrite) {
 	if count := len(write.records); count > 0 {
-		n.syncedSequence = write.records[count-1].Sequence
+		previousSequence := n.syncedSequence
+		if n.syncedSequence = write.records[count-1].Sequence; previousSequence < n.restart.recoveredSequence {
+			n.announceLineageToAll()
+		}
 	}
 	if write.firstRetainedSequence != 0 {
 		n.deletions.push(write.firstRetainedSequence)

@@ -143,12 +143,12 @@ func TestEmptyReplicaStaysWithOneOfTwoRestores(t *testing.T) {
 func (r *testReplica) deliverReport(recipient *testReplica) {
 	var payload []byte
 	testutil.RequireNoError(r.cluster.t, r.node.callOnLoop(func() error {
-		payload = r.node.encodeEnvelope(r.node.getPeer(recipient.name), 0)
+		payload = r.node.encodeEnvelope(nil, r.node.getPeer(recipient.name))
 		payload = append(payload, transport.MustMarshal(r.node.buildReport())...)
 		return nil
 	}))
 	testutil.RequireNoError(r.cluster.t, recipient.node.callOnLoop(func() error {
-		recipient.node.handlePeerMessage(recipient.node.getPeer(r.name), kindReport, payload)
+		recipient.node.handlePeerMessage(recipient.node.getPeer(r.name), transport.KindRecoveryReport, payload)
 		return nil
 	}))
 }
@@ -157,12 +157,11 @@ func (r *testReplica) deliverReport(recipient *testReplica) {
 func TestEmptyReplicaFinalizesNoRestoreOfOlderBackup(t *testing.T) {
 	runWithStoppedCluster(t, clusterOptions{replicaCount: 2, shardCount: 1}, func(c *testCluster) {
 		survivor, added := c.replicas[0], c.replicas[1]
-		survivor.isOldBuild, added.isOldBuild = true, true
 		startReplicas(c.replicas...)
 		c.requireProgress(c.replicas...)
 		c.pauseClients()
 		crashReplicas(c.replicas...)
-		survivor.isOldBuild, added.isOldBuild = false, false
+		survivor.isNextBuild, added.isNextBuild = true, true
 		backup, entryCount := survivor.disk.cloneSynced(), c.getHistoryLengths()[0]
 		c.startForced(getNames(survivor), survivor)
 		time.Sleep(2 * firstReportTimeout)
@@ -170,22 +169,18 @@ func TestEmptyReplicaFinalizesNoRestoreOfOlderBackup(t *testing.T) {
 		time.Sleep(firstReportTimeout)
 		c.requireError(nil, survivor.node.FinalizeUpgrade(c.createContext(time.Second)))
 		crashReplicas(survivor)
-		startReplicas(survivor) // It reports a recovery number, which the backup lacks.
+		startReplicas(survivor)
 		time.Sleep(4 * firstReportTimeout)
-		c.requireClusterVersion(transport.LatestVersion, c.replicas...)
+		c.requireClusterVersion(nextClusterVersion, c.replicas...)
 		crashReplicas(survivor)
 
 		survivor.disk = backup
 		c.restoreAndAdd(survivor, entryCount, added)
-		c.requireClusterVersion(minClusterVersion, c.replicas...)
+		c.requireClusterVersion(transport.LatestVersion, c.replicas...)
 		crashReplicas(added)
 		startReplicas(added)
 		time.Sleep(firstReportTimeout)
-		c.requireClusterVersion(minClusterVersion, c.replicas...)
-		c.requireError(nil, survivor.node.callOnLoop(func() error {
-			testutil.ExpectEqual(c.t, "recovery number", 0, survivor.node.recoveryNumbers.highest[survivor.name])
-			return nil
-		}))
+		c.requireClusterVersion(transport.LatestVersion, c.replicas...)
 	})
 }
 
@@ -193,8 +188,8 @@ func TestReplicaWithoutIdentityKeepsNoVersionOfAnotherCluster(t *testing.T) {
 	runWithStoppedCluster(t, clusterOptions{replicaCount: 2, shardCount: 1}, func(c *testCluster) {
 		empty := c.replicas[1]
 		startReplicas(empty)
-		for _, version := range []uint64{transport.LatestVersion, ClusterVersion3} {
-			flags := uint64(transport.LatestVersion) << supportedVersionShift
+		for _, version := range []uint64{nextClusterVersion, transport.LatestVersion} {
+			flags := uint64(nextClusterVersion) << supportedVersionShift
 			header := envelope{clusterVersion: version, clusterID: version, flags: flags}
 			c.requireError(nil, empty.node.callOnLoop(func() error { return empty.node.exchangeClusterVersion(header) }))
 			c.requireClusterVersion(int(version), empty)

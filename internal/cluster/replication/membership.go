@@ -27,37 +27,9 @@ func encodeMember(member Member) *schema.Member {
 func buildMembership(members []Member) *schema.Membership {
 	membership := &schema.Membership{}
 	for _, member := range members {
-		membership = replaceMember(membership, member.Name, encodeMember(member))
+		membership = membership.ReplaceMember(member.Name, encodeMember(member))
 	}
 	return membership
-}
-
-func findMember(membership *schema.Membership, name string) *schema.Member {
-	for _, member := range membership.GetMembers() {
-		if member.Name == name {
-			return member
-		}
-	}
-	return nil
-}
-
-// replaceMember returns a copy of membership in which name is added, replaced
-// or, if replacement is nil, removed.
-func replaceMember(membership *schema.Membership, name string, replacement *schema.Member) *schema.Membership {
-	members := slices.DeleteFunc(slices.Clone(membership.Members), func(member *schema.Member) bool { return member.Name == name })
-	if replacement != nil {
-		members = append(members, replacement)
-	}
-	slices.SortFunc(members, func(left, right *schema.Member) int { return cmp.Compare(left.Name, right.Name) })
-	return &schema.Membership{Revision: membership.Revision, Members: members}
-}
-
-func listNames(membership *schema.Membership) []string {
-	var names []string
-	for _, member := range membership.GetMembers() {
-		names = append(names, member.Name)
-	}
-	return names
 }
 
 func buildConfState(membership *schema.Membership) *raftpb.ConfState {
@@ -111,13 +83,14 @@ func (s *shard) applyMembership(membership *schema.Membership) {
 	// Voters come first, because Raft refuses a configuration without any.
 	for _, isLearner := range []bool{false, true} {
 		for _, member := range membership.Members {
-			if existing := findMember(s.membership, member.Name); member.Learner == isLearner && (existing == nil || existing.Learner != isLearner) {
+			existing := s.membership.FindMember(member.Name)
+			if member.Learner == isLearner && (existing == nil || existing.Learner != isLearner) {
 				s.changeConfiguration(getChangeType(member), computeRaftID(member.Name))
 			}
 		}
 	}
 	for _, member := range s.membership.Members {
-		if findMember(membership, member.Name) == nil {
+		if membership.FindMember(member.Name) == nil {
 			s.changeConfiguration(raftpb.ConfChangeRemoveNode, computeRaftID(member.Name))
 		}
 	}
@@ -172,14 +145,4 @@ func (n *Node) updatePeers() {
 }
 
 // GetVoters returns the sorted names of the members that count toward shard 0's quorum.
-func (n *Node) GetVoters() []string { return listVoterNames(n.members.Load()) }
-
-func listVoterNames(membership *schema.Membership) []string {
-	var names []string
-	for _, member := range membership.GetMembers() {
-		if !member.Learner {
-			names = append(names, member.Name)
-		}
-	}
-	return names
-}
+func (n *Node) GetVoters() []string { return n.members.Load().ListVoterNames() }

@@ -10,14 +10,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"lengthwise/internal/cluster/placement"
+	"lengthwise/internal/cluster/reconfiguration"
 	"lengthwise/internal/cluster/replication/schema"
 	"lengthwise/internal/cluster/transport"
 )
 
-// A membership change is decided in shard 0. The leader of every other shard
-// converges to shard 0's membership one member at a time, so a change completes
-// even if its caller or any leader fails. A member leaves shard 0 last, so that
-// it learns of its removal and transfers its leadership.
+// This file carries out the membership changes that the package reconfiguration plans.
 
 var errChangePending = errors.New("membership change is pending")
 
@@ -69,10 +67,11 @@ func (n *Node) changeMembership(ctx context.Context, change *schema.MembershipCh
 func (n *Node) checkOwnRemoval() error {
 	for _, p := range n.peers {
 		reported := p.report.GetMembership()
-		if reported != nil && reported.Revision >= n.members.Load().Revision && findMember(reported, n.options.Name) == nil {
+		isCurrent := reported != nil && reported.Revision >= n.members.Load().Revision
+		if isCurrent && reported.FindMember(n.options.Name) == nil {
 			return nil
 		}
-		n.sendControlMessage(p, kindPoll, nil)
+		n.sendPoll(p, 0)
 	}
 	return errChangePending
 }
@@ -83,59 +82,22 @@ func (n *Node) requestChange(change *schema.MembershipChange) error {
 	if err := n.validateChange(change); err != nil {
 		return err
 	}
-	if haveCompletedChange(n.shards, change) {
+	if reconfiguration.IsComplete(clusterView{n}, change) {
 		return nil
 	}
 	if p := n.peers[n.shards[0].leaderID]; p != nil {
-		n.sendControlMessage(p, kindMembershipChange, transport.MustMarshal(change))
+		n.sendControlMessage(p, transport.KindMembershipChange, transport.MustMarshal(change))
 	} else {
 		n.proposeChange(change)
 	}
 	return errChangePending
 }
 
-func haveCompletedChange(shards []*shard, change *schema.MembershipChange) bool {
-	for _, s := range shards {
-		member := findMember(s.log.getCommittedMembership(), change.Member.Name)
-		isRemoved, isAdded := member == nil && s.published.current.Load(), member != nil && !member.Learner && !member.Leaving
-		if change.Remove && !isRemoved || !change.Remove && !isAdded {
-			return false
-		}
-	}
-	return true
-}
-
 func (n *Node) validateChange(change *schema.MembershipChange) error {
-	name, address := change.Member.GetName(), change.Member.GetPeerAddress()
-	membership := n.members.Load()
-	if change.Remove {
-		member := findMember(membership, name)
-		isDecided := member == nil || member.Leaving
-		if !isDecided && !n.hasReachableQuorum(replaceMember(n.buildTargetMembership(), name, nil)) {
-			return fmt.Errorf("%w: without replica %q, no majority of the voters is reachable", ErrInvalidMembership, name)
-		}
-		return nil
-	}
-	if stored := findMember(membership, name); stored != nil && stored.PeerAddress == address {
-		return nil
-	}
-	for _, member := range n.resolveAddresses(membership) {
-		if (member.Name == name) != (member.PeerAddress == address) {
-			return fmt.Errorf("%w: replica %q with peer_address=%q conflicts with member %q at %q",
-				ErrInvalidMembership, name, address, member.Name, member.PeerAddress)
-		}
+	if err := reconfiguration.CheckChange(clusterView{n}, n.addresses, change); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidMembership, err)
 	}
 	return nil
-}
-
-func (n *Node) hasReachableQuorum(membership *schema.Membership) bool {
-	voters, reachableCount := buildConfState(membership).Voters, 0
-	for _, id := range voters {
-		if id == n.id || n.peers[id].isReachable() {
-			reachableCount++
-		}
-	}
-	return reachableCount >= computeQuorum(len(voters))
 }
 
 // handleMembershipChange ignores delayed requests, which could revert a later change.
@@ -149,23 +111,9 @@ func (n *Node) handleMembershipChange(p *peer, body []byte) error {
 }
 
 func (n *Node) proposeChange(change *schema.MembershipChange) {
-	s, name := n.shards[0], change.Member.Name
-	if !s.canChangeMembership() {
-		return
+	if s := n.shards[0]; s.canChangeMembership() {
+		s.proposeStep(reconfiguration.PlanDecision(clusterView{n}, s.membership, change))
 	}
-	switch member := findMember(s.membership, name).CloneVT(); {
-	case change.Remove && member != nil && !member.Leaving:
-		member.Leaving = true
-		s.proposeMember(name, member)
-	case !change.Remove && member == nil:
-		s.proposeMember(name, copyWithRole(change.Member, true))
-	}
-}
-
-func copyWithRole(member *schema.Member, isLearner bool) *schema.Member {
-	member = member.CloneVT()
-	member.Learner = isLearner
-	return member
 }
 
 func (s *shard) canChangeMembership() bool {
@@ -175,58 +123,48 @@ func (s *shard) canChangeMembership() bool {
 	return s.leadership != nil && s.leadership.announced && s.log.getLatestMembership() == s.membership
 }
 
-// buildTargetMembership returns shard 0's membership without the leaving members.
-func (n *Node) buildTargetMembership() *schema.Membership {
-	membership := n.members.Load()
-	for _, member := range membership.Members {
-		if member.Leaving {
-			membership = replaceMember(membership, member.Name, nil)
-		}
-	}
-	return membership
-}
-
 // reconcileMembership proposes the next step toward shard 0's membership.
 func (s *shard) reconcileMembership() {
-	target := s.node.buildTargetMembership()
-	if !s.canChangeMembership() || target.Revision < s.membership.Revision {
-		return
-	}
-	for _, member := range target.Members {
-		existing := findMember(s.membership, member.Name)
-		if existing == nil || existing.Learner && s.isCaughtUp(computeRaftID(member.Name)) && s.canPromoteLearner() {
-			s.proposeMember(member.Name, copyWithRole(member, existing == nil))
-			return
-		}
-	}
-	for _, member := range s.membership.Members {
-		if findMember(target, member.Name) != nil || s.node.delaysRemoval(member.Name) {
-			continue
-		}
-		isDue := s.number != 0 || haveCompletedChange(s.node.shards[1:], &schema.MembershipChange{Member: member, Remove: true})
-		if isDue && s.proposeMember(member.Name, nil) {
-			return
-		}
+	if s.canChangeMembership() {
+		s.proposeStep(reconfiguration.PlanConvergence(clusterView{s.node}, s.number, s.membership))
 	}
 }
 
-// proposeMember proposes to replace or, if replacement is nil, remove one
-// member. A leader leaves its own removal to a successor. The result is false
-// if the new membership would have no reachable majority.
-func (s *shard) proposeMember(name string, replacement *schema.Member) bool {
-	membership := replaceMember(s.membership, name, replacement)
-	if !s.node.hasReachableQuorum(membership) {
-		return false
-	}
-	if name == s.node.options.Name && replacement == nil {
+func (s *shard) proposeStep(step reconfiguration.Step) {
+	switch {
+	case step.Next == nil:
+	case step.RemovedName == s.node.options.Name:
 		successorID := placement.FindSuccessor(&s.node.placement.view, s.voters, placement.Ineligible, s.canSucceed)
 		s.transferLeadership(successorID)
-		return true
+	default:
+		entries := []*raftpb.Entry{encodeMembershipEntry(step.Next)}
+		s.stepMessage(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries})
 	}
-	membership.Revision = s.node.members.Load().Revision
-	if s.number == 0 {
-		membership.Revision++
-	}
-	s.stepMessage(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{encodeMembershipEntry(membership)}})
-	return true
 }
+
+func (s *shard) canPromoteLearner() bool {
+	return len(s.voters) > 1 || s.node.recovery.MayAddSecondVoter(s.node.now)
+}
+
+// clusterView implements reconfiguration.Cluster. It belongs to the event loop.
+type clusterView struct{ node *Node }
+
+func (view clusterView) GetDecidedMembership() *schema.Membership { return view.node.members.Load() }
+
+func (view clusterView) GetShardCount() int { return len(view.node.shards) }
+
+func (view clusterView) GetShardMembership(shard int) (committed *schema.Membership, isCurrent bool) {
+	s := view.node.shards[shard]
+	return s.log.getCommittedMembership(), s.published.current.Load()
+}
+
+func (view clusterView) IsReachable(name string) bool {
+	return name == view.node.options.Name || view.node.peers[computeRaftID(name)].isReachable()
+}
+
+func (view clusterView) MayPromote(shard int, name string) bool {
+	s := view.node.shards[shard]
+	return s.isCaughtUp(computeRaftID(name)) && s.canPromoteLearner()
+}
+
+func (view clusterView) DelaysRemoval(name string) bool { return view.node.delaysRemoval(name) }

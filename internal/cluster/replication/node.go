@@ -16,7 +16,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lengthwise/internal/base/wakeup"
+	"lengthwise/internal/cluster/reconfiguration"
+	"lengthwise/internal/cluster/recovery"
 	"lengthwise/internal/cluster/replication/schema"
+	"lengthwise/internal/cluster/syncmarker"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/cluster/wal"
 )
@@ -28,15 +31,12 @@ type Node struct {
 	id          uint64
 	incarnation uint64
 	openTime    time.Time
-	// supportedVersion is transport.LatestVersion, except in tests.
+	// supportedVersion is the highest cluster version of this build.
 	supportedVersion uint64
 	shards           []*shard
 	disk             *wal.Log
 	writer           recordWriter
 	observer         LeadershipObserver
-	// hasCopiedFiles is true if the files at the start were not those that the previous run had written.
-	hasCopiedFiles  bool
-	recoveryNumbers recoveryNumbers
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -52,16 +52,19 @@ type Node struct {
 	snapshotSlots    *semaphore.Weighted
 
 	ineligible, isImpaired, isDraining atomic.Bool
+	isFlushScheduled                   atomic.Bool
 	clientLoad                         atomic.Uint64
 	clusterID                          atomic.Uint64
 	clusterVersion                     atomic.Uint64
 	members                            atomic.Pointer[schema.Membership]
 	diskMonitor                        diskMonitor
 	counters                           counters
-	foundingClusterID                  atomic.Uint64
-	addresses                          addressBook
+	publishedIdentity                  atomic.Pointer[schema.Identity]
+	addresses                          *reconfiguration.AddressBook
 	// newestMembership has the highest revision that this run has seen in shard 0 or in a report.
 	newestMembership atomic.Pointer[schema.Membership]
+	// waitReason is nil unless the replica waits for a founding or for the evidence of a recovery.
+	waitReason atomic.Pointer[waitReason]
 	// hasFoundedSecondCluster is true once another cluster has reported this replica as its member.
 	hasFoundedSecondCluster atomic.Bool
 
@@ -72,7 +75,6 @@ type Node struct {
 	timerDeadline  time.Duration
 	tickTime       time.Duration
 	heartbeatTime  time.Duration
-	heartbeatCount uint64
 	flush          flushState
 	round          roundState
 	identity       *schema.Identity // nil until the cluster is founded or joined
@@ -80,14 +82,18 @@ type Node struct {
 	peers          map[uint64]*peer
 	peerAddresses  map[string]string
 	pendingPeers   []*peer
+	batchBuffer    []byte
 	pendingShards  []*shard
 	pendingWrite   logWrite
 	lastSequence   uint64
 	syncedSequence uint64
 	retention      retention
 	placement      placementState
+	recovery       *recovery.Machine
 	restart        restartState
 	force          forceState
+	founding       foundingState
+	waitLogTime    time.Duration
 }
 
 // Open reads the log and registers the node's handlers on the transport. It
@@ -101,8 +107,11 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read log in directory %q: %w", options.Directory, err)
 	}
-	n := newNode(options, disk, replay)
-	n.hasCopiedFiles = !options.AssumeIntactLog && n.detectCopiedFiles()
+	marker, err := options.SyncMarker.Load()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("read sync marker: %w", err), disk.Close())
+	}
+	n := newNode(options, disk, replay, marker)
 	n.registerHandlers()
 	return n, nil
 }
@@ -116,8 +125,8 @@ func applyDefaults(options Options) Options {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	if options.readFileID == nil {
-		options.readFileID = readFileID
+	if options.SyncMarker == nil {
+		options.SyncMarker = &syncmarker.Memory{}
 	}
 	return options
 }
@@ -142,10 +151,10 @@ func validateOptions(options Options) error {
 	return nil
 }
 
-func newNode(options Options, disk *wal.Log, replay *logReplay) *Node {
+func newNode(options Options, disk *wal.Log, replay *logReplay, marker recovery.Marker) *Node {
 	n := &Node{
 		options: options, id: computeRaftID(options.Name), incarnation: generateID(), openTime: time.Now(), disk: disk, writer: disk,
-		supportedVersion: cmp.Or(options.SupportedVersion, transport.LatestVersion),
+		supportedVersion: uint64(options.Transport.GetSupportedVersion()),
 		failures:         make(chan error, 1), snapshotSlots: semaphore.NewWeighted(maxConcurrentSnapshots),
 		events: newQueue[event](), writes: newQueue[logWrite](), loads: newQueue[messageLoad](), deletions: newQueue[uint64](),
 		configured: buildMembership(options.Members), peers: make(map[uint64]*peer),
@@ -168,14 +177,16 @@ func newNode(options Options, disk *wal.Log, replay *logReplay) *Node {
 	for number, stateMachine := range options.StateMachines {
 		n.shards = append(n.shards, newShard(n, number, replay.getLog(uint64(number)), stateMachine))
 	}
+	n.recovery = recovery.New(n.buildRecoveryOptions(replay, marker))
 	n.restart.writtenSequence = replay.lastSequence
-	n.addresses.listed, n.addresses.stored = n.configured, make(map[string]Member)
-	n.addresses.overrides.Store(n.configured)
+	n.addresses = reconfiguration.NewAddressBook(n.configured)
 	n.initializePlacement()
-	n.raiseClusterVersion(max(replay.clusterVersion, minClusterVersion))
+	n.raiseClusterVersion(max(replay.clusterVersion, transport.MinVersion))
 	if replay.replica != nil {
-		n.restart.promotionTime = soleVoterTokenLifetime
 		n.restoreIdentity(replay.replica)
+		if replay.clusterVersion < transport.MinVersion {
+			n.queueReplicaRecord() // It precedes every entry of this release, so an earlier release refuses the log.
+		}
 	}
 	n.updatePeers()
 	return n
@@ -185,12 +196,15 @@ func newNode(options Options, disk *wal.Log, replay *logReplay) *Node {
 func generateID() uint64 { return rand.Uint64() | 1 }
 
 func (n *Node) registerHandlers() {
-	for _, kind := range []transport.Kind{kindBatch, kindPoll, kindReport, kindMembershipChange, kindRestartNotice} {
+	for _, kind := range []transport.Kind{
+		transport.KindRaftBatch, transport.KindRecoveryPoll, transport.KindRecoveryReport,
+		transport.KindMembershipChange, transport.KindRestartNotice,
+	} {
 		n.options.Transport.HandleMessage(kind, func(from string, payload []byte) {
 			n.runInline(event{from: from, kind: kind, payload: payload})
 		})
 	}
-	n.options.Transport.HandleStream(kindSnapshot, n.handleSnapshotStream)
+	n.options.Transport.HandleStream(transport.KindSnapshot, n.handleSnapshotStream)
 	n.options.Transport.WatchPeers(func(name string, state transport.PeerState) {
 		n.postFunction(func() { n.handlePeerState(n.getPeer(name), state) })
 	})
@@ -200,7 +214,6 @@ func (n *Node) registerHandlers() {
 func (n *Node) Start(observer LeadershipObserver) {
 	n.observer = observer
 	n.goroutines.Go(n.runPostedEvents)
-	n.goroutines.Go(n.renewMarkerAfterRecovery)
 	wakeup.Send(n.events.signal) // The first iteration starts the timer.
 	n.goroutines.Go(func() { n.writes.consumeUntilDone(n.ctx, n.commitWrites) })
 	n.goroutines.Go(func() { n.loads.consumeUntilDone(n.ctx, n.loadMessages) })

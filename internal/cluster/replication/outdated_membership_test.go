@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lengthwise/internal/cluster/recovery"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -47,22 +48,31 @@ func TestStalledCatchUpElectsNobodyUnderPastMembership(t *testing.T) {
 }
 
 func TestReportedMembersAreAwaitedAfterTheReporterStops(t *testing.T) {
-	runWithCluster(t, clusterOptions{replicaCount: 2, shardCount: 2}, func(c *testCluster) {
-		founders := c.options.Members
-		c.addReplicas(3)
-		crashReplicas(c.replicas[3:]...)
-		members := c.options.Members
-		c.options.Members = founders
-		for _, r := range c.replicas[:2] {
-			c.wipeAndRestart(r)
-			c.requireStillRecovering(r)
-		}
-		crashReplicas(c.replicas[2])
-		c.requireStillRecovering(c.replicas[0])
-		c.options.Members = members
-		startReplicas(c.replicas...)
-		c.requireMembers(c.replicas...)
-	})
+	for _, usesOldCopies := range []bool{false, true} {
+		runWithCluster(t, clusterOptions{replicaCount: 2, shardCount: 2}, func(c *testCluster) {
+			founders := c.options.Members
+			oldDisks := []testDisk{c.replicas[0].disk.cloneSynced(), c.replicas[1].disk.cloneSynced()}
+			c.addReplicas(3)
+			crashReplicas(c.replicas[3:]...)
+			members := c.options.Members
+			c.options.Members = founders
+			for index, r := range c.replicas[:2] {
+				if usesOldCopies {
+					crashReplicas(r)
+					r.disk = oldDisks[index]
+					startReplicas(r)
+				} else {
+					c.wipeAndRestart(r)
+				}
+				c.requireStillRecovering(r)
+			}
+			crashReplicas(c.replicas[2])
+			c.requireStillRecovering(c.replicas[0])
+			c.options.Members = members
+			startReplicas(c.replicas...)
+			c.requireMembers(c.replicas...)
+		})
+	}
 }
 
 func TestEmptySoleMemberDoesNotContinueFromRemovedReplica(t *testing.T) {
@@ -84,7 +94,7 @@ func TestSoleMemberRestartsWithoutConfiguredReplicas(t *testing.T) {
 		c.requireMembers(r)
 
 		stopReplica(r)
-		time.Sleep(soleVoterTokenLifetime)
+		time.Sleep(recovery.SoleVoterTokenLifetime)
 		startReplicas(r)
 		c.requireStillRecovering(r)
 

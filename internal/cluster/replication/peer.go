@@ -32,8 +32,9 @@ type peer struct {
 	// report is the peer's state at or after reportTime.
 	report     *schema.Report
 	reportTime time.Duration
-	token      heldToken
-	notice     noticeState
+	// refusal is why the latest report was not accepted, or nil.
+	refusal error
+	notice  noticeState
 
 	batch                                              []shardMessage
 	batchBytes                                         int
@@ -62,8 +63,7 @@ func (n *Node) handlePeerState(p *peer, state transport.PeerState) {
 	p.connected = state == transport.Connected
 	if p.connected {
 		n.scheduleBatch(p)
-		n.pollPeer(p)
-		n.reportRecoveryNumber(p)
+		n.pollIfRecovering(p)
 		return
 	}
 	for _, s := range n.shards {
@@ -80,10 +80,10 @@ func (n *Node) handlePeerMessage(p *peer, kind transport.Kind, payload []byte) {
 
 func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte) error {
 	input := decoder{remaining: payload}
-	if kind == kindRestartNotice {
+	if kind == transport.KindRestartNotice {
 		return n.handleRestartNotice(&input)
 	}
-	header := input.readEnvelope()
+	header := input.readEnvelope(n.supportedVersion)
 	if input.err != nil {
 		return input.err
 	}
@@ -103,17 +103,17 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 	}
 	n.recordEnvelope(p, header)
 	switch {
-	case kind == kindPoll:
-		n.answerPoll(p, input.remaining)
+	case kind == transport.KindRecoveryPoll:
+		return n.answerPoll(p, input.remaining)
 	case header.echoIncarnation != n.incarnation:
 		// The sender still assumes the log that this replica had before its start.
 		n.scheduleBatch(p)
-	case kind == kindReport:
+	case kind == transport.KindRecoveryReport:
 		return n.handleReport(p, input.remaining)
-	case kind == kindMembershipChange:
+	case kind == transport.KindMembershipChange:
 		return n.handleMembershipChange(p, input.remaining)
 	default:
-		if header.flags&(flagUrgent|flagPaced) != 0 {
+		if header.flags&flagUrgent != 0 {
 			n.pendingWrite.addWaitingPeer(p)
 		}
 		return n.handleBatch(p, &input)
@@ -124,7 +124,7 @@ func (n *Node) dispatchPeerMessage(p *peer, kind transport.Kind, payload []byte)
 func (n *Node) recordEnvelope(p *peer, header envelope) {
 	if header.incarnation != p.received.incarnation {
 		p.restartTime, p.confirmed, p.report = n.now, false, nil
-		p.token.incarnationCount++
+		n.recovery.RecordRestart(p.id)
 		n.announceIncarnation(p, header.incarnation)
 		n.discardVotes(p)
 		for _, s := range n.shards {
@@ -151,7 +151,7 @@ func (n *Node) recordEnvelope(p *peer, header envelope) {
 		wasConfirmed := p.confirmed
 		p.confirmed = n.now-p.confirmTime <= acknowledgementLifetime && p.confirmTime >= p.notice.suspectTime
 		if p.confirmed && !wasConfirmed {
-			n.reportRecoveryNumber(p) // The peer has dropped any report that did not name its incarnation.
+			n.announceLineage(p)
 		}
 	}
 }
@@ -193,17 +193,16 @@ func (n *Node) handleBatch(p *peer, input *decoder) error {
 }
 
 func (n *Node) sendControlMessage(p *peer, kind transport.Kind, body []byte) {
-	n.sendPayload(p, kind, append(n.encodeEnvelope(p, len(body)), body...))
+	n.sendPayload(p, kind, append(n.encodeEnvelope(nil, p), body...))
 }
 
-// encodeEnvelope returns a buffer with spare capacity for bodySize bytes.
-func (n *Node) encodeEnvelope(p *peer, bodySize int) []byte {
+func (n *Node) encodeEnvelope(buffer []byte, p *peer) []byte {
 	flags := n.flags | n.supportedVersion<<supportedVersionShift |
 		encodeDuration(n.placement.report.Latency, latencyShift) | encodeDuration(max(n.now-p.receiveTime, 1), echoDelayShift)
 	if p.isBatchUrgent {
 		flags |= flagUrgent
 	}
-	return appendEnvelope(make([]byte, 0, maxEnvelopeSize+bodySize), envelope{
+	return appendEnvelope(buffer, envelope{
 		clusterVersion: n.clusterVersion.Load(), flags: flags,
 		clusterID: n.identity.GetClusterId(), incarnation: n.incarnation, sendTime: uint64(n.now),
 		echoIncarnation: p.received.incarnation, echoTime: p.received.sendTime,

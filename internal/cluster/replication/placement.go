@@ -119,7 +119,7 @@ func (n *Node) updatePlacement(isHeartbeatTick bool) {
 }
 
 func (n *Node) computeAvailability() placement.Availability {
-	member := findMember(n.members.Load(), n.options.Name)
+	member := n.members.Load().FindMember(n.options.Name)
 	if member != nil && !member.Leaving {
 		n.placement.memberTime = n.now
 	}
@@ -153,9 +153,10 @@ func (s *shard) canSucceed(id uint64) bool {
 func (s *shard) balanceLeadership() {
 	state := &s.node.placement
 	transfer, isDue := state.planner.PlanTransfer(&state.view, s.number, s.canSucceed)
-	isDue = isDue && (transfer.Reason == placement.Evacuation || s.isTransferSafe())
 	if isDue && s.transferLeadership(transfer.SuccessorID) {
 		state.planner.RecordTransfer(s.node.now, transfer)
+		s.node.options.Logger.Info("transferring leadership", "shard", s.number,
+			"successor", s.node.peers[transfer.SuccessorID].name, "reason", transfer.Reason.String())
 	}
 }
 

@@ -2,11 +2,11 @@ package replication
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"lengthwise/internal/cluster/placement"
+	"lengthwise/internal/testing/testutil"
 )
 
 // pauseIntermittently stops the replicas' event loops for 400 ms of every 500 ms.
@@ -60,34 +60,25 @@ func TestPausesOfMostReplicasMoveNoLeadership(t *testing.T) {
 	})
 }
 
-func TestDrainKeepsOnlyTheShardsThatCannotMoveSafely(t *testing.T) {
+func TestDrainTransfersEveryShard(t *testing.T) {
 	runWithStoppedCluster(t, clusterOptions{replicaCount: 3, shardCount: 6}, func(c *testCluster) {
-		c.options.IsTransferSafe = func(shard int) bool { return shard != 0 }
 		startReplicas(c.replicas...)
 		c.requireProgress(c.replicas...)
 		c.replicas[0].node.BeginDrain()
 		time.Sleep(5 * time.Second)
-		if leader, _ := c.replicas[1].node.GetLeader(0); leader != c.replicas[0].name || c.replicas[0].countLedShards() != 1 {
-			c.t.Errorf("expected only shard 0 to stay, actual leader %s and %d shards", leader, c.replicas[0].countLedShards())
-		}
+		testutil.ExpectEqual(c.t, "shards of the draining replica", 0, c.replicas[0].countLedShards())
 	})
 }
 
-func TestRemovalWaitsForGenerationsAndClients(t *testing.T) {
+func TestRemovalWaitsForClients(t *testing.T) {
 	runWithStoppedCluster(t, clusterOptions{replicaCount: 4, shardCount: 4}, func(c *testCluster) {
-		var isSafe atomic.Bool
-		c.options.IsTransferSafe = func(int) bool { return isSafe.Load() }
 		startReplicas(c.replicas...)
 		c.requireProgress(c.replicas...)
 		removed := c.replicas[1]
 		requestRemoval := func() error { return c.replicas[0].node.RemoveMember(c.createContext(5*time.Second), removed.name) }
-		c.requireError(context.DeadlineExceeded, requestRemoval())
-		if count := removed.countLedShards(); count != 1 || !removed.node.IsBeingRemoved() {
-			c.t.Errorf("expected a leaving replica that keeps its shard, actual %d shards", count)
-		}
 		removed.node.SetClientLoad(1)
-		isSafe.Store(true)
 		c.requireError(context.DeadlineExceeded, requestRemoval())
+		testutil.ExpectEqual(c.t, "the replica is being removed", true, removed.node.IsBeingRemoved())
 		c.requireProgress(c.replicas...)
 		removed.node.SetClientLoad(0)
 		c.requireError(nil, requestRemoval())

@@ -1,6 +1,13 @@
 package replication
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// UntilFlush is the maxDelay of proposals that start no round.
+const UntilFlush = never
 
 // ProposalSource collects the proposals of one shard in one term until a round can take them, so
 // that everything that has accumulated becomes one entry.
@@ -16,24 +23,40 @@ type proposalQueue struct {
 	source    ProposalSource
 	entries   []*raftpb.Entry
 	byteCount int
-	isUrgent  bool
-	readers   []string
+	// isUrgent makes any round take the proposals, and one start at dueTime.
+	isUrgent bool
+	dueTime  time.Duration
+	readers  []string
 	// isRefused suspends attempts until the next tick, because Raft copies entries before it refuses them.
 	isRefused bool
 }
 
-// RequestReplication makes a later round take the entries of source, if this replica leads the shard in term. An urgent
-// request starts a round as soon as possible, and any other waits for a flush. A term has one source. It never blocks.
+func (q *proposalQueue) markUrgent(dueTime time.Duration) {
+	if !q.isUrgent || dueTime < q.dueTime {
+		q.isUrgent, q.dueTime = true, dueTime
+	}
+}
+
+// RequestReplication makes the next round take the entries of source, if this replica leads the shard in term, and
+// starts one after maxDelay. With UntilFlush, they may wait for a flush. A term has one source. It never blocks, but
+// may run the round on the caller's goroutine, so the caller must hold no lock that TakeEntries needs.
 //
 // The committed entries of a term are a prefix of those taken. An entry over MaxProposalBytes therefore ends the term.
-func (n *Node) RequestReplication(shard int, term uint64, source ProposalSource, isUrgent bool) {
+func (n *Node) RequestReplication(shard int, term uint64, source ProposalSource, maxDelay time.Duration) {
 	s := n.shards[shard]
-	n.postFunction(func() {
+	request := event{run: func() {
 		if l := s.leadership; l != nil && l.term == term {
-			l.queued.source, l.queued.isUrgent = source, l.queued.isUrgent || isUrgent
+			if l.queued.source = source; maxDelay != UntilFlush {
+				l.queued.markUrgent(n.now + maxDelay)
+			}
 			s.markPending()
 		}
-	})
+	}}
+	if maxDelay != UntilFlush {
+		n.runInline(request)
+	} else {
+		n.postBeforeFlush(request)
+	}
 }
 
 // takeEntries moves the source's entries to the queue, or ends the term if they are too large.
@@ -64,10 +87,12 @@ func (s *shard) requestRoundIfNeeded() {
 	if l == nil {
 		return
 	}
-	hasUnsentEntries := s.log.getLastIndex() > l.watch.lastIndex
 	switch {
-	case hasUnsentEntries || l.queued.isUrgent && s.hasWaitingProposals():
-		l.queued.isUrgent, s.node.round.isRequested = true, true
+	case s.log.getLastIndex() > l.watch.lastIndex:
+		l.queued.markUrgent(s.node.now)
+		s.node.round.request(s.node.now)
+	case l.queued.isUrgent && s.hasWaitingProposals():
+		s.node.round.request(l.queued.dueTime)
 	case s.hasWaitingProposals():
 		s.node.requestFlush()
 	}

@@ -54,7 +54,7 @@ func (s *shard) commitAsFollower(index, term uint64) {
 // memory only. A voter that acknowledges nothing keeps the quorum from
 // shrinking in between.
 func (s *shard) resetProgress(id uint64) {
-	member := findMember(s.membership, s.node.peers[id].name)
+	member := s.membership.FindMember(s.node.peers[id].name)
 	if member == nil {
 		return
 	}

@@ -8,13 +8,16 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"lengthwise/internal/cluster/recovery"
 )
 
 // readRound is one ReadIndex request, shared by the calls that preceded it.
 type readRound struct {
 	done    chan struct{}
 	context []byte
-	index   uint64
+	// commit is the read index, with the term in which it was confirmed.
+	commit recovery.Position
 }
 
 type readState struct {
@@ -78,12 +81,12 @@ func (s *shard) confirmReads(answers []raft.ReadState) {
 	r := &s.reads
 	for _, answer := range answers {
 		if r.requested != nil && bytes.Equal(answer.RequestCtx, r.requested.context) {
-			r.requested.index = answer.Index
+			r.requested.commit = recovery.Position{Term: s.log.term, Index: answer.Index}
 			r.confirmed, r.requested = append(r.confirmed, r.requested), nil
 			s.requestReadIndex()
 		}
 	}
-	for len(r.confirmed) > 0 && r.confirmed[0].index <= s.dispatchedIndex {
+	for len(r.confirmed) > 0 && s.log.coversCommit(s.dispatchedIndex, r.confirmed[0].commit) {
 		round := r.confirmed[0]
 		r.confirmed = r.confirmed[1:]
 		if round == s.freshness.catchUpRound {

@@ -3,45 +3,88 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"lengthwise/internal/cluster/recovery"
 	"lengthwise/internal/cluster/replication/schema"
 	"lengthwise/internal/cluster/transport"
 )
 
-// This file implements the recovery rule. An old copy of a disk looks like a
-// normal restart, so every start assumes that votes and entries were forgotten.
-// Any majority that this replica was part of includes one of any N-quorum+1
-// peers, so their reports bound what it can have promised. See
-// journal/recovery-rule.md.
+// This file exchanges the reports of the recovery rule, and applies the decisions of the package recovery.
+
+func (n *Node) buildRecoveryOptions(replay *logReplay, marker recovery.Marker) recovery.Options {
+	options := recovery.Options{
+		ShardCount: n.options.ShardCount, Incarnation: n.incarnation, Marker: marker,
+		AssumeIntactLog: n.options.AssumeIntactLog,
+		LogEnd: recovery.LogEnd{
+			Incarnation: replay.replica.GetIncarnation(), Sequence: replay.lastSequence,
+			ContinuedIncarnation: replay.replica.GetContinuedIncarnation(),
+		},
+	}
+	if token := replay.replica.GetRestartToken(); token != nil && len(n.options.ForceMembers) == 0 {
+		options.Token = recovery.Token{
+			Value: token.Value, Holders: token.Holders, Age: n.openTime.Sub(time.Unix(0, token.StopTime)),
+		}
+	}
+	return options
+}
 
 func (n *Node) isRecovering() bool {
 	return slices.ContainsFunc(n.shards, func(s *shard) bool { return s.published.recovering.Load() })
 }
 
-func (n *Node) pollPeer(p *peer) {
+// isRecoverySynced reports whether the log on disk has everything that this replica has promised in any run.
+func (n *Node) isRecoverySynced() bool {
+	return !n.recovery.IsRecovering() && n.syncedSequence >= n.restart.recoveredSequence
+}
+
+func (n *Node) sendPoll(p *peer, restartToken uint64) {
+	n.sendControlMessage(p, transport.KindRecoveryPoll, transport.MustMarshal(&schema.Poll{
+		RestartToken: restartToken, LineageId: n.recovery.GetLineageID(), IsRecovered: n.isRecoverySynced(),
+	}))
+}
+
+func (n *Node) pollIfRecovering(p *peer) {
 	if n.isRecovering() {
-		n.sendControlMessage(p, kindPoll, nil)
+		n.sendPoll(p, 0)
 	}
 }
 
-func (n *Node) answerPoll(p *peer, body []byte) {
-	if n.isAdoptionUnsynced() {
-		return
+// announceLineage polls p unless its latest report shows that it would confirm this run's sync marker.
+func (n *Node) announceLineage(p *peer) {
+	if p.isReachable() && p.report.GetLineageId() != n.recovery.GetLineageID() && n.isRecoverySynced() {
+		n.sendPoll(p, 0)
 	}
-	n.notePoll(p, body)
+}
+
+func (n *Node) announceLineageToAll() {
+	for _, p := range n.peers {
+		n.announceLineage(p)
+	}
+}
+
+func (n *Node) answerPoll(p *peer, body []byte) error {
+	poll := &schema.Poll{}
+	if err := poll.UnmarshalVT(body); err != nil || n.isAdoptionUnsynced() {
+		return err
+	}
+	n.recovery.RecordLineage(p.id, poll.LineageId, poll.IsRecovered && p.confirmed)
+	if poll.RestartToken != 0 && p.confirmed {
+		n.recovery.HoldToken(p.id, poll.RestartToken)
+	}
 	report := n.buildReport()
-	report.RestartToken = p.token.getConfirmedValue()
-	n.sendControlMessage(p, kindReport, transport.MustMarshal(report))
+	report.RestartToken, report.LineageId = n.recovery.ConfirmToken(p.id), n.recovery.ConfirmLineage(p.id)
+	n.sendControlMessage(p, transport.KindRecoveryReport, transport.MustMarshal(report))
+	return nil
 }
 
 func (n *Node) buildReport() *schema.Report {
 	report := &schema.Report{
 		Identity: n.identity, Membership: cmp.Or(n.newestMembership.Load(), n.configured),
 		HasDiscardedData: n.options.HasDiscardedData, ForcedMembers: n.options.ForceMembers, IsForcePending: n.force.isPending,
-		HasCopiedFiles: n.hasCopiedFiles,
-		RecoveryNumber: n.recoveryNumbers.reported, HighestRecoveryNumbers: n.recoveryNumbers.highest,
+		RequestsFounding: n.requestsFounding(),
 	}
 	for _, s := range n.shards {
 		report.Shards = append(report.Shards, s.buildReport())
@@ -55,7 +98,7 @@ func (s *shard) buildReport() *schema.ShardReport {
 	}
 	last := s.log.getLastPosition()
 	report := &schema.ShardReport{
-		Term: s.log.term, LastTerm: last.term, LastIndex: last.index,
+		Term: s.log.term, LastTerm: last.Term, LastIndex: last.Index,
 		DurableIndex: s.applier.stateMachine.GetDurableIndex(), Initialized: s.log.initialized,
 		Recovering:      s.published.recovering.Load(),
 		CommittedVoters: buildConfState(s.log.getCommittedMembership()).Voters,
@@ -67,8 +110,8 @@ func (s *shard) buildReport() *schema.ShardReport {
 	return report
 }
 
-func getReportedPosition(report *schema.ShardReport) position {
-	return position{report.LastTerm, report.LastIndex}
+func getReportedPosition(report *schema.ShardReport) recovery.Position {
+	return recovery.Position{Term: report.LastTerm, Index: report.LastIndex}
 }
 
 func (n *Node) handleReport(p *peer, body []byte) error {
@@ -76,8 +119,8 @@ func (n *Node) handleReport(p *peer, body []byte) error {
 	if err := report.UnmarshalVT(body); err != nil {
 		return err
 	}
-	if err := n.checkCompatible(report); err != nil {
-		return err
+	if p.refusal = n.checkCompatible(report); p.refusal != nil {
+		return p.refusal
 	}
 	if n.identity == nil && report.IsForcePending {
 		return nil // The sender's identity is about to be replaced.
@@ -86,9 +129,8 @@ func (n *Node) handleReport(p *peer, body []byte) error {
 	if report.Identity != nil {
 		n.noteMembership(report.Membership)
 		if n.identity == nil {
-			n.adoptIdentity(report.Identity)
+			n.adoptIdentity(report)
 		}
-		n.mergeRecoveryNumbers(p, report)
 	}
 	n.advanceRecovery()
 	return nil
@@ -114,40 +156,22 @@ func (n *Node) advanceRecovery() {
 		}
 	}
 	n.updatePeers()
+	n.publishWaitReason()
 }
 
 func (s *shard) advanceRecovery() {
-	best := s.buildReport()
-	term := best.Term
-	for _, p := range s.node.peers {
-		if p.report == nil {
-			continue
-		}
-		report := p.report.Shards[s.number]
-		term = max(term, report.Term)
-		// Of equal logs, one may know that their last membership is committed, and so need no removed voter.
-		// A peer without an identity reports no voters.
-		winsTie := getReportedPosition(best) == getReportedPosition(report) &&
-			len(report.LatestVoters) > 0 && slices.Equal(report.CommittedVoters, report.LatestVoters)
-		if winsTie || getReportedPosition(best).isBehind(getReportedPosition(report)) {
-			best = report
-		}
-	}
-	isForced := s.node.isForceInEffect()
-	isSufficient := s.hasEnoughReports(best) || s.isLogProvenLatest()
-	if isForced {
-		isSufficient = s.node.haveSurvivorsReported()
-	}
-	if !isSufficient {
+	view := s.buildRecoveryView()
+	decision := s.node.recovery.Advance(s.number, view)
+	if s.hasEvidence = decision.IsSufficient; !s.hasEvidence {
 		return
 	}
-	// Every sufficient set of reports gives a valid floor, so the lowest is kept.
-	if floor := getReportedPosition(best); s.raft == nil || floor.isBehind(s.voteFloor) {
-		s.voteFloor = floor
+	if !s.node.restart.hasNamedRun {
+		// Every response of this run waits for this record, and so for a marker that covers the replayed log.
+		s.node.queueReplicaRecord()
 	}
 	if s.raft == nil {
-		s.abstainThroughTerm(term)
-		if isForced {
+		s.abstainThroughTerm(decision.Term)
+		if view.IsForced {
 			s.forceMembership()
 		}
 		s.startRaft()
@@ -164,15 +188,18 @@ func (s *shard) abstainThroughTerm(term uint64) {
 	}
 }
 
-// checkRecovered ends the recovery once Raft's own vote rule implies the floor.
 func (s *shard) checkRecovered() {
-	if !s.published.recovering.Load() || s.log.getLastPosition().isBehind(s.voteFloor) {
+	if !s.node.recovery.RecordPosition(s.number, s.log.getLastPosition()) {
 		return
 	}
-	s.voteFloor = position{}
 	s.published.recovering.Store(false)
 	if !s.log.initialized {
 		s.log.initialized = true
 		s.queueShardRecord()
+	}
+	if n := s.node; !n.recovery.IsRecovering() {
+		n.restart.recoveredSequence = n.lastSequence
+		n.waitReason.Store(nil)
+		n.postFunction(n.announceLineageToAll) // The records may be synced already.
 	}
 }

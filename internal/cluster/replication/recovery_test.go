@@ -156,17 +156,22 @@ func TestInterruptedFoundingCompletes(t *testing.T) {
 	}
 }
 
+// The running replicas cannot distinguish this history from that of TestTwoOldDisksKeepCommittedEntries.
 func TestPowerLossRecoversWithoutOneOfFiveReplicas(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 5, shardCount: 5}, func(c *testCluster) {
-		crashReplicas(c.replicas...)
+		cutPower(c.replicas...)
 		startReplicas(c.replicas[1:]...)
-		c.requireWithin("recovery", c.requireProgress(c.replicas[1:]...), partialPollDelay+time.Second)
+		c.requireWaitFor(c.replicas[0], c.replicas[1:]...)
+		startTime := time.Now()
+		c.releaseReplicas(c.replicas[1:]...)
+		c.requireProgress(c.replicas[1:]...)
+		c.requireWithin("recovery", time.Since(startTime), time.Second)
 	})
 }
 
 func TestAssumeIntactLogRestartsBareMajority(t *testing.T) {
 	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 3}, func(c *testCluster) {
-		crashReplicas(c.replicas...)
+		cutPower(c.replicas...)
 		c.options.AssumeIntactLog = true
 		startReplicas(c.replicas[1:]...)
 		c.requireProgress(c.replicas[1:]...)

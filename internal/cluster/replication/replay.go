@@ -16,21 +16,27 @@ type logReplay struct {
 	logs           map[uint64]*shardLog
 	lastSequence   uint64
 	clusterVersion uint64
-	retention      retention
+	// supportedVersion is the highest format of a record.
+	supportedVersion uint64
+	retention        retention
 }
 
 // openLog wraps ErrCorrupt only if records or state are missing or fail their checksums.
 // A record that is intact but not understood must not cause the data to be discarded.
 func openLog(options Options) (*wal.Log, *logReplay, error) {
 	replay := &logReplay{
-		logs:      make(map[uint64]*shardLog),
-		retention: retention{maxAge: options.LogRetention, maxBytes: options.LogRetentionBytes},
+		supportedVersion: uint64(options.Transport.GetSupportedVersion()),
+		logs:             make(map[uint64]*shardLog),
+		retention:        retention{maxAge: options.LogRetention, maxBytes: options.LogRetentionBytes},
 	}
 	disk, err := wal.Open(options.FS, options.Directory, options.Logger, replay.replayRecord)
 	if err != nil {
 		return nil, nil, err
 	}
 	err = replay.checkConsistency(options)
+	if err == nil && replay.replica != nil {
+		err = checkPartition(options, replay.getLog(0).getLatestMembership())
+	}
 	if err == nil {
 		err = validateForcedMembers(options, replay)
 	}
@@ -60,7 +66,7 @@ func (r *logReplay) replayRecord(sequence uint64, value []byte) error {
 	r.lastSequence = sequence
 	r.retention.addRecord(sequence, len(value), 0)
 	input := decoder{remaining: value}
-	version := input.readVersion()
+	version := input.readVersion(r.supportedVersion)
 	r.clusterVersion = max(r.clusterVersion, version)
 	switch recordType := input.readInteger(); recordType {
 	case recordEntry:

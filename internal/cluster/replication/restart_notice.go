@@ -10,7 +10,7 @@ import (
 // A leader or a candidate that misses a peer's restart must stop counting what that peer sent before. Expiry does that
 // only while its clock runs, and a suspended machine's does not. But every majority includes a witness of the peer's
 // recovery, and a witness announces the new incarnation ahead of all its later votes and acknowledgements.
-// See journal/bug-stopped-clock.md.
+// See journal/bugs/stopped-clock.md.
 
 // noticeState is the part of a peer's state for restart notices.
 type noticeState struct {
@@ -45,11 +45,11 @@ func (n *Node) sendPayload(p *peer, kind transport.Kind, payload []byte) bool {
 				notice = appendIntegers(notice, other.id, other.received.incarnation)
 			}
 		}
-		if !n.options.Transport.SendDeferred(p.name, kindRestartNotice, notice) {
+		if !n.options.Transport.SendDeferred(p.name, transport.KindRestartNotice, notice) {
 			return false
 		}
 	}
-	return n.options.Transport.Send(p.name, kind, payload)
+	return n.options.Transport.SendCopy(p.name, kind, payload)
 }
 
 // handleRestartNotice cannot order incarnations. If the announced one is the older, the peer soon proves to be running.

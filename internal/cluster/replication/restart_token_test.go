@@ -7,8 +7,14 @@ import (
 	"lengthwise/internal/testing/testutil"
 )
 
-// stopReplica stops r in order, and leaves it the disk that a power loss after the exit would.
+// stopReplica stops r in order, and leaves it what a power loss after the exit would.
 func stopReplica(r *testReplica) {
+	stopProcess(r)
+	cutPower(r)
+}
+
+// stopProcess stops r in order, on a machine that keeps running.
+func stopProcess(r *testReplica) {
 	if r.node != nil {
 		r.node.PrepareRestart(r.cluster.createContext(time.Second))
 		testutil.RequireNoError(r.cluster.t, r.node.Close())

@@ -36,6 +36,34 @@ func TestBusyLeaderSendsOneRoundPerRoundTripToAQuorumAndOneSpare(t *testing.T) {
 	})
 }
 
+// One of five replicas leads, and proposes two urgent entries per millisecond.
+func TestRoundsOfASmallClusterOverlapOnSlowLinks(t *testing.T) {
+	const linkDelay, roundInterval = 5 * time.Millisecond, 3 * intervalPerFollower
+	runWithIdleCluster(t, 5, func(c *testCluster, leader *testReplica) {
+		c.network.SetLatency(linkDelay, 0)
+		propose := func(duration time.Duration) (proposalCount int) {
+			for ; duration > 0; duration -= time.Millisecond / 2 {
+				leader.proposeIfLeader(0, Delivery{IsUrgent: true})
+				time.Sleep(time.Millisecond / 2)
+				proposalCount++
+			}
+			return proposalCount
+		}
+		initialIndex := leader.getAppliedIndex()
+		proposalCount := propose(200 * time.Millisecond)
+		initialSyncCount := leader.node.GetStatus().SyncCount
+		for range 20 {
+			expected := initialIndex + proposalCount
+			proposalCount += propose(2*linkDelay + roundInterval + time.Millisecond/2)
+			testutil.ExpectInRange(t, "applied index", expected, initialIndex+proposalCount, leader.getAppliedIndex())
+		}
+		// A flush can add a round.
+		const duration = 20 * (2*linkDelay + roundInterval + time.Millisecond/2)
+		maxCount := uint64(duration/roundInterval + duration/flushInterval)
+		testutil.ExpectInRange(t, "syncs", 1, maxCount, leader.node.GetStatus().SyncCount-initialSyncCount)
+	})
+}
+
 func TestSecondUrgentEntryOfAnIdleLeaderDoesNotWaitForTheFirst(t *testing.T) {
 	runWithIdleCluster(t, 3, func(c *testCluster, leader *testReplica) {
 		leader.proposeIfLeader(0, Delivery{IsUrgent: true})
@@ -44,6 +72,32 @@ func TestSecondUrgentEntryOfAnIdleLeaderDoesNotWaitForTheFirst(t *testing.T) {
 		leader.proposeIfLeader(0, Delivery{IsUrgent: true})
 		time.Sleep(2*networkDelay + networkDelay/10)
 		testutil.ExpectEqual(t, "applied index", expected, leader.getAppliedIndex())
+	})
+}
+
+func TestEntryWithADelayJoinsTheNextRoundOrStartsItsOwn(t *testing.T) {
+	const maxDelay, commitTime = 8 * time.Millisecond, 2*networkDelay + networkDelay/10
+	runWithCluster(t, clusterOptions{replicaCount: 3, shardCount: 2}, func(c *testCluster) {
+		c.network.SetLatency(networkDelay, 0)
+		leader := c.replicas[0]
+		for _, r := range c.replicas[1:] {
+			r.node.SetLeadershipEligible(false)
+		}
+		c.waitUntil("one replica leads all shards", func() bool { return leader.countLedShards() == 2 })
+		c.pauseClients()
+		for _, roundDelay := range []time.Duration{maxDelay / 4, maxDelay} {
+			// The next flush is due after both delays.
+			time.Sleep(time.Until(time.Now().Truncate(heartbeatInterval).Add(heartbeatInterval + 2*flushInterval)))
+			initialLength := c.histories[0].getLength()
+			leader.proposeIfLeader(0, Delivery{IsUrgent: true, MaxDelay: maxDelay})
+			if time.Sleep(roundDelay); roundDelay < maxDelay {
+				leader.proposeIfLeader(1, Delivery{IsUrgent: true})
+			}
+			time.Sleep(networkDelay)
+			testutil.ExpectEqual(t, "committed entries during the round", initialLength, c.histories[0].getLength())
+			time.Sleep(commitTime - networkDelay)
+			testutil.ExpectEqual(t, "committed entries after it", initialLength+1, c.histories[0].getLength())
+		}
 	})
 }
 

@@ -37,8 +37,8 @@ type shard struct {
 
 	// raft is nil until enough peers have reported their log positions.
 	raft *raft.RawNode
-	// voteFloor is the most advanced reported position.
-	voteFloor position
+	// hasEvidence is true if the latest reports were sufficient for the recovery.
+	hasEvidence bool
 	// membership is the configuration that raft uses, and voters its voters in
 	// order of preference for leadership.
 	membership *schema.Membership
@@ -146,7 +146,7 @@ func (s *shard) receiveMessage(p *peer, message *raftpb.Message) {
 			}
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !(position{message.GetLogTerm(), message.GetIndex()}).isBehind(s.voteFloor) {
+		if s.node.recovery.MayVoteFor(s.number, getCandidatePosition(message)) {
 			if message.GetType() == raftpb.MsgPreVote {
 				s.yieldToCandidate(p, message)
 			}

@@ -8,19 +8,12 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"lengthwise/internal/cluster/recovery"
 	"lengthwise/internal/cluster/replication/schema"
 )
 
 // MaxProposalBytes is the size limit of one proposal.
 const MaxProposalBytes = 60 << 20
-
-// position identifies a log entry.
-type position struct{ term, index uint64 }
-
-// isBehind is Raft's comparison of two logs by their last entries.
-func (p position) isBehind(other position) bool {
-	return p.term < other.term || p.term == other.term && p.index < other.index
-}
 
 // entryLocation describes one retained entry. It has no pointers, so that the
 // garbage collector skips the index.
@@ -50,8 +43,8 @@ type shardLog struct {
 
 func (l *shardLog) getLastIndex() uint64 { return l.base.Index + uint64(len(l.locations)) }
 
-func (l *shardLog) getLastPosition() position {
-	return position{l.getTerm(l.getLastIndex()), l.getLastIndex()}
+func (l *shardLog) getLastPosition() recovery.Position {
+	return recovery.Position{Term: l.getTerm(l.getLastIndex()), Index: l.getLastIndex()}
 }
 
 func (l *shardLog) getLocation(index uint64) entryLocation { return l.locations[index-l.base.Index-1] }
@@ -60,6 +53,12 @@ func (l *shardLog) getLocation(index uint64) entryLocation { return l.locations[
 func (l *shardLog) getTerm(index uint64) uint64 {
 	term, _ := l.Term(index)
 	return term
+}
+
+// coversCommit reports whether the entries up to index include all that remain of those that were committed up to
+// commit.Index in commit.Term. An entry of a later term has a higher index too, unless every copy of those was lost.
+func (l *shardLog) coversCommit(index uint64, commit recovery.Position) bool {
+	return index >= commit.Index || l.getTerm(index) > commit.Term
 }
 
 // getMembership returns the membership in effect after the entry at index.

@@ -92,7 +92,7 @@ func (s *shard) sendSnapshot(ctx context.Context, recipient string, term uint64)
 	}); err != nil {
 		return err
 	}
-	connection, err := n.options.Transport.OpenStream(ctx, recipient, kindSnapshot)
+	connection, err := n.options.Transport.OpenStream(ctx, recipient, transport.KindSnapshot)
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,15 @@
 package replication
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // Delivery says who waits for an entry.
 type Delivery struct {
 	IsUrgent bool
+	// MaxDelay applies to an urgent entry.
+	MaxDelay time.Duration
 	Readers  []string
 }
 
@@ -13,15 +18,16 @@ type testSource struct {
 	mutex   sync.Mutex
 	entries [][]byte
 	readers []string
-	// isRequested and isUrgent describe the requests since the last TakeEntries.
-	isRequested, isUrgent bool
+	// isRequested and maxDelay describe the requests since the last TakeEntries.
+	isRequested bool
+	maxDelay    time.Duration
 }
 
 func (s *testSource) TakeEntries() (entries [][]byte, readers []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entries, readers = s.entries, s.readers
-	s.entries, s.readers, s.isRequested, s.isUrgent = nil, nil, false, false
+	s.entries, s.readers, s.isRequested = nil, nil, false
 	return entries, readers
 }
 
@@ -32,14 +38,20 @@ func (sources *testSources) proposeEntry(node *Node, shard int, term uint64, dat
 	stored, _ := sources.sources.LoadOrStore([2]uint64{uint64(shard), term}, &testSource{})
 	s := stored.(*testSource)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.entries = append(s.entries, data)
 	if delivery.IsUrgent {
 		s.readers = append(s.readers, delivery.Readers...)
 	}
-	if !s.isRequested || delivery.IsUrgent && !s.isUrgent {
-		s.isRequested, s.isUrgent = true, delivery.IsUrgent
-		node.RequestReplication(shard, term, s, delivery.IsUrgent)
+	maxDelay := UntilFlush
+	if delivery.IsUrgent {
+		maxDelay = delivery.MaxDelay
+	}
+	needsRequest := !s.isRequested || maxDelay < s.maxDelay
+	if needsRequest {
+		s.isRequested, s.maxDelay = true, maxDelay
+	}
+	if s.mutex.Unlock(); needsRequest {
+		node.RequestReplication(shard, term, s, maxDelay)
 	}
 }
 

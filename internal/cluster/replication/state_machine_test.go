@@ -70,6 +70,8 @@ type testStateMachine struct {
 	entries      []testEntry
 	durableIndex uint64
 	lastProposal testEntry // Term is 0 unless the replica leads
+	// proposalMutex orders the proposals. They can run the event loop, which needs mutex.
+	proposalMutex sync.Mutex
 }
 
 func (m *testStateMachine) Apply(index, term uint64, data []byte) error {

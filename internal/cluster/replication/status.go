@@ -55,7 +55,7 @@ func (n *Node) GetStatus() Status {
 	}
 	if clusterID := n.clusterID.Load(); clusterID != 0 {
 		status.ClusterID = fmt.Sprintf("%016x", clusterID)
-		status.FoundingClusterID = fmt.Sprintf("%016x", n.foundingClusterID.Load())
+		status.FoundingClusterID, _, _ = n.GetFounding()
 	}
 	for number, s := range n.shards {
 		leader, term := n.GetLeader(number)

@@ -4,9 +4,9 @@ import "slices"
 
 // LogState is what a peer must know of this replica's log to rely on it.
 type LogState struct {
-	// IsInitialized is true if the log of every shard has caught up since the disk was last empty. Such a replica has
-	// every entry that it acknowledged, unless its disk is an old copy.
-	IsInitialized bool
+	// IsRecovered is true if the synced log has every entry that the replica has acknowledged in any run.
+	// Until then its disk may be empty, or an old copy that looks like a normal restart.
+	IsRecovered bool
 	// Revision orders the committed memberships.
 	Revision uint64
 	// VoterSets has the distinct sets of voters in all shards' committed and latest memberships. A removed replica
@@ -16,13 +16,12 @@ type LogState struct {
 
 // GetLogState returns the zero value if the node is closed.
 func (n *Node) GetLogState() LogState {
-	state := LogState{IsInitialized: true}
+	var state LogState
 	err := n.callOnLoop(func() error {
-		state.Revision = n.members.Load().Revision
+		state.Revision, state.IsRecovered = n.members.Load().Revision, n.isRecoverySynced()
 		for _, s := range n.shards {
-			state.IsInitialized = state.IsInitialized && s.log.initialized
 			state.VoterSets = append(state.VoterSets,
-				listVoterNames(s.log.getCommittedMembership()), listVoterNames(s.log.getLatestMembership()))
+				s.log.getCommittedMembership().ListVoterNames(), s.log.getLatestMembership().ListVoterNames())
 		}
 		return nil
 	})

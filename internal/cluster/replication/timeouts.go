@@ -3,6 +3,8 @@ package replication
 import (
 	"math"
 	"time"
+
+	"lengthwise/internal/cluster/recovery"
 )
 
 // Points in time are durations since Open on the monotonic clock.
@@ -25,9 +27,8 @@ const (
 	// acknowledgementLifetime bounds how long a vote or an acknowledgement
 	// counts after its sender was last known to be running.
 	acknowledgementLifetime = 1500 * time.Millisecond
-	// partialPollDelay exceeds acknowledgementLifetime, so that a peer that
-	// misses a poll no longer counts anything sent before the restart.
-	partialPollDelay = 2 * time.Second
+	// partialPollDelay must exceed acknowledgementLifetime.
+	partialPollDelay = recovery.PartialPollDelay
 	// firstReportTimeout covers the handshakes and the first poll of a running peer on the slowest supported link.
 	firstReportTimeout = 7 * time.Second
 

@@ -34,6 +34,9 @@ func (s *shard) updateLogHolds() map[uint64]*logHold {
 
 // truncateLog deletes expired records that no state machine needs for a restart.
 func (n *Node) truncateLog() {
+	if n.recovery.IsLogOutdated() && !n.restart.hasNamedRun {
+		return // A write would replace the sync marker, which alone tells the next run that the log is an old copy.
+	}
 	requiredSequence, factor, agingTime := n.syncedSequence+1, int64(1), n.now
 	for _, s := range n.shards {
 		if index := s.getTruncationLimit(); index < s.log.getLastIndex() {

@@ -11,23 +11,13 @@ import (
 	"lengthwise/internal/cluster/transport"
 )
 
-// formatVersion is the first byte of the log records that have not changed since cluster version 1.
-const formatVersion = 1
+// formatVersion is the first byte of every log record but the replica's, which has the cluster version.
+const formatVersion = transport.MinVersion
 
-const (
-	kindBatch            transport.Kind = 1 // envelope, then Raft messages
-	kindPoll             transport.Kind = 2 // envelope only
-	kindReport           transport.Kind = 3 // envelope, then schema.Report
-	kindMembershipChange transport.Kind = 4 // envelope, then schema.MembershipChange
-	kindSnapshot         transport.Kind = 5 // stream
-	kindRestartNotice    transport.Kind = 6 // pairs of a Raft ID and an incarnation; earlier releases drop it
-)
-
-// Message types beyond Raft's. The first release ignores those that it does not know.
+// Message types beyond Raft's.
 const (
 	// messageCommitNotice carries a leader's commit index and has no response. The recipient has a reader up to Index.
 	messageCommitNotice raftpb.MessageType = 100
-	// Types 101 and 102 are reserved: release f307751 sends them, and works without an answer.
 	// messageCandidacyLost says that the sender cannot win the election, because its log is behind.
 	messageCandidacyLost raftpb.MessageType = 103
 )
@@ -43,10 +33,9 @@ const (
 	flagSlow                        // placement.Report.IsSlow, or without flagEligible, IsFallback
 	flagReadyForRemoval             // the sender's removal would end no reply
 	flagHolding                     // the sender has shed a shard because it was slow, and takes none
-	flagPaced                       // sent only by release f307751, in place of flagUrgent
 )
 
-// The higher bits of envelope.flags hold numbers, which are 0 from the first release.
+// The higher bits of envelope.flags hold numbers.
 const (
 	supportedVersionShift = 8  // transport.LatestVersion
 	latencyShift          = 16 // placement.Report.Latency
@@ -162,16 +151,19 @@ func (d *decoder) readBytes() []byte {
 	return value
 }
 
-func (d *decoder) readVersion() uint64 {
+func (d *decoder) readVersion(supportedVersion uint64) uint64 {
 	version := d.readInteger()
-	if version < 1 || version > transport.LatestVersion {
-		d.setError(fmt.Errorf("%w: format_version=%d, expected 1 to %d", ErrIncompatible, version, transport.LatestVersion))
+	if version < 1 || version > supportedVersion {
+		d.setError(fmt.Errorf("%w: format_version=%d, expected 1 to %d", ErrIncompatible, version, supportedVersion))
 	}
 	return version
 }
 
-func (d *decoder) readEnvelope() envelope {
-	return envelope{d.readVersion(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()}
+func (d *decoder) readEnvelope(supportedVersion uint64) envelope {
+	return envelope{
+		d.readVersion(supportedVersion), d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger(),
+		d.readInteger(), d.readInteger(),
+	}
 }
 
 // readEntry allocates the entry and the targets of its pointer fields together.

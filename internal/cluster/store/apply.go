@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"math/bits"
 
@@ -25,7 +24,7 @@ func (shard *Shard) Apply(index, term uint64, data []byte) error {
 	if entry.Sequence != 0 {
 		shard.store.options.OnApply(shard.index, term, entry.Sequence)
 	}
-	shard.deliverUpdates()
+	shard.pendingUpdates.deliver()
 	return nil
 }
 
@@ -51,7 +50,7 @@ func (shard *Shard) applyEntry(applied position, entry *request.Entry) error {
 }
 
 func (shard *Shard) applyRecord(entry *request.Entry, record *request.Record) error {
-	switch operation := record.Operation.(type) {
+	switch operation := record.ConvertFormat4().Operation.(type) {
 	case *request.Record_Accept:
 		return shard.applyAccept(entry, operation.Accept)
 	case *request.Record_Start:
@@ -65,18 +64,57 @@ func (shard *Shard) applyRecord(entry *request.Entry, record *request.Record) er
 		})
 	case *request.Record_Stop:
 		shard.updateLive(operation.Stop.Serial, func(state *requestState) bool { return state.view.ApplyStop(entry, operation.Stop) })
+	case *request.Record_Claim:
+		shard.updateLive(operation.Claim.Serial, func(state *requestState) bool {
+			return state.view.ApplyClaim(operation.Claim)
+		})
+	case *request.Record_Poll:
+		shard.updateLive(operation.Poll.Serial, func(state *requestState) bool { return state.view.ApplyPoll(entry) })
+	case *request.Record_Cancellation:
+		shard.updateLive(shard.findSerial(operation.Cancellation.Id), func(state *requestState) bool {
+			return state.view.ApplyCancellation(operation.Cancellation)
+		})
+	case *request.Record_Unread:
+		shard.updateLive(shard.findSerial(operation.Unread.Id), func(state *requestState) bool {
+			return state.view.ApplyUnread(operation.Unread)
+		})
+	case *request.Record_Restart:
+		shard.updateLive(operation.Restart.Serial, func(state *requestState) bool {
+			state.visibleCopy = nil
+			return state.view.ApplyRestart(operation.Restart)
+		})
 	case *request.Record_Finish:
 		shard.updateLive(operation.Finish.Serial, func(state *requestState) bool { return shard.applyFinish(entry, operation.Finish, state) })
 	case *request.Record_Delete:
 		shard.applyDelete(operation.Delete)
+	case *request.Record_Outage:
+		shard.applyOutage(operation.Outage)
+	case *request.Record_ClientAddress:
+		shard.applyClientAddress(operation.ClientAddress)
 	case *request.Record_Settings:
 		if operation.Settings.Version == shard.settings.GetVersion()+1 {
 			shard.settings = operation.Settings
 		}
+	case *request.Record_CatalogChange:
+		return shard.applyCatalogChange(operation.CatalogChange)
+	case *request.Record_ClaimKey:
+		return shard.applyClaimKey(operation.ClaimKey)
+	case *request.Record_WriteObjects:
+		shard.applyObjectTransaction(operation.WriteObjects)
+	case *request.Record_SealKeys:
+		shard.mergeKeyLayout(operation.SealKeys.Layout)
 	default:
 		return fmt.Errorf("record of unknown type in proposal %d: this release is older than the leader's", entry.Sequence)
 	}
 	return nil
+}
+
+// findSerial returns 0, which no request has, unless the request is in memory.
+func (shard *Shard) findSerial(id []byte) uint64 {
+	if state := shard.requests[request.ID(id)]; state != nil {
+		return state.view.Serial
+	}
+	return 0
 }
 
 // updateLive runs transition on the live request with the given serial, if there is one, and publishes a change.
@@ -87,13 +125,15 @@ func (shard *Shard) updateLive(serial uint64, transition func(*requestState) boo
 	}
 	state.mutex.Lock()
 	shard.flushBuffer(state)
-	if transition(state) {
-		state.isDirty = true
+	if previous := state.view.Summary; transition(state) {
+		if state.isDirty = true; state.view.Summary != previous {
+			shard.store.load.update(state)
+		}
 		for _, subscriber := range state.subscribers {
-			if subscriber.inlineReader.Load() == nil {
+			if subscriber.inlineReader == nil {
 				subscriber.signalUpdate()
 			} else if !subscriber.isUpdatePending.Swap(true) {
-				shard.pendingUpdates = append(shard.pendingUpdates, subscriber)
+				shard.pendingUpdates.add(subscriber, state.view.Summary != previous)
 			}
 		}
 	}
@@ -104,8 +144,13 @@ func (shard *Shard) applyAccept(entry *request.Entry, record *request.Accept) er
 	if state := shard.requests[request.ID(record.Id)]; state != nil && state.expiryClock == 0 {
 		return nil
 	}
-	if isKnown, err := shard.isKeyKnown(record); isKnown || err != nil {
-		return err
+	if len(record.KeyDigest) > 0 {
+		if isAdmitted, err := shard.admitKey(record.KeyDigest, record.Route, record.KeyLookupIndex); !isAdmitted {
+			return err
+		}
+	}
+	if shard.keySeal.layout.IsLeaving(request.ID(record.Id).Partition()) {
+		return nil
 	}
 	shard.lastSerial++
 	state := &requestState{
@@ -115,25 +160,9 @@ func (shard *Shard) applyAccept(entry *request.Entry, record *request.Accept) er
 		state.keptBody = record.Spec.Body
 	}
 	shard.addLive(state)
+	shard.store.load.update(state)
 	shard.store.options.OnProgress(Progress{Summary: state.view.Summary})
 	return nil
-}
-
-// isKeyKnown reads the database only if the leader's lookup is older than the keys in memory. That happens
-// for a few entries after a restart or a snapshot, and for every entry of a log in format 1.
-func (shard *Shard) isKeyKnown(accept *request.Accept) (bool, error) {
-	if len(accept.KeyDigest) == 0 {
-		return false, nil
-	}
-	digest := request.KeyDigest(accept.KeyDigest)
-	record := cmp.Or(shard.keys[digest], shard.writtenKeys[digest])
-	if record == nil && accept.KeyLookupIndex < shard.evictedKeyIndex {
-		var err error
-		if record, err = shard.store.readKey(shard.space, digest); err != nil {
-			return false, err
-		}
-	}
-	return record != nil && !hasExpired(record.ExpiryClock, shard.clock), nil
 }
 
 // applyOutputs works on groups of fragments, so that the cache misses of a group's buffers overlap.
@@ -146,14 +175,14 @@ func (shard *Shard) applyOutputs(entry *request.Entry, outputs *request.Outputs)
 		}
 		shard.buffers.prefetch(group[:count])
 		for index := range count {
-			if !shard.buffers.tryAppend(&group[index]) {
+			if !shard.buffers.tryAppend(&group[index], entry.WallTime) {
 				shard.applyUnbuffered(entry, group[index])
 			}
 		}
 	}
 }
 
-// applyUnbuffered applies fragment, and buffers the attempt's following ones unless they are large or have a subscriber.
+// applyUnbuffered applies fragment, and buffers the attempt's following ones unless they are large or awaited.
 func (shard *Shard) applyUnbuffered(entry *request.Entry, fragment request.Fragment) {
 	if shard.buffers.isFull() {
 		shard.flushAllBuffers()
@@ -161,7 +190,8 @@ func (shard *Shard) applyUnbuffered(entry *request.Entry, fragment request.Fragm
 	shard.updateLive(fragment.Serial, func(state *requestState) bool {
 		isApplied := shard.applyFragment(entry, fragment, state)
 		if isApplied && len(state.subscribers) == 0 && len(fragment.Events) <= maxBufferedBytes {
-			shard.buffers.open(fragment.Serial, fragment.Attempt)
+			shard.buffers.open(fragment.Serial, fragment.Attempt, entry.WallTime)
+			state.mayBeBuffered = true
 		}
 		return isApplied
 	})
@@ -169,9 +199,13 @@ func (shard *Shard) applyUnbuffered(entry *request.Entry, fragment request.Fragm
 
 // flushBuffer brings state up to date. The caller holds the mutexes of the shard and of state.
 func (shard *Shard) flushBuffer(state *requestState) {
-	// A buffer never holds a request's first output, the only one that needs the entry.
-	if fragment, isOpen := shard.buffers.close(state.view.Serial); isOpen && shard.applyFragment(nil, fragment, state) {
-		state.isDirty = true
+	if !state.mayBeBuffered || state.isReplaced {
+		return
+	}
+	state.mayBeBuffered = false
+	// A buffer never holds a request's first output or one after a silence, the only ones that need the entry.
+	if fragment, outputTime, isOpen := shard.buffers.close(state.view.Serial); isOpen && shard.applyFragment(nil, fragment, state) {
+		state.view.OutputTime, state.isDirty = outputTime, true
 	}
 }
 
@@ -210,17 +244,16 @@ func (shard *Shard) applyFinish(entry *request.Entry, record *request.Finish, st
 	}
 	state.expiryClock = shard.computeExpiry(record.ResultRetention)
 	shard.lastExpiryClock = max(shard.lastExpiryClock, state.expiryClock)
-	delete(shard.live, view.Serial)
-	shard.liveByteCount -= state.byteCount
+	shard.removeLive(state)
 	if chunks := listChunks(view.Spec); len(chunks) > 0 {
 		shard.bodyChunks[request.ID(view.Id)] = chunks
 	} else {
 		delete(shard.bodyChunks, request.ID(view.Id))
 	}
 	if len(view.KeyDigest) > 0 {
-		shard.keys[request.KeyDigest(view.KeyDigest)] = &KeyRecord{
-			Id: view.Id, Fingerprint: view.Spec.Fingerprint, ExpiryClock: shard.computeExpiry(record.KeyRetention),
-		}
+		key := &KeyRecord{Id: view.Id, Fingerprint: view.Spec.Fingerprint, ExpiryClock: shard.computeExpiry(record.KeyRetention)}
+		shard.keys[request.KeyDigest(view.KeyDigest)] = key
+		shard.keySeal.recordExpiry(key.ExpiryClock, view.Serial <= shard.keySeal.lastOldSerial)
 	}
 	shard.store.options.OnProgress(Progress{
 		Summary: view.Summary, FromTokenCount: from, TokenCount: view.TokenCount,

@@ -7,7 +7,7 @@ import (
 	"lengthwise/internal/request"
 )
 
-// ReadKeptBody returns the spec of caller's request with its Body or BodyChunks. It returns the
+// ReadKeptBody returns the spec of caller's request with its Body and BodyChunks. It returns the
 // errors of Subscribe, and request.ErrNotFound if the request does not have Spec.KeepsBody.
 func (shard *Shard) ReadKeptBody(caller string, id request.ID) (*request.Spec, error) {
 	spec, err := shard.loadKeptBody(caller, id)
@@ -29,7 +29,7 @@ func (shard *Shard) loadKeptBody(caller string, id request.ID) (*request.Spec, e
 		return nil, err
 	case !spec.KeepsBody:
 		return nil, request.ErrNotFound
-	case len(body) > 0 || len(spec.BodyChunks) > 0:
+	case len(body) > 0 || len(spec.BodyChunks) > 0 && !spec.IsBodyDelta:
 		return spec.WithBody(body), nil
 	}
 	err = shard.runLoad(reader, id, func() error {
@@ -58,7 +58,7 @@ func (shard *Shard) ListRecentBodies() [][]byte {
 	return slices.Collect(maps.Values(shard.bodyChunks))
 }
 
-// VisitBodies calls visit with the chunk digests of every request that needs some.
+// VisitBodies calls visit with the chunk digests of every request that needs some, and of every object.
 // The argument is valid only during the call.
 func (shard *Shard) VisitBodies(visit func(chunks []byte)) error {
 	reader := shard.getReader()
@@ -66,11 +66,16 @@ func (shard *Shard) VisitBodies(visit func(chunks []byte)) error {
 	for _, chunks := range shard.ListRecentBodies() {
 		visit(chunks)
 	}
-	return shard.runLoad(reader, request.ID{}, func() error {
-		lower, upper := reader.space.buildTableKey(keptBodyTable), reader.space.buildTableKey(keptBodyTable+1)
-		return scanRange(reader.database, lower, upper, func(_, chunks []byte) error {
-			visit(chunks)
-			return nil
-		})
+	for _, object := range shard.ListObjects() {
+		visit(object.Chunks)
+	}
+	return shard.runLoad(reader, request.ID{}, func() error { return reader.visitKeptBodies(visit) })
+}
+
+func (reader requestReader) visitKeptBodies(visit func(chunks []byte)) error {
+	lower, upper := reader.space.buildTableKey(keptBodyTable), reader.space.buildTableKey(keptBodyTable+1)
+	return scanRange(reader.database, lower, upper, func(_, chunks []byte) error {
+		visit(chunks)
+		return nil
 	})
 }

@@ -20,6 +20,8 @@ const (
 // outputBuffer combines consecutive fragments of one attempt.
 type outputBuffer struct {
 	serial uint64
+	// outputTime is request.View.OutputTime, including the buffered fragments.
+	outputTime int64
 	// attempt is 0 while the buffer is closed.
 	attempt uint32
 	// blockOffset is the start of the events in bufferTable.blocks.
@@ -71,25 +73,26 @@ func (table *bufferTable) find(serial uint64) *outputBuffer {
 	}
 }
 
-// tryAppend returns false if fragment's attempt has no open buffer with enough space.
-func (table *bufferTable) tryAppend(fragment *request.Fragment) bool {
+// tryAppend returns false if fragment's attempt has no open buffer with enough space, or if fragment ends a silence.
+func (table *bufferTable) tryAppend(fragment *request.Fragment, wallTime int64) bool {
 	buffer := table.find(fragment.Serial)
 	tokenCount, length := int(buffer.tokenCount)+fragment.TokenCount, int(buffer.length)+len(fragment.Events)
-	if buffer.attempt != fragment.Attempt || fragment.Pinned || tokenCount > math.MaxUint16 || length > maxBufferedBytes {
+	if buffer.attempt != fragment.Attempt || fragment.Pinned || tokenCount > math.MaxUint16 || length > maxBufferedBytes ||
+		length+tokenCount == 0 || request.IsSilence(buffer.outputTime, wallTime) {
 		return false
 	}
 	copy(table.blocks[buffer.blockOffset+uint32(buffer.length):], fragment.Events)
-	buffer.tokenCount, buffer.length = uint16(tokenCount), uint16(length)
+	buffer.tokenCount, buffer.length, buffer.outputTime = uint16(tokenCount), uint16(length), wallTime
 	return true
 }
 
 // open lets the following fragments of the attempt be buffered. Its buffer must be closed, and the table not full.
-func (table *bufferTable) open(serial uint64, attempt uint32) {
+func (table *bufferTable) open(serial uint64, attempt uint32, outputTime int64) {
 	buffer := table.find(serial)
 	if buffer.serial == 0 {
 		table.usedCount++
 	}
-	*buffer = outputBuffer{serial: serial, attempt: attempt, blockOffset: uint32(len(table.blocks))}
+	*buffer = outputBuffer{serial: serial, attempt: attempt, outputTime: outputTime, blockOffset: uint32(len(table.blocks))}
 	if last := len(table.freeOffsets) - 1; last >= 0 {
 		buffer.blockOffset, table.freeOffsets = table.freeOffsets[last], table.freeOffsets[:last]
 	} else {
@@ -99,17 +102,17 @@ func (table *bufferTable) open(serial uint64, attempt uint32) {
 
 // close returns the buffered output of serial as one fragment, valid until the next open.
 // It returns false if serial has no open buffer.
-func (table *bufferTable) close(serial uint64) (request.Fragment, bool) {
+func (table *bufferTable) close(serial uint64) (_ request.Fragment, outputTime int64, isOpen bool) {
 	buffer := table.find(serial)
 	if buffer.attempt == 0 {
-		return request.Fragment{}, false
+		return request.Fragment{}, 0, false
 	}
 	fragment := request.Fragment{
 		Serial: serial, Attempt: buffer.attempt, TokenCount: int(buffer.tokenCount),
 		Events: table.blocks[buffer.blockOffset:][:buffer.length],
 	}
 	buffer.attempt, table.freeOffsets = 0, append(table.freeOffsets, buffer.blockOffset)
-	return fragment, true
+	return fragment, buffer.outputTime, true
 }
 
 // listFilled iterates over the serials of the open buffers that hold output.

@@ -20,8 +20,12 @@ type capture struct {
 	rewrites []rewrite
 	// segment is scratch space.
 	segment Segment
-	// keys holds the key records of finished requests.
+	// keys holds the key records of finished requests, and the claims.
 	keys map[request.KeyDigest]*KeyRecord
+	// catalogRows holds the changed rows of the catalog.
+	catalogRows map[string][]byte
+	// objects holds the changed objects, and nil for a removed one.
+	objects map[request.ID]*request.Object
 }
 
 // requestChange is the next segment of one request.
@@ -48,6 +52,8 @@ func (shard *Shard) writeCheckpoint(writer *writeBatch, copies map[request.ID]*S
 	shard.rewriteRequests(writer, captured)
 	captured.writeRequests(writer)
 	captured.writeKeys(writer)
+	captured.writeCatalogRows(writer)
+	captured.writeObjects(writer)
 	writer.setMessage(captured.space.buildTableKey(checkpointTable), captured.checkpoint)
 	captured.packs.commit(writer, captured.space, slices.Values(captured.live))
 	shard.writtenBatchCount.Add(1)
@@ -79,18 +85,23 @@ func (shard *Shard) captureChanges(copies map[request.ID]*Segment) (*capture, po
 		backlogByteCount: shard.unwrittenByteCount,
 		live:             make([]*requestState, 0, len(shard.live)),
 		checkpoint: &Checkpoint{
-			AppliedIndex:  shard.appliedIndex,
-			AppliedTerm:   shard.appliedTerm,
-			Clock:         shard.clock,
-			LastSerial:    shard.lastSerial,
-			LastExpiredId: shard.lastExpiredID,
-			Settings:      shard.settings,
-			LiveIds:       make([][]byte, 0, len(shard.live)),
+			AppliedIndex:    shard.appliedIndex,
+			AppliedTerm:     shard.appliedTerm,
+			Clock:           shard.clock,
+			OutageDuration:  shard.outageDuration,
+			LastSerial:      shard.lastSerial,
+			LastExpiredId:   shard.lastExpiredID,
+			Settings:        shard.settings,
+			ClientAddresses: shard.clientAddresses,
+			KeySeal:         shard.keySeal.encode(),
+			LiveIds:         make([][]byte, 0, len(shard.live)),
 		},
 		changes: make([]requestChange, 0, len(shard.requests)),
 		keys:    map[request.KeyDigest]*KeyRecord{},
 	}
 	shard.unwrittenByteCount = 0
+	captured.checkpoint.CatalogVersion, captured.catalogRows = shard.catalog.takeUnwrittenRows()
+	captured.objects = shard.objects.takeUnwritten()
 	captured.rewrites = shard.selectRewrites(copies)
 	for id, state := range shard.requests {
 		captured.addRequest(id, state)
@@ -128,12 +139,16 @@ func (captured *capture) addRequest(id request.ID, state *requestState) {
 func (captured *capture) writeRequests(writer *writeBatch) {
 	// The memtable inserts sorted keys faster.
 	slices.SortFunc(captured.changes, func(left, right requestChange) int { return bytes.Compare(left.id[:], right.id[:]) })
-	var results, transientResults expiryGroup
+	var results, transientResults, responses, tombstones expiryGroup
 	for index := range captured.changes {
 		change := &captured.changes[index]
 		captured.writeChange(writer, change)
 		switch {
 		case change.expiryClock == 0:
+		case change.isDeleted:
+			captured.addResult(writer, &tombstones, change)
+		case change.view.Spec.KeepsBody:
+			captured.addResult(writer, &responses, change)
 		case change.view.Spec.Transient:
 			captured.addResult(writer, &transientResults, change)
 		default:
@@ -142,6 +157,8 @@ func (captured *capture) writeRequests(writer *writeBatch) {
 	}
 	captured.writeExpiryGroup(writer, requestTable, &results)
 	captured.writeExpiryGroup(writer, transientList, &transientResults)
+	captured.writeExpiryGroup(writer, responseList, &responses)
+	captured.writeExpiryGroup(writer, tombstoneList, &tombstones)
 }
 
 func (captured *capture) writeChange(writer *writeBatch, change *requestChange) {
@@ -166,9 +183,14 @@ func (captured *capture) writeChange(writer *writeBatch, change *requestChange) 
 	segment := &captured.segment
 	*segment = Segment{
 		TokenCount: uint32(change.view.TokenCount), ExpiryClock: change.expiryClock, Deleted: change.isDeleted,
+		OutputTime: change.view.OutputTime,
 	}
-	writer.recordError(captured.packs.addSummary(segment, change.view.Summary, spec))
-	captured.packs.addOutput(segment, change.view.Output)
+	if isResponse := change.view.Spec.KeepsBody; change.isDeleted {
+		segment.Summary = change.view.Summary // A tombstone outlasts every result, and so must hold no file.
+	} else {
+		writer.recordError(captured.packs.addSummary(segment, change.view.Summary, spec, isResponse))
+		captured.packs.addOutput(segment, change.view.Output, isResponse)
+	}
 	if isFirst {
 		files.writeClock = captured.checkpoint.Clock
 	}

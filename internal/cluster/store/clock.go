@@ -10,15 +10,16 @@ const clockDriftDivisor = 100
 // An entry can be applied long after its proposal, as happens across an election. Within a term the clock is that of
 // one process, so the earlier entries bound the time of the proposal.
 func (shard *Shard) advanceClock(term uint64, clock int64) {
-	if clock <= shard.clock {
+	// A new leader can begin at the same microsecond, and its term must still replace clockTerm.
+	if current := shard.getShardClock(); clock == 0 || clock < current || clock == current && term == shard.clockTerm {
 		return
 	}
-	clockTime, elapsed := time.Now(), time.Duration(clock-shard.clock)*time.Microsecond
+	clockTime, elapsed := time.Now(), time.Duration(clock-shard.getShardClock())*time.Microsecond
 	latestTime := shard.clockTime.Add(elapsed + elapsed/clockDriftDivisor)
 	if term == shard.clockTerm && latestTime.Before(clockTime) {
 		clockTime = latestTime
 	}
-	shard.clock, shard.clockTime, shard.clockTerm = clock, clockTime, term
+	shard.clock, shard.clockTime, shard.clockTerm = clock+shard.outageDuration, clockTime, term
 }
 
 // GetClockOrigin returns the local time at which the shard clock was 0. A new
@@ -26,8 +27,8 @@ func (shard *Shard) advanceClock(term uint64, clock int64) {
 func (shard *Shard) GetClockOrigin() time.Time {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	origin := shard.clockTime.Add(-time.Duration(shard.clock) * time.Microsecond)
-	if shard.isPeerClockCurrent() && shard.peerClock.origin.Before(origin) {
+	origin := shard.clockTime.Add(-time.Duration(shard.getShardClock()) * time.Microsecond)
+	if shard.isClockCurrent(shard.peerClock) && shard.peerClock.origin.Before(origin) {
 		return shard.peerClock.origin
 	}
 	return origin

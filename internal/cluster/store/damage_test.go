@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -26,7 +25,6 @@ func (reader slowReader) Read(buffer []byte) (int, error) {
 func restoreIncompleteSnapshot(t *testing.T, target, peer *testReplica) request.ID {
 	var log testLog
 	source := newTestReplica(t)
-	source.clusterVersion = replication.ClusterVersion3
 	id := log.addAccept("")
 	log.addText("reply", 1)
 	log.addFinish(1)
@@ -81,7 +79,6 @@ func TestLiveSummaryIsRepairedWithoutPeer(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var log testLog
 				source, target := newTestReplica(t), newTestReplica(t)
-				source.clusterVersion = replication.ClusterVersion3
 				id := log.addAccept("")
 				log.addText("reply", 1)
 				source.applyAndCheckpoint(&log)
@@ -109,7 +106,6 @@ func TestSnapshotSurvivesLossOfEvictedPresentation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log testLog
 		source, peer, target := newTestReplica(t), newTestReplica(t), newTestReplica(t)
-		source.clusterVersion = replication.ClusterVersion3
 		id := log.addEditedAccept("", func(accept *request.Accept) {
 			accept.Spec.Presentation = bytes.Repeat([]byte("tool"), maxResidentPresentationBytes)
 		})

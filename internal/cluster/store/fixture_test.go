@@ -81,9 +81,8 @@ func (log *testLog) addDelete(id request.ID) {
 // testReplica is a one-shard store that checkpoints only on demand.
 type testReplica struct {
 	*Shard
-	t              testing.TB
-	fs             *vfs.MemFS
-	clusterVersion int
+	t  testing.TB
+	fs *vfs.MemFS
 	// peers supply the copies of damaged requests.
 	peers atomic.Pointer[[]*testReplica]
 }
@@ -91,12 +90,11 @@ type testReplica struct {
 func buildTestOptions(fs vfs.FS) Options {
 	return Options{
 		Directory: "/", FS: fs, ShardCount: 1, CheckpointInterval: time.Hour, MemoryBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler),
-		GetClusterVersion: func() int { return packFormat },
 	}
 }
 
 func newTestReplica(t testing.TB) *testReplica {
-	replica := &testReplica{t: t, fs: vfs.NewCrashableMem(), clusterVersion: packFormat}
+	replica := &testReplica{t: t, fs: vfs.NewCrashableMem()}
 	replica.open()
 	t.Cleanup(func() { testutil.RequireNoError(t, replica.store.Close()) })
 	return replica
@@ -104,7 +102,6 @@ func newTestReplica(t testing.TB) *testReplica {
 
 func (replica *testReplica) open() {
 	options := buildTestOptions(replica.fs)
-	options.GetClusterVersion = func() int { return replica.clusterVersion }
 	options.ListCopies = replica.listCopies
 	options.LoadPresentation = func(_ context.Context, spec *request.Spec) ([]byte, error) {
 		return append([]byte("content of "), spec.PresentationChunks...), nil

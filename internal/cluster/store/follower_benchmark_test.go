@@ -135,7 +135,6 @@ func readAllocatedBytes() uint64 {
 
 func openFollower(b *testing.B, options Options) (*Store, []loadGenerator) {
 	options.Directory, options.ShardCount, options.Logger = b.TempDir(), benchmarkShardCount, slog.New(slog.DiscardHandler)
-	options.GetClusterVersion = func() int { return packFormat }
 	opened, err := Open(options)
 	testutil.RequireNoError(b, err)
 	b.Cleanup(func() { _ = opened.Close() })

@@ -42,7 +42,7 @@ func (segment *Segment) isComplete() bool {
 // readInline returns the inline form of stored, and an error that wraps packfile.ErrDamaged if that is not complete.
 // After any other error the segment is nil.
 func (reader requestReader) readInline(stored *Segment, isLive bool) (*Segment, error) {
-	inline := &Segment{TokenCount: stored.TokenCount, ExpiryClock: stored.ExpiryClock, Deleted: stored.Deleted}
+	inline := &Segment{TokenCount: stored.TokenCount, ExpiryClock: stored.ExpiryClock, Deleted: stored.Deleted, OutputTime: stored.OutputTime}
 	summaryErr := reader.readSummary(stored)
 	if stored.hasLostPresentation() {
 		summaryErr = errPresentationLost

@@ -15,7 +15,9 @@ import (
 //	s shard generation b id                 the chunk digests that a finished request needs
 //	s shard generation c                    Checkpoint
 //	s shard generation e clock index table  ExpiryList
-//	s shard generation k digest             KeyRecord of a finished request
+//	s shard generation k digest             KeyRecord of a finished request or a claim
+//	s shard generation l key                a row of the catalog
+//	s shard generation o id                 request.Object
 //	s shard generation p                    PackState
 //	s shard generation r id segment         Segment; in format 1, segment bodySegment is the request body
 const (
@@ -24,10 +26,14 @@ const (
 	checkpointTable = 'c'
 	expiryTable     = 'e'
 	keyTable        = 'k'
+	catalogTable    = 'l'
+	objectsTable    = 'o'
 	requestTable    = 'r'
 
 	// transientList replaces requestTable in the key of an ExpiryList whose requests are erased.
 	transientList = 't'
+	// responseList replaces it for stored Responses, and tombstoneList for deleted requests. Each has its own retention.
+	responseList, tombstoneList = 'R', 'd'
 
 	bodySegment = math.MaxUint32 - 1
 )
@@ -108,7 +114,7 @@ func parseSegmentKey(suffix []byte) segmentName {
 
 // parseResultListKey returns the clock of an ExpiryList of requests. It takes a key without the keyspace prefix.
 func parseResultListKey(suffix []byte) (clock int64, isResultList bool) {
-	if suffix[0] != expiryTable || suffix[len(suffix)-1] == keyTable {
+	if suffix[0] != expiryTable || suffix[len(suffix)-1] == keyTable || suffix[len(suffix)-1] == tombstoneList {
 		return 0, false
 	}
 	return int64(binary.BigEndian.Uint64(suffix[1:])), true

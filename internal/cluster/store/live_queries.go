@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"slices"
 
 	"lengthwise/internal/request"
@@ -29,13 +30,8 @@ func (shard *Shard) IsAttemptClosed(id request.ID, attemptNumber uint32, startTe
 }
 
 // ListLiveModels returns the distinct models of the unfinished requests.
-func (shard *Shard) ListLiveModels() (models []string) {
+func (shard *Shard) ListLiveModels() []string {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	shard.visitLive(func(state *requestState) {
-		if model := state.view.Spec.Model; !slices.Contains(models, model) {
-			models = append(models, model)
-		}
-	})
-	return models
+	return slices.Sorted(maps.Keys(shard.liveModelCounts))
 }

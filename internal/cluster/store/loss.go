@@ -15,12 +15,9 @@ import (
 )
 
 // A read of a finished request fails for good if every voter reports that the same read finds damage.
-// Nothing is stored or erased, and the repair continues. See journal/bug-damaged-result-answers-503.md.
+// Nothing is stored or erased, and the repair continues. See journal/bugs/damaged-result-answers-503.md.
 
 const (
-	// kindDamagedParts is a stream: a request ID, and in return one byte of RequestParts.
-	kindDamagedParts           transport.Kind = 178
-	damagedPartsClusterVersion int            = 4
 	// lossConfirmationTimeout bounds a read's wait for a silent voter.
 	lossConfirmationTimeout = 2 * time.Second
 	// maxLossQueriesPerSecond bounds the connections to each voter, since a closed one holds its port for a minute.
@@ -71,7 +68,7 @@ func (shard *Shard) findDamagedParts(id request.ID) (parts RequestParts) {
 // detectLoss follows a repair that has found no copy.
 func (shard *Shard) detectLoss(id request.ID) {
 	options, list := &shard.store.options, &shard.store.damage
-	if options.FetchDamagedParts == nil || options.GetClusterVersion() < damagedPartsClusterVersion {
+	if options.FetchDamagedParts == nil {
 		return
 	}
 	parts := shard.findDamagedParts(id) &^ shard.getLostParts(id)
@@ -154,7 +151,7 @@ func fetchPeerDamagedParts(ctx context.Context, peers *transport.Transport, peer
 	}
 	var reply [1]byte
 	// After an error, reply names no part.
-	_ = queryPeer(ctx, peers, peer, kindDamagedParts, id[:], func(stream io.Reader) error {
+	_ = queryPeer(ctx, peers, peer, transport.KindDamagedParts, id[:], func(stream io.Reader) error {
 		_, err := io.ReadFull(stream, reply[:])
 		return err
 	})

@@ -18,7 +18,6 @@ func TestOnlyPartDamagedOnEveryVoterIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log testLog
 		replica, peer := newTestReplica(t), newTestReplica(t)
-		replica.clusterVersion = damagedPartsClusterVersion
 		replica.store.options.FetchDamagedParts = func(_ context.Context, id request.ID) RequestParts {
 			return peer.findDamagedParts(id)
 		}
@@ -47,7 +46,6 @@ func TestResultIsNotLostOncePeerIsRestored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log testLog
 		replica, damagedPeer, restoredPeer := newTestReplica(t), newTestReplica(t), newTestReplica(t)
-		replica.clusterVersion = damagedPartsClusterVersion
 		replica.store.options.FetchDamagedParts = func(_ context.Context, id request.ID) RequestParts {
 			return (*replica.peers.Load())[0].findDamagedParts(id)
 		}
@@ -76,7 +74,6 @@ func TestPollingOfLostResultHasBoundedQueryRate(t *testing.T) {
 		var log testLog
 		var queryCount, lostCount atomic.Int64
 		replica := newTestReplica(t)
-		replica.clusterVersion = damagedPartsClusterVersion
 		replica.store.options.FetchDamagedParts = func(context.Context, request.ID) RequestParts {
 			queryCount.Add(1)
 			return resultPart

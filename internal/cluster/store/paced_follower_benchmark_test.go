@@ -60,7 +60,7 @@ func BenchmarkPacedFollower(b *testing.B) {
 	if time.Duration(*followerSeconds)*time.Second <= pacedWarmUp {
 		b.Fatalf("-seconds=%d, expected more than %s", *followerSeconds, pacedWarmUp)
 	}
-	go runtimetuning.Run(b.Context())
+	go runtimetuning.Run(b.Context(), nil)
 	opened, generators := openFollower(b, Options{})
 	results, startTime := make([]pacedLatencies, benchmarkShardCount), time.Now()
 	var appliers sync.WaitGroup

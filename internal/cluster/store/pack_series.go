@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"lengthwise/internal/cluster/packfile"
 )
@@ -12,14 +11,12 @@ import (
 // packSeries is a series of pack files. A file is removed once no live request and no hold refers to it.
 type packSeries struct {
 	packfile.Directory
-	writer *packfile.Writer
-	state  *SeriesState
+	tails [2]packTail
+	state *SeriesState
 	// files lists the files on disk in ascending order.
 	files []uint32
 	// needed holds the files that the last checkpoint refers to.
 	needed map[uint32]bool
-	// checkpointCount counts the checkpoints since the current file received its first record.
-	checkpointCount int
 }
 
 // requestFiles names the pack files that a stored request needs.
@@ -50,29 +47,28 @@ func decodeFile(encodedLocation []byte) uint32 {
 	return packfile.DecodeLocation(encodedLocation).File
 }
 
-func (series *packSeries) loadFiles(byteCount *atomic.Int64) error {
-	files, err := series.ListFiles()
-	if err != nil {
+func (series *packSeries) loadFiles(byteCount *packByteCount) (err error) {
+	if series.files, _, err = series.splitFiles(); err != nil {
 		return err
 	}
-	keptCount, _ := slices.BinarySearch(files, series.state.EndFile+1)
-	series.files = slices.Clone(files[:keptCount])
 	for _, file := range series.files {
 		size, err := series.GetFileSize(file)
 		if err != nil {
 			return err
 		}
-		byteCount.Add(size)
+		byteCount.addBytes(file, size)
 	}
 	return nil
 }
 
 // removeTail removes what a crash left behind. The log is applied again, and a deletion would not find the first copy.
 func (series *packSeries) removeTail() error {
-	files, err := series.ListFiles()
-	keptCount, _ := slices.BinarySearch(files, series.state.EndFile+1)
-	return errors.Join(err,
-		series.RemoveFiles(files[keptCount:]...), series.EraseTail(series.state.EndFile, series.state.EndOffset))
+	_, uncommitted, err := series.splitFiles()
+	err = errors.Join(err, series.RemoveFiles(uncommitted...))
+	for _, tail := range series.tails {
+		err = errors.Join(err, series.EraseTail(*tail.endFile, *tail.endOffset))
+	}
+	return err
 }
 
 // expandHolds converts holds that also cover all later files to one hold per file.
@@ -83,10 +79,11 @@ func (series *packSeries) expandHolds() {
 	}
 }
 
-func (series *packSeries) addRecord(data []byte) packfile.Location {
-	location := series.writer.Add(data)
-	if count := len(series.files); location.File != 0 && (count == 0 || series.files[count-1] != location.File) {
-		series.files = append(series.files, location.File)
+func (series *packSeries) addRecord(data []byte, isResponse bool) packfile.Location {
+	location := series.getTail(isResponse).Add(data)
+	if location.File != 0 && location.Offset == 0 {
+		index, _ := slices.BinarySearch(series.files, location.File)
+		series.files = slices.Insert(series.files, index, location.File)
 	}
 	return location
 }
@@ -100,15 +97,11 @@ func (series *packSeries) resetNeeded() {
 
 // commit follows packSet.markNeeded.
 func (series *packSeries) commit() error {
-	err := series.writer.Sync()
-	if file, offset := series.writer.GetEnd(); offset > 0 {
-		series.state.EndFile, series.state.EndOffset = file, offset
-		if series.checkpointCount++; series.checkpointCount >= rotationCheckpointCount || !series.needed[file] {
-			series.writer.Rotate()
-			series.checkpointCount = 0
-		}
-	}
-	return err
+	return errors.Join(series.tails[0].commit(series.needed), series.tails[1].commit(series.needed))
+}
+
+func (series *packSeries) syncFiles() error {
+	return errors.Join(series.tails[0].Sync(), series.tails[1].Sync())
 }
 
 // addHolds keeps files until the shard clock has reached expiryClock.
@@ -140,7 +133,7 @@ func (series *packSeries) addErasures(encodedLocations ...[]byte) {
 	}
 }
 
-func (series *packSeries) cleanUp(byteCount *atomic.Int64) error {
+func (series *packSeries) cleanUp(byteCount *packByteCount) error {
 	var removed []uint32
 	for _, file := range series.files {
 		if series.needed[file] {
@@ -150,7 +143,7 @@ func (series *packSeries) cleanUp(byteCount *atomic.Int64) error {
 		if err != nil {
 			return err
 		}
-		byteCount.Add(-size)
+		byteCount.addBytes(file, -size)
 		removed = append(removed, file)
 	}
 	series.files = slices.DeleteFunc(series.files, func(file uint32) bool { return !series.needed[file] })

@@ -20,8 +20,6 @@ const (
 	packDirectoryName = "packs"
 	// minCompressedBytes is above the plain text of one checkpoint, which shrinks little, and below that of JSON chunks.
 	minCompressedBytes = 4 << 10
-	// rotationCheckpointCount is the number of checkpoints after which a file takes no more data, so that it can be removed.
-	rotationCheckpointCount = 4
 )
 
 // packSet holds the content of one keyspace. Prompts have their own series of files,
@@ -32,7 +30,7 @@ type packSet struct {
 	codec            outputCodec
 	// snapshotCount is the number of open snapshots, which postpone cleanUp.
 	snapshotCount atomic.Int32
-	byteCount     atomic.Int64
+	byteCount     packByteCount
 	buffer        []byte
 }
 
@@ -65,7 +63,7 @@ func (store *Store) openPacks(space keyspace, state *PackState) *packSet {
 		}
 		path := store.options.FS.PathJoin(store.getPackRoot(), space.buildPackPrefix()+name)
 		directory := packfile.Directory{FS: store.options.FS, Path: path}
-		return packSeries{Directory: directory, writer: packfile.NewWriter(directory, state.EndFile), state: state}
+		return packSeries{Directory: directory, tails: openTails(directory, state), state: state}
 	}
 	return &packSet{
 		codec: store.codec, results: openSeries("results", state.GetResults()), prompts: openSeries("prompts", state.GetPrompts()),
@@ -105,47 +103,55 @@ func (store *Store) removeOtherPacks(space keyspace) error {
 }
 
 // moveContent appends the summary, output and body of an inline segment to the files, and leaves their locations.
-// It keeps each lostLocation.
-func (packs *packSet) moveContent(segment *Segment) (err error) {
-	if summary := segment.Summary; summary != nil {
-		err = packs.addSummary(segment, summary, summary.Spec)
+// It keeps each lostLocation, and a tombstone.
+func (packs *packSet) moveContent(segment *Segment, isResponse bool) (err error) {
+	if segment.Deleted {
+		return nil
 	}
-	packs.addOutput(segment, segment.Output)
+	if summary := segment.Summary; summary != nil {
+		err = packs.addSummary(segment, summary, summary.Spec, isResponse)
+	}
+	packs.addOutput(segment, segment.Output, isResponse)
 	segment.Summary, segment.Output = nil, nil
 	return err
 }
 
-func (packs *packSet) addRecord(series *packSeries, data []byte) (encodedLocation []byte) {
-	location := series.addRecord(data)
-	packs.byteCount.Add(int64(location.Size))
+// mayBeResponse takes a request's first segment in inline form. Without its summary, the longer retention is assumed.
+func (first *Segment) mayBeResponse() bool {
+	return first.Summary == nil || first.Summary.Spec.GetKeepsBody()
+}
+
+func (packs *packSet) addRecord(series *packSeries, data []byte, isResponse bool) (encodedLocation []byte) {
+	location := series.addRecord(data, isResponse)
+	packs.byteCount.addBytes(location.File, int64(location.Size))
 	return location.Encode()
 }
 
 // addSummary stores summary with spec, which may be nil, and the body of spec as a record of its own.
-func (packs *packSet) addSummary(segment *Segment, summary *request.Summary, spec *request.Spec) error {
+func (packs *packSet) addSummary(segment *Segment, summary *request.Summary, spec *request.Spec, isResponse bool) error {
 	if body := spec.GetBody(); len(body) > 0 {
 		if spec = spec.WithBody(nil); spec.KeepsBody {
-			segment.KeptBodyLocation = packs.addRecord(&packs.results, body)
+			segment.KeptBodyLocation = packs.addRecord(&packs.results, body, isResponse)
 		} else {
-			segment.PromptLocation = packs.addRecord(&packs.prompts, body)
+			segment.PromptLocation = packs.addRecord(&packs.prompts, body, false)
 		}
 	}
 	summary = summary.WithSpec(spec)
 	size := summary.SizeVT()
 	packs.buffer = slices.Grow(packs.buffer[:0], size)[:size]
 	_, err := summary.MarshalToSizedBufferVT(packs.buffer)
-	segment.SummaryLocation = packs.addRecord(&packs.results, packs.buffer)
+	segment.SummaryLocation = packs.addRecord(&packs.results, packs.buffer, isResponse)
 	return err
 }
 
-func (packs *packSet) addOutput(segment *Segment, output []byte) {
+func (packs *packSet) addOutput(segment *Segment, output []byte, isResponse bool) {
 	if len(output) >= minCompressedBytes {
 		segment.OutputCompressed, segment.OutputByteCount = true, uint32(len(output))
 		packs.buffer = packs.codec.encoder.EncodeAll(output, packs.buffer[:0])
 		output = packs.buffer
 	}
 	if len(output) > 0 {
-		segment.OutputLocation = packs.addRecord(&packs.results, output)
+		segment.OutputLocation = packs.addRecord(&packs.results, output, isResponse)
 	}
 }
 

@@ -17,17 +17,14 @@ import (
 )
 
 const (
-	// kindCopy is a stream: a shard index of 2 bytes and a request ID, and in return a delimited Segment or nothing.
-	// A call would limit the size of the reply.
-	kindCopy transport.Kind = 176
 	// copyTimeout ends a transfer that makes no progress.
 	copyTimeout = 30 * time.Second
 )
 
 // ServeCopies lets the peers repair their damaged records from this store.
 func (store *Store) ServeCopies(peers *transport.Transport) {
-	peers.HandleStream(kindDamagedParts, store.sendDamagedParts)
-	peers.HandleStream(kindCopy, func(_ string, socket net.Conn) {
+	peers.HandleStream(transport.KindDamagedParts, store.sendDamagedParts)
+	peers.HandleStream(transport.KindRequestCopy, func(_ string, socket net.Conn) {
 		stream := &transport.IdleTimeoutConn{Conn: socket, Timeout: copyTimeout}
 		var query [2 + len(request.ID{})]byte
 		_, err := io.ReadFull(stream, query[:])
@@ -58,7 +55,8 @@ func fetchCopy(
 	ctx context.Context, peers *transport.Transport, peer string, shard int, id request.ID,
 ) (*Segment, error) {
 	segment, query := &Segment{}, append(binary.BigEndian.AppendUint16(nil, uint16(shard)), id[:]...)
-	return segment, queryPeer(ctx, peers, peer, kindCopy, query, func(stream io.Reader) error {
+	// A call would limit the size of the reply.
+	return segment, queryPeer(ctx, peers, peer, transport.KindRequestCopy, query, func(stream io.Reader) error {
 		return protodelim.UnmarshalOptions{MaxSize: -1}.UnmarshalFrom(bufio.NewReader(stream), segment)
 	})
 }

@@ -103,7 +103,7 @@ func (reader requestReader) readState(id request.ID) (*requestState, error) {
 		last.Summary.Spec.BodyChunks = nil
 	}
 	state := &requestState{
-		view:                request.View{Summary: last.Summary, TokenCount: int(last.TokenCount)},
+		view:                request.View{Summary: last.Summary, TokenCount: int(last.TokenCount), OutputTime: last.OutputTime},
 		expiryClock:         last.ExpiryClock,
 		isDeleted:           last.Deleted,
 		segmentCount:        uint32(len(stored.segments)),

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"lengthwise/internal/cluster/packfile"
-	"lengthwise/internal/cluster/replication"
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 )
@@ -158,8 +156,11 @@ func TestSnapshotNeverTakesLiveSummaryFromPeer(t *testing.T) {
 		opened, err := source.OpenSnapshot()
 		testutil.RequireNoError(t, err)
 		source.damageText(string(id[:]))
-		_, err = opened.WriteTo(io.Discard)
-		testutil.ExpectEqual(t, "the snapshot reports the damage", true, errors.Is(err, packfile.ErrDamaged))
+		var incomplete bytes.Buffer
+		_, err = opened.WriteTo(&incomplete)
+		testutil.RequireNoError(t, err)
+		err = newTestReplica(t).Restore(opened.Index(), &incomplete)
+		testutil.ExpectEqual(t, "the recipient reports the damage", true, errors.Is(err, packfile.ErrDamaged))
 		testutil.RequireNoError(t, opened.Close())
 
 		time.Sleep(time.Second) // The repair writes the summary from memory.
@@ -188,8 +189,6 @@ func TestSnapshotSurvivesDamagedResult(t *testing.T) {
 				source.damageText(string(damaged[:]))
 				if hasPeer {
 					source.setPeers(peer)
-				} else {
-					source.clusterVersion = replication.ClusterVersion3
 				}
 				index, encoded := encodeSnapshot(t, source)
 				testutil.RequireNoError(t, target.Restore(index, bytes.NewReader(encoded)))

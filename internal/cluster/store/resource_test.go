@@ -157,6 +157,26 @@ func TestApplyRunsLimitedInlineReaders(t *testing.T) {
 	})
 }
 
+func TestFirstTokenIsDeliveredBeforeOtherTokensOfItsEntry(t *testing.T) {
+	var log testLog
+	var order string
+	replica := newTestReplica(t)
+	ids := []request.ID{log.addAccept(""), log.addAccept(""), log.addAccept("")}
+	log.addText("token", 1, 2)
+	replica.catchUp(&log)
+	for index, id := range ids {
+		subscription, err := replica.Subscribe(testCaller, id)
+		testutil.RequireNoError(t, err)
+		subscription.SetInlineReader(func() bool {
+			order += string(rune('1' + index))
+			return true
+		})
+	}
+	log.addText("token", 1, 2, 3)
+	replica.catchUp(&log)
+	testutil.ExpectEqual(t, "order of the serials", "321", order)
+}
+
 func TestUnknownRecordStopsStoreAndKeepsData(t *testing.T) {
 	var log testLog
 	replica := newTestReplica(t)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -68,8 +69,11 @@ func (store *Store) receiveSnapshot(
 	writer, packs := newWriteBatch(store.database), store.openPacks(space, nil)
 	writer.deleteRange(space.buildBounds())
 	var (
-		item            SnapshotItem
-		lastExpiryClock int64
+		item SnapshotItem
+		// isResponse describes the request of the current segment.
+		isResponse bool
+		// lastOrdinaryClock is lastExpiryClock without the lists of Responses.
+		lastExpiryClock, lastOrdinaryClock int64
 	)
 	readItem := func() { writer.recordError(protodelim.UnmarshalOptions{MaxSize: -1}.UnmarshalFrom(reader, &item)) }
 	readItem()
@@ -81,25 +85,34 @@ func (store *Store) receiveSnapshot(
 				if !segment.isComplete() {
 					incompleteIDs[parseSegmentKey(item.Key).id] = true
 				}
-				writer.recordError(packs.moveContent(&segment))
+				if parseSegmentKey(item.Key).index == 0 {
+					isResponse = segment.mayBeResponse()
+				}
+				writer.recordError(packs.moveContent(&segment, isResponse))
 				writer.setMessage(space.buildKey(item.Key), &segment)
 			}
 		} else {
 			writer.setBytes(space.buildKey(item.Key), item.Value)
 		}
 		if clock, isResultList := parseResultListKey(item.Key); isResultList {
-			lastExpiryClock = max(lastExpiryClock, clock)
+			if lastExpiryClock = max(lastExpiryClock, clock); item.Key[len(item.Key)-1] != responseList {
+				lastOrdinaryClock = max(lastOrdinaryClock, clock)
+			}
 		}
 		if writer.batch.Len() >= restoreBatchBytes {
 			writer.recordError(writer.commit())
 		}
 	}
-	writer.recordError(errors.Join(packs.results.writer.Sync(), packs.prompts.writer.Sync()))
+	writer.recordError(errors.Join(packs.results.syncFiles(), packs.prompts.syncFiles()))
 	if err := writer.commit(); err != nil {
 		return shardState{}, err
 	}
+	ordinaryCount, _ := slices.BinarySearch(packs.results.files, responseFileBase)
+	if lastOrdinaryClock != 0 {
+		packs.results.addHolds(packs.results.files[:ordinaryCount], lastOrdinaryClock)
+	}
 	if lastExpiryClock != 0 {
-		packs.results.addHolds(packs.results.files, lastExpiryClock)
+		packs.results.addHolds(packs.results.files[ordinaryCount:], lastExpiryClock)
 	}
 	restored, err := loadShardState(store.database, space, packs)
 	if err != nil {
@@ -123,16 +136,23 @@ func (shard *Shard) activateGeneration(restored shardState) error {
 	}
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	shard.visitLive(func(state *requestState) {
-		state.isReplaced = true
-		state.wakeSubscribers()
-	})
+	replaced := shard.shardState
 	shard.shardState = restored
 	shard.publishLoadedState()
+	// Until here a request can count twice, but a server never looks idle.
+	replaced.visitLive(func(state *requestState) {
+		state.isReplaced = true
+		shard.store.load.update(state)
+		state.wakeSubscribers()
+	})
 	if onRestore := shard.store.options.OnRestore; onRestore != nil {
 		var live []request.View
 		shard.visitLive(func(state *requestState) { live = append(live, request.View{Summary: state.view.Summary}) })
 		onRestore(live)
+	}
+	if err := shard.publishCatalog(); err != nil {
+		shard.store.fail(err)
+		return err
 	}
 	shard.signalApplied()
 	return nil

@@ -100,7 +100,7 @@ func (captured *capture) replaceLostSummaries(writer *writeBatch, task rewrite, 
 			spec = task.summary.Spec.WithBody(nil)
 		}
 		captured.packs.results.addErasures(segment.SummaryLocation)
-		writer.recordError(captured.packs.addSummary(segment, task.summary, spec))
+		writer.recordError(captured.packs.addSummary(segment, task.summary, spec, task.summary.Spec.GetKeepsBody()))
 		writer.setMessage(captured.space.buildSegmentKey(task.id, uint32(index)), segment)
 		task.state.files.addSegment(segment)
 	}
@@ -108,8 +108,9 @@ func (captured *capture) replaceLostSummaries(writer *writeBatch, task rewrite, 
 
 func (captured *capture) replaceSegments(writer *writeBatch, task rewrite, inlined inlineRequest) {
 	var files requestFiles
+	isResponse := inlined.segments[0].mayBeResponse()
 	for index, segment := range inlined.segments {
-		writer.recordError(captured.packs.moveContent(segment))
+		writer.recordError(captured.packs.moveContent(segment, isResponse))
 		writer.setMessage(captured.space.buildSegmentKey(task.id, uint32(index)), segment)
 		files.addSegment(segment)
 	}

@@ -62,16 +62,19 @@ func (shard *Shard) inspectSuspects(reader requestReader, resultFiles, promptFil
 
 func (shard *Shard) listUncleanFiles(series *packSeries) map[uint32]bool {
 	shard.writePermit <- struct{}{}
-	files, endFile, endOffset := slices.Sorted(maps.Keys(series.needed)), series.state.EndFile, series.state.EndOffset
+	files, endOffsets := slices.Sorted(maps.Keys(series.needed)), map[uint32]uint32{}
+	for _, tail := range series.tails {
+		endOffsets[*tail.endFile] = *tail.endOffset
+	}
 	<-shard.writePermit
 	unclean := map[uint32]bool{}
 	for _, file := range files {
 		if shard.store.Err() != nil {
 			return nil
 		}
-		offset := uint32(packfile.WholeFile)
-		if file == endFile {
-			offset = endOffset
+		offset, isEnd := endOffsets[file]
+		if !isEnd {
+			offset = packfile.WholeFile
 		}
 		byteCount, isClean := series.Scrub(shard.store.failure, file, offset)
 		if shard.store.damage.scrubbedByteCount.Add(byteCount); !isClean {

@@ -25,18 +25,23 @@ type Shard struct {
 	durable atomic.Pointer[position]
 	// publishedLiveBytes is liveByteCount after the last entry.
 	publishedLiveBytes atomic.Int64
+	publishedKeyLayout atomic.Pointer[request.KeyLayout]
 	// writePermit admits one checkpoint or restore at a time.
 	writePermit chan struct{}
 	// writtenBatchCount counts the checkpoints. The first flushedBatchCount of them are durable.
 	writtenBatchCount, flushedBatchCount atomic.Uint64
 	// codec and pendingUpdates belong to the goroutine that calls Apply.
 	codec          request.EntryCodec
-	pendingUpdates []*Subscription
+	pendingUpdates pendingUpdates
 
 	// mutex guards the fields below. It is taken before any requestState.mutex.
 	mutex sync.Mutex
 	shardState
 	peerClock peerClock
+	// restoredClock is the last report of the previous run on this machine.
+	restoredClock peerClock
+	// catalogWatcher may be nil.
+	catalogWatcher CatalogWatcher
 	// unwrittenByteCount estimates the memory that the next checkpoint releases.
 	unwrittenByteCount int64
 	// applySignal, if not nil, is closed when appliedIndex advances.
@@ -54,7 +59,8 @@ type shardState struct {
 	appliedTerm  uint64
 	// written is the last entry of the last checkpoint, which is durable after the next flush.
 	written position
-	clock   int64
+	// clock is the time by which results and keys expire: the shard clock plus outageDuration, in microseconds.
+	clock, outageDuration int64
 	// clockTime is the local time at which the leader of clockTerm had clock, or a little later.
 	clockTime time.Time
 	clockTerm uint64
@@ -63,11 +69,18 @@ type shardState struct {
 	lastSerial      uint64
 	lastExpiredID   []byte
 	settings        *request.Settings
+	// clientAddresses is replaced, and never changed.
+	clientAddresses map[string]string
+	catalog         catalogState
+	keySeal         keySeal
+	objects         objectTable
 	// live holds the unfinished requests by serial.
 	live map[uint64]*requestState
 	// liveByteCount is the sum of their byteCount.
 	liveByteCount int64
-	// buffers holds the newest output of the live requests that have no subscriber.
+	// liveModelCounts has their number for each model that has any.
+	liveModelCounts map[string]int
+	// buffers holds the newest output of the live requests whose updates no subscriber awaits.
 	buffers bufferTable
 	// requests and keys hold the live requests and those finished since the last checkpoint.
 	requests map[request.ID]*requestState
@@ -94,14 +107,27 @@ func loadShardState(reader pebble.Reader, space keyspace, packs *packSet) (shard
 		appliedTerm:     checkpoint.AppliedTerm,
 		written:         position{checkpoint.AppliedIndex, checkpoint.AppliedTerm},
 		clock:           checkpoint.Clock,
+		outageDuration:  checkpoint.OutageDuration,
 		clockTime:       time.Now(),
 		lastExpiryClock: packs.results.getLastHoldClock(),
 		lastSerial:      checkpoint.LastSerial,
 		lastExpiredID:   checkpoint.LastExpiredId,
 		settings:        checkpoint.Settings,
+		clientAddresses: checkpoint.ClientAddresses,
 		live:            map[uint64]*requestState{},
+		liveModelCounts: map[string]int{},
 		requests:        map[request.ID]*requestState{},
 		keys:            map[request.KeyDigest]*KeyRecord{},
+	}
+	if err := loaded.catalog.load(reader, space, checkpoint.CatalogVersion); err != nil {
+		return shardState{}, err
+	}
+	var err error
+	if loaded.keySeal, err = loadKeySeal(reader, space, checkpoint.KeySeal); err != nil {
+		return shardState{}, err
+	}
+	if loaded.objects, err = loadObjectTable(reader, space); err != nil {
+		return shardState{}, err
 	}
 	for _, id := range checkpoint.LiveIds {
 		state, err := requestReader{reader, space, packs}.readState(request.ID(id))
@@ -126,12 +152,22 @@ func (shard *shardState) addLive(state *requestState) {
 	summary := state.view.Summary
 	shard.live[summary.Serial] = state
 	shard.liveByteCount += state.byteCount
+	shard.liveModelCounts[summary.Spec.Model]++
 	shard.requests[request.ID(summary.Id)] = state
 	if len(summary.KeyDigest) > 0 {
 		shard.keys[request.KeyDigest(summary.KeyDigest)] = &KeyRecord{Id: summary.Id, Fingerprint: summary.Spec.Fingerprint}
 	}
 	if chunks := listChunks(summary.Spec); len(chunks) > 0 {
 		shard.bodyChunks[request.ID(summary.Id)] = chunks
+	}
+}
+
+func (shard *shardState) removeLive(state *requestState) {
+	delete(shard.live, state.view.Serial)
+	shard.liveByteCount -= state.byteCount
+	model := state.view.Spec.Model
+	if shard.liveModelCounts[model]--; shard.liveModelCounts[model] == 0 {
+		delete(shard.liveModelCounts, model)
 	}
 }
 
@@ -233,6 +269,8 @@ func (shard *Shard) advanceDurablePosition(next position) {
 // publishLoadedState follows the assignment of a durable shardState.
 func (shard *Shard) publishLoadedState() {
 	shard.advanceDurablePosition(shard.written)
+	shard.visitLive(shard.store.load.update)
+	shard.publishedKeyLayout.Store(new(shard.keySeal.layout))
 	shard.publishedLiveBytes.Store(shard.liveByteCount)
 }
 

@@ -127,9 +127,6 @@ func (source *snapshot) replaceDamaged(name segmentName, damage error) (_ *Segme
 			inline.SummaryLocation = nil
 		}
 	}
-	if !inline.isComplete() && shard.store.options.GetClusterVersion() < replication.ClusterVersion3 {
-		return nil, damage
-	}
 	return inline, nil
 }
 

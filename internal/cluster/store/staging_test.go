@@ -50,6 +50,20 @@ func (model *stagingModel) restartAttempt() {
 	model.add(&request.Record{Operation: &request.Record_Start{Start: &request.Start{Serial: 1, Attempt: model.attempt}}})
 }
 
+// restartReply also discards the visible output.
+func (model *stagingModel) restartReply() {
+	var visible request.Output
+	for _, text := range model.visible {
+		visible = visible.Append(request.TextEvent, []byte(text))
+	}
+	model.add(&request.Record{Operation: &request.Record_Stop{Stop: &request.Stop{Serial: 1, Attempt: model.attempt}}})
+	model.add(&request.Record{Operation: &request.Record_Restart{Restart: &request.Restart{
+		Serial: 1, Attempt: model.attempt, ByteCount: uint64(len(visible)),
+	}}})
+	model.visible = nil
+	model.restartAttempt()
+}
+
 func (model *stagingModel) finishRequest(failure *request.Failure) {
 	model.add(&request.Record{Operation: &request.Record_Finish{Finish: &request.Finish{
 		Serial: 1, Attempt: model.attempt, Result: &request.Result{Failure: failure}, ResultRetention: testResultRetention,
@@ -60,7 +74,7 @@ func (model *stagingModel) finishRequest(failure *request.Failure) {
 }
 
 func TestReadersSeeOnlyPublishedOutputAcrossCheckpointsRestartsAndRepairs(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		synctest.Test(t, func(t *testing.T) {
 			random, model := rand.New(rand.NewPCG(seed, 0)), stagingModel{attempt: 1}
 			replica, peer, id := newTestReplica(t), newTestReplica(t), model.addAccept("")
@@ -92,6 +106,9 @@ func TestReadersSeeOnlyPublishedOutputAcrossCheckpointsRestartsAndRepairs(t *tes
 				case 3:
 					replica.losePower()
 				default:
+					if seed >= 12 && step%25 == 20 {
+						model.restartReply()
+					}
 					model.addToken(fmt.Sprint(" ", step))
 				}
 				verifyViews()

@@ -13,8 +13,12 @@ import (
 type requestState struct {
 	mutex sync.Mutex
 	// view lacks the body and the output of the first evictedSegmentCount segments, unless that is 0.
-	view        request.View
-	subscribers []*Subscription
+	view request.View
+	// subscribers holds the subscriptions that wait for updates. subscriberCount includes the others.
+	subscribers     []*Subscription
+	subscriberCount int32
+	// mayBeBuffered is set from the opening of the request's outputBuffer until the next flushBuffer.
+	mayBeBuffered bool
 	// visibleCopy is the output that subscribers last read, if view has discarded outputs.
 	visibleCopy request.Output
 	// isDirty reports a change since the last checkpoint captured the request.
@@ -34,6 +38,8 @@ type requestState struct {
 	byteCount int64
 	// keptBody holds the body of a request with Spec.KeepsBody until its first checkpoint.
 	keptBody []byte
+	// loadEntry counts a live request. It is guarded by the mutex of the shard.
+	loadEntry *loadEntry
 	// files belongs to the holder of the shard's writePermit.
 	files requestFiles
 }
@@ -49,7 +55,7 @@ func (state *requestState) wakeSubscribers() {
 // The caller holds mutex, and the request has at least one segment.
 func (state *requestState) evict() {
 	state.evictPresentation()
-	if len(state.subscribers) > 0 {
+	if state.subscriberCount > 0 {
 		return
 	}
 	if state.evictedSegmentCount == 0 {

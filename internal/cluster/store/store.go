@@ -75,8 +75,6 @@ type Options struct {
 	// MemoryBytes is the size of the block cache, and of the backlog that starts a checkpoint early.
 	// A memtable is at most a quarter of it.
 	MemoryBytes int64
-	// GetClusterVersion selects what a snapshot may hold. It is not called during Open. The default returns 2.
-	GetClusterVersion func() int
 	// ListCopies supplies the data of damaged records. It is not called before EnableWrites.
 	ListCopies CopySource
 	// FetchDamagedParts returns the parts of a finished request that every other voter reports as damaged. It may be nil.
@@ -101,6 +99,7 @@ type Store struct {
 	codec    outputCodec
 	loader   loader
 	damage   damageList
+	load     liveLoad
 	// indexDamage is cancelled, with the cause, when Pebble finds a damaged block.
 	indexDamage       context.Context
 	reportIndexDamage context.CancelCauseFunc
@@ -131,9 +130,6 @@ func OpenReadOnly(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
-	if options.GetClusterVersion == nil {
-		options.GetClusterVersion = func() int { return packFormat }
-	}
 	if options.ListCopies == nil {
 		options.ListCopies = func(context.Context, int, request.ID) iter.Seq[*Segment] { return slices.Values([]*Segment{}) }
 	}

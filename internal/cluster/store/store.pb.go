@@ -35,9 +35,15 @@ type Checkpoint struct {
 	Settings      *request.Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	LiveIds       [][]byte          `protobuf:"bytes,6,rep,name=live_ids,json=liveIds,proto3" json:"live_ids,omitempty"`
 	// Term of the entry at applied_index, or 0 if an older release wrote the checkpoint.
-	AppliedTerm   uint64 `protobuf:"varint,7,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppliedTerm uint64 `protobuf:"varint,7,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// The last ClientAddress of each replica, by its name.
+	ClientAddresses map[string]string `protobuf:"bytes,8,rep,name=client_addresses,json=clientAddresses,proto3" json:"client_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The sum of the Outage records, which clock includes.
+	OutageDuration int64    `protobuf:"varint,9,opt,name=outage_duration,json=outageDuration,proto3" json:"outage_duration,omitempty"`
+	CatalogVersion uint64   `protobuf:"varint,16,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	KeySeal        *KeySeal `protobuf:"bytes,40,opt,name=key_seal,json=keySeal,proto3" json:"key_seal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -119,6 +125,97 @@ func (x *Checkpoint) GetAppliedTerm() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetClientAddresses() map[string]string {
+	if x != nil {
+		return x.ClientAddresses
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetOutageDuration() int64 {
+	if x != nil {
+		return x.OutageDuration
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetKeySeal() *KeySeal {
+	if x != nil {
+		return x.KeySeal
+	}
+	return nil
+}
+
+// KeySeal is a shard's request.KeyLayout, and what remains of the keys that were stored before its last member joined.
+type KeySeal struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Layout []byte                 `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The serial of the last request that was accepted before that.
+	LastOldSerial uint64 `protobuf:"varint,2,opt,name=last_old_serial,json=lastOldSerial,proto3" json:"last_old_serial,omitempty"`
+	// No such key is kept past this clock, except those of live requests.
+	OldKeyExpiryClock int64 `protobuf:"varint,3,opt,name=old_key_expiry_clock,json=oldKeyExpiryClock,proto3" json:"old_key_expiry_clock,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *KeySeal) Reset() {
+	*x = KeySeal{}
+	mi := &file_internal_cluster_store_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySeal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySeal) ProtoMessage() {}
+
+func (x *KeySeal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_store_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySeal.ProtoReflect.Descriptor instead.
+func (*KeySeal) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeySeal) GetLayout() []byte {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *KeySeal) GetLastOldSerial() uint64 {
+	if x != nil {
+		return x.LastOldSerial
+	}
+	return 0
+}
+
+func (x *KeySeal) GetOldKeyExpiryClock() int64 {
+	if x != nil {
+		return x.OldKeyExpiryClock
+	}
+	return 0
+}
+
 // Segment is what one checkpoint added to a request. The output is the
 // concatenation of all segments; the last segment has the current values of the other fields.
 type Segment struct {
@@ -130,6 +227,8 @@ type Segment struct {
 	// Shard clock at which the result expires, or 0 while the request is live.
 	ExpiryClock int64 `protobuf:"varint,4,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
 	Deleted     bool  `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// request.View.OutputTime.
+	OutputTime int64 `protobuf:"varint,12,opt,name=output_time,json=outputTime,proto3" json:"output_time,omitempty"`
 	// In format 2, the database has these encoded packfile.Location values instead of summary and
 	// output. A snapshot has the data itself, and the body in the first segment's spec.
 	SummaryLocation []byte `protobuf:"bytes,6,opt,name=summary_location,json=summaryLocation,proto3" json:"summary_location,omitempty"`
@@ -148,7 +247,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_cluster_store_store_proto_msgTypes[1]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +259,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_store_store_proto_msgTypes[1]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +272,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Segment) GetSummary() *request.Summary {
@@ -209,6 +308,13 @@ func (x *Segment) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *Segment) GetOutputTime() int64 {
+	if x != nil {
+		return x.OutputTime
+	}
+	return 0
 }
 
 func (x *Segment) GetSummaryLocation() []byte {
@@ -266,7 +372,7 @@ type PackState struct {
 
 func (x *PackState) Reset() {
 	*x = PackState{}
-	mi := &file_internal_cluster_store_store_proto_msgTypes[2]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +384,7 @@ func (x *PackState) String() string {
 func (*PackState) ProtoMessage() {}
 
 func (x *PackState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_store_store_proto_msgTypes[2]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +397,7 @@ func (x *PackState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackState.ProtoReflect.Descriptor instead.
 func (*PackState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PackState) GetResults() *SeriesState {
@@ -323,14 +429,17 @@ type SeriesState struct {
 	// Maps a file to the shard clock until which it holds results.
 	Holds map[uint32]int64 `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Locations that nothing refers to any more and that must be overwritten.
-	Erasures      [][]byte `protobuf:"bytes,4,rep,name=erasures,proto3" json:"erasures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Erasures [][]byte `protobuf:"bytes,4,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	// The same end in the files that hold only stored Responses.
+	ResponseEndFile   uint32 `protobuf:"varint,5,opt,name=response_end_file,json=responseEndFile,proto3" json:"response_end_file,omitempty"`
+	ResponseEndOffset uint32 `protobuf:"varint,6,opt,name=response_end_offset,json=responseEndOffset,proto3" json:"response_end_offset,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SeriesState) Reset() {
 	*x = SeriesState{}
-	mi := &file_internal_cluster_store_store_proto_msgTypes[3]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +451,7 @@ func (x *SeriesState) String() string {
 func (*SeriesState) ProtoMessage() {}
 
 func (x *SeriesState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_store_store_proto_msgTypes[3]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +464,7 @@ func (x *SeriesState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeriesState.ProtoReflect.Descriptor instead.
 func (*SeriesState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SeriesState) GetEndFile() uint32 {
@@ -386,20 +495,36 @@ func (x *SeriesState) GetErasures() [][]byte {
 	return nil
 }
 
-// KeyRecord maps an idempotency key to its request.
+func (x *SeriesState) GetResponseEndFile() uint32 {
+	if x != nil {
+		return x.ResponseEndFile
+	}
+	return 0
+}
+
+func (x *SeriesState) GetResponseEndOffset() uint32 {
+	if x != nil {
+		return x.ResponseEndOffset
+	}
+	return 0
+}
+
+// KeyRecord maps an idempotency key to its request, or to a claim.
 type KeyRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Fingerprint []byte                 `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Shard clock at which the key is forgotten, or 0 while the request is live.
-	ExpiryClock   int64 `protobuf:"varint,3,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
+	ExpiryClock int64 `protobuf:"varint,3,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
+	// If set, id and fingerprint are empty.
+	Claim         *request.KeyClaim `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_internal_cluster_store_store_proto_msgTypes[4]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +536,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_store_store_proto_msgTypes[4]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +549,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyRecord) GetId() []byte {
@@ -448,6 +573,13 @@ func (x *KeyRecord) GetExpiryClock() int64 {
 	return 0
 }
 
+func (x *KeyRecord) GetClaim() *request.KeyClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 // ExpiryList names stored values that have all expired at the clock in its key.
 type ExpiryList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -463,7 +595,7 @@ type ExpiryList struct {
 
 func (x *ExpiryList) Reset() {
 	*x = ExpiryList{}
-	mi := &file_internal_cluster_store_store_proto_msgTypes[5]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +607,7 @@ func (x *ExpiryList) String() string {
 func (*ExpiryList) ProtoMessage() {}
 
 func (x *ExpiryList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_store_store_proto_msgTypes[5]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +620,7 @@ func (x *ExpiryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryList.ProtoReflect.Descriptor instead.
 func (*ExpiryList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExpiryList) GetIds() [][]byte {
@@ -530,7 +662,7 @@ type SnapshotItem struct {
 
 func (x *SnapshotItem) Reset() {
 	*x = SnapshotItem{}
-	mi := &file_internal_cluster_store_store_proto_msgTypes[6]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +674,7 @@ func (x *SnapshotItem) String() string {
 func (*SnapshotItem) ProtoMessage() {}
 
 func (x *SnapshotItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_store_store_proto_msgTypes[6]
+	mi := &file_internal_cluster_store_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +687,7 @@ func (x *SnapshotItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotItem.ProtoReflect.Descriptor instead.
 func (*SnapshotItem) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_store_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotItem) GetKey() []byte {
@@ -576,7 +708,7 @@ var File_internal_cluster_store_store_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_store_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/cluster/store/store.proto\x12\x10lengthwise.store\x1a\x1dinternal/request/record.proto\x1a\x1einternal/request/request.proto\"\x88\x02\n" +
+	"\"internal/cluster/store/store.proto\x12\x10lengthwise.store\x1a\x1dinternal/request/record.proto\x1a\x1einternal/request/request.proto\"\xb2\x04\n" +
 	"\n" +
 	"Checkpoint\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
@@ -586,14 +718,27 @@ const file_internal_cluster_store_store_proto_rawDesc = "" +
 	"\x0flast_expired_id\x18\x04 \x01(\fR\rlastExpiredId\x128\n" +
 	"\bsettings\x18\x05 \x01(\v2\x1c.lengthwise.request.SettingsR\bsettings\x12\x19\n" +
 	"\blive_ids\x18\x06 \x03(\fR\aliveIds\x12!\n" +
-	"\fapplied_term\x18\a \x01(\x04R\vappliedTerm\"\xba\x03\n" +
+	"\fapplied_term\x18\a \x01(\x04R\vappliedTerm\x12\\\n" +
+	"\x10client_addresses\x18\b \x03(\v21.lengthwise.store.Checkpoint.ClientAddressesEntryR\x0fclientAddresses\x12'\n" +
+	"\x0foutage_duration\x18\t \x01(\x03R\x0eoutageDuration\x12'\n" +
+	"\x0fcatalog_version\x18\x10 \x01(\x04R\x0ecatalogVersion\x124\n" +
+	"\bkey_seal\x18( \x01(\v2\x19.lengthwise.store.KeySealR\akeySeal\x1aB\n" +
+	"\x14ClientAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"z\n" +
+	"\aKeySeal\x12\x16\n" +
+	"\x06layout\x18\x01 \x01(\fR\x06layout\x12&\n" +
+	"\x0flast_old_serial\x18\x02 \x01(\x04R\rlastOldSerial\x12/\n" +
+	"\x14old_key_expiry_clock\x18\x03 \x01(\x03R\x11oldKeyExpiryClock\"\xdb\x03\n" +
 	"\aSegment\x125\n" +
 	"\asummary\x18\x01 \x01(\v2\x1b.lengthwise.request.SummaryR\asummary\x12\x16\n" +
 	"\x06output\x18\x02 \x01(\fR\x06output\x12\x1f\n" +
 	"\vtoken_count\x18\x03 \x01(\rR\n" +
 	"tokenCount\x12!\n" +
 	"\fexpiry_clock\x18\x04 \x01(\x03R\vexpiryClock\x12\x18\n" +
-	"\adeleted\x18\x05 \x01(\bR\adeleted\x12)\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1f\n" +
+	"\voutput_time\x18\f \x01(\x03R\n" +
+	"outputTime\x12)\n" +
 	"\x10summary_location\x18\x06 \x01(\fR\x0fsummaryLocation\x12'\n" +
 	"\x0foutput_location\x18\a \x01(\fR\x0eoutputLocation\x12'\n" +
 	"\x0fprompt_location\x18\b \x01(\fR\x0epromptLocation\x12,\n" +
@@ -604,21 +749,24 @@ const file_internal_cluster_store_store_proto_rawDesc = "" +
 	"\tPackState\x127\n" +
 	"\aresults\x18\x01 \x01(\v2\x1d.lengthwise.store.SeriesStateR\aresults\x127\n" +
 	"\aprompts\x18\x02 \x01(\v2\x1d.lengthwise.store.SeriesStateR\aprompts\x12&\n" +
-	"\x0fholds_are_exact\x18\x03 \x01(\bR\rholdsAreExact\"\xdd\x01\n" +
+	"\x0fholds_are_exact\x18\x03 \x01(\bR\rholdsAreExact\"\xb9\x02\n" +
 	"\vSeriesState\x12\x19\n" +
 	"\bend_file\x18\x01 \x01(\rR\aendFile\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\rR\tendOffset\x12>\n" +
 	"\x05holds\x18\x03 \x03(\v2(.lengthwise.store.SeriesState.HoldsEntryR\x05holds\x12\x1a\n" +
-	"\berasures\x18\x04 \x03(\fR\berasures\x1a8\n" +
+	"\berasures\x18\x04 \x03(\fR\berasures\x12*\n" +
+	"\x11response_end_file\x18\x05 \x01(\rR\x0fresponseEndFile\x12.\n" +
+	"\x13response_end_offset\x18\x06 \x01(\rR\x11responseEndOffset\x1a8\n" +
 	"\n" +
 	"HoldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"`\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x94\x01\n" +
 	"\tKeyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12!\n" +
-	"\fexpiry_clock\x18\x03 \x01(\x03R\vexpiryClock\"\x8a\x01\n" +
+	"\fexpiry_clock\x18\x03 \x01(\x03R\vexpiryClock\x122\n" +
+	"\x05claim\x18\x04 \x01(\v2\x1c.lengthwise.request.KeyClaimR\x05claim\"\x8a\x01\n" +
 	"\n" +
 	"ExpiryList\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\x12%\n" +
@@ -642,30 +790,36 @@ func file_internal_cluster_store_store_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_store_store_proto_rawDescData
 }
 
-var file_internal_cluster_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_cluster_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_store_store_proto_goTypes = []any{
 	(*Checkpoint)(nil),       // 0: lengthwise.store.Checkpoint
-	(*Segment)(nil),          // 1: lengthwise.store.Segment
-	(*PackState)(nil),        // 2: lengthwise.store.PackState
-	(*SeriesState)(nil),      // 3: lengthwise.store.SeriesState
-	(*KeyRecord)(nil),        // 4: lengthwise.store.KeyRecord
-	(*ExpiryList)(nil),       // 5: lengthwise.store.ExpiryList
-	(*SnapshotItem)(nil),     // 6: lengthwise.store.SnapshotItem
-	nil,                      // 7: lengthwise.store.SeriesState.HoldsEntry
-	(*request.Settings)(nil), // 8: lengthwise.request.Settings
-	(*request.Summary)(nil),  // 9: lengthwise.request.Summary
+	(*KeySeal)(nil),          // 1: lengthwise.store.KeySeal
+	(*Segment)(nil),          // 2: lengthwise.store.Segment
+	(*PackState)(nil),        // 3: lengthwise.store.PackState
+	(*SeriesState)(nil),      // 4: lengthwise.store.SeriesState
+	(*KeyRecord)(nil),        // 5: lengthwise.store.KeyRecord
+	(*ExpiryList)(nil),       // 6: lengthwise.store.ExpiryList
+	(*SnapshotItem)(nil),     // 7: lengthwise.store.SnapshotItem
+	nil,                      // 8: lengthwise.store.Checkpoint.ClientAddressesEntry
+	nil,                      // 9: lengthwise.store.SeriesState.HoldsEntry
+	(*request.Settings)(nil), // 10: lengthwise.request.Settings
+	(*request.Summary)(nil),  // 11: lengthwise.request.Summary
+	(*request.KeyClaim)(nil), // 12: lengthwise.request.KeyClaim
 }
 var file_internal_cluster_store_store_proto_depIdxs = []int32{
-	8, // 0: lengthwise.store.Checkpoint.settings:type_name -> lengthwise.request.Settings
-	9, // 1: lengthwise.store.Segment.summary:type_name -> lengthwise.request.Summary
-	3, // 2: lengthwise.store.PackState.results:type_name -> lengthwise.store.SeriesState
-	3, // 3: lengthwise.store.PackState.prompts:type_name -> lengthwise.store.SeriesState
-	7, // 4: lengthwise.store.SeriesState.holds:type_name -> lengthwise.store.SeriesState.HoldsEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	10, // 0: lengthwise.store.Checkpoint.settings:type_name -> lengthwise.request.Settings
+	8,  // 1: lengthwise.store.Checkpoint.client_addresses:type_name -> lengthwise.store.Checkpoint.ClientAddressesEntry
+	1,  // 2: lengthwise.store.Checkpoint.key_seal:type_name -> lengthwise.store.KeySeal
+	11, // 3: lengthwise.store.Segment.summary:type_name -> lengthwise.request.Summary
+	4,  // 4: lengthwise.store.PackState.results:type_name -> lengthwise.store.SeriesState
+	4,  // 5: lengthwise.store.PackState.prompts:type_name -> lengthwise.store.SeriesState
+	9,  // 6: lengthwise.store.SeriesState.holds:type_name -> lengthwise.store.SeriesState.HoldsEntry
+	12, // 7: lengthwise.store.KeyRecord.claim:type_name -> lengthwise.request.KeyClaim
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_store_store_proto_init() }
@@ -679,7 +833,7 @@ func file_internal_cluster_store_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_store_store_proto_rawDesc), len(file_internal_cluster_store_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

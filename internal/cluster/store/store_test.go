@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -162,7 +163,7 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 			case choice < 4 || len(ids) == 0:
 				key := fmt.Sprint("key", random.IntN(20))
 				ids = append(ids, log.addEditedAccept(key, func(accept *request.Accept) {
-					accept.Spec.Transient = step%3 == 0
+					accept.Spec.Transient, accept.Spec.Model = step%3 == 0, fmt.Sprint("model", step%5)
 					accept.KeyLookupIndex = absentIndexes[key]
 				}))
 			case choice < 14:
@@ -175,7 +176,17 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 				log.advanceClock(random.Int64N(testResultRetention))
 			}
 			reference.catchUp(&log)
-			reference.ListLive() // Flushes its buffers.
+			var liveModels []string
+			expectedLoad := map[LoadGroup]LoadCount{}
+			for _, view := range reference.ListLive() { // It also flushes the buffers.
+				liveModels = append(liveModels, view.Spec.Model)
+				group := LoadGroup{Model: view.Spec.Model}
+				if view.Status == request.Status_RUNNING {
+					group.Server = view.GetLastAttempt().Server
+				}
+				expectedLoad[group] = LoadCount{expectedLoad[group].RequestCount + 1, expectedLoad[group].SlotCount + 1}
+			}
+			slices.Sort(liveModels)
 			if key := fmt.Sprint("key", random.IntN(20)); reference.findKeyID(key) == (request.ID{}) {
 				absentIndexes[key] = reference.GetAppliedIndex()
 			}
@@ -192,6 +203,10 @@ func TestStateDependsOnlyOnLog(t *testing.T) {
 				index, encoded := encodeSnapshot(t, replica)
 				testutil.RequireNoError(t, replicas[1-side].Restore(index, bytes.NewReader(encoded)))
 			}
+			actualLoad := map[LoadGroup]LoadCount{}
+			replica.store.VisitLoad(func(group LoadGroup, count LoadCount) { actualLoad[group] = count })
+			testutil.ExpectEqual(t, "load", fmt.Sprint(expectedLoad), fmt.Sprint(actualLoad))
+			testutil.ExpectEqual(t, "live models", fmt.Sprint(slices.Compact(liveModels)), fmt.Sprint(replica.ListLiveModels()))
 			if random.IntN(8) != 0 {
 				continue // Reading flushes the output buffers, which must also fill up.
 			}

@@ -15,9 +15,12 @@ var errStateReplaced = fmt.Errorf("a snapshot replaced the shard's state: %w", r
 
 // Subscription implements request.Subscription. While it is open, the whole request stays in memory.
 type Subscription struct {
-	state        *requestState
-	updates      chan struct{}
-	inlineReader atomic.Pointer[func() bool]
+	state *requestState
+	shard *Shard
+	// updates is nil for a subscriber that never waits. The request's output may then pass through its buffer.
+	updates chan struct{}
+	// inlineReader is set once, under state.mutex.
+	inlineReader func() bool
 	// isUpdatePending is set from a change until its delivery begins.
 	isUpdatePending atomic.Bool
 	// presentation is Spec.Presentation, which state may lack. summary is bareSummary with it.
@@ -25,6 +28,8 @@ type Subscription struct {
 	bareSummary, summary *request.Summary
 	// omitsOutput is set if the stored part of the output was not loaded.
 	omitsOutput bool
+	// isClosed is guarded by state.mutex.
+	isClosed bool
 }
 
 // Subscribe follows caller's request as of the locally applied log. It returns
@@ -34,19 +39,20 @@ func (shard *Shard) Subscribe(caller string, id request.ID) (*Subscription, erro
 	return subscription, shard.convertLoss(id, resultPart, err)
 }
 
-// SubscribeWithoutPresentation is Subscribe for a caller that renders nothing. Its views may lack Spec.Presentation.
+// SubscribeWithoutPresentation is Subscribe for a caller that neither renders nor waits. Its views may lack
+// Spec.Presentation, and its Updates is nil.
 func (shard *Shard) SubscribeWithoutPresentation(caller string, id request.ID) (*Subscription, error) {
 	return shard.subscribe(caller, id, false)
 }
 
-// SubscribeWithoutContent is Subscribe for a live request whose records may be damaged. Its views have no output,
-// and may lack the body and Spec.Presentation.
+// SubscribeWithoutContent is SubscribeWithoutPresentation for a live request whose records may be damaged. Its views
+// have no output, and may lack the body.
 func (shard *Shard) SubscribeWithoutContent(caller string, id request.ID) (*Subscription, error) {
 	state, _, err := shard.findRequest(id)
 	if err != nil {
 		return nil, err
 	}
-	subscription := &Subscription{state: state, updates: make(chan struct{}, 1), omitsOutput: true}
+	subscription := &Subscription{state: state, shard: shard, omitsOutput: true}
 	_, err = shard.attach(subscription, caller)
 	return subscription, err
 }
@@ -57,17 +63,20 @@ func (state *requestState) hasFailedForDamage() bool {
 	return state.view.GetResult().GetFailure().GetCode() == request.CodeDamaged
 }
 
-func (shard *Shard) subscribe(caller string, id request.ID, needsPresentation bool) (*Subscription, error) {
+func (shard *Shard) subscribe(caller string, id request.ID, isClient bool) (*Subscription, error) {
 	state, reader, err := shard.findRequest(id)
 	if err != nil {
 		return nil, err
 	}
-	subscription := &Subscription{state: state, updates: make(chan struct{}, 1)}
+	subscription := &Subscription{state: state, shard: shard}
+	if isClient {
+		subscription.updates = make(chan struct{}, 1)
+	}
 	evictedSegmentCount, err := shard.attach(subscription, caller)
 	if err != nil {
 		return nil, err
 	}
-	if needsPresentation {
+	if isClient {
 		if subscription.presentation, err = shard.loadPresentation(reader, id, state); err != nil {
 			subscription.Close()
 			return nil, err
@@ -98,6 +107,19 @@ func (shard *Shard) HasRequest(id request.ID) (bool, error) {
 	return err == nil, err
 }
 
+// CheckStored returns request.ErrNotFound, ErrExpired or ErrDeleted if caller has no such request.
+func (shard *Shard) CheckStored(caller string, id request.ID) error {
+	state, _, err := shard.findRequest(id)
+	if err != nil {
+		return err
+	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return shard.checkAccess(state, caller)
+}
+
 // FindCaller returns the owner of a request, or the errors of Subscribe.
 func (shard *Shard) FindCaller(id request.ID) (string, error) {
 	state, _, err := shard.findRequest(id)
@@ -109,7 +131,7 @@ func (shard *Shard) FindCaller(id request.ID) (string, error) {
 	return state.view.Spec.Caller, nil
 }
 
-// attach registers the subscription, which prevents further eviction and buffering.
+// attach registers the subscription, which prevents further eviction, and a client's also buffering.
 func (shard *Shard) attach(subscription *Subscription, caller string) (evictedSegmentCount uint32, err error) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -119,10 +141,10 @@ func (shard *Shard) attach(subscription *Subscription, caller string) (evictedSe
 	if err := shard.checkAccess(state, caller); err != nil {
 		return 0, err
 	}
-	if shard.live[state.view.Serial] == state {
-		shard.flushBuffer(state)
+	shard.flushBuffer(state)
+	if state.subscriberCount++; subscription.updates != nil {
+		state.subscribers = append(state.subscribers, subscription)
 	}
-	state.subscribers = append(state.subscribers, subscription)
 	return state.evictedSegmentCount, nil
 }
 
@@ -131,8 +153,11 @@ func (shard *Shard) checkAccess(state *requestState, caller string) error {
 	if state.view.Spec.Caller != caller {
 		return request.ErrNotFound
 	}
-	if state.isDeleted || hasExpired(state.expiryClock, shard.clock) {
+	if hasExpired(state.expiryClock, shard.clock) {
 		return request.ErrExpired
+	}
+	if state.isDeleted {
+		return request.ErrDeleted
 	}
 	return nil
 }
@@ -143,7 +168,7 @@ func (subscription *Subscription) Read() (request.View, error) { return subscrip
 // readView returns the output as it is stored if includesInvisibleOutput is set.
 func (subscription *Subscription) readView(includesInvisibleOutput bool) (request.View, error) {
 	state := subscription.state
-	state.mutex.Lock()
+	subscription.lockCurrentState()
 	defer state.mutex.Unlock()
 	if state.isReplaced {
 		return request.View{}, errStateReplaced
@@ -158,6 +183,19 @@ func (subscription *Subscription) readView(includesInvisibleOutput bool) (reques
 	return view, nil
 }
 
+// lockCurrentState returns with the request's mutex held, and none of its output in a buffer.
+func (subscription *Subscription) lockCurrentState() {
+	state := subscription.state
+	if state.mutex.Lock(); state.mayBeBuffered {
+		state.mutex.Unlock()
+		shard := subscription.shard
+		shard.mutex.Lock()
+		defer shard.mutex.Unlock()
+		state.mutex.Lock()
+		shard.flushBuffer(state)
+	}
+}
+
 // Updates implements request.Subscription.
 func (subscription *Subscription) Updates() <-chan struct{} { return subscription.updates }
 
@@ -165,7 +203,9 @@ func (subscription *Subscription) signalUpdate() { wakeup.Send(subscription.upda
 
 // SetInlineReader implements request.Subscription.
 func (subscription *Subscription) SetInlineReader(read func() bool) {
-	subscription.inlineReader.Store(&read)
+	subscription.state.mutex.Lock()
+	defer subscription.state.mutex.Unlock()
+	subscription.inlineReader = read
 }
 
 // Close implements request.Subscription.
@@ -173,6 +213,10 @@ func (subscription *Subscription) Close() {
 	state := subscription.state
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	if !subscription.isClosed {
+		subscription.isClosed = true
+		state.subscriberCount--
+	}
 	state.subscribers = slices.DeleteFunc(state.subscribers, func(other *Subscription) bool { return other == subscription })
 }
 

@@ -5,14 +5,17 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 )
 
 const (
-	kindBulk Kind = 255
+	// MaxSharedCallBytes is the size of the largest submission that should use Call instead of CallBulk. The tokens and
+	// heartbeats behind it wait for it: at most 0.5 ms at 1 Gbit/s, and two round trips from TCP's initial window.
+	MaxSharedCallBytes = 64 << 10
 	// maxBulkCalls bounds the concurrent bulk calls to one peer, and maxIdleBulkStreams the connections kept for later ones.
 	maxBulkCalls       = 16
-	maxIdleBulkStreams = 4
+	maxIdleBulkStreams = 8
 )
 
 type bulkStream struct {
@@ -35,7 +38,8 @@ func (stream *bulkStream) sendFrame(f frame) error {
 }
 
 // CallBulk is Call for a large payload or reply. It uses a separate connection, so it delays no message
-// and is not ordered with any. It waits while 16 bulk calls to the peer are running. It needs cluster version 2.
+// and is not ordered with any. It waits while 16 bulk calls to the peer are running, not counting
+// those whose answer is deferred.
 func (t *Transport) CallBulk(ctx context.Context, to string, kind Kind, payload []byte) ([]byte, error) {
 	return t.CallBulkWithIdleTimeout(ctx, to, kind, payload, 0)
 }
@@ -52,10 +56,11 @@ func (t *Transport) CallBulkWithIdleTimeout(
 
 func (c *connection) callPeerInBulk(ctx context.Context, call frame, idleTimeout time.Duration) callResult {
 	pool := c.bulk
-	callID, results := pool.registerCall(pool.ctx, c.peer)
+	callID, results := pool.registerCall(pool.ctx, ctx, c.peer)
 	if len(results) > 0 {
 		return <-results
 	}
+	call.callID = callID
 	exchangeContext, cancel := context.WithCancel(pool.ctx)
 	defer cancel()
 	go func() {
@@ -77,8 +82,14 @@ func (t *Transport) serveBulkCalls(from string, socket net.Conn) {
 	stream, calls := newBulkStream(socket, cancel), make(chan frame)
 	defer close(calls)
 	t.goroutines.Go(func() {
+		var mutex sync.Mutex
+		send := func(f frame) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			_ = stream.sendFrame(f) // The next read reports a failure.
+		}
 		for call := range calls {
-			_ = stream.sendFrame(encodeReply(call, t.runCallHandler(ctx, from, call))) // The next read reports a failure.
+			send(encodeReply(call, t.runCallHandler(forwardDeferral(ctx, call, send), from, call)))
 		}
 	})
 	for {

@@ -22,7 +22,7 @@ type bulkPool struct {
 
 func newBulkPool(p *peer) *bulkPool {
 	pool := &bulkPool{peer: p, slots: make(chan struct{}, maxBulkCalls), idle: make(chan *bulkStream, maxIdleBulkStreams)}
-	pool.outboundCalls = map[uint32]chan callResult{}
+	pool.outboundCalls = map[uint32]outboundCall{}
 	pool.ctx, pool.cancel = context.WithCancel(p.ctx)
 	return pool
 }
@@ -32,10 +32,11 @@ func (pool *bulkPool) exchangeFrames(
 ) (reply frame, err error) {
 	select {
 	case pool.slots <- struct{}{}:
-		defer func() { <-pool.slots }()
 	case <-ctx.Done():
 		return frame{}, ctx.Err()
 	}
+	releaseSlot := sync.OnceFunc(func() { <-pool.slots })
+	defer releaseSlot()
 	stream, err := pool.acquireStream(ctx)
 	if err != nil {
 		return frame{}, err
@@ -44,6 +45,10 @@ func (pool *bulkPool) exchangeFrames(
 	keepOpen := context.AfterFunc(ctx, stream.abort)
 	if err = stream.sendFrame(call); err == nil {
 		reply, err = readFrame(stream.Reader)
+	}
+	for ; err == nil && reply.frameType == frameDeferral; reply, err = readFrame(stream.Reader) {
+		releaseSlot()
+		pool.deliverDeferral(reply)
 	}
 	if keepOpen() && err == nil {
 		pool.releaseStream(stream)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"lengthwise/internal/base/stack"
 )
 
 // ErrUnreachable reports that a peer is not Connected or its queue is full. The call may have run.
@@ -80,17 +82,22 @@ func (t *Transport) runCallHandler(ctx context.Context, from string, call frame)
 type callTable struct {
 	callMutex     sync.Mutex
 	lastCallID    uint32
-	outboundCalls map[uint32]chan callResult
+	outboundCalls map[uint32]outboundCall
+}
+
+type outboundCall struct {
+	ctx     context.Context
+	results chan callResult
 }
 
 // registerCall returns the channel of a new call's result, which is ErrUnreachable once the peer is not Connected.
-// ctx is that of the table's owner.
-func (table *callTable) registerCall(ctx context.Context, p *peer) (callID uint32, results chan callResult) {
+// ctx is that of the table's owner, and callContext that of the call.
+func (table *callTable) registerCall(ctx, callContext context.Context, p *peer) (callID uint32, results chan callResult) {
 	results = make(chan callResult, 1)
 	table.callMutex.Lock()
 	table.lastCallID++
 	callID = table.lastCallID
-	table.outboundCalls[callID] = results
+	table.outboundCalls[callID] = outboundCall{callContext, results}
 	table.callMutex.Unlock()
 	// The state is checked after registration, so that a concurrent failOutboundCalls cannot miss this call.
 	if ctx.Err() != nil || p.getState() != Connected {
@@ -101,7 +108,7 @@ func (table *callTable) registerCall(ctx context.Context, p *peer) (callID uint3
 
 func (c *connection) callPeer(ctx context.Context, call frame) callResult {
 	var results chan callResult
-	if call.callID, results = c.registerCall(c.ctx, c.peer); len(results) == 0 && !c.sendFrame(call, maxQueueSize) {
+	if call.callID, results = c.registerCall(c.ctx, ctx, c.peer); len(results) == 0 && !c.sendFrame(call, maxQueueSize) {
 		c.finishOutboundCall(call.callID, callResult{err: ErrUnreachable})
 	}
 	select {
@@ -117,17 +124,17 @@ func (c *connection) callPeer(ctx context.Context, call frame) callResult {
 func (table *callTable) finishOutboundCall(callID uint32, result callResult) {
 	table.callMutex.Lock()
 	defer table.callMutex.Unlock()
-	if results, pending := table.outboundCalls[callID]; pending {
+	if call, pending := table.outboundCalls[callID]; pending {
 		delete(table.outboundCalls, callID)
-		results <- result
+		call.results <- result
 	}
 }
 
 func (table *callTable) failOutboundCalls() {
 	table.callMutex.Lock()
 	defer table.callMutex.Unlock()
-	for _, results := range table.outboundCalls {
-		results <- callResult{err: ErrUnreachable}
+	for _, call := range table.outboundCalls {
+		call.results <- callResult{err: ErrUnreachable}
 	}
 	clear(table.outboundCalls)
 }
@@ -138,7 +145,9 @@ func (c *connection) startInboundCall(call frame) {
 	c.inboundCalls[call.callID] = cancel
 	c.mutex.Unlock()
 	c.peer.transport.goroutines.Go(func() {
+		stack.Grow()
 		defer c.cancelInboundCall(call.callID)
+		ctx := forwardDeferral(ctx, call, func(notice frame) { c.sendFrame(notice, maxQueueSize) })
 		if !c.sendFrame(encodeReply(call, c.peer.transport.runCallHandler(ctx, c.peer.name, call)), maxQueueSize) {
 			c.cancel() // Otherwise the caller would wait for a dropped reply.
 		}

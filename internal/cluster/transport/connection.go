@@ -45,11 +45,11 @@ func newConnection(p *peer, socket net.Conn, preferred bool) *connection {
 		readerDone:   make(chan struct{}),
 		createTime:   time.Now(),
 		preferred:    preferred,
-		callTable:    callTable{outboundCalls: map[uint32]chan callResult{}},
+		callTable:    callTable{outboundCalls: map[uint32]outboundCall{}},
 		inboundCalls: map[uint32]context.CancelFunc{},
 	}
 	c.initializeOutput()
-	c.ctx, c.cancel = context.WithCancel(p.ctx)
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(p.ctx, connectionKey{}, c))
 	context.AfterFunc(c.ctx, func() { abortSocket(socket) })
 	return c
 }
@@ -81,7 +81,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 // readFrames dispatches frames until the connection fails.
 func (c *connection) readFrames() error {
-	reader := bufio.NewReaderSize(c, bufferSize)
+	reader, linkHandlers := bufio.NewReaderSize(c, bufferSize), c.openLink()
 	for {
 		f, err := readFrame(reader)
 		if err != nil {
@@ -89,11 +89,17 @@ func (c *connection) readFrames() error {
 		}
 		switch f.frameType {
 		case frameMessage:
-			c.peer.transport.deliverMessage(c.peer.name, f)
+			if handle := linkHandlers[f.kind]; handle != nil {
+				handle(f.payload)
+			} else {
+				c.peer.transport.deliverMessage(c.peer.name, f)
+			}
 		case frameCall:
 			c.startInboundCall(f)
 		case frameReply, frameError:
 			c.finishOutboundCall(f.callID, decodeReply(f))
+		case frameDeferral:
+			c.deliverDeferral(f)
 		case frameCancel:
 			c.cancelInboundCall(f.callID)
 		case framePing, frameStarvedPing:

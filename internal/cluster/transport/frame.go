@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	// framePing reports that the sender receives data; frameStarvedPing that it has recently received none.
 	framePing
 	frameStarvedPing
+	// frameDeferral precedes a late reply, and has the delay in nanoseconds.
+	frameDeferral
 )
 
 const (
@@ -40,6 +43,8 @@ type frame struct {
 	callID     uint32
 	payload    []byte
 	isDeferred bool
+	// isBorrowed is set while payload belongs to the sender.
+	isBorrowed bool
 }
 
 // writeFrame buffers f. A write error is reported by the writer's next Flush.
@@ -93,6 +98,9 @@ func (q *frameQueue) push(f frame, maxSize int) (previousSize int, isQueued bool
 	previousSize, size := q.size, q.size+len(f.payload)+frameOverhead
 	if size > maxSize || len(f.payload) > MaxPayloadSize {
 		return previousSize, false
+	}
+	if f.isBorrowed {
+		f.payload, f.isBorrowed = bytes.Clone(f.payload), false
 	}
 	q.frames, q.size = append(q.frames, f), size
 	return previousSize, true

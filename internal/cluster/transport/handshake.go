@@ -1,8 +1,8 @@
 package transport
 
 import (
+	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/nonblocking"
+	"lengthwise/internal/base/secrettls"
 	"lengthwise/internal/base/timing"
 )
 
@@ -18,20 +19,13 @@ import (
 // its name; the dialer confirms. The confirmation keeps a resumed process from
 // installing abandoned connections that waited in its listen backlog.
 const (
-	protocolMagic = "LWPEER"
 	maxNameLength = 255
 	dialTimeout   = time.Second
 	// handshakeTimeout covers the three and a half round trips of a handshake on links of 400 ms, and a retransmission.
 	handshakeTimeout = 5 * time.Second
-	// reversedTLSVersion is the acceptor's cluster version from which the dialer is the TLS server. A server presents
-	// its key first, and that key allows offline guesses of the secret, so the acceptor must not show it to strangers.
-	reversedTLSVersion = 4
 )
 
-var (
-	errRejected       = errors.New("handshake rejected")
-	errSecretMismatch = fmt.Errorf("%w: cluster secret mismatch, expected the same LENGTHWISE_CLUSTER_SECRET on every replica", errRejected)
-)
+var errRejected = errors.New("handshake rejected")
 
 type hello struct {
 	from, to string
@@ -60,7 +54,7 @@ func (t *Transport) dialPeer(ctx context.Context, address string, greeting hello
 	if err != nil {
 		return nil, err
 	}
-	return t.runHandshake(ctx, socket, true, func(socket net.Conn) error {
+	return t.runHandshake(ctx, socket, nil, func(socket net.Conn) error {
 		if err := writeFields(socket, greeting.from, string([]byte{byte(greeting.streamKind)})); err != nil {
 			return err
 		}
@@ -81,7 +75,7 @@ func (t *Transport) acceptConnections() {
 		switch {
 		case err == nil:
 			endHandshake := t.handshakes.AddSocket(socket)
-			t.goroutines.Go(func() { t.serveSocket(socket, endHandshake) })
+			t.goroutines.Go(func() { t.dispatchSocket(socket, endHandshake) })
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -91,9 +85,9 @@ func (t *Transport) acceptConnections() {
 	}
 }
 
-func (t *Transport) serveSocket(rawSocket net.Conn, endHandshake func()) {
+func (t *Transport) serveSocket(rawSocket net.Conn, receivedPreamble []byte, endHandshake func()) {
 	var greeting hello
-	socket, err := t.runHandshake(t.ctx, rawSocket, false, func(socket net.Conn) (err error) {
+	socket, err := t.runHandshake(t.ctx, rawSocket, receivedPreamble, func(socket net.Conn) (err error) {
 		greeting, err = t.answerHello(socket)
 		return err
 	})
@@ -141,67 +135,29 @@ func (t *Transport) serveStream(greeting hello, stream net.Conn) {
 }
 
 // runHandshake secures rawSocket and runs exchangeNames on the result. It closes rawSocket on failure.
+// receivedPreamble is what the acceptor has already read, and is nil for the dialer.
 func (t *Transport) runHandshake(ctx context.Context, rawSocket net.Conn,
-	isDialer bool, exchangeNames func(net.Conn) error,
+	receivedPreamble []byte, exchangeNames func(net.Conn) error,
 ) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	keepOpen := context.AfterFunc(ctx, func() { abortSocket(rawSocket) })
 	tlsConfig := t.tlsConfig.Load()
-	acceptorVersion := byte(t.clusterVersion.Load())
-	peerVersion, err := exchangePreambles(rawSocket, acceptorVersion, tlsConfig != nil)
-	if err != nil {
-		return nil, err
+	socket, err := secrettls.Handshake{
+		Config: tlsConfig, IsAcceptor: receivedPreamble != nil, Timeout: handshakeTimeout,
+		MismatchError: networks[t.network].mismatchError,
+		ExchangePreambles: func(socket net.Conn) error {
+			reader := io.MultiReader(bytes.NewReader(receivedPreamble), socket)
+			return t.exchangePreambles(readWriter{reader, socket}, tlsConfig != nil)
+		},
+		ExchangeGreetings: exchangeNames,
+	}.Run(ctx, nonblocking.NewDeferringConn(rawSocket))
+	if err == nil {
+		t.sessions.addSession(socket, tlsConfig)
 	}
-	if isDialer {
-		acceptorVersion = peerVersion
-	}
-	var socket net.Conn = nonblocking.NewDeferringConn(rawSocket)
-	if tlsConfig != nil {
-		wrap := tls.Client
-		if isDialer == (acceptorVersion >= reversedTLSVersion) {
-			wrap = tls.Server
-		}
-		socket = wrap(socket, tlsConfig)
-	}
-	if err := exchangeNames(socket); err != nil {
-		// crypto/tls reports the peer's rejection of the certificate as a "remote error" operation.
-		if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
-			return nil, fmt.Errorf("%w (%w)", errSecretMismatch, err)
-		}
-		return nil, err
-	}
-	t.sessions.addSession(socket, tlsConfig)
-	if !keepOpen() {
-		return nil, ctx.Err()
-	}
-	return socket, nil
+	return socket, err
 }
 
-func exchangePreambles(socket net.Conn, ownVersion byte, usesTLS bool) (peerVersion byte, err error) {
-	var tlsFlag byte
-	if usesTLS {
-		tlsFlag = 1
-	}
-	preamble := append([]byte(protocolMagic), ownVersion, tlsFlag)
-	if _, err := socket.Write(preamble); err != nil {
-		return 0, err
-	}
-	if _, err := io.ReadFull(socket, preamble); err != nil {
-		return 0, err
-	}
-	magic, version := string(preamble[:len(protocolMagic)]), preamble[len(protocolMagic)]
-	switch {
-	case magic != protocolMagic:
-		return 0, fmt.Errorf("%w: preamble=%q, expected %q from a Lengthwise peer address",
-			errRejected, magic, protocolMagic)
-	case version > LatestVersion:
-		return 0, fmt.Errorf("%w: peer protocol version=%d, expected at most %d: upgrade this replica",
-			errRejected, version, LatestVersion)
-	case preamble[len(preamble)-1] != tlsFlag:
-		return 0, fmt.Errorf("%w (only one end has a secret)", errSecretMismatch)
-	}
-	return version, nil
+type readWriter struct {
+	io.Reader
+	io.Writer
 }
 
 // writeFields writes strings of at most 255 bytes, each after its length.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lengthwise/internal/base/deferral"
 	"lengthwise/internal/testing/memnet"
 )
 
@@ -67,6 +68,24 @@ func TestBulkCallEndsWithItsContextOrPeer(t *testing.T) {
 		time.AfterFunc(time.Second, func() { network.SetSilent("b", true) })
 		if _, err := a.CallBulk(t.Context(), "b", kindBlock, nil); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("expected ErrUnreachable, actual %v", err)
+		}
+	})
+}
+
+func TestDeferralReachesTheCallerOnBothLanes(t *testing.T) {
+	runPair(t, "", func(t *testing.T, _ *memnet.Network, a, b *testReplica) {
+		const kindDefer = kindBlock + 1
+		b.HandleCall(kindDefer, func(ctx context.Context, _ string, payload []byte) ([]byte, error) {
+			deferral.Report(ctx, 5*time.Second)
+			time.Sleep(5 * time.Second)
+			return payload, nil
+		})
+		for _, call := range []func(context.Context, string, Kind, []byte) ([]byte, error){a.Call, a.CallBulk, a.CallBulk} {
+			ctx, cancel := deferral.WithTimeout(t.Context(), time.Second)
+			if reply, err := call(ctx, "b", kindDefer, []byte("late")); err != nil || string(reply) != "late" {
+				t.Errorf("expected the late reply, actual %q and error %v", reply, err)
+			}
+			cancel()
 		}
 	})
 }

@@ -7,17 +7,21 @@ import (
 	"sync"
 	"time"
 
+	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/base/wakeup"
 )
 
 // Silence is counted in ticks that the local process has executed, not in elapsed
-// time, so a process that resumes after a pause does not declare its peers Silent.
+// time, so a process that resumes after a pause does not declare its peers Silent. Nor does a tick
+// count while the peer's data is in the socket, and its reader is waiting for a processor.
 const (
 	tickInterval = 100 * time.Millisecond
 	// starvedTickCount is the silence after which pings tell the peer that its data does not arrive.
 	starvedTickCount = 2
 	silentTickCount  = 7
+	// maxLateTickCount bounds the ticks that do not count because the reader is late, in case it is blocked for good.
+	maxLateTickCount = 30
 	// redialTickCount is the silence after which a replacement connection is
 	// dialed, because TCP's retransmission backoff outlasts a partition.
 	redialTickCount = 15
@@ -89,7 +93,9 @@ func (t *Transport) WatchPeers(watcher func(peer string, state PeerState)) {
 // liveness counts the consecutive ticks without data in each direction of a connection.
 type liveness struct {
 	inboundTickCount, outboundTickCount int
-	lastPingType                        frameType
+	// lateTickCount counts the consecutive ticks during which data has waited for the local reader.
+	lateTickCount int
+	lastPingType  frameType
 }
 
 func (l liveness) getSilentTickCount() int { return max(l.inboundTickCount, l.outboundTickCount) }
@@ -115,7 +121,7 @@ func (p *peer) checkLiveness() {
 	}
 	c.countSilence()
 	c.sendPing()
-	if c.liveness.getSilentTickCount() >= silentTickCount {
+	if c.liveness.getSilentTickCount() >= silentTickCount+p.transport.countAllowedTicks() {
 		p.changeStateLocked(Silent)
 		wakeup.Send(p.redial)
 	} else {
@@ -123,9 +129,25 @@ func (p *peer) checkLiveness() {
 	}
 }
 
+// countAllowedTicks assumes that the peers of a saturated replica are as late as it is.
+func (t *Transport) countAllowedTicks() int {
+	const allowanceDivisor = 3 // A ping waits for a processor a third as often as a call and its answer.
+	if t.getAllowance == nil {
+		return 0
+	}
+	return int(t.getAllowance() / allowanceDivisor / tickInterval)
+}
+
 func (c *connection) countSilence() {
+	isReaderLate := !c.received.Load() && nonblocking.HasUnreadData(c.output.socket.NetConn())
+	hasReceived := c.received.Swap(false)
+	if c.liveness.lateTickCount++; hasReceived || !isReaderLate {
+		c.liveness.lateTickCount = 0
+	} else if c.liveness.lateTickCount <= maxLateTickCount {
+		return
+	}
 	c.liveness.inboundTickCount++
-	if c.received.Swap(false) {
+	if hasReceived {
 		c.liveness.inboundTickCount = 0
 	}
 	c.liveness.outboundTickCount = max(c.liveness.outboundTickCount, starvedTickCount) + 1

@@ -48,6 +48,9 @@ func (c *connection) Write(buffer []byte) (int, error) {
 // sendFrame returns false if the queue would exceed maxSize bytes. It never blocks.
 func (c *connection) sendFrame(f frame, maxSize int) bool {
 	o := &c.output
+	if f.isBorrowed && len(f.payload) <= bufferSize && o.tryWriteQueue(f) {
+		return true
+	}
 	previousSize, isQueued := o.queue.push(f, maxSize)
 	if !f.isDeferred || previousSize > bufferSize {
 		o.flushQueue()
@@ -63,7 +66,8 @@ func (o *output) flushQueue() {
 	}
 }
 
-func (o *output) tryWriteQueue() bool {
+// tryWriteQueue writes the queue and then further. It returns false if the socket is busy or has failed.
+func (o *output) tryWriteQueue(further ...frame) bool {
 	if !o.mutex.TryLock() {
 		return false
 	}
@@ -72,13 +76,23 @@ func (o *output) tryWriteQueue() bool {
 		return false
 	}
 	o.socket.StartDeferring()
-	return o.writeQueue(bufferSize) && !o.socket.HasBacklog()
+	isWritten := o.writeQueue(bufferSize, further...)
+	if isWritten && o.socket.HasBacklog() {
+		wakeup.Send(o.queue.ready)
+	}
+	return isWritten
 }
 
 // writeQueue returns false if the queue exceeds maxSize bytes or the socket has failed.
-func (o *output) writeQueue(maxSize int) bool {
+func (o *output) writeQueue(maxSize int, further ...frame) bool {
 	o.deferralTimer.Stop()
-	isWritten := o.queue.drain(maxSize, func(f frame) { writeFrame(o.buffer, f) }) && o.buffer.Flush() == nil
+	if !o.queue.drain(maxSize, func(f frame) { writeFrame(o.buffer, f) }) {
+		return false
+	}
+	for _, f := range further {
+		writeFrame(o.buffer, f)
+	}
+	isWritten := o.buffer.Flush() == nil
 	o.writeTime = time.Now()
 	return isWritten
 }

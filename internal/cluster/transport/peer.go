@@ -90,10 +90,10 @@ func (p *peer) maintainConnection() {
 		timing.Sleep(p.ctx, secondaryDialDelay)
 	}
 	for p.ctx.Err() == nil {
-		for delay := minRedialDelay; p.needsConnection(); delay = min(2*delay, maxRedialDelay) {
+		for delays := timing.NewBackoff(minRedialDelay, maxRedialDelay); p.needsConnection(); {
 			p.dialConnection()
 			if p.needsConnection() {
-				p.waitForRedial(time.After(delay))
+				p.waitForRedial(time.After(delays.NextBackOff()))
 			} else {
 				timing.Sleep(p.ctx, minRedialDelay)
 			}
@@ -180,6 +180,9 @@ func (p *peer) installConnection(socket net.Conn, preferred bool) {
 			<-previousReaderDone // Keeps messages in order across connections.
 		}
 		p.removeConnection(c, c.readFrames())
+		if p.transport.network != PeerNetwork {
+			p.transport.forgetPeer(p)
+		}
 	})
 }
 
@@ -205,6 +208,9 @@ func (p *peer) publishStateLocked(state PeerState) {
 	if c := p.connection.Load(); c != nil && state != Connected {
 		c.failOutboundCalls()
 		c.bulk.failOutboundCalls()
+		if p.transport.network != PeerNetwork {
+			c.cancel() // See Link.
+		}
 	}
 	p.transport.logger.Info("peer state changed", "peer", p.name, "state", state.String())
 	p.transport.notifier.publish(p.name, state)

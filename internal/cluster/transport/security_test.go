@@ -80,13 +80,11 @@ func TestRotationClosesConnectionsOfOldSecret(t *testing.T) {
 
 func TestStrangerObtainsNoKey(t *testing.T) {
 	runPair(t, "secret", func(t *testing.T, network *memnet.Network, a, b *testReplica) {
-		a.SetClusterVersion(LatestVersion)
 		for _, wrap := range []func(net.Conn, *tls.Config) *tls.Conn{tls.Client, tls.Server} {
 			socket, err := network.NewDialer("stranger")(t.Context(), "tcp", "a:1")
 			testutil.RequireNoError(t, err)
 			defer socket.Close()
-			_, err = exchangePreambles(socket, 1, true)
-			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, b.exchangePreambles(socket, true))
 			config, err := secrettls.DeriveConfig(keySalt, "guess", "", errSecretMismatch)
 			testutil.RequireNoError(t, err)
 			config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -95,7 +93,6 @@ func TestStrangerObtainsNoKey(t *testing.T) {
 			}
 			testutil.ExpectEqual(t, "the stranger's handshake succeeds", false, wrap(socket, config).Handshake() == nil)
 		}
-		// b has not yet learned of the version.
 		for dialer, acceptor := range map[*testReplica]*testReplica{a: b, b: a} {
 			_, err := dialer.CallBulk(t.Context(), acceptor.name, kindEcho, nil)
 			testutil.RequireNoError(t, err)

@@ -15,8 +15,7 @@ func TestHandshakeCompletesOnSlowLinkAfterRetransmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const secret, retransmissionDelay = "the secret of the cluster", time.Second
 		network := memnet.New(memnet.Options{Latency: 400 * time.Millisecond})
-		acceptor := startReplica(t, network, "b", secret)
-		acceptor.clusterVersion.Store(reversedTLSVersion)
+		startReplica(t, network, "b", secret)
 		listener, err := network.Listen("a:1")
 		testutil.RequireNoError(t, err)
 		dialer, err := New(Options{

@@ -24,7 +24,8 @@ const (
 // replaces the connections that such a handshake would not have produced, and closes those of a rejected key.
 // Replicas can connect while all of them pass through the pairs (old, new), (new, old) and (new, "").
 func (t *Transport) SetSecrets(secret, secondarySecret string) error {
-	tlsConfig, err := secrettls.DeriveConfig(keySalt, secret, secondarySecret, errSecretMismatch)
+	network := networks[t.network]
+	tlsConfig, err := secrettls.DeriveConfig(network.keySalt, secret, secondarySecret, network.mismatchError)
 	if err != nil {
 		return err
 	}

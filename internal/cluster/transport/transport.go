@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -26,17 +27,17 @@ import (
 // MaxPayloadSize is the largest payload of a message, call or reply, in bytes.
 const MaxPayloadSize = 64 << 20
 
-// LatestVersion is the highest cluster version that this build supports.
-const LatestVersion = 4
-
-// Kind identifies a handler. Ranges: 1-31 replication, 32-63 cell, 64-95 executor, 96-127 admin, 128-159 gateway,
-// 160-191 store, 255 transport.
-type Kind uint8
+// The range of cluster versions at which this build runs.
+const (
+	// MinVersion is the lowest version of a peer. A replica converts data of a lower one when it starts.
+	MinVersion    = 5
+	LatestVersion = 5
+)
 
 // DialFunc opens a connection, like net.Dialer.DialContext.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// Options configures a Transport. Name and Listener are required.
+// Options configures a Transport. Name is required, and so is Listener in the PeerNetwork.
 type Options struct {
 	Name string
 	// Peers maps replica names to addresses. An entry for Name is ignored.
@@ -47,22 +48,34 @@ type Options struct {
 	SecondarySecret string
 	// Listener is closed by Close.
 	Listener net.Listener
-	Dial     DialFunc
-	Logger   *slog.Logger
+	Network  Network
+	// Host, if set, accepts the connections of Network on its Listener. Without either, the Transport only dials.
+	Host   *Transport
+	Dial   DialFunc
+	Logger *slog.Logger
+	// SupportedVersion, if not 0, replaces LatestVersion. Tests of a rolling upgrade use it for a later build.
+	SupportedVersion int
+	// GetAllowance, if set, is overload.Gate.GetAllowance. A part of it delays the state Silent.
+	GetAllowance func() time.Duration
 }
 
 // Transport is one replica's endpoint. All methods are safe for concurrent use.
 type Transport struct {
 	name     string
+	network  Network
 	listener net.Listener
-	dial     DialFunc
-	logger   *slog.Logger
+	// guests holds, by network, the transports whose Options.Host this is.
+	guests [len(networks)]atomic.Pointer[Transport]
+	dial   DialFunc
+	logger *slog.Logger
 	// tlsConfig is nil without a secret.
 	tlsConfig  atomic.Pointer[tls.Config]
 	sessions   sessionList
 	handshakes secrettls.HandshakeLimiter
 
-	clusterVersion atomic.Uint32
+	clusterVersion   atomic.Uint32
+	supportedVersion int
+	getAllowance     func() time.Duration
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -71,6 +84,7 @@ type Transport struct {
 	messageHandlers [256]atomic.Pointer[func(string, []byte)]
 	callHandlers    [256]atomic.Pointer[func(context.Context, string, []byte) ([]byte, error)]
 	streamHandlers  [256]atomic.Pointer[func(string, net.Conn)]
+	linkHandlers    map[Kind]LinkHandler
 	localQueue      *frameQueue
 	notifier        *notifier
 	rejectionLog    rate.Sometimes
@@ -85,17 +99,21 @@ func New(options Options) (*Transport, error) {
 	if options.Name == "" || len(options.Name) > maxNameLength {
 		return nil, fmt.Errorf("create transport: name=%q, expected 1 to %d bytes", options.Name, maxNameLength)
 	}
-	if options.Listener == nil {
+	if options.Listener == nil && options.Network == PeerNetwork {
 		return nil, fmt.Errorf("create transport %q: Listener is nil", options.Name)
 	}
 	t := &Transport{
-		name:         options.Name,
-		listener:     options.Listener,
-		dial:         options.Dial,
-		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		localQueue:   newFrameQueue(),
-		notifier:     &notifier{ready: make(chan struct{}, 1)},
-		rejectionLog: rate.Sometimes{Interval: rejectionLogInterval},
+		name:             options.Name,
+		supportedVersion: cmp.Or(options.SupportedVersion, LatestVersion),
+		network:          options.Network,
+		getAllowance:     options.GetAllowance,
+		linkHandlers:     map[Kind]LinkHandler{},
+		listener:         options.Listener,
+		dial:             options.Dial,
+		logger:           cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		localQueue:       newFrameQueue(),
+		notifier:         &notifier{ready: make(chan struct{}, 1)},
+		rejectionLog:     rate.Sometimes{Interval: rejectionLogInterval},
 	}
 	if err := t.SetSecrets(options.Secret, options.SecondarySecret); err != nil {
 		return nil, fmt.Errorf("create transport %q: %w", options.Name, err)
@@ -105,14 +123,20 @@ func New(options Options) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[string]*peer{})
-	t.SetClusterVersion(1)
+	t.SetClusterVersion(MinVersion)
 	t.HandleStream(kindBulk, t.serveBulkCalls)
 	t.SetPeers(options.Peers)
+	if options.Host != nil {
+		options.Host.guests[t.network].Store(t)
+	}
 	return t, nil
 }
 
 // GetName returns the local replica's name.
 func (t *Transport) GetName() string { return t.name }
+
+// GetSupportedVersion returns the highest cluster version that this build supports.
+func (t *Transport) GetSupportedVersion() int { return t.supportedVersion }
 
 // SetClusterVersion sets the version that later handshakes announce. A build that does not support it refuses the connection.
 func (t *Transport) SetClusterVersion(version int) { t.clusterVersion.Store(uint32(version)) }
@@ -149,7 +173,9 @@ func (t *Transport) Start() {
 		return
 	}
 	t.started = true
-	t.goroutines.Go(t.acceptConnections)
+	if t.listener != nil {
+		t.goroutines.Go(t.acceptConnections)
+	}
 	t.goroutines.Go(t.deliverLocalMessages)
 	t.goroutines.Go(t.monitorPeers)
 	t.goroutines.Go(func() { t.notifier.run(t.ctx) })
@@ -162,7 +188,9 @@ func (t *Transport) Start() {
 func (t *Transport) Close() {
 	t.mutex.Lock()
 	// The listener closes first, so that a peer's immediate redial is refused.
-	_ = t.listener.Close()
+	if t.listener != nil {
+		_ = t.listener.Close()
+	}
 	t.cancel()
 	t.mutex.Unlock()
 	t.goroutines.Wait()
@@ -210,6 +238,11 @@ func (t *Transport) ensurePeerLocked(name string) *peer {
 // is full, or payload exceeds MaxPayloadSize. The local name is a valid destination.
 func (t *Transport) Send(to string, kind Kind, payload []byte) bool {
 	return t.routeMessage(to, frame{frameType: frameMessage, kind: kind, payload: payload})
+}
+
+// SendCopy is Send for a payload that the caller may use again. An idle connection needs no allocation for it.
+func (t *Transport) SendCopy(to string, kind Kind, payload []byte) bool {
+	return t.routeMessage(to, frame{frameType: frameMessage, kind: kind, payload: payload, isBorrowed: true})
 }
 
 // SendDeferred is Send for a message that may wait for the next packet to the peer, up to

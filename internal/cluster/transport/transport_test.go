@@ -18,6 +18,7 @@ import (
 
 	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/testing/memnet"
+	"lengthwise/internal/testing/testutil"
 )
 
 const (
@@ -108,6 +109,33 @@ func TestMessagesArriveInOrder(t *testing.T) {
 			for expected := range uint32(messageCount) {
 				if actual := <-received; actual != expected {
 					t.Fatalf("receiver %s: expected message %d, actual %d", receiver.name, expected, actual)
+				}
+			}
+		}
+	})
+}
+
+// The sender overwrites its one buffer after each message, on idle and busy connections.
+func TestCopiedMessagesArriveIntactAndInOrderWithOthers(t *testing.T) {
+	runPair(t, "secret", func(t *testing.T, _ *memnet.Network, a, b *testReplica) {
+		const messageCount = 300
+		buildPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, 1<<(index%19)) }
+		for _, receiver := range []*testReplica{a, b} {
+			received := make(chan []byte, messageCount)
+			receiver.HandleMessage(kindEcho, func(_ string, payload []byte) { received <- payload })
+			var buffer []byte
+			for index := range messageCount {
+				if buffer = append(buffer[:0], buildPayload(index)...); index%5 == 0 {
+					a.SendDeferred(receiver.name, kindEcho, bytes.Clone(buffer))
+				} else {
+					a.SendCopy(receiver.name, kindEcho, buffer)
+				}
+				clear(buffer)
+				time.Sleep(time.Duration(index%3) * burstInterval)
+			}
+			for index := range messageCount {
+				if actual := <-received; !bytes.Equal(actual, buildPayload(index)) {
+					t.Fatalf("receiver %s: expected message %d, actual %d bytes of %d", receiver.name, index, len(actual), actual[0])
 				}
 			}
 		}
@@ -240,6 +268,45 @@ func TestLocalPauseDoesNotSilencePeer(t *testing.T) {
 			t.Errorf("expected state connected, actual %s", actual)
 		}
 	})
+}
+
+func TestAllowanceDelaysSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPeer(&Transport{ctx: t.Context(), getAllowance: func() time.Duration { return 3 * time.Second }}, "b")
+		socket, _ := net.Pipe()
+		p.connection.Store(newConnection(p, nonblocking.NewDeferringConn(socket), true))
+		p.state.Store(uint32(Connected))
+		testutil.ExpectEqual(t, "allowed ticks", 10, p.transport.countAllowedTicks())
+		for range silentTickCount + 9 {
+			p.checkLiveness()
+		}
+		testutil.ExpectEqual(t, "state", Connected, p.getState())
+	})
+}
+
+func TestDataThatAwaitsItsReaderIsNoSilence(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	testutil.RequireNoError(t, err)
+	remote, err := listener.Accept()
+	testutil.RequireNoError(t, err)
+	defer remote.Close()
+	_, err = remote.Write([]byte("ab"))
+	testutil.RequireNoError(t, err)
+	_, err = socket.Read(make([]byte, 1)) // The second byte has then arrived too.
+	testutil.RequireNoError(t, err)
+
+	c := newConnection(newPeer(&Transport{ctx: t.Context()}, "b"), nonblocking.NewDeferringConn(socket), true)
+	for range maxLateTickCount {
+		c.countSilence()
+	}
+	testutil.ExpectEqual(t, "silent ticks while the reader is late", 0, c.liveness.getSilentTickCount())
+	for range silentTickCount {
+		c.countSilence()
+	}
+	testutil.ExpectEqual(t, "silent ticks of a blocked reader", silentTickCount, c.liveness.getSilentTickCount())
 }
 
 func TestClosedConnectionIsReplaced(t *testing.T) {

@@ -1,15 +1,12 @@
-// Package settings defines an operator's live changes of servers, policies and
-// bounds. They are stored in the replicated log and overlay the configuration
-// file and discovery. The package performs no I/O.
+// Package settings defines an operator's live changes. Those of policies and bounds are stored in the replicated log
+// and overlay the configuration file. Those of servers are stored in the catalog. The package performs no I/O.
 package settings
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"strings"
 
 	"lengthwise/internal/config"
@@ -19,23 +16,6 @@ import (
 // format changes whenever an older release would misread the stored document or drop a part of it.
 const format = 1
 
-// Pool is one model as the configuration file and discovery describe it.
-type Pool struct {
-	Model string
-	// Slots is the slot count of an added server that names none.
-	Slots     int
-	Servers   []config.Server
-	Scheduler config.Scheduler
-}
-
-// Server is a server of a pool with the live changes applied.
-type Server struct {
-	URL      string
-	Slots    int
-	Draining bool
-	Zone     string
-}
-
 // Overrides holds the live changes by model.
 type Overrides map[string]PoolOverrides
 
@@ -43,7 +23,8 @@ type Overrides map[string]PoolOverrides
 type PoolOverrides struct {
 	// Scheduler maps keys of the configuration's scheduler section to values.
 	Scheduler map[string]string `json:"scheduler,omitempty"`
-	// Servers is keyed by normalized URL.
+	// Servers is keyed by normalized URL. Only release 0.4 and earlier stored it, and a new pool of the catalog imports
+	// it.
 	Servers map[string]ServerOverride `json:"servers,omitempty"`
 }
 
@@ -67,14 +48,6 @@ type ServerOverride struct {
 	HasDefaultSlots bool `json:"has_default_slots,omitempty"`
 }
 
-// resolveSlots returns the server's effective slot count. listedSlots is 0 if no source lists it.
-func (override ServerOverride) resolveSlots(listedSlots int) int {
-	if override.HasDefaultSlots {
-		return cmp.Or(listedSlots, override.Slots)
-	}
-	return cmp.Or(override.Slots, listedSlots)
-}
-
 type document struct {
 	Format int       `json:"format"`
 	Pools  Overrides `json:"pools"`
@@ -87,7 +60,8 @@ func DecodeOverrides(data []byte) (Overrides, error) {
 		return stored.Pools, nil
 	}
 	if err := json.Unmarshal(data, &stored); err != nil || stored.Format != format {
-		return nil, errors.Join(fmt.Errorf("live settings have format %d, expected %d; upgrade this replica", stored.Format, format), err)
+		return nil, errors.Join(fmt.Errorf("live settings have format %d, expected %d; upgrade this replica",
+			stored.Format, format), err)
 	}
 	for _, pool := range stored.Pools {
 		pool.migrateScheduler()
@@ -111,6 +85,24 @@ func (stored PoolOverrides) migrateScheduler() {
 	}
 }
 
+// NewOverrides takes the values of the schedulers' keys by model and key, and retains those maps.
+func NewOverrides(values map[string]map[string]string) Overrides {
+	overrides := Overrides{}
+	for model, modelValues := range values {
+		overrides[model] = PoolOverrides{Scheduler: modelValues}
+	}
+	return overrides
+}
+
+// ListSchedulerValues returns a copy of what NewOverrides takes.
+func (overrides Overrides) ListSchedulerValues() map[string]map[string]string {
+	values := map[string]map[string]string{}
+	for model, stored := range overrides {
+		values[model] = maps.Clone(stored.Scheduler)
+	}
+	return values
+}
+
 // Encode returns the stored form, which is equal for equal overrides.
 func (overrides Overrides) Encode() ([]byte, error) {
 	if len(overrides) == 0 {
@@ -121,7 +113,7 @@ func (overrides Overrides) Encode() ([]byte, error) {
 
 // ResolveScheduler returns the pool's effective scheduler settings. They are usable
 // even with an error, which names the keys that this release cannot apply.
-func (overrides Overrides) ResolveScheduler(pool Pool) (resolved config.Scheduler, err error) {
+func (overrides Overrides) ResolveScheduler(pool *config.Pool) (resolved config.Scheduler, err error) {
 	resolved = pool.Scheduler
 	for key, value := range overrides[pool.Model].Scheduler {
 		changed, keyError := resolved.WithValue(key, value)
@@ -130,33 +122,4 @@ func (overrides Overrides) ResolveScheduler(pool Pool) (resolved config.Schedule
 		}
 	}
 	return resolved, err
-}
-
-// ResolveServers returns the pool's effective servers, sorted by URL.
-func (overrides Overrides) ResolveServers(pool Pool) []Server {
-	overrideByURL, slotsByURL := overrides[pool.Model].Servers, pool.indexSlots()
-	for url, override := range overrideByURL {
-		slotsByURL[url] = override.resolveSlots(slotsByURL[url])
-	}
-	zoneByURL := make(map[string]string, len(pool.Servers))
-	for _, server := range pool.Servers {
-		zoneByURL[server.URL] = server.Zone
-	}
-	var servers []Server
-	for _, url := range slices.Sorted(maps.Keys(slotsByURL)) {
-		if state := overrideByURL[url].State; state != ServerRemoved && slotsByURL[url] > 0 {
-			servers = append(servers, Server{
-				URL: url, Slots: slotsByURL[url], Draining: state == ServerDraining, Zone: zoneByURL[url],
-			})
-		}
-	}
-	return servers
-}
-
-func (pool Pool) indexSlots() map[string]int {
-	slotsByURL := make(map[string]int, len(pool.Servers))
-	for _, server := range pool.Servers {
-		slotsByURL[server.URL] = server.Slots
-	}
-	return slotsByURL
 }

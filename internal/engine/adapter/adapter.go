@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 )
@@ -46,8 +47,13 @@ type Adapter struct {
 	MayTrimPrefix bool
 	// MayHideFirstTokens is set if a parser can remove text from the start of an attempt that it relays elsewhere.
 	MayHideFirstTokens bool
+	// HasLossyStream is set if the engine's parsers lose output in a stream that they keep in a whole response. That
+	// response does not repeat a prefill, and its logprobs spell the output, so openai.TraitNeedsStream does not apply.
+	HasLossyStream bool
 	// CutsTokenAtStop is set if the engine sends the part of a token that precedes a stop string as an ordinary chunk.
 	CutsTokenAtStop bool
+	// ReservesContextEnd is set if the engine generates up to the end of its context, but rejects a prompt near it.
+	ReservesContextEnd bool
 	// ExactTraits are the traits whose state the engine restores from the continued text.
 	ExactTraits openai.Traits
 	// DefaultableTraits are the penalties outside ExactTraits that the engine takes from the model's configuration.
@@ -69,6 +75,8 @@ type Adapter struct {
 	alwaysPrefills bool
 	// needsTimings is set if only timings_per_token gives a running token count.
 	needsTimings bool
+	// selectsAdapterByPath is set if the engine applies a LoRA adapter for lora_path, and not for its bare name in model.
+	selectsAdapterByPath bool
 	// preemptsByPriority is set if a request with a higher priority pauses one with a lower.
 	preemptsByPriority bool
 	// tokenizesMessages is set if /tokenize applies the chat template, and rendersTemplate if /apply-template does.
@@ -89,7 +97,8 @@ type Adapter struct {
 var (
 	VLLM = &Adapter{
 		Name: "vllm", Encodings: []Encoding{EncodingField, EncodingMarkers, EncodingClosingMarker},
-		CountsTokens: true, HasTokenCounter: true, MayTrimPrefix: true, ExactTraits: openai.TraitRepetitionPenalty,
+		CountsTokens: true, HasTokenCounter: true, MayTrimPrefix: true, HasLossyStream: true,
+		ExactTraits:       openai.TraitRepetitionPenalty | openai.TraitSeed,
 		DefaultableTraits: openai.TraitOutputPenalty, MaxBiasCount: 1024, MayHideFirstTokens: true,
 		splitsTokensWithStop:   true,
 		defaultCompletionLimit: 16, omitsStops: true, closesReasoning: true, tokenizesMessages: true,
@@ -97,10 +106,10 @@ var (
 	}
 	SGLang = &Adapter{
 		Name: "sglang", Encodings: []Encoding{EncodingMarkers, EncodingClosingMarker, EncodingField},
-		CountsTokens: true, CutsTokenAtStop: true,
+		CountsTokens: true, CutsTokenAtStop: true, ReservesContextEnd: true, ExactTraits: openai.TraitSeed,
 		DefaultableTraits: openai.TraitRepetitionPenalty, PenalizesLogprobs: true, MaxBiasCount: math.MaxInt,
 		defaultCompletionLimit: 16, preemptsByPriority: true, tokenizesMessages: true, countsMarkers: true,
-		tokenIDParameter: "return_output_ids_in_sglext",
+		tokenIDParameter: "return_output_ids_in_sglext", selectsAdapterByPath: true, HasLossyStream: true,
 	}
 	// LlamaCpp feeds the continued text to its grammar and to its penalty sampler.
 	LlamaCpp = &Adapter{
@@ -110,11 +119,11 @@ var (
 		CutsTokenAtStop: true, omitsStops: true, alwaysPrefills: true, needsTimings: true, rendersTemplate: true,
 		ignoresCacheSalt: true, tokenLimitAlias: "n_predict",
 	}
-	// Generic assumes OpenAI's streaming format. It may be a proxy for any of the others.
+	// Generic assumes OpenAI's streaming format. It is cut only if the operator vouches for it.
 	// It has no DefaultableTraits, because no value is known to be neutral: TGI makes a presence_penalty of 0 a penalty.
 	Generic = &Adapter{
 		Name: "generic", Encodings: []Encoding{EncodingField, EncodingMarkers},
-		MayTrimPrefix: true, MayHideFirstTokens: true, omitsStops: true, splitsTokensWithStop: true,
+		MayTrimPrefix: true, omitsStops: true, splitsTokensWithStop: true,
 	}
 
 	adapters = []*Adapter{VLLM, SGLang, LlamaCpp, Generic}
@@ -141,6 +150,11 @@ func Find(name string) *Adapter {
 	return nil
 }
 
+// FindForProfile returns the adapter of a server's engine. An engine that this release does not know is Generic.
+func FindForProfile(server profile.Profile) *Adapter {
+	return cmp.Or(Find(string(server.Engine)), Generic)
+}
+
 // Identify returns the adapter of the server that answered ModelsPath with body.
 func Identify(body []byte) *Adapter {
 	return cmp.Or(Find(gjson.GetBytes(body, "data.0.owned_by").Str), Generic)
@@ -157,7 +171,7 @@ func (adapter *Adapter) GetTokenLimit(spec *request.Spec) int {
 		return adapter.defaultCompletionLimit
 	}
 	if adapter.tokenLimitAlias != "" {
-		if limit := gjson.GetBytes(spec.Body, adapter.tokenLimitAlias); limit.Type == gjson.Number {
+		if limit := openai.GetParameter(spec.Body, adapter.tokenLimitAlias); limit.Type == gjson.Number {
 			return max(0, int(limit.Int()))
 		}
 	}
@@ -166,15 +180,15 @@ func (adapter *Adapter) GetTokenLimit(spec *request.Spec) int {
 
 func (adapter *Adapter) usesDefaultLimit(spec *request.Spec) bool {
 	return spec.MaxTokenCount == 0 && spec.Endpoint == request.Endpoint_COMPLETIONS &&
-		adapter.defaultCompletionLimit > 0 && !gjson.GetBytes(spec.Body, "max_tokens").Exists()
+		adapter.defaultCompletionLimit > 0 && !openai.GetParameter(spec.Body, "max_tokens").Exists()
 }
 
 // CanContinueReasoning reports whether the messages of spec allow that. Reasoning
 // cannot be ordered relative to a client's prefill, and media has no fixed token count.
 func (adapter *Adapter) CanContinueReasoning(spec *request.Spec) bool {
-	root := gjson.ParseBytes(spec.Body)
+	root := openai.ParseBody(spec.Body)
 	var lastRole string
-	for _, message := range root.Get("messages").ForEach {
+	for _, message := range root.GetMember("messages").ForEach {
 		lastRole = message.Get("role").Str
 		if adapter.closesReasoning && message.Get(`content.#(type!="text")`).Exists() {
 			return false
@@ -183,6 +197,6 @@ func (adapter *Adapter) CanContinueReasoning(spec *request.Spec) bool {
 	return lastRole != "assistant" || !adapter.allowsPrefill(root)
 }
 
-func (adapter *Adapter) allowsPrefill(root gjson.Result) bool {
+func (adapter *Adapter) allowsPrefill(root openai.Field) bool {
 	return adapter.alwaysPrefills || root.Get("continue_final_message").Bool()
 }

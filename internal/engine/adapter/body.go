@@ -38,15 +38,13 @@ type Request struct {
 	Prefix Prefix
 	// MayBeCut is set if a later attempt may continue from this one's output.
 	MayBeCut bool
-	// NeedsRunningCount asks for a running token count of a single choice also without MayBeCut.
-	NeedsRunningCount bool
+	// IsRepeated is set if an earlier attempt may have used the fields that are valid only once.
+	IsRepeated bool
 	// IgnoresTokenLimit lets the reply run to the end of the context, for a limit that does not fit into it.
 	IgnoresTokenLimit bool
 	// StreamInterval and Priority are sent unless they are 0.
 	StreamInterval int
 	Priority       Priority
-	// NeutralTraits are the penalties that get their neutral value unless the client has set them.
-	NeutralTraits openai.Traits
 	// RestoresFrequencyPenalty adds the logit_bias that the tokens of Prefix have earned as output.
 	RestoresFrequencyPenalty bool
 	// OmitsTemplateArguments removes chat_template_kwargs.
@@ -73,8 +71,10 @@ type Body struct {
 	// Stops are the stop strings that the reader must match and remove.
 	Stops []string
 	// OmitsStops is set if Data lacks Stops, so that the reader must also match them in reasoning, and end the generation.
-	OmitsStops  bool
-	OffersTools bool
+	OmitsStops bool
+	// StopsOnlyAnswer is set by openai.TraitAnswerStops. It implies OmitsStops, and exempts the reasoning.
+	StopsOnlyAnswer bool
+	OffersTools     bool
 	// StopsAtMarker is set if Data has the opening marker as a stop string that is not the client's.
 	StopsAtMarker bool
 	// SplitsTokens is set if the chunks of the reply end inside tokens.
@@ -83,6 +83,8 @@ type Body struct {
 	HasSeveralChoices bool
 	// KeepsTimings is set if the client itself asked for llama.cpp's timings in every chunk.
 	KeepsTimings bool
+	// KeepsRunningUsage is set if the client itself asked for continuous_usage_stats.
+	KeepsRunningUsage bool
 	// HidesReasoning is set if the reader must remove the reasoning. A server that did so would be silent meanwhile.
 	HidesReasoning bool
 	// AddedEventBytes is positive if the reader must remove token IDs from the reply. It is their size in one event.
@@ -105,29 +107,34 @@ func (adapter *Adapter) BuildBody(input Request, post PostFunc) (body Body, err 
 }
 
 func (adapter *Adapter) encodeBody(input Request) (body Body) {
-	root, prefix := gjson.ParseBytes(input.Spec.Body), input.Prefix
+	root, prefix := openai.ParseBody(input.Spec.Body), input.Prefix
 	isChat := input.Spec.Endpoint == request.Endpoint_CHAT
 	continuesChat := !prefix.IsEmpty() && isChat
 	sendsPriority := input.Priority != 0 && adapter.preemptsByPriority
 	sendsSalt := input.CacheOwner != "" && !adapter.ignoresCacheSalt
 	disablesCache := input.CacheOwner != "" && adapter.ignoresCacheSalt
 	isWholeReply := input.OmitsStream && input.SampleTokenCount == 0 // Only the server can end it at a stop string.
+	body.StopsOnlyAnswer = openai.HasTrait(input.Spec, openai.TraitAnswerStops)
+	// SGLang takes a name with a colon as BASE:ADAPTER, and any other as the base model's.
+	sendsAdapter := adapter.selectsAdapterByPath && input.Spec.Adapter != "" && !strings.Contains(input.Spec.Adapter, ":")
 	var streamOptions, stops, clientSalt, tokenIDSwitch gjson.Result
 	data := append(make([]byte, 0, len(root.Raw)+(len(prefix.Text)+2*len(prefix.Reasoning))*9/8+addedFieldBytes), '{')
 	for key, value := range root.ForEach {
 		body.recordParameter(key.Str, value)
+		body.HidesReasoning = body.HidesReasoning && !isWholeReply
 		if key.Str == "messages" && adapter.needsFinalUserMessage(input.Spec) {
 			value = gjson.Parse(strings.TrimSuffix(value.Raw, "]") + `,{"role":"user","content":""}]`)
 		}
 		switch name := key.Str; {
 		case name == "stream", name == "timings_per_token", name == "include_reasoning" && body.HidesReasoning:
 		case name == "chat_template_kwargs" && input.OmitsTemplateArguments:
-		case value.Type == gjson.Null && (name == "logit_bias" || input.isNeutralized(name)):
+		case value.Type == gjson.Null && name == "logit_bias", input.IsRepeated && openai.IsSingleUseField(name, value):
 		case input.SampleTokenCount > 0 && (isTokenLimit(name) || name == "logprobs" && input.NeedsLogprobs):
 		case name == adapter.tokenIDParameter && name != "":
 			tokenIDSwitch = value
 		case name == "stream_options":
 			streamOptions = value
+		case name == "stop" && body.StopsOnlyAnswer, name == "lora_path" && sendsAdapter:
 		case name == "stop" && input.MayBeCut && adapter.omitsStops && !isWholeReply:
 			stops = value
 		case name == "stop" && input.StopsAtMarker, name == "separate_reasoning" && prefix.DisablesReasoningParser:
@@ -161,12 +168,17 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 		data = input.appendTokenLimit(data, `"max_tokens"`, adapter.defaultCompletionLimit)
 	}
 	data = input.appendSampleFields(data)
-	data = input.appendPenaltyFields(data, root)
+	if input.rawLogitBias != "" {
+		data = jsonwrite.AppendField(data, `"logit_bias"`, input.rawLogitBias)
+	}
 	if sendsSalt {
 		data = fmt.Appendf(data, `,"cache_salt":"%x"`, openai.ComputeCacheScope(input.CacheOwner, clientSalt.String()))
 	}
 	if input.Seed != 0 {
 		data = appendInteger(data, `"seed"`, input.Seed)
+	}
+	if sendsAdapter {
+		data = jsonwrite.AppendField(data, `"lora_path"`, jsonwrite.Quote(input.Spec.Adapter))
 	}
 	if disablesCache {
 		data = append(data, `,"cache_prompt":false`...)
@@ -180,13 +192,16 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	if prefix.DisablesReasoningParser {
 		data = append(data, `,"separate_reasoning":false`...)
 	}
-	if !input.MayBeCut {
+	if !input.MayBeCut && !body.StopsOnlyAnswer {
 		body.Stops = nil
 	}
-	if body.OmitsStops = stops.Exists() && body.canMatchStops(adapter, prefix.Markers); stops.Exists() && !body.OmitsStops {
+	body.OmitsStops = body.StopsOnlyAnswer || stops.Exists() && body.canMatchStops(adapter, prefix.Markers)
+	if stops.Exists() && !body.OmitsStops {
 		data, body.SplitsTokens = jsonwrite.AppendField(data, `"stop"`, stops.Raw), adapter.splitsTokensWithStop
 	}
-	if body.KeepsTimings || input.MayBeCut && adapter.needsTimings {
+	// One chunk can hold several tokens, and a stream that ends early has no final count.
+	needsRunningCount := input.MayBeCut || adapter.CountsTokens && !input.OmitsStream && !body.HasSeveralChoices
+	if body.KeepsTimings || needsRunningCount && adapter.needsTimings {
 		data = append(data, `,"timings_per_token":true`...)
 	}
 	// Token IDs also recover an answer that a tool parser hides. A continued answer has a start check instead.
@@ -197,8 +212,8 @@ func (adapter *Adapter) encodeBody(input Request) (body Body) {
 	} else if tokenIDSwitch.Exists() {
 		data = jsonwrite.AppendField(data, jsonwrite.Quote(name), tokenIDSwitch.Raw)
 	}
-	input.NeedsRunningCount = input.NeedsRunningCount && isChat && !body.HasSeveralChoices
-	body.Data = append(input.appendStreamFields(data, streamOptions), '}')
+	body.KeepsRunningUsage = streamOptions.Get("continuous_usage_stats").Bool() && root.Get("stream").Bool()
+	body.Data = append(input.appendStreamFields(data, streamOptions, needsRunningCount || body.KeepsRunningUsage), '}')
 	return body
 }
 
@@ -209,15 +224,19 @@ func (adapter *Adapter) needsFinalUserMessage(spec *request.Spec) bool {
 
 // SplitsTokens returns Body.SplitsTokens for the attempts of spec that may be cut.
 func (adapter *Adapter) SplitsTokens(spec *request.Spec, markers Markers) bool {
-	return adapter.splitsTokensWithStop && gjson.GetBytes(spec.Body, "stop").Exists() &&
+	return adapter.splitsTokensWithStop && openai.GetParameter(spec.Body, "stop").Exists() &&
 		adapter.encodeBody(Request{Spec: spec, MayBeCut: true, Prefix: Prefix{Markers: markers}}).SplitsTokens
 }
 
 // appendStopsWithMarker omits marker if it would hide one of the client's stop strings, or exceed their number.
 func (body *Body) appendStopsWithMarker(data []byte, marker string) []byte {
 	data = append(jsonwrite.AppendKey(data, `"stop"`), '[')
-	body.StopsAtMarker = marker != "" && len(body.Stops) < openai.MaxStopCount
-	for _, stop := range body.Stops {
+	stops := body.Stops
+	if body.StopsOnlyAnswer {
+		stops = nil
+	}
+	body.StopsAtMarker = marker != "" && len(stops) < openai.MaxStopCount
+	for _, stop := range stops {
 		data = jsonwrite.AppendItem(data, jsonwrite.Quote(stop))
 		body.StopsAtMarker = body.StopsAtMarker && !strings.Contains(stop, marker)
 	}
@@ -231,7 +250,7 @@ func (body *Body) appendStopsWithMarker(data []byte, marker string) []byte {
 // It does not receive hidden reasoning, or the markup that the engine's reasoning and tool parsers remove.
 func (body *Body) canMatchStops(adapter *Adapter, markers Markers) bool {
 	var markupCharacters string
-	if adapter == VLLM { // Its parsers remove special tokens also without tools.
+	if adapter == VLLM || adapter == Generic { // They may remove special tokens also without tools.
 		markupCharacters = "<>["
 	} else if body.OffersTools {
 		markupCharacters = "<["
@@ -257,8 +276,10 @@ func (body *Body) recordParameter(name string, value gjson.Result) {
 	case "n", "n_cmpl":
 		body.HasSeveralChoices = body.HasSeveralChoices || value.Int() > 1
 	case "prompt":
-		second := value.Get("1")
-		body.HasSeveralChoices = body.HasSeveralChoices || value.IsArray() && second.Exists() && second.Type != gjson.Number
+		if value.IsArray() {
+			second := value.Get("1")
+			body.HasSeveralChoices = body.HasSeveralChoices || second.Exists() && second.Type != gjson.Number
+		}
 	case "timings_per_token":
 		body.KeepsTimings = value.Bool()
 	case "include_reasoning":
@@ -274,7 +295,7 @@ func (input *Request) appendSampleFields(data []byte) []byte {
 	if input.SampleTokenCount == 0 {
 		return data
 	}
-	if input.NeedsLogprobs {
+	if input.NeedsLogprobs && input.Spec.Endpoint == request.Endpoint_CHAT {
 		data = append(data, `,"logprobs":true`...)
 	}
 	if input.IgnoresTokenLimit {
@@ -290,8 +311,7 @@ func (input *Request) appendTokenLimit(data []byte, rawKey string, limit int) []
 	return appendInteger(data, rawKey, max(1, limit-input.Prefix.TokenCount))
 }
 
-// appendStreamFields asks for a running token count if the reply may be cut, because one chunk can hold several tokens.
-func (input *Request) appendStreamFields(data []byte, clientOptions gjson.Result) []byte {
+func (input *Request) appendStreamFields(data []byte, clientOptions gjson.Result, needsRunningCount bool) []byte {
 	if input.OmitsStream {
 		return data
 	}
@@ -299,7 +319,7 @@ func (input *Request) appendStreamFields(data []byte, clientOptions gjson.Result
 		data = appendInteger(data, `"stream_interval"`, input.StreamInterval)
 	}
 	data = append(data, `,"stream":true,"stream_options":{"include_usage":true`...)
-	if input.MayBeCut || input.NeedsRunningCount || input.StreamInterval > 1 {
+	if needsRunningCount || input.StreamInterval > 1 {
 		data = append(data, `,"continuous_usage_stats":true`...)
 	}
 	for key, value := range clientOptions.ForEach {

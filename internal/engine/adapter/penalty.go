@@ -9,37 +9,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/jsonwrite"
-	"lengthwise/internal/openai"
 )
-
-type penalty struct {
-	name, rawNeutralValue string
-	trait                 openai.Traits
-}
-
-var penalties = []penalty{
-	{"frequency_penalty", "0", openai.TraitOutputPenalty},
-	{"presence_penalty", "0", openai.TraitOutputPenalty},
-	{"repetition_penalty", "1", openai.TraitRepetitionPenalty},
-}
-
-func (input *Request) isNeutralized(name string) bool {
-	return slices.ContainsFunc(penalties, func(penalty penalty) bool {
-		return penalty.name == name && penalty.trait&input.NeutralTraits != 0
-	})
-}
-
-func (input *Request) appendPenaltyFields(data []byte, clientBody gjson.Result) []byte {
-	for _, penalty := range penalties {
-		if penalty.trait&input.NeutralTraits != 0 && clientBody.Get(penalty.name).Type == gjson.Null {
-			data = jsonwrite.AppendField(data, jsonwrite.Quote(penalty.name), penalty.rawNeutralValue)
-		}
-	}
-	if input.rawLogitBias != "" {
-		data = jsonwrite.AppendField(data, `"logit_bias"`, input.rawLogitBias)
-	}
-	return data
-}
 
 // Tokenize returns the IDs of the tokens of text, on vLLM or SGLang. model must name the served model.
 func Tokenize(model, text string, post PostFunc) (tokenIDs []int64, err error) {

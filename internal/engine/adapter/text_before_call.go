@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"unicode"
 
 	"github.com/tidwall/gjson"
 
 	"lengthwise/internal/base/jsonwrite"
+	"lengthwise/internal/openai"
 )
 
 // Detokenize returns the text of a JSON array of token IDs, with its markup, on SGLang or vLLM. An error gives "".
@@ -17,14 +19,18 @@ func Detokenize(model, rawTokenIDs string, post PostFunc) string {
 	return cmp.Or(gjson.GetBytes(response, "text").Str, gjson.GetBytes(response, "prompt").Str)
 }
 
-// FindTextBeforeCall returns the start of answer up to its first tool call, without surrounding whitespace, as found
-// by ParseCalls. It returns "" after an error, or if the parser's text is not such a start.
-func FindTextBeforeCall(answer string, parsed gjson.Result) string {
-	text := strings.TrimSpace(parsed.Get("normal_text").Str)
-	if !parsed.Get("calls.0").Exists() || !strings.HasPrefix(strings.TrimSpace(answer), text) {
-		return ""
+// FindTextBeforeCall returns the start of answer up to its first tool call, as found by ParseCalls. It returns false
+// after an error, or if the parser's text is not such a start.
+func FindTextBeforeCall(answer string, parsed gjson.Result) (text string, isKnown bool) {
+	parsedText := strings.TrimSpace(parsed.Get("normal_text").Str)
+	calls, isPrefix := strings.CutPrefix(strings.TrimLeftFunc(answer, unicode.IsSpace), parsedText)
+	if !parsed.Get("calls.0").Exists() || !isPrefix {
+		return "", false
 	}
-	return text
+	if markup := strings.TrimLeftFunc(calls, unicode.IsSpace); strings.IndexAny(markup, "<[{") == 0 {
+		calls = markup
+	}
+	return strings.TrimSuffix(answer, calls), true
 }
 
 // ParseCalls returns the response of SGLang's tool parser for whole replies. It is empty after an error.
@@ -33,7 +39,7 @@ func ParseCalls(answer string, clientBody []byte, post PostFunc) gjson.Result {
 		return gjson.Result{}
 	}
 	response, _ := post("/model_info", nil)
-	parserName, tools := gjson.GetBytes(response, "tool_call_parser"), gjson.GetBytes(clientBody, "tools")
+	parserName, tools := gjson.GetBytes(response, "tool_call_parser"), openai.GetParameter(clientBody, "tools")
 	if parserName.Str == "" || !tools.IsArray() {
 		return gjson.Result{}
 	}

@@ -2,6 +2,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -22,6 +24,9 @@ import (
 	"lengthwise/internal/engine/adapter"
 	"lengthwise/internal/engine/httpstream"
 )
+
+// DefaultPath is the default of Options.Path.
+const DefaultPath = "/health"
 
 const (
 	// connectionTimeout ends a dial that its request has abandoned, and an idle connection. Engines close one after 5 s too.
@@ -41,6 +46,10 @@ var (
 // Options configures a Checker. Zero values select the defaults.
 type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Model selects the slots of llama.cpp's router mode.
+	Model string
+	// Path is that of the health check.
+	Path string
 	// TLS configures connections to https servers.
 	TLS *tls.Config
 	// GetAPIKey returns the bearer token, or "".
@@ -54,6 +63,7 @@ type Checker struct {
 	// sidecarTransport dials the network httpstream.SidecarScheme.
 	transport, sidecarTransport *http.Transport
 	getAPIKey                   func() string
+	path, slotsPath             string
 	reachabilityChecks          *semaphore.Weighted
 }
 
@@ -79,6 +89,7 @@ func NewChecker(options Options) *Checker {
 	}
 	return &Checker{
 		getAPIKey: options.GetAPIKey, reachabilityChecks: semaphore.NewWeighted(maxReachabilityCheckCount),
+		path: cmp.Or(options.Path, DefaultPath), slotsPath: "/slots?autoload=false&model=" + url.QueryEscape(options.Model),
 		transport: newTransport("tcp"), sidecarTransport: newTransport(httpstream.SidecarScheme),
 	}
 }
@@ -89,11 +100,11 @@ func (checker *Checker) Close() {
 	checker.sidecarTransport.CloseIdleConnections()
 }
 
-// CheckHealth returns nil if GET /health answers with status 200. source is that of the server's last Load, if any.
+// CheckHealth returns nil if Options.Path answers with status 200. source is that of the server's last Load, if any.
 // SGLang answers /health only between two steps of its scheduler, so it is asked for /ready if it has that.
 func (checker *Checker) CheckHealth(ctx context.Context, server string, source LoadSource) error {
-	path := "/health"
-	if source == sourceSGLang {
+	path := checker.path
+	if source == sourceSGLang && path == DefaultPath {
 		path = "/ready"
 	}
 	status, _, err := checker.fetchPath(ctx, server, path)
@@ -102,7 +113,7 @@ func (checker *Checker) CheckHealth(ctx context.Context, server string, source L
 		return nil // The failure is local, so it must not eject the server.
 	case err != nil:
 		return err
-	case status == http.StatusNotFound && source == sourceSGLang:
+	case status == http.StatusNotFound && path != checker.path:
 		return checker.CheckHealth(ctx, server, "")
 	case status != http.StatusOK:
 		return fmt.Errorf("GET %s%s: status %d, expected 200", server, path, status)
@@ -124,7 +135,7 @@ func (checker *Checker) IsAccessible(ctx context.Context, server string) bool {
 	case !isAnswered || status == http.StatusUnauthorized || status == http.StatusForbidden:
 		return false
 	case isClientRejection(status): // The server may lack this path, or a proxy may reject all, as nginx does for a certificate.
-		status, _, _ = checker.fetchStatus(ctx, server, "/health")
+		status, _, _ = checker.fetchStatus(ctx, server, checker.path)
 		return !isClientRejection(status)
 	case adapter.Identify(listing) == adapter.LlamaCpp: // It lists its models without a key.
 		status, body, _ := checker.fetchStatus(ctx, server, "/props")

@@ -132,22 +132,6 @@ func TestFetchGeneratedTokenCount(t *testing.T) {
 	}
 }
 
-func TestFetchContextLength(t *testing.T) {
-	for body, expected := range map[string]int{
-		`{"data":[{"id":"adapter","max_model_len":null},{"id":"base","max_model_len":4096}]}`: 4096,
-		`{"data":[{"meta":{"n_ctx":2048,"n_ctx_train":8192}}]}`:                               2048,
-		`{"data":[{"max_model_len":-1}]}`:                                                     0,
-		unavailableBody:                                                                       0,
-	} {
-		bodies := map[string]string{"/v1/models": body}
-		runWithServer(t, bodies, func(ctx context.Context, checker *Checker, _ *memnet.Network) {
-			actual, hasFailed := checker.FetchContextLength(ctx, serverURL)
-			testutil.ExpectEqual(t, body, expected, actual)
-			testutil.ExpectEqual(t, body+": hasFailed", body == unavailableBody, hasFailed)
-		})
-	}
-}
-
 func TestIsAccessible(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		owner string

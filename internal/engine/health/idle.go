@@ -14,7 +14,10 @@ func (checker *Checker) IsIdle(ctx context.Context, server string) bool {
 		path string
 		// parse returns, for each rank or slot that the body describes, whether it is idle.
 		parse func([]byte) []bool
-	}{{string(sourceSGLang), parseSGLangIdleness}, {string(sourceVLLM), parseVLLMIdleness}, {"/slots", parseLlamaCppIdleness}} {
+	}{
+		{string(sourceSGLang), parseSGLangIdleness}, {string(sourceVLLM), parseVLLMIdleness},
+		{checker.slotsPath, parseLlamaCppIdleness},
+	} {
 		status, body, err := checker.fetchPath(ctx, server, engine.path)
 		if err != nil {
 			break

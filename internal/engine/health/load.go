@@ -58,20 +58,6 @@ func parseSGLangLoad(body []byte) (load Load) {
 	return load
 }
 
-// FetchContextLength returns the server's limit on the tokens of a prompt and its reply, or 0 if it lists none.
-// vLLM and SGLang list max_model_len, which is null for an adapter. llama.cpp lists the context of one slot.
-// hasFailed is set if a later request may still return a limit.
-func (checker *Checker) FetchContextLength(ctx context.Context, server string) (tokenCount int, hasFailed bool) {
-	status, body, err := checker.fetchPath(ctx, server, "/v1/models")
-	if err != nil || status != http.StatusOK {
-		return 0, status != http.StatusNotFound && status != http.StatusMethodNotAllowed
-	}
-	for _, model := range gjson.GetBytes(body, "data").Array() {
-		tokenCount = max(tokenCount, int(cmp.Or(model.Get("max_model_len").Int(), model.Get("meta.n_ctx").Int())))
-	}
-	return tokenCount, false
-}
-
 // FetchGeneratedTokenCount reads vLLM's count of all output tokens, which grows with each step. It returns false without one.
 func (checker *Checker) FetchGeneratedTokenCount(ctx context.Context, server string) (count int64, isKnown bool) {
 	const name = "vllm:generation_tokens_total"

@@ -26,6 +26,8 @@ type Options struct {
 	TLS *tls.Config
 	// GetAPIKey, if set, returns the bearer token of each request, or "".
 	GetAPIKey func() string
+	// Verify is required for RequireFingerprint.
+	Verify VerifyFunc
 	// MaxIdleCount bounds the idle connections to all servers. The default is 8,192.
 	MaxIdleCount int
 	Polling      Polling
@@ -37,6 +39,9 @@ type Polling struct {
 	MinStreamCount int
 	// EndWatchDuration is the age up to which the end of a polled stream is read at once.
 	EndWatchDuration time.Duration
+	// GatherBatches, if set, calls poll, which flushes the batches of one cycle. All responses with the same
+	// Pace.BatchInterval then end their batches in the same cycle, so that they can share a packet.
+	GatherBatches func(poll func())
 }
 
 // Status is a snapshot of a Client's counters.
@@ -58,13 +63,16 @@ type Client struct {
 // NewClient returns a Client. The caller must call CloseExpired periodically, and finally Close.
 func NewClient(options Options) *Client {
 	if options.Dial == nil {
-		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext // The caller detects silent servers.
+		options.Dial = DialServer
 	}
 	polling := Polling{
 		MinStreamCount:   cmp.Or(options.Polling.MinStreamCount, minPolledStreamCount),
 		EndWatchDuration: cmp.Or(options.Polling.EndWatchDuration, endWatchDuration),
 	}
-	return &Client{connections: newConnectionPool(options), polling: polling}
+	return &Client{
+		connections: newConnectionPool(options), polling: polling,
+		pollers: pollGroup{startTime: time.Now(), gatherBatches: options.Polling.GatherBatches},
+	}
 }
 
 // Send returns once the response header has arrived from server, a base URL.
@@ -77,18 +85,17 @@ func (client *Client) Send(ctx context.Context, server string, request Request) 
 	return response, err
 }
 
-// WarmConnection dials server unless an idle connection to it is still open. The next Send reports a failure.
+// WarmConnection dials and verifies server unless an idle connection to it is still open. The next Send reports a
+// failure.
 func (client *Client) WarmConnection(ctx context.Context, server string) {
 	defer client.warmingCount.Add(-1)
 	if client.warmingCount.Add(1) > maxWarmingCount {
 		return
 	}
-	connection := client.connections.takeIdle(server)
-	if connection == nil {
-		connection, _ = client.connections.dialServer(ctx, server)
-	}
-	if connection != nil {
+	if connection := client.connections.takeVerified(ctx, server); connection != nil {
 		client.connections.putIdle(connection)
+	} else {
+		client.connections.warmConnection(ctx, server)
 	}
 }
 

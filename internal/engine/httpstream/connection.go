@@ -23,6 +23,11 @@ const (
 	dialTimeout     = 1500 * time.Millisecond
 	readBufferBytes = 4096
 
+	// engineIdleTimeout is the time after which vLLM, SGLang and llama.cpp close an idle connection. A request that
+	// crosses that close fails its attempt, so no connection is used within idleCloseMargin of it.
+	engineIdleTimeout = 5 * time.Second
+	idleCloseMargin   = 500 * time.Millisecond
+
 	idleTimeout           = 90 * time.Second
 	maxIdleCount          = 8192
 	maxIdleCountPerServer = 16
@@ -40,6 +45,10 @@ type connection struct {
 	limiter io.LimitedReader
 	reader  *bufio.Reader
 
+	// fingerprint, unless it is empty, is the one for which the connection has passed Options.Verify.
+	fingerprint string
+	// lastUseTime is that of the dial or of the last response. Unlike idleSince, WarmConnection does not change it.
+	lastUseTime time.Time
 	idleSince   time.Time
 	idleElement *list.Element
 }
@@ -56,12 +65,15 @@ type connectionPool struct {
 	dial         func(ctx context.Context, network, address string) (net.Conn, error)
 	tlsConfig    *tls.Config
 	getAPIKey    func() string
+	verify       VerifyFunc
 	maxIdleCount int
 
 	dialCount atomic.Uint64
 
 	mutex        sync.Mutex
 	idleByServer map[string][]*connection
+	// warmingByServer holds the dials of WarmConnection that are in progress, oldest first.
+	warmingByServer map[string][]*warming
 	// idleByAge holds every idle *connection, oldest first.
 	idleByAge list.List
 	closed    bool
@@ -77,8 +89,9 @@ func newConnectionPool(options Options) *connectionPool {
 		options.GetAPIKey = func() string { return "" }
 	}
 	return &connectionPool{
-		dial: options.Dial, tlsConfig: tlsConfig, getAPIKey: options.GetAPIKey,
+		dial: options.Dial, tlsConfig: tlsConfig, getAPIKey: options.GetAPIKey, verify: options.Verify,
 		idleByServer: make(map[string][]*connection), maxIdleCount: cmp.Or(options.MaxIdleCount, maxIdleCount),
+		warmingByServer: make(map[string][]*warming),
 	}
 }
 
@@ -101,7 +114,7 @@ func (pool *connectionPool) dialServer(ctx context.Context, server string) (*con
 	}
 	basePath := strings.TrimSuffix(strings.TrimRight(address.EscapedPath(), "/"), "/v1")
 	connection := &connection{server: server, host: address.Host, basePath: basePath, socket: newSocket(conn)}
-	connection.transport = connection.socket
+	connection.transport, connection.lastUseTime = connection.socket, time.Now()
 	if address.Scheme == "https" {
 		config := pool.tlsConfig.Clone()
 		config.ServerName = cmp.Or(config.ServerName, address.Hostname())
@@ -128,7 +141,8 @@ func (pool *connectionPool) takeIdle(server string) *connection {
 		}
 		connection := pool.removeIdleLocked(idle[len(idle)-1])
 		pool.mutex.Unlock()
-		if !connection.socket.isStale() {
+		mayBeClosing := (time.Since(connection.lastUseTime) - engineIdleTimeout).Abs() < idleCloseMargin
+		if !mayBeClosing && !connection.socket.isStale() {
 			return connection
 		}
 		connection.close()

@@ -22,8 +22,12 @@ type endWatcher struct {
 }
 
 // calibrate follows each poll. The first that finds data sets the threshold, between one and two such reads.
-func (watcher *endWatcher) calibrate() {
-	if socket := watcher.response.connection.socket; watcher.needsThreshold && socket.lastReadSize > 0 {
+// With a readPeriod of several cycles, a read finds more than the end has, so every wake-up would be in vain.
+func (watcher *endWatcher) calibrate(readPeriod int) {
+	switch socket := watcher.response.connection.socket; {
+	case readPeriod > 1 && socket.wakeupThreshold < maxWakeupThreshold:
+		socket.setWakeupThreshold(maxWakeupThreshold)
+	case readPeriod == 1 && watcher.needsThreshold && socket.lastReadSize > 0:
 		watcher.needsThreshold = false
 		socket.setWakeupThreshold(socket.lastReadSize * 3 / 2)
 	}
@@ -42,7 +46,7 @@ func (watcher *endWatcher) watchUntil(ctx context.Context, deadline time.Time) {
 	_ = socket.SetReadDeadline(deadline)
 	poller.mutex.Unlock()
 	for isPolled && ctx.Err() == nil && nonblocking.WaitForWakeup(socket.nonblockingConn) {
-		_, isPolled = poller.run()
+		_, isPolled = poller.run(watcher.response.client.pollers.getCycle(time.Now()))
 		poller.mutex.Lock()
 		socket.setWakeupThreshold(socket.wakeupThreshold * 3 / 2) // It was too low, unless the polling has ended.
 		poller.mutex.Unlock()

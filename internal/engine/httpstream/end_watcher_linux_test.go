@@ -29,14 +29,14 @@ func startWatchedRelay(ctx context.Context, t *testing.T) (server net.Conn, resu
 	defer listener.Close()
 	var consumer polledConsumer
 	tokenSent, tokenRead := make(chan struct{}), make(chan struct{})
-	client := NewClient(Options{})
+	client := NewClient(Options{Polling: Polling{EndWatchDuration: time.Hour}})
 	// This poller precedes the response's in each cycle, and holds up the first cycle after the token.
-	client.pollers.addPoller(newPoller(func() (time.Duration, error) {
+	client.pollers.addPoller(newPoller(func(cycle int) (int, error) {
 		if <-tokenSent; consumer.byteCount.Load() > 0 && t.Context().Err() == nil {
 			close(tokenRead)
 			<-t.Context().Done()
 		}
-		return 0, nil
+		return cycle + 1, nil
 	}))
 	t.Cleanup(client.Close)
 	results, headerRead := make(chan error, 1), make(chan struct{})
@@ -44,7 +44,7 @@ func startWatchedRelay(ctx context.Context, t *testing.T) (server net.Conn, resu
 		response, err := client.Send(ctx, "http://"+listener.Addr().String(), Request{Method: http.MethodGet, Path: "/"})
 		if close(headerRead); err == nil {
 			defer response.Close()
-			err = response.relayByPolling(ctx, &consumer, time.Now().Add(time.Hour))
+			err = response.relayByPolling(ctx, &consumer, time.Now())
 		}
 		results <- err
 	}()

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -57,37 +58,43 @@ type Response struct {
 	// stopCancellation detaches the connection from the request's context. It returns false if that has interrupted it.
 	stopCancellation func() bool
 	interrupted      chan struct{}
+	// keepConnection, if set, receives a reusable connection instead of the pool.
+	keepConnection func(*connection)
+	// poller is set while a poll loop reads the body.
+	poller atomic.Pointer[poller]
 }
 
 // sendRequest returns once the response header has arrived. Until the response
-// is closed, the end of ctx interrupts it. If a reused connection ends
-// before any response byte, the server closed it as idle, and a new one is tried.
+// is closed, the end of ctx interrupts it. If a reused connection ends before any response byte, a new one is tried
+// for a GET or an incomplete write. Any other request may have started a generation, and is never sent twice.
 func (pool *connectionPool) sendRequest(ctx context.Context, server string, request Request) (*Response, error) {
-	if apiKey := strings.TrimSpace(pool.getAPIKey()); !httpguts.ValidHeaderFieldValue(apiKey) {
-		return nil, fmt.Errorf("%w: the API key contains a control character", ErrUnreached)
-	} else if apiKey != "" {
-		request.Headers += "Authorization: Bearer " + apiKey + "\r\n"
+	if err := pool.authorize(&request); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreached, err)
 	}
 	if err := request.waitBeforeWrite(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreached, err)
 	}
-	var reuseError error
-	if connection := pool.takeIdle(server); connection != nil {
+	if connection := pool.takeVerified(ctx, server); connection != nil {
 		response, err := pool.exchangeHeaders(ctx, connection, request)
-		if err == nil || ctx.Err() != nil || connection.limiter.N < MaxHeaderBytes {
+		isRepeatable := request.Method == http.MethodGet || errors.Is(err, errWriteFailed)
+		if err == nil || ctx.Err() != nil || connection.limiter.N < MaxHeaderBytes || !isRepeatable {
 			return response, err
 		}
-		reuseError = err
 	}
 	connection, err := pool.dialForRequest(ctx, server, &request)
-	switch {
-	case err == nil:
-		return pool.exchangeHeaders(ctx, connection, request)
-	case reuseError != nil && !errors.Is(reuseError, errWriteFailed):
-		return nil, reuseError // The request may have crashed the server.
-	default:
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreached, err)
 	}
+	return pool.exchangeHeaders(ctx, connection, request)
+}
+
+func (pool *connectionPool) authorize(request *Request) error {
+	if apiKey := strings.TrimSpace(pool.getAPIKey()); !httpguts.ValidHeaderFieldValue(apiKey) {
+		return errors.New("the API key contains a control character")
+	} else if apiKey != "" {
+		request.Headers += "Authorization: Bearer " + apiKey + "\r\n"
+	}
+	return nil
 }
 
 // dialForRequest returns a new connection after request.WaitBeforeWrite. It dials again after a wait in which the server may
@@ -95,7 +102,7 @@ func (pool *connectionPool) sendRequest(ctx context.Context, server string, requ
 // The limit doubles, so that a wait that is always long cannot repeat for ever.
 func (pool *connectionPool) dialForRequest(ctx context.Context, server string, request *Request) (*connection, error) {
 	for maxWait := maxUnusedDuration; ; maxWait *= 2 {
-		connection, err := pool.dialServer(ctx, server)
+		connection, err := pool.awaitNewConnection(ctx, server)
 		if err != nil {
 			return nil, err
 		}
@@ -132,7 +139,7 @@ func (pool *connectionPool) exchangeHeaders(ctx context.Context, connection *con
 
 // writeRequest sends a small request in one write, and copies only the start of a large body.
 func (pool *connectionPool) writeRequest(connection *connection, request Request) error {
-	const typicalHeaderBytes, maxCopiedBytes = 512, 256 << 10
+	const typicalHeaderBytes, maxCopiedBytes = 512, 16 << 10
 	copiedSize := min(len(request.Body), maxCopiedBytes)
 	data := fmt.Appendf(make([]byte, 0, typicalHeaderBytes+copiedSize),
 		"%s %s%s HTTP/1.1\r\nHost: %s\r\nUser-Agent: lengthwise\r\nAccept-Encoding: identity\r\n%s",
@@ -156,7 +163,9 @@ func (response *Response) readHeader() error {
 		if err != nil {
 			return err
 		}
-		response.Status, response.reusable = header.StatusCode, !header.Close
+		// llama.cpp closes the connection just after a stream, although it announces keep-alive.
+		closesSilently := len(header.TransferEncoding) > 0 && header.Header.Get("Server") == "llama.cpp"
+		response.Status, response.reusable = header.StatusCode, !header.Close && !closesSilently
 		response.body = newBodyDecoder(len(header.TransferEncoding) > 0, header.ContentLength)
 	}
 	connection.limiter.N = math.MaxInt64
@@ -216,7 +225,11 @@ func (response *Response) DrainAndClose() {
 func (response *Response) Close() {
 	connection := response.connection
 	if response.stopCancellation() && response.reusable && response.body.isComplete() && connection.reader.Buffered() == 0 {
-		response.pool.putIdle(connection)
+		if connection.lastUseTime = time.Now(); response.keepConnection != nil {
+			response.keepConnection(connection)
+		} else {
+			response.pool.putIdle(connection)
+		}
 	} else {
 		connection.close()
 	}

@@ -2,15 +2,17 @@ package httpstream
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	// PollInterval is the longest time that a polled stream's token waits in its socket, unless it is coalesced.
+	// PollInterval is the duration of a cycle, and so the resolution of Pace.BatchInterval.
 	PollInterval = 20 * time.Millisecond
 	// streamsPerLoop is the load past which another loop starts.
 	streamsPerLoop = 1500
@@ -20,7 +22,7 @@ const (
 type poller struct {
 	// mutex is held during poll, which is nil once the registration has ended.
 	mutex sync.Mutex
-	poll  func() (delay time.Duration, err error)
+	poll  func(cycle int) (nextCycle int, err error)
 	// result receives the error that ended the registration.
 	result chan error
 	// onEnd, if not nil, is called with mutex held when the registration ends.
@@ -28,7 +30,7 @@ type poller struct {
 }
 
 // newPoller takes a function that must not block.
-func newPoller(poll func() (time.Duration, error)) *poller {
+func newPoller(poll func(int) (int, error)) *poller {
 	return &poller{poll: poll, result: make(chan error, 1)}
 }
 
@@ -60,48 +62,64 @@ func (poller *poller) endLocked(err error) {
 	}
 }
 
-// run polls once and returns the least delay before the next poll, or false if the registration has ended.
-func (poller *poller) run() (time.Duration, bool) {
+// run polls once and returns the cycle of the next poll, or false if the registration has ended.
+func (poller *poller) run(cycle int) (int, bool) {
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
 	if poller.poll == nil {
 		return 0, false
 	}
-	delay, err := poller.poll()
+	nextCycle, err := poller.poll(cycle)
 	if err != nil {
 		poller.endLocked(err)
 	}
-	return delay, err == nil
+	return nextCycle, err == nil
 }
 
 // scheduledPoller keeps the due cycle outside the poller, so that skipping it touches no other memory.
 type scheduledPoller struct {
 	*poller
 	dueCycle int
-	// phase spreads delayed pollers over the cycles, also when they all become delayed at once.
-	phase int
 }
 
-// pollLoop is a goroutine that reads its streams in turn, once per
-// PollInterval. Tokens are proposed in batches anyway, so this adds little
-// delay and replaces a wake-up per token with one per batch (journal/token-waves.md).
+// pollLoop is a goroutine that reads its due streams in turn, which replaces a wake-up per token with one per
+// cycle (journal/token-waves.md).
 type pollLoop struct {
 	// pollGroup.mutex guards these fields.
 	added       []scheduledPoller
 	streamCount int
+	// timer ends the sleep at the start of wakeCycle.
+	timer     *time.Timer
+	wakeCycle int
 	// done is closed when the goroutine has ended.
 	done chan struct{}
 }
 
 // pollGroup starts loops on demand, up to one per two processors. A loop ends with its last stream.
 type pollGroup struct {
-	mutex      sync.Mutex
-	loops      []*pollLoop
-	addedCount int
-	isClosed   bool
+	// startTime is the start of cycle 0. Cycles follow the clock, so that a late one delays no later batch.
+	startTime     time.Time
+	gatherBatches func(poll func())
+	phaseCount    atomic.Int64
+
+	mutex    sync.Mutex
+	loops    []*pollLoop
+	isClosed bool
 }
 
-// addPoller has the poller run in each cycle after the delay that it returns.
+func (group *pollGroup) getCycle(now time.Time) int {
+	return int(now.Sub(group.startTime) / PollInterval)
+}
+
+// takePhase spreads the batches of the streams over the cycles, unless they are gathered.
+func (group *pollGroup) takePhase() int {
+	if group.gatherBatches != nil {
+		return 0
+	}
+	return int(group.phaseCount.Add(1) % math.MaxInt32)
+}
+
+// addPoller has the poller run in the next cycle, and then in each that it returns.
 func (group *pollGroup) addPoller(added *poller) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
@@ -113,74 +131,95 @@ func (group *pollGroup) addPoller(added *poller) {
 	} else {
 		selected = group.startLoopLocked()
 	}
-	selected.added = append(selected.added, scheduledPoller{poller: added, phase: group.addedCount})
-	group.addedCount++
+	selected.added = append(selected.added, scheduledPoller{poller: added})
 	selected.streamCount++
+	group.advanceWakeupLocked(selected, group.getCycle(time.Now())+1)
 }
 
 func (group *pollGroup) startLoopLocked() *pollLoop {
-	started := &pollLoop{done: make(chan struct{})}
+	started := &pollLoop{done: make(chan struct{}), timer: time.NewTimer(math.MaxInt64), wakeCycle: math.MaxInt}
 	group.loops = append(group.loops, started)
 	go group.runLoop(started)
 	return started
 }
 
+// advanceWakeupLocked has the loop run at the start of cycle, unless it runs earlier.
+func (group *pollGroup) advanceWakeupLocked(loop *pollLoop, cycle int) {
+	if cycle < loop.wakeCycle {
+		loop.wakeCycle = cycle
+		loop.timer.Reset(time.Until(group.startTime.Add(time.Duration(cycle) * PollInterval)))
+	}
+}
+
 func (group *pollGroup) runLoop(running *pollLoop) {
 	defer close(running.done)
 	var pollers []scheduledPoller
-	ticks := time.Tick(PollInterval)
-	for cycleNumber := 0; ; cycleNumber++ {
-		var isRetired bool
-		if pollers, isRetired = group.collectPollers(running, pollers); isRetired {
-			return
+	var nextCycle int
+	poll := func() { pollers, nextCycle = pollDue(pollers, group.getCycle(time.Now())) }
+	for {
+		<-running.timer.C
+		if pollers = group.collectPollers(running, pollers); group.gatherBatches != nil {
+			group.gatherBatches(poll)
+		} else {
+			poll()
 		}
-		pollers = pollDue(pollers, cycleNumber)
-		if len(pollers) > 0 {
-			<-ticks
+		if !group.scheduleLoop(running, len(pollers), nextCycle) {
+			return
 		}
 	}
 }
 
-// collectPollers appends the loop's new pollers, and retires the loop if nothing needs it.
-func (group *pollGroup) collectPollers(running *pollLoop, pollers []scheduledPoller) (all []scheduledPoller, isRetired bool) {
+// collectPollers appends the loop's new pollers. It ends all of them if the group is closed.
+func (group *pollGroup) collectPollers(running *pollLoop, pollers []scheduledPoller) []scheduledPoller {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	pollers = append(pollers, running.added...)
+	running.added, running.wakeCycle = nil, math.MaxInt
 	if group.isClosed {
 		for _, scheduled := range pollers {
 			scheduled.end(errPollingEnded)
 		}
-		pollers = nil
+		return nil
 	}
-	running.added, running.streamCount = nil, len(pollers)
-	if isRetired = len(pollers) == 0; isRetired {
-		group.loops = slices.DeleteFunc(group.loops, func(other *pollLoop) bool { return other == running })
-	}
-	return pollers, isRetired
+	return pollers
 }
 
-// pollDue runs the pollers that are due and returns those that remain registered.
-func pollDue(pollers []scheduledPoller, cycleNumber int) []scheduledPoller {
-	remaining := pollers[:0]
+// scheduleLoop returns false, and retires the loop, if nothing needs it.
+func (group *pollGroup) scheduleLoop(running *pollLoop, pollerCount, nextCycle int) bool {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	if running.streamCount = pollerCount + len(running.added); running.streamCount == 0 {
+		group.loops = slices.DeleteFunc(group.loops, func(other *pollLoop) bool { return other == running })
+		running.timer.Stop()
+		return false
+	}
+	group.advanceWakeupLocked(running, nextCycle)
+	return true
+}
+
+// pollDue runs the pollers that are due. It returns those that remain registered, and the first cycle that one needs.
+func pollDue(pollers []scheduledPoller, cycle int) (remaining []scheduledPoller, nextCycle int) {
+	remaining, nextCycle = pollers[:0], math.MaxInt
 	for _, scheduled := range pollers {
-		if scheduled.dueCycle <= cycleNumber {
-			delay, isRegistered := scheduled.run()
-			if !isRegistered {
+		if scheduled.dueCycle <= cycle {
+			var isRegistered bool
+			if scheduled.dueCycle, isRegistered = scheduled.run(cycle); !isRegistered {
 				continue
 			}
-			period := max(1, int(delay/PollInterval))
-			scheduled.dueCycle = cycleNumber + period - (cycleNumber+scheduled.phase)%period
 		}
-		remaining = append(remaining, scheduled)
+		remaining, nextCycle = append(remaining, scheduled), min(nextCycle, scheduled.dueCycle)
 	}
 	clear(pollers[len(remaining):])
-	return remaining
+	return remaining, nextCycle
 }
 
 // close returns every stream to its own goroutine and waits for the loops.
 func (group *pollGroup) close() {
 	group.mutex.Lock()
 	group.isClosed = true
+	for _, running := range group.loops {
+		group.advanceWakeupLocked(running, 0)
+	}
 	loops := slices.Clone(group.loops)
 	group.mutex.Unlock()
 	for _, running := range loops {

@@ -1,25 +1,22 @@
 package httpstream
 
 import (
+	"fmt"
 	"testing"
-	"time"
+
+	"lengthwise/internal/testing/testutil"
 )
 
-func TestDelayedPollersAreSpreadOverCycles(t *testing.T) {
-	const pollerCount, period = 100, 10
-	var pollCount int
-	pollers := make([]scheduledPoller, pollerCount)
-	for index := range pollers {
-		pollers[index] = scheduledPoller{phase: index, poller: &poller{poll: func() (time.Duration, error) {
-			pollCount++
-			return period * PollInterval, nil
-		}}}
-	}
-	pollers = pollDue(pollers, 0)
-	for cycleNumber := 1; cycleNumber <= 3*period; cycleNumber++ {
-		pollCount = 0
-		if pollers = pollDue(pollers, cycleNumber); pollCount != pollerCount/period {
-			t.Fatalf("cycle %d: expected %d polls, actual %d", cycleNumber, pollerCount/period, pollCount)
+func TestBatchesAreSpreadOverCyclesUnlessGathered(t *testing.T) {
+	const streamCount, period = 100, 10
+	for expectedCycleCount, gatherBatches := range map[int]func(poll func()){period: nil, 1: func(poll func()) { poll() }} {
+		group, batchCounts := pollGroup{gatherBatches: gatherBatches}, map[int]int{}
+		for range streamCount {
+			polled := polledResponse{phase: group.takePhase()}
+			batchCounts[polled.findNextCycle(0, period)]++
+		}
+		for cycle, count := range batchCounts {
+			testutil.ExpectEqual(t, fmt.Sprint("batches in cycle ", cycle), streamCount/expectedCycleCount, count)
 		}
 	}
 }

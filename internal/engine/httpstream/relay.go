@@ -1,12 +1,12 @@
 package httpstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
 	"time"
 
-	"lengthwise/internal/base/nonblocking"
 	"lengthwise/internal/base/panics"
 	"lengthwise/internal/base/timing"
 )
@@ -16,15 +16,13 @@ const (
 	minPolledStreamCount = 16
 	// maxReadsPerPoll keeps one fast stream from delaying the others.
 	maxReadsPerPoll = 64
-	// maxEmptyPollCount is the number of consecutive empty reads that cost more than waking the stream's goroutine.
-	maxEmptyPollCount = 8
 )
 
 var (
 	// errPollingEnded returns a stream that is still running to its own goroutine.
 	errPollingEnded = errors.New("polling ended")
 	// errStreamSparse does so until its data arrives more often again.
-	errStreamSparse = errors.New("too many empty polls")
+	errStreamSparse = errors.New("too little data for polling")
 )
 
 // Pace tells when a response should be read next.
@@ -33,15 +31,19 @@ type Pace struct {
 	IsUrgent bool
 	// IsSuspended stops the reads, so that TCP flow control slows the server.
 	IsSuspended bool
-	// Interval, if positive, is the time between reads.
-	Interval time.Duration
+	// BatchInterval, if positive, is the time between two flushes while data arrives at least that often.
+	BatchInterval time.Duration
+	// TokenCount rises with the consumed tokens. Other data, such as a part of an event, does not end a batch.
+	TokenCount int
+	// IsOld lets the end wait for its batch, however recently the response has begun.
+	IsOld bool
 }
 
 // Consumer receives a response body. Its calls are sequential and must not block, because one goroutine may serve many streams.
 type Consumer interface {
 	// Consume receives the next body bytes, which are valid only during the call.
 	Consume(fragment []byte) error
-	// Flush follows the Consume calls of one read.
+	// Flush follows the Consume calls of one batch.
 	Flush() error
 	GetPace() Pace
 }
@@ -62,15 +64,15 @@ func (response *Response) relayBody(ctx context.Context, consumer Consumer) (err
 	client.streamCount.Add(1)
 	defer client.streamCount.Add(-1)
 	polling := client.polling
-	watchDeadline := time.Now().Add(polling.EndWatchDuration)
+	startTime := time.Now()
 	for mayPoll := socket.nonblockingConn != nil; err == nil; {
 		switch pace := consumer.GetPace(); {
 		case pace.IsSuspended:
 			if !timing.Sleep(ctx, PollInterval) {
 				return context.Cause(ctx)
 			}
-		case mayPoll && !pace.IsUrgent && (pace.Interval > 0 || int(client.streamCount.Load()) >= polling.MinStreamCount):
-			if err = response.relayByPolling(ctx, consumer, watchDeadline); errors.Is(err, errStreamSparse) {
+		case mayPoll && !pace.IsUrgent && (pace.BatchInterval > 0 || int(client.streamCount.Load()) >= polling.MinStreamCount):
+			if err = response.relayByPolling(ctx, consumer, startTime); errors.Is(err, errStreamSparse) {
 				err = response.relayWhileSparse(consumer)
 			} else {
 				mayPoll = false
@@ -88,17 +90,14 @@ func (response *Response) relayBody(ctx context.Context, consumer Consumer) (err
 // relayRead reads from the connection once.
 func (response *Response) relayRead(consumer Consumer) error {
 	err := response.readFragments(consumer.Consume)
-	if flushError := consumer.Flush(); flushError != nil {
-		return flushError
-	}
-	return err
+	return cmp.Or(consumer.Flush(), err)
 }
 
-// relayAvailable reads a polled socket until it is empty, and then returns nil.
-func (response *Response) relayAvailable(consumer Consumer) error {
+// readAvailable reads a polled socket until it is empty, and then returns nil.
+func (response *Response) readAvailable(consume func([]byte) error) error {
 	response.connection.socket.isDrained = false
 	for range maxReadsPerPoll {
-		if err := response.relayRead(consumer); errors.Is(err, os.ErrDeadlineExceeded) {
+		if err := response.readFragments(consume); errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil
 		} else if err != nil {
 			return err
@@ -108,55 +107,62 @@ func (response *Response) relayAvailable(consumer Consumer) error {
 }
 
 // relayByPolling lends the connection to a poll loop. It returns nil if the stream continues on its own goroutine.
-func (response *Response) relayByPolling(ctx context.Context, consumer Consumer, watchDeadline time.Time) error {
-	socket := response.connection.socket
+func (response *Response) relayByPolling(ctx context.Context, consumer Consumer, startTime time.Time) error {
+	socket, pollers := response.connection.socket, &response.client.pollers
 	socket.setPolled(true)
 	defer socket.setPolled(false)
-	isUncoalesced, watcher := true, endWatcher{response: response}
-	watcher.poller = newPoller(func() (time.Duration, error) {
-		if consumer.GetPace().IsSuspended {
-			return 0, nil
-		}
-		if isUncoalesced && socket.emptyReadCount <= 1 { // Only a fast stream has a second segment in time.
-			nonblocking.DelayAcknowledgement(socket.nonblockingConn)
-		}
-		var err error
-		if panicError := panics.Catch(func() { err = response.relayAvailable(consumer) }); panicError != nil {
-			return 0, panicError
-		}
-		pace := consumer.GetPace()
-		isUncoalesced = pace.Interval == 0
-		switch {
-		case err != nil:
-		case pace.IsUrgent:
-			err = errPollingEnded
-		case socket.emptyReadCount >= maxEmptyPollCount:
-			err = errStreamSparse
-		default:
-			watcher.calibrate()
-		}
-		return pace.Interval, err
-	})
-	response.client.pollers.addPoller(watcher.poller)
-	watcher.watchUntil(ctx, watchDeadline)
-	err := watcher.poller.waitForEnd(ctx)
-	panics.Rethrow(err)
+	polled := &polledResponse{
+		response: response, consumer: consumer, phase: pollers.takePhase(), startCycle: pollers.getCycle(startTime),
+	}
+	pace := consumer.GetPace()
+	polled.dataCycle = pollers.getCycle(time.Now()) + 1 // That data has arrived within the current cycle.
+	polled.batchEndCycle = polled.findNextCycle(pollers.getCycle(time.Now()), countCycles(pace.BatchInterval))
+	polled.flushedTokenCount = pace.TokenCount
+	poller := newPoller(polled.poll)
+	polled.watcher = endWatcher{response: response, poller: poller}
+	response.poller.Store(poller)
+	pollers.addPoller(poller)
+	polled.watcher.watchUntil(ctx, startTime.Add(response.client.polling.EndWatchDuration))
+	err := poller.waitForEnd(ctx)
+	response.poller.Store(nil)
+	if panics.Rethrow(err); polled.hasUnflushedData {
+		err = cmp.Or(consumer.Flush(), err)
+	}
 	if errors.Is(err, errPollingEnded) {
 		return nil
 	}
 	return err
 }
 
-// relayWhileSparse blocks in each read. It returns nil once a read has waited so briefly that polling is cheaper.
+// IsPolled reports whether data that has arrived may not have been flushed yet. It is safe for concurrent use.
+func (response *Response) IsPolled() bool { return response.poller.Load() != nil }
+
+// PollNow has a polled response read without waiting for its turn, and then as soon as its next data arrives. It is safe
+// for concurrent use, and does not block.
+func (response *Response) PollNow() {
+	if poller := response.poller.Load(); poller != nil {
+		go func() {
+			poller.run(response.client.pollers.getCycle(time.Now()))
+			poller.end(errStreamSparse)
+		}()
+	}
+}
+
+// relayWhileSparse blocks in each read. It returns nil once two tokens are so close that polling is cheaper. The reads
+// of one token's parts do not count.
 func (response *Response) relayWhileSparse(consumer Consumer) error {
-	for isFirstRead := true; ; isFirstRead = false { // The first read waits for only a part of its gap.
-		startTime := time.Now()
+	var tokenTime time.Time // The first token ends only a part of its gap.
+	for tokenCount := consumer.GetPace().TokenCount; ; {
 		if err := response.relayRead(consumer); err != nil {
 			return err
 		}
 		pace := consumer.GetPace()
-		if pace.IsSuspended || !isFirstRead && time.Since(startTime) < max(pace.Interval, PollInterval)*maxEmptyPollCount/2 {
+		hasToken, maxGap := pace.TokenCount > tokenCount, cmp.Or(pace.BatchInterval, PollInterval*maxEmptyPollCount/2)
+		if pace.IsSuspended || hasToken && time.Since(tokenTime) < maxGap {
 			return nil
+		}
+		if hasToken {
+			tokenCount, tokenTime = pace.TokenCount, time.Now()
 		}
 	}
 }
@@ -167,7 +173,8 @@ func (response *Response) drain(ctx context.Context, consumer Consumer) error {
 	if socket := response.connection.socket; socket.nonblockingConn != nil && socket.SetDeadline(time.Time{}) == nil {
 		socket.isPolled = true
 		defer func() { socket.isPolled = false }()
-		if err := response.relayAvailable(consumer); err != nil && !errors.Is(err, errPollingEnded) {
+		err := response.readAvailable(consumer.Consume)
+		if err = cmp.Or(consumer.Flush(), err); err != nil && !errors.Is(err, errPollingEnded) {
 			return err
 		}
 	}

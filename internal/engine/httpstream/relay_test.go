@@ -30,7 +30,10 @@ func (consumer *recordingConsumer) Consume(fragment []byte) error {
 func (consumer *recordingConsumer) Flush() error { return nil }
 
 func (consumer *recordingConsumer) GetPace() Pace {
-	return Pace{IsUrgent: consumer.byteCount.Load() == 0, IsSuspended: consumer.isSuspended.Load(), Interval: time.Second}
+	return Pace{
+		IsUrgent: consumer.byteCount.Load() == 0, IsSuspended: consumer.isSuspended.Load(), BatchInterval: time.Second,
+		IsOld: true, TokenCount: int(consumer.byteCount.Load()),
+	}
 }
 
 // startRelay relays a response whose body is written to the returned connection. stop ends the context and returns Relay's error.
@@ -97,12 +100,14 @@ func TestOnlyFrequentDataIsPolled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var consumer recordingConsumer
 		server, stop := startRelay(t, &consumer)
+		time.Sleep(PollInterval / 2) // No write coincides with a cycle.
 		isReadAtOnce := func(gap time.Duration) bool {
 			time.Sleep(gap)
 			previousCount := consumer.byteCount.Load()
-			writeText(t, server, "b")
+			_, _ = io.WriteString(server, "b")
+			time.Sleep(PollInterval / 4)
 			isRead := consumer.byteCount.Load() > previousCount
-			time.Sleep(time.Second - 5*PollInterval)
+			time.Sleep(5*PollInterval - PollInterval/4)
 			return isRead
 		}
 		testutil.ExpectEqual(t, "frequent data is read at once", false, isReadAtOnce(0))

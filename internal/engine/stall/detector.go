@@ -167,13 +167,14 @@ func (detector *Detector) observeStream(stream *Stream) {
 			stream.idleDuration = 0
 		}
 		return
-	case attempt.MayBuffer && stream.idleDuration > minTimeout: // Buffered generation is neither prefill nor one token interval.
+	case attempt.IsUnstreamed, attempt.MayBuffer && stream.idleDuration > minTimeout:
+		// Buffered generation is neither prefill nor one token interval.
 	case stream.isPrefilling():
 		detector.model.AddPrefillSample(nil, attempt.PromptTokenCount, stream.idleDuration, int(newCount))
-		detector.hasClientSample = detector.hasClientSample || !attempt.IsProbe
+		detector.hasClientSample = true
 	default:
 		detector.model.AddTokenSample(nil, stream.idleDuration, int(newCount))
-		detector.hasClientTokenSample = detector.hasClientTokenSample || !attempt.IsProbe
+		detector.hasClientTokenSample = true
 		detector.recentGap += (stream.idleDuration - detector.recentGap) / gapSampleWindow
 	}
 	stream.observedTokenCount += newCount
@@ -232,21 +233,14 @@ func (detector *Detector) abortStream(stream *Stream, cause error) {
 	stream.attempt.Abort(cause)
 }
 
-// EstimatePrefill returns the mean time to the first token of a prompt, or 0 before the first observation.
-func (detector *Detector) EstimatePrefill(promptTokenCount int) time.Duration {
+// AddFirstPrefillSample adds a measurement of another process, unless it is 0 or the model has a sample.
+func (detector *Detector) AddFirstPrefillSample(promptTokenCount int, elapsed time.Duration) {
+	if elapsed <= 0 {
+		return
+	}
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
 	if !detector.model.HasPrefillSample() {
-		return 0
-	}
-	return detector.model.EstimatePrefill(promptTokenCount).Mean
-}
-
-// AddPrefillSample adds another replica's EstimatePrefill to the model. It ignores 0.
-func (detector *Detector) AddPrefillSample(promptTokenCount int, elapsed time.Duration) {
-	detector.mutex.Lock()
-	defer detector.mutex.Unlock()
-	if elapsed > 0 {
 		detector.model.AddPrefillSample(nil, promptTokenCount, elapsed, 1)
 	}
 }

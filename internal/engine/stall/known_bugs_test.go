@@ -20,11 +20,11 @@ func TestRequestOnSilentConnectionMovesWithinMaxWait(t *testing.T) {
 			GenerateToken: run.generateToken, CheckHealth: func(context.Context, string) error { return nil },
 		})
 		run.detector.hasClientSample = true
-		run.detector.AddPrefillSample(0, fastPrefill)
+		run.detector.model.AddPrefillSample(nil, 0, fastPrefill, 1)
 		var violation error
 		if outcomes := run.listOutcomes(t.Context()); run.now > maxWait+replyDuration {
 			violation = fmt.Errorf("attempts %q: expected the last one to start within max_wait=%s", outcomes, maxWait)
 		}
-		testutil.ExpectKnownBug(t, violation)
+		testutil.ExpectKnownBug(t, `to start within max_wait`, violation)
 	})
 }

@@ -25,7 +25,7 @@ func (scenario scenario) checkDuration(t *testing.T, limit time.Duration) error 
 func TestDistantStallsKeepBaseTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hangs := scenario{attempts: slices.Repeat([]timeline{{decode: time.Minute, gap: forever}}, 3)}
-		testutil.ExpectKnownBug(t, hangs.checkDuration(t, 3*(time.Minute+2*minTimeout)))
+		testutil.ExpectKnownBug(t, `expected completion within`, hangs.checkDuration(t, 3*(time.Minute+2*minTimeout)))
 	})
 }
 
@@ -34,6 +34,6 @@ func TestHungLargePromptMovesAfterSlowTinyPrefills(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hang := scenario{attempt: Attempt{PromptTokenCount: 22000}, sampleTokenCount: 20, samplePrefill: second,
 			attempts: []timeline{hangInPrefill}, neighbors: busyServer}
-		testutil.ExpectKnownBug(t, hang.checkDuration(t, 4*time.Minute))
+		testutil.ExpectKnownBug(t, `expected completion within`, hang.checkDuration(t, 4*time.Minute))
 	})
 }

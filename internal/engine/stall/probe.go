@@ -10,13 +10,15 @@ import (
 type serverProbe struct {
 	// sendTime belongs to the last probe, and answeredSendTime to the last one that got its token.
 	sendTime, answeredSendTime time.Duration
+	// unansweredSendTime belongs to the last one that timed out.
+	unansweredSendTime time.Duration
 	// cancel ends the running probe. It is nil while there is none.
 	cancel context.CancelFunc
 }
 
 // startDueProbe sends a probe if its answer, or the lack of one, would change the stream's timeout.
 func (detector *Detector) startDueProbe(ctx context.Context, stream *Stream, assessment *assessment) {
-	attempt, server, probe := &stream.attempt, stream.server, &stream.server.probe
+	server, probe := stream.server, &stream.server.probe
 	// The probe is sent as late as its result can precede an abort.
 	delay := max(assessment.expected, assessment.baseTimeout-minTimeout+evidenceDelay)
 	if assessment.moveTime > 0 {
@@ -29,9 +31,13 @@ func (detector *Detector) startDueProbe(ctx context.Context, stream *Stream, ass
 	mayBeQueued := stream.isPrefilling() && !stream.hasSlot() && !stream.precedesProbe(probe.sendTime)
 	hasCounter := stream.usesCounter() && server.counter.isCurrent(detector.now) // A probe's token would look like progress.
 	mayBeHung := !hasCounter && server.idleDuration >= delay && (probe.sendTime == 0 || detector.now-probe.sendTime >= minTimeout)
-	if !mayBeQueued && !mayBeHung || !stream.canProbe() {
-		return
+	if (mayBeQueued || mayBeHung) && stream.canProbe() {
+		detector.startProbe(ctx, stream)
 	}
+}
+
+func (detector *Detector) startProbe(ctx context.Context, stream *Stream) {
+	attempt, probe := &stream.attempt, &stream.server.probe
 	ctx, cancel := context.WithCancel(ctx)
 	probe.sendTime, probe.cancel = detector.now, cancel
 	detector.checks.Go(func() {
@@ -41,6 +47,8 @@ func (detector *Detector) startDueProbe(ctx context.Context, stream *Stream, ass
 		defer detector.mutex.Unlock()
 		if probe.cancel = nil; err == nil {
 			probe.answeredSendTime = probe.sendTime
+		} else if ctx.Err() == nil && detector.now-probe.sendTime >= unstreamedProbeInterval {
+			probe.unansweredSendTime = probe.sendTime
 		}
 	})
 }

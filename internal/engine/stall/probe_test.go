@@ -73,7 +73,5 @@ func TestFullServerIsNotProbed(t *testing.T) {
 			attempts: []timeline{{prefill: 10 * second}}, expected: "completed"},
 		{name: "only probes were observed, and a busy server queues the request", hasOnlyProbeSamples: true,
 			attempts: []timeline{hangInPrefill}, remoteProgressEnd: forever, expected: "relocated 8.1s, completed"},
-		{name: "only probes were observed, and another one hangs", hasOnlyProbeSamples: true, attempt: Attempt{IsProbe: true},
-			attempts: []timeline{hangInPrefill}, expected: "relocated 2.1s, completed"},
 	})
 }

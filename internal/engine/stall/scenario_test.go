@@ -215,12 +215,14 @@ func (scenario scenario) newRun() *scenarioRun {
 	run.detector.hasClientSample = !scenario.isCold && !scenario.hasOnlyProbeSamples
 	for index := 0; index < 64 && !scenario.isCold; index++ {
 		sampleTokenCount := cmp.Or(scenario.sampleTokenCount, scenario.attempt.PromptTokenCount)
-		run.detector.AddPrefillSample(sampleTokenCount, cmp.Or(scenario.samplePrefill, fastPrefill))
+		run.detector.model.AddPrefillSample(nil, sampleTokenCount, cmp.Or(scenario.samplePrefill, fastPrefill), 1)
 		if scenario.sampleInterval > 0 {
 			run.detector.model.AddTokenSample(nil, scenario.sampleInterval, 1)
 		}
 	}
-	run.detector.AddPrefillSample(scenario.attempt.PromptTokenCount, scenario.outlierPrefill)
+	if scenario.outlierPrefill > 0 {
+		run.detector.model.AddPrefillSample(nil, scenario.attempt.PromptTokenCount, scenario.outlierPrefill, 1)
+	}
 	return run
 }
 

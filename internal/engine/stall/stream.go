@@ -66,9 +66,7 @@ type Attempt struct {
 	// MaxAttemptCount is the number of failures that end the request, or 0. IsLast is set if the next one would.
 	MaxAttemptCount int
 	IsLast          bool
-	// IsProbe is set if the request is the gateway's own.
-	IsProbe bool
-	IsChat  bool
+	IsChat          bool
 	// IsUnstreamed is set if the server sends nothing before the end of the reply.
 	IsUnstreamed bool
 	// TokensPerChunk, if above 1, is the number of tokens that the server was asked to send together.
@@ -79,10 +77,8 @@ type Attempt struct {
 	IsAbortCostly bool
 	// HasTokenCounter is set if the engine exports a count that grows with every generated token.
 	HasTokenCounter bool
-	// FirstTokenTimeout, if positive, is the default of Options.FirstTokenTimeout for this attempt.
-	FirstTokenTimeout time.Duration
-	History           *History
-	Evidence          Evidence
+	History         *History
+	Evidence        Evidence
 	// IsReadSuspended reports whether the gateway does not read the stream at present. It must not block.
 	IsReadSuspended func() bool
 	// Abort is called at most once, under the Detector's mutex.

@@ -40,6 +40,9 @@ type assessment struct {
 // detectStall returns an error if the stream must be aborted. The rule is: a stream stalls when it and its whole server have
 // been silent for its timeout. While the server progresses, the stream's own silence has a separate limit.
 func (detector *Detector) detectStall(ctx context.Context, stream *Stream) error {
+	if stream.attempt.IsUnstreamed {
+		return detector.detectUnstreamedStall(ctx, stream)
+	}
 	if timeout := detector.getFixedTimeout(stream); timeout > 0 {
 		if stream.idleDuration <= timeout {
 			return nil
@@ -71,14 +74,8 @@ func (stream *Stream) waitsForLongPrefill() bool {
 }
 
 func (detector *Detector) getFixedTimeout(stream *Stream) time.Duration {
-	if stream.attempt.IsUnstreamed {
-		if evidence := stream.attempt.Evidence; evidence != nil && evidence.IsServerSuspected() {
-			return applyBackoff(minTimeout, 1, false)
-		}
-		return applyBackoff(minTimeout, maxLevel, false)
-	}
 	if stream.isPrefilling() {
-		return cmp.Or(detector.options.FirstTokenTimeout, stream.attempt.FirstTokenTimeout)
+		return detector.options.FirstTokenTimeout
 	}
 	return detector.options.StallTimeout
 }
@@ -99,7 +96,7 @@ func (detector *Detector) assessSilence(stream *Stream) assessment {
 	}
 
 	// Probes tell how fast a server answers probes. Clients' prompts may take longer for other reasons than their size.
-	isModelUntested := !detector.hasClientSample && !attempt.IsProbe && !result.isProbeOverdue && !stream.server.isProgressing()
+	isModelUntested := !detector.hasClientSample && !result.isProbeOverdue && !stream.server.isProgressing()
 	result.mayBeSlow = stream.hasStalledBefore() || stream.isPrefilling() && (!model.HasPrefillSample() || isModelUntested) ||
 		!stream.isPrefilling() && attempt.TokensPerChunk > 1 && !detector.hasClientTokenSample
 	// A buffered call stops neither other streams, nor a probe, nor the token counter.

@@ -189,7 +189,8 @@ func TestReplyWithinOneTickIsSampledAndReleasesItsRecords(t *testing.T) {
 	stream.SetTokenCount(1)
 	stream.Close(false)
 	detector.checkStreams(t.Context())
-	if prefill := detector.EstimatePrefill(0); prefill != tickInterval || len(detector.streams)+len(detector.servers) != 0 {
+	prefill := detector.model.EstimatePrefill(0).Mean
+	if prefill != tickInterval || len(detector.streams)+len(detector.servers) != 0 {
 		t.Errorf("expected prefill %s and no records, actual %s, %d streams and %d servers",
 			tickInterval, prefill, len(detector.streams), len(detector.servers))
 	}

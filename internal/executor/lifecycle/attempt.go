@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cell"
@@ -32,24 +31,31 @@ type attemptHistory struct {
 	rejectingServer string
 	// hasServerCrashed is that of the last attempt's End.
 	hasServerCrashed bool
-	// deferredEnd is the end of an attempt that waits, until deferralDeadline, for the pool's context lengths.
-	deferredEnd      *AttemptEnded
-	deferralDeadline time.Duration
-	// needsLongestContext is set once an attempt has exceeded a context that may not be the longest.
-	needsLongestContext bool
+	// isServerLost is Stop.IsServerLost of the last attempt, until LossesEnded.
+	isServerLost bool
+	// regenerationCount counts the attempts that were stopped because their servers were leaving.
+	regenerationCount int
+	// minContextLength exceeds every context that an attempt has exceeded, or is 0.
+	minContextLength int
+	// needsRestart is set until the output has been discarded.
+	needsRestart bool
 }
 
 // startAttempt follows the commit of an attempt. One that is no longer needed never reaches its server.
 func (machine *Machine) startAttempt(now time.Duration) {
 	machine.state = Running
-	if machine.abort != nil || (machine.slot.isRevoked || machine.isReaderless) && machine.canPreempt() {
+	if machine.abort != nil || machine.slot.isEvicted || (machine.slot.isRevoked || machine.isReaderless) && machine.canPreempt() ||
+		machine.slot.isRevoked && machine.yields() {
 		end := &runner.End{Reason: request.StopReason_PREEMPTED, IsUnreached: true}
-		AttemptEnded{End: end, TokenCount: machine.view.TokenCount}.applyTo(machine, now)
+		AttemptEnded{End: end, TokenCount: machine.view.TokenCount, HasOutput: machine.view.IsBound()}.applyTo(machine, now)
 		return
 	}
 	var effect StartAttempt
 	if machine.view.FirstTokenTime == 0 {
 		effect.RemainingWait = machine.getMaxWait() - measureSince(machine.view.AcceptClock, now)
+		if machine.view.Spec.LowPriority { // Its own bound is too long for the timeout of a first token.
+			effect.RemainingWait = machine.pool.GetLimits().MaxWait
+		}
 	}
 	machine.emit(effect)
 	machine.interruptAttempt()
@@ -60,8 +66,15 @@ func (machine *Machine) interruptAttempt() {
 	switch {
 	case machine.abort != nil:
 		machine.emit(StopAttempt{})
+	case machine.shouldRegenerate():
+		machine.history.regenerationCount++
+		machine.emit(StopAttempt{})
 	case machine.isPinned:
-	case machine.slot.isRevoked, machine.isReaderless:
+	case machine.slot.needsDiscard:
+		if machine.slot.isRevoked {
+			machine.emit(StopAttempt{})
+		}
+	case machine.slot.isRevoked, machine.isReaderless, machine.slot.isEvicted && machine.canPreempt():
 		machine.emit(PreemptAttempt{})
 	}
 }
@@ -71,24 +84,15 @@ func (event AttemptEnded) applyTo(machine *Machine, now time.Duration) {
 	server := machine.view.GetLastAttempt().Server
 	history.tokenCount, history.lastError = event.TokenCount, cmp.Or(end.Error, "preempted")
 	history.promptTokenCount = cmp.Or(history.promptTokenCount, end.History.GetPromptTokenCount())
-	history.rejection, history.hasServerCrashed = end.Rejection, end.HasServerCrashed
-	if machine.deferEnd(now, event) {
-		return
-	}
+	history.rejection, history.hasServerCrashed = end.Rejection, end.HasServerCrashed && !machine.slot.isLeaving
+	history.isServerLost = event.isServerLost() && !machine.slot.isLeaving
 	slotEnd := classifyEnd(end)
 	switch {
-	case machine.abort == nil && machine.slot.mayHaveShortContext && machine.mayExceedContext(event):
-		if machine.slot.hasShortContext { // The request may fit the longest context, so the rejection is not its result.
-			history.rejection, history.lastError = nil, "its server has a shorter context than others, and the request exceeds it"
-		}
-		machine.slot, history.needsLongestContext = slotState{isClaimed: machine.slot.isClaimed}, true
-		if machine.slot.isClaimed {
-			machine.emit(ReturnSlot{End: cell.EndContextExceeded})
-		}
-		machine.commitStop(now, request.StopReason_SERVER_BUSY, end.Rejection != nil)
+	case machine.abort == nil && machine.needsLongerContext(event):
+		machine.leaveShortContext(now, event)
 	case end.Reason == request.StopReason_FINISHED && machine.hasFilledShorterContext(event):
 		machine.commitFailure(now, cmp.Or(machine.abort, newServerLostFailure(lostContextCause)), slotEnd)
-	case end.Reason == request.StopReason_FINISHED && !machine.isAbortedAtShortContext(event):
+	case end.Reason == request.StopReason_FINISHED:
 		machine.commitResult(now, end, slotEnd)
 	case machine.abort != nil:
 		machine.commitFailure(now, machine.abort, slotEnd)
@@ -97,23 +101,23 @@ func (event AttemptEnded) applyTo(machine *Machine, now time.Duration) {
 	case end.Rejection != nil && machine.confirmRejection(server, end):
 		machine.commitFailure(now, end.Rejection, cell.EndCompleted)
 	default:
-		machine.requeue(now, end, slotEnd)
+		machine.requeue(now, event, slotEnd)
 	}
-}
-
-// mayExceedContext reports whether the end of a context may have ended the attempt. A pinned reply then fails,
-// so for that the context must be known to be short.
-func (machine *Machine) mayExceedContext(event AttemptEnded) bool {
-	end := event.End
-	if end.Rejection != nil {
-		return end.Rejection.Code == openai.CodeContextExceeded
-	}
-	return machine.hasFilledContext(event) && (machine.slot.hasShortContext || !event.IsPinned && !machine.view.Pinned)
 }
 
 // requeue tells the cell before the commit, so that it stops granting the slots of a failed server.
-func (machine *Machine) requeue(now time.Duration, end *runner.End, slotEnd cell.AttemptEnd) {
+func (machine *Machine) requeue(now time.Duration, event AttemptEnded, slotEnd cell.AttemptEnd) {
+	end, reason := event.End, event.End.Reason
+	if machine.slot.isLeaving && reason == request.StopReason_SERVER_FAILED && !machine.isPinned {
+		reason = request.StopReason_PREEMPTED // The server had announced its end, so the request is not at fault.
+	}
+	if machine.slot.isEvicted && (slotEnd == cell.EndDisconnected || slotEnd == cell.EndUnused) {
+		slotEnd = cell.EndEvicted
+	}
 	machine.slot = slotState{isClaimed: true}
+	if event.HasOutput {
+		machine.emit(BindSlot{Profile: getAttemptProfile(machine.view)})
+	}
 	if end.IsRunnerLost && end.Reason == request.StopReason_LEADER_CHANGED {
 		machine.emit(AbandonSlot{})
 	} else {
@@ -127,16 +131,13 @@ func (machine *Machine) requeue(now time.Duration, end *runner.End, slotEnd cell
 	// An idle connection hides a partition until it is used, so one partition can fail an attempt on every sidecar. The
 	// first failure still counts, because it gives a request without a token another max_wait.
 	isRepeatedLoss := end.IsUnanswered && machine.view.FailureCount > 0
-	machine.commitStop(now, end.Reason, isUnserved || isRepeatedLoss)
+	machine.commitStop(now, reason, isUnserved || isRepeatedLoss)
 }
 
 // confirmRejection reports whether a server's 4xx is the request's result. One server alone may be misconfigured, so
 // a second must agree on the content, if one can take the request. Failing that, the request has two chances for every
 // other server.
 func (machine *Machine) confirmRejection(server string, end *runner.End) bool {
-	if end.IsMisconfigured && machine.slot.isUnlisted { // A replica with that server's key will take over the shard.
-		return false
-	}
 	history := &machine.history
 	if !end.IsMisconfigured {
 		history.rejectingServer = cmp.Or(history.rejectingServer, server)
@@ -165,25 +166,16 @@ func classifyEnd(end *runner.End) cell.AttemptEnd {
 // findObstacle returns the reason why no further attempt may follow, or nil.
 func (machine *Machine) findObstacle() *request.Failure {
 	switch view := machine.view; {
-	case len(view.Output) > 0 && (view.Pinned || !machine.pool.CanResume(view.Spec, view.Output)):
+	case len(view.Output) > 0 && view.Pinned:
 		return newServerLostFailure(machine.describeLastError())
-	case view.CountSuspectFailures() >= machine.pool.GetLimits().MaxAttemptCount,
-		countCrashedServers(view) >= machine.pool.GetLimits().MaxCrashCount:
-		return newAttemptLimitFailure(view.FailureCount, machine.describeLastError())
+	case machine.slot.server != "" && !machine.CanContinueOn(machine.slot.profile):
+		return newServerLostFailure(lostProfileCause)
+	case CountBlamedFailures(view) >= machine.pool.GetLimits().MaxAttemptCount,
+		countPrefillCrashes(view) >= machine.pool.GetLimits().MaxCrashCount:
+		return newAttemptLimitFailure(max(view.FailureCount, view.LossCount), machine.describeLastError())
 	default:
 		return nil
 	}
-}
-
-// countCrashedServers returns the number of servers that have crashed on the request since its last token.
-func countCrashedServers(view request.View) int {
-	servers := map[string]bool{}
-	for _, attempt := range view.Attempts {
-		if attempt.HasServerCrashed && int(attempt.PrefixTokenCount) == view.TokenCount {
-			servers[attempt.Server] = true
-		}
-	}
-	return len(servers)
 }
 
 func (machine *Machine) describeLastError() string {

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"time"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
 )
@@ -13,7 +14,10 @@ type Effect interface{ isEffect() }
 // Effects on the log and the store.
 type (
 	// StoreRequest commits a new request, with its first attempt if Server is set.
-	StoreRequest struct{ Server string }
+	StoreRequest struct {
+		Server  string
+		Profile profile.ID
+	}
 	// CommitStart commits the next attempt.
 	CommitStart struct {
 		Start    *request.Start
@@ -24,6 +28,8 @@ type (
 		Stop     *request.Stop
 		IsUrgent bool
 	}
+	// CommitRestart discards the output of a request without an open attempt.
+	CommitRestart struct{ Restart *request.Restart }
 	// CommitFinish commits the result. FinalFragment, if set, must commit in the same entry.
 	CommitFinish struct {
 		Finish        *request.Finish
@@ -42,7 +48,7 @@ type (
 	StartAttempt struct{ RemainingWait time.Duration }
 	// AttachAttempt follows the open attempt of an earlier leader from the committed output.
 	AttachAttempt struct{}
-	// PreemptAttempt is answered by AttemptEnded or Pinned.
+	// PreemptAttempt is answered by AttemptEnded, Pinned or PreemptionRefused.
 	PreemptAttempt struct{}
 	// StopAttempt is answered by AttemptEnded.
 	StopAttempt struct{}
@@ -55,7 +61,9 @@ type (
 // Effects on the cell.
 type (
 	// ClaimSlot queues the request without admission. With IsRunning it keeps the slot of its open attempt.
-	ClaimSlot struct{ IsRunning, CanPreempt bool }
+	ClaimSlot struct{ IsRunning, IsPinned bool }
+	// BindSlot restricts the later grants to one profile.
+	BindSlot struct{ Profile profile.ID }
 	// PinSlot reports that the request must not be preempted.
 	PinSlot struct{}
 	// ReturnSlot frees the granted slot and waits for another.
@@ -72,6 +80,8 @@ type SetTimer struct{ Delay time.Duration }
 func (StoreRequest) isEffect()   {}
 func (CommitStart) isEffect()    {}
 func (CommitStop) isEffect()     {}
+func (CommitRestart) isEffect()  {}
+func (BindSlot) isEffect()       {}
 func (CommitFinish) isEffect()   {}
 func (Recover) isEffect()        {}
 func (LoadBody) isEffect()       {}

@@ -3,12 +3,12 @@ package lifecycle
 import (
 	"time"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
-	"lengthwise/internal/scheduling/cell"
 )
 
-// Event is an input of Step: a type of this file.
+// Event is an input of Step: a type with the method applyTo.
 type Event interface {
 	applyTo(machine *Machine, now time.Duration)
 }
@@ -36,36 +36,36 @@ type NotStored struct{}
 
 // Granted gives the request a slot of Server.
 type Granted struct {
-	Server string
-	// These are the fields of cell.Decision.
-	MayHaveShortContext, IsOnlyServer bool
-	// HasShortContext is set if another server is known to have a longer context.
-	HasShortContext bool
-	// IsUnlisted is set if this replica's topology, unlike that of the cell's host, lacks Server.
-	IsUnlisted bool
+	Server  string
+	Profile profile.ID
+	// IsOnlyServer is that of cell.Decision.
+	IsOnlyServer bool
 }
 
 // Preempted asks for the granted slot back.
 type Preempted struct{}
 
-// Pinned reports that the attempt's output rules out a preemption, or that its runner has refused one.
+// Pinned reports that the attempt's output rules out a preemption.
 type Pinned struct{}
+
+// PreemptionRefused reports that the runner has refused a preemption, because that would discard withheld output.
+type PreemptionRefused struct{}
 
 // AttemptEnded follows the last output of an attempt. TokenCount counts the proposed tokens of all attempts.
 type AttemptEnded struct {
 	End        *runner.End
 	TokenCount int
-	// IsPinned is set if the proposed output cannot be continued.
-	IsPinned bool
-	// Context is that of the attempt's server if the reply has ended with "length".
-	Context cell.ContextComparison
+	// HasOutput is set if any attempt has proposed output that readers will see.
+	HasOutput bool
+	// IsServerSuspected is set if the cell last found the attempt's server out of service and silent.
+	IsServerSuspected bool
 }
 
-// ContextCompared repeats AttemptEnded.Context while Machine.IsEndDeferred.
-type ContextCompared struct{ Context cell.ContextComparison }
-
 // ReaderLost reports that no client reads a request that has output and nobody can ask for again by key.
-type ReaderLost struct{}
+type ReaderLost struct {
+	// UnreachableReplica is that of request.Attempt.
+	UnreachableReplica string
+}
 
 // ReaderReturned reverts ReaderLost.
 type ReaderReturned struct{}

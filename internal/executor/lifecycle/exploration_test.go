@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lengthwise/internal/openai"
 )
 
 var seedCount = flag.Uint64("seeds", 5000, "number of random event orders")
@@ -25,6 +27,7 @@ func TestRandomEventOrders(t *testing.T) {
 	for seed = range *seedCount {
 		random := rand.New(rand.NewPCG(seed, 0))
 		world := newWorld(t, &testPool{serverCount: 1 + random.IntN(3), isContinuable: random.IntN(4) > 0}, random.IntN(4) == 0)
+		world.spec.Traits = uint32(openai.TraitUnstreamed) * uint32(seed%2)
 		for range random.IntN(60) {
 			visitedStates[world.machine.GetState()] = true
 			actions := world.listAnswers(random)
@@ -57,6 +60,7 @@ func (world *world) listAnswers(random *rand.Rand) (actions []func()) {
 	isRunning := world.followedAttempt != 0
 	addAction(world.machine.GetState() == Reserving, world.admit)
 	addAction(world.applyRecord != nil, world.commit)
+	addAction(world.machine.IsAwaitingEndOfLosses(), func() { world.step(LossesEnded{}) })
 	addAction(world.isRecovering, world.recoverState)
 	addAction(world.isLoadingBody, world.loadBody)
 	addAction(world.isClaimed && world.grantedServer == "", func() { world.grant(fmt.Sprint(random.IntN(world.pool.serverCount))) })
@@ -71,6 +75,8 @@ func (world *world) listDisturbances(random *rand.Rand) []func() {
 	actions := []func(){
 		func() { world.step(Preempted{}) },
 		func() { world.step(DeadlineExpired{}) },
+		func() { world.step(ProfileLost{}) },
+		func() { world.step(ServerLeaving{CanMove: random.IntN(2) == 0}) },
 		func() { world.step(ReaderReturned{}) },
 		func() { world.advanceClock(time.Duration(random.IntN(4000)) * time.Millisecond) },
 	}
@@ -85,6 +91,9 @@ func (world *world) listDisturbances(random *rand.Rand) []func() {
 		addAction(isRunning, func() { world.endAttempt(attemptEnds[endNames[random.IntN(len(endNames))]]) })
 	}
 	addAction(isRunning && random.IntN(4) == 0, func() { world.addToken(true) })
+	addAction(world.isClaimed && world.grantedServer == "", func() {
+		world.grant(slices.Sorted(maps.Keys(serverProfiles))[random.IntN(len(serverProfiles))])
+	})
 	addAction(world.isPreemptRequested, world.refusePreemption)
 	addAction(state == Accepting && random.IntN(8) == 0, world.failStore)
 	addAction(state != Reserving && random.IntN(8) == 0, func() { world.step(Aborted{Failure: NewCancelledFailure()}) })

@@ -15,6 +15,7 @@ package lifecycle
 import (
 	"time"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/request"
 )
 
@@ -32,13 +33,13 @@ const (
 	Loading
 	// Waiting waits for a slot.
 	Waiting
-	// Suspended claims no slot until a client returns.
+	// Suspended claims no slot until a client returns, or until the pool has stopped losing servers.
 	Suspended
 	// Starting waits for the commit of the next attempt.
 	Starting
 	// Running waits for the end of the attempt.
 	Running
-	// Stopping waits for the commit of that end.
+	// Stopping waits for the commit of that end, or of a restart.
 	Stopping
 	// Finishing waits for the commit of the result.
 	Finishing
@@ -53,25 +54,25 @@ var stateNames = [...]string{
 
 func (state State) String() string { return stateNames[state] }
 
-// Pool answers what depends on the current configuration and engines of the request's model.
+// Pool answers what depends on the current configuration and catalog of the request's model.
 type Pool interface {
 	// GetLimits returns the current limits.
 	GetLimits() Limits
-	// CanPreempt reports whether a pause leaves the reply unchanged.
-	CanPreempt(spec *request.Spec) bool
-	// CanResume reports whether another attempt can follow output that has not pinned the request.
-	CanResume(spec *request.Spec, output request.Output) bool
+	// FindProfile returns false for an unknown ID, such as 0.
+	FindProfile(id profile.ID) (profile.Profile, bool)
 }
 
 // Limits holds the settings of a pool that end a request.
 type Limits struct {
 	// MaxWait bounds the time from acceptance to the start.
 	MaxWait time.Duration
-	// MaxAttemptCount bounds Summary.CountSuspectFailures.
+	// MaxAttemptCount bounds CountBlamedFailures.
 	MaxAttemptCount int
-	// MaxCrashCount is the number of crashed servers, without a token in between, that ends a request.
+	// MaxCrashCount is the number of crashed servers that ends a request without a token.
 	MaxCrashCount int
 	ServerCount   int
+	// MaxContextLength is the longest context of any server, or 0.
+	MaxContextLength int
 }
 
 // Machine is one request's state during one leader's term. It is not safe for concurrent use.
@@ -86,6 +87,8 @@ type Machine struct {
 	abort *request.Failure
 	// isReaderless is set from ReaderLost until ReaderReturned.
 	isReaderless bool
+	// unreachableReplica is that of the last ReaderLost.
+	unreachableReplica string
 	// isPinned is set once the request must not be preempted.
 	isPinned bool
 	slot     slotState
@@ -100,8 +103,13 @@ type slotState struct {
 	server string
 	// isRevoked is set if the cell has preempted the grant.
 	isRevoked bool
+	// needsDiscard is set once the runner has refused to preempt the attempt of a request that yields.
+	needsDiscard bool
+	// isLeaving is set from ServerLeaving on, and isEvicted once the request has somewhere to go.
+	isLeaving, isEvicted bool
 	// These are the fields of Granted.
-	mayHaveShortContext, hasShortContext, isOnlyServer, isUnlisted bool
+	profile      profile.ID
+	isOnlyServer bool
 }
 
 // New returns the machine of a new request, whose slot the caller is reserving.
@@ -111,10 +119,14 @@ func New(pool Pool, view request.View) *Machine {
 
 // NewInherited returns the machine of a live request of an earlier term. Only Aborted may precede Inherited.
 func NewInherited(pool Pool, view request.View) *Machine {
-	return &Machine{
-		pool: pool, state: Recovering, view: view, hasBody: len(view.Spec.BodyChunks) == 0, isPinned: view.Pinned,
+	machine := &Machine{
+		pool: pool, state: Recovering, view: view, hasBody: !view.Spec.IsBodyChunked(), isPinned: view.Pinned,
 		history: attemptHistory{lastError: "shard leadership lost"},
 	}
+	if view.IsCancelled {
+		machine.abort = NewCancelledFailure()
+	}
+	return machine
 }
 
 // GetState returns the current state.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/panics"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
@@ -12,9 +13,8 @@ import (
 // inertPool answers without reading the request's body or output.
 type inertPool struct{}
 
-func (inertPool) GetLimits() Limits                            { return Limits{} }
-func (inertPool) CanPreempt(*request.Spec) bool                { return false }
-func (inertPool) CanResume(*request.Spec, request.Output) bool { return false }
+func (inertPool) GetLimits() Limits                              { return Limits{} }
+func (inertPool) FindProfile(profile.ID) (profile.Profile, bool) { return profile.Profile{}, false }
 
 // StepIsolated is Step, except that a panic aborts the request and is returned. A step has no side effect, so the
 // machine returns to its previous state, and applies event again without the data that can have caused the panic.

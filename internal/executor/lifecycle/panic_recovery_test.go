@@ -8,10 +8,10 @@ import (
 	"lengthwise/internal/testing/testutil"
 )
 
-// panickingPool fails on the request's stored output.
+// panickingPool fails when the machine asks for its limits.
 type panickingPool struct{ *testPool }
 
-func (panickingPool) CanResume(*request.Spec, request.Output) bool { panic("malformed output") }
+func (panickingPool) GetLimits() Limits { panic("malformed pool") }
 
 func (world *world) expectInternalErrorAfter(event Event) {
 	effects, err := world.machine.StepIsolated(world.now, event)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"lengthwise/internal/openai"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cell"
@@ -27,27 +28,39 @@ var attemptEnds = map[string]*runner.End{
 	"busy":          {Reason: request.StopReason_SERVER_BUSY, Error: "429"},
 	"rejected":      {Reason: request.StopReason_SERVER_FAILED, Error: "400", Rejection: &request.Failure{Code: "bad_request"}},
 	"misconfigured": {Reason: request.StopReason_SERVER_FAILED, Error: "401", Rejection: &request.Failure{Code: "bad_key"}, IsMisconfigured: true},
+	"sidecar-lost":  {Reason: request.StopReason_SERVER_FAILED, Error: "silent", IsRunnerLost: true},
+	"too-long":      {Reason: request.StopReason_SERVER_FAILED, Rejection: &request.Failure{Code: openai.CodeContextExceeded}},
+	"context-full":  {Reason: request.StopReason_FINISHED, Result: &request.Result{FinishReason: "length"}, IsContextFull: true},
+	"new-turn":      {Reason: request.StopReason_SERVER_FAILED, Error: "new turn", CannotContinue: true},
 	"unknown":       {Reason: request.StopReason_LEADER_CHANGED, Error: "unknown attempt"},
 	"runner-lost":   {Reason: request.StopReason_LEADER_CHANGED, Error: "silent", IsRunnerLost: true},
 }
 
 var slotEndNames = map[cell.AttemptEnd]string{
 	cell.EndUnused: "unused", cell.EndCompleted: "completed", cell.EndDisconnected: "disconnected", cell.EndBusy: "busy",
-	cell.EndFailed: "failed", cell.EndCannotContinue: "cannot-continue",
+	cell.EndFailed: "failed", cell.EndCannotContinue: "cannot-continue", cell.EndContextExceeded: "context-exceeded",
+	cell.EndEvicted: "evicted",
 }
 
 // TestScenarios runs the scripts in testdata. Each "run" starts with a new request, and prints every command with the
-// state and the effects that follow it. applyCommand defines the commands. The flag -rewrite updates the expected output.
+// state and the effects that follow it, or the last of a line. applyCommand defines the commands.
+// The flag -rewrite updates the expected output.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
 			world := newWorld(t, &testPool{serverCount: 3, isContinuable: !data.HasArg("not-continuable")}, data.HasArg("large-body"))
 			data.MaybeScanArgs(t, "servers", &world.pool.serverCount)
+			if data.HasArg("unstreamed") {
+				world.spec.Traits = uint32(openai.TraitUnstreamed)
+			}
 			var output strings.Builder
 			for line := range strings.Lines(data.Input) {
 				fields := strings.Fields(line)
-				world.effects = nil
-				world.applyCommand(fields[0], fields[1:])
+				for command := range strings.SplitSeq(line, ";") {
+					world.effects = nil
+					words := strings.Fields(command)
+					world.applyCommand(words[0], words[1:])
+				}
 				result := append([]string{world.machine.GetState().String()}, formatEffects(world.effects)...)
 				fmt.Fprintf(&output, "%s: %s\n", strings.Join(fields, " "), strings.Join(result, ", "))
 			}
@@ -74,6 +87,12 @@ func (world *world) applyCommand(command string, arguments []string) {
 		world.refusePreemption()
 	case "end": // end KIND
 		world.endAttempt(attemptEnds[arguments[0]])
+	case "leave": // leave [stranded]
+		world.step(ServerLeaving{CanMove: len(arguments) == 0})
+	case "profile-lost":
+		world.step(ProfileLost{})
+	case "losses-ended":
+		world.step(LossesEnded{})
 	case "cancel":
 		world.step(Aborted{Failure: NewCancelledFailure()})
 	case "reader-lost":
@@ -122,7 +141,7 @@ func describeEffect(effect Effect) []string {
 			selectWord(effect.FinalFragment != nil, "with-output"), selectWord(!effect.IsUrgent, "deferred"),
 		}
 	case ClaimSlot:
-		return []string{name, selectWord(effect.IsRunning, "running"), selectWord(!effect.CanPreempt, "pinned")}
+		return []string{name, selectWord(effect.IsRunning, "running"), selectWord(effect.IsPinned, "pinned")}
 	case ReturnSlot:
 		return []string{name, slotEndNames[effect.End]}
 	case ReleaseSlot:

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"time"
 
+	"lengthwise/internal/engine/interruption"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
 )
 
 func (Admitted) applyTo(machine *Machine, _ time.Duration) {
 	machine.state = Accepting
-	machine.emit(StoreRequest{Server: machine.slot.server})
+	machine.emit(StoreRequest{Server: machine.slot.server, Profile: machine.slot.profile})
 }
 
 func (NotStored) applyTo(machine *Machine, _ time.Duration) {
@@ -63,9 +64,8 @@ func (event Granted) applyTo(machine *Machine, now time.Duration) {
 	if !machine.slot.isClaimed {
 		return
 	}
-	machine.slot.mayHaveShortContext, machine.slot.isOnlyServer = event.MayHaveShortContext, event.IsOnlyServer
-	machine.slot.hasShortContext, machine.slot.isUnlisted = event.HasShortContext, event.IsUnlisted
-	if machine.slot.server, machine.slot.isRevoked = event.Server, false; machine.state == Waiting {
+	machine.slot = slotState{isClaimed: true, server: event.Server, profile: event.Profile, isOnlyServer: event.IsOnlyServer}
+	if machine.state == Waiting {
 		machine.proceed(now)
 	}
 }
@@ -86,9 +86,21 @@ func (Pinned) applyTo(machine *Machine, _ time.Duration) {
 	machine.isPinned, machine.slot.isRevoked = true, false
 }
 
-func (ReaderLost) applyTo(machine *Machine, now time.Duration) {
+func (PreemptionRefused) applyTo(machine *Machine, now time.Duration) {
+	if !machine.yields() {
+		Pinned{}.applyTo(machine, now)
+	} else if machine.state == Running {
+		machine.slot.needsDiscard = true
+		machine.interruptAttempt()
+	}
+}
+
+// yields reports whether the request gives up its slot even if that discards its withheld output.
+func (machine *Machine) yields() bool { return machine.view.Spec.LowPriority && !machine.isPinned }
+
+func (event ReaderLost) applyTo(machine *Machine, now time.Duration) {
 	if !machine.isReaderless && machine.canPreempt() {
-		machine.isReaderless = true
+		machine.isReaderless, machine.unreachableReplica = true, event.UnreachableReplica
 		machine.reconsider(now)
 	}
 }
@@ -121,11 +133,7 @@ func (Fenced) applyTo(machine *Machine, _ time.Duration) {
 func (machine *Machine) reconsider(now time.Duration) {
 	switch machine.state {
 	case Running:
-		if machine.IsEndDeferred() {
-			machine.history.deferredEnd.applyTo(machine, now)
-		} else {
-			machine.interruptAttempt()
-		}
+		machine.interruptAttempt()
 	case Waiting, Loading, Suspended:
 		machine.proceed(now)
 	}
@@ -141,7 +149,9 @@ func (machine *Machine) proceed(now time.Duration) {
 	switch {
 	case failure != nil:
 		machine.commitFailure(now, failure, cell.EndUnused)
-	case machine.isReaderless:
+	case machine.history.needsRestart && machine.view.IsBound():
+		machine.commitRestart()
+	case machine.isReaderless, machine.shouldAwaitEndOfLosses():
 		machine.releaseSlot(cell.EndUnused)
 		machine.state = Suspended
 	case !machine.hasBody:
@@ -184,7 +194,10 @@ func (machine *Machine) getMaxWait() time.Duration {
 }
 
 func (machine *Machine) canPreempt() bool {
-	return !machine.isPinned && machine.pool.CanPreempt(machine.view.Spec)
+	if server, exists := machine.findAttemptProfile(); exists {
+		return !machine.isPinned && interruption.MayPreempt(server, machine.view.Spec)
+	}
+	return !machine.isPinned && machine.view.Spec.Continuable
 }
 
 func (machine *Machine) claimSlot(isRunning bool) {
@@ -192,10 +205,9 @@ func (machine *Machine) claimSlot(isRunning bool) {
 		return
 	}
 	if machine.slot = (slotState{isClaimed: true}); isRunning {
-		// An earlier leader received the grant, so the length of the server's context is unknown.
-		machine.slot.server, machine.slot.mayHaveShortContext = machine.view.GetLastAttempt().Server, true
+		machine.slot.server, machine.slot.profile = machine.view.GetLastAttempt().Server, getAttemptProfile(machine.view)
 	}
-	machine.emit(ClaimSlot{IsRunning: isRunning, CanPreempt: machine.canPreempt()})
+	machine.emit(ClaimSlot{IsRunning: isRunning, IsPinned: machine.isPinned})
 }
 
 func (machine *Machine) releaseSlot(end cell.AttemptEnd) {

@@ -1,11 +1,14 @@
 package lifecycle
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/request"
 	"lengthwise/internal/runner"
+	"lengthwise/internal/scheduling/fit"
 )
 
 const testMaxWait = 10 * time.Second
@@ -18,10 +21,26 @@ type testPool struct {
 }
 
 func (pool *testPool) GetLimits() Limits {
-	return Limits{MaxWait: testMaxWait, MaxAttemptCount: 4, MaxCrashCount: 2, ServerCount: pool.serverCount}
+	return Limits{
+		MaxWait: testMaxWait, MaxAttemptCount: 4, MaxCrashCount: 2, ServerCount: pool.serverCount, MaxContextLength: 2000,
+	}
 }
-func (pool *testPool) CanPreempt(*request.Spec) bool                { return pool.isContinuable }
-func (pool *testPool) CanResume(*request.Spec, request.Output) bool { return pool.isContinuable }
+
+// serverProfiles gives the servers with these names another profile than 1. That of "described" has the same text.
+var serverProfiles = map[string]profile.ID{"short": 2, "revised": 3, "described": 4}
+
+func (pool *testPool) FindProfile(id profile.ID) (profile.Profile, bool) {
+	found := profile.Profile{Engine: profile.EngineVLLM, ContextLength: 2000, ContinuesText: pool.isContinuable}
+	switch id {
+	case serverProfiles["short"]:
+		found.ContextLength = 1000
+	case serverProfiles["revised"]:
+		found.Revision = "2"
+	case serverProfiles["described"]:
+		found.CanTokenize = true
+	}
+	return found, id != 0
+}
 
 // world plays the log, the cell and the runner of one request. It fails the test if an effect breaks their contracts.
 type world struct {
@@ -48,7 +67,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T, pool *testPool, hasLargeBody bool) *world {
-	world := &world{t: t, pool: pool, now: time.Second, spec: &request.Spec{}, isClaimed: true, isBodyLoaded: true}
+	world := &world{t: t, pool: pool, now: time.Second, spec: &request.Spec{Continuable: true}, isClaimed: true, isBodyLoaded: true}
 	if hasLargeBody {
 		world.spec.BodyChunks = []byte("digest")
 	}
@@ -77,7 +96,9 @@ func (world *world) applyEffect(effect Effect) {
 	switch effect := effect.(type) {
 	case StoreRequest:
 		world.propose(func(entry *request.Entry) bool {
-			world.stored = request.NewView(entry, &request.Accept{Spec: world.spec, Server: effect.Server}, 1)
+			world.stored = request.NewView(entry, &request.Accept{
+				Spec: world.spec, Server: effect.Server, ProfileId: uint64(effect.Profile),
+			}, 1)
 			return true
 		})
 	case CommitStart:
@@ -87,6 +108,12 @@ func (world *world) applyEffect(effect Effect) {
 		world.propose(func(entry *request.Entry) bool { return world.stored.ApplyStart(entry, effect.Start) })
 	case CommitStop:
 		world.propose(func(entry *request.Entry) bool { return world.stored.ApplyStop(entry, effect.Stop) })
+	case CommitRestart:
+		world.require(fit.CanRestart(world.spec), "only output that no client has received is discarded")
+		world.propose(func(*request.Entry) bool {
+			world.stored.Output = nil // The store hides it.
+			return world.stored.ApplyRestart(effect.Restart)
+		})
 	case CommitFinish:
 		world.require(!world.isClaimed, "a request releases its slot before its result")
 		world.propose(func(entry *request.Entry) bool {
@@ -113,6 +140,9 @@ func (world *world) applyRunnerEffect(effect Effect) {
 		world.require(world.stored.AttemptCount > world.lastStartedAttempt, "an attempt starts once")
 		world.require(world.stored.GetLastAttempt().Server == world.grantedServer, "an attempt holds its slot")
 		world.require(!world.stored.Pinned && (world.pool.isContinuable || world.stored.TokenCount == 0), "no attempt follows pinned output")
+		own, _ := world.pool.FindProfile(profile.ID(world.stored.ProfileId))
+		granted, _ := world.pool.FindProfile(getAttemptProfile(world.stored))
+		world.require(world.stored.ProfileId == 0 || own.HasSameText(granted), "no reply has the text of two profiles")
 		world.require(world.isBodyLoaded, "an attempt has the body")
 		world.followedAttempt, world.lastStartedAttempt = world.stored.AttemptCount, world.stored.AttemptCount
 	case AttachAttempt:
@@ -138,8 +168,8 @@ func (world *world) applyCellEffect(effect Effect) {
 		if world.isClaimed = true; effect.IsRunning {
 			world.grantedServer = world.stored.GetLastAttempt().Server
 		}
-	case PinSlot:
-		world.require(world.isClaimed, "only a claim is pinned")
+	case PinSlot, BindSlot:
+		world.require(world.isClaimed, "only a claim is pinned or bound")
 	case ReturnSlot, AbandonSlot:
 		world.require(world.grantedServer != "" && world.followedAttempt == 0, "a slot is returned once, after its attempt")
 		world.grantedServer = ""
@@ -173,10 +203,15 @@ func (world *world) commit() {
 
 func (world *world) grant(server string) {
 	world.grantedServer = server
-	world.step(Granted{Server: server})
+	granted := Granted{Server: server, Profile: cmp.Or(serverProfiles[server], 1)}
+	if server == "undescribed" { // As under release 0.4.
+		granted.Profile = 0
+	}
+	world.step(granted)
 }
 
 func (world *world) addToken(isPinned bool) {
+	isPinned = isPinned || !world.pool.isContinuable
 	fragment := request.Fragment{Attempt: world.followedAttempt, TokenCount: 1, Pinned: isPinned, Events: tokenEvent}
 	if world.require(world.stored.ApplyFragment(world.buildEntry(), fragment), "the log accepts all output"); isPinned {
 		world.refusePreemption()
@@ -185,12 +220,12 @@ func (world *world) addToken(isPinned bool) {
 
 func (world *world) refusePreemption() {
 	world.isPreemptRequested = false
-	world.step(Pinned{})
+	world.step(PreemptionRefused{})
 }
 
 func (world *world) endAttempt(end *runner.End) {
 	world.followedAttempt, world.isPreemptRequested, world.isStopRequested = 0, false, false
-	world.step(AttemptEnded{End: end, TokenCount: world.stored.TokenCount})
+	world.step(AttemptEnded{End: end, TokenCount: world.stored.TokenCount, HasOutput: world.stored.IsBound()})
 }
 
 func (world *world) advanceClock(duration time.Duration) {

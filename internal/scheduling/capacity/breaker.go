@@ -132,6 +132,9 @@ func (server *Server) Eject(now time.Time) {
 	}
 }
 
+// ResetBreaker discards all evidence against the server, for a new process at its address.
+func (server *Server) ResetBreaker() { server.breaker, server.condition = breaker{}, condition{} }
+
 // EndBackoff lets an open breaker take a probe now.
 func (server *Server) EndBackoff() {
 	if server.breaker.state == StateOpen {

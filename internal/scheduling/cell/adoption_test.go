@@ -12,7 +12,7 @@ import (
 func TestNewCellPreemptsOnServersThatHaveNotReportedYet(t *testing.T) {
 	cell := New(scheduler.Options{Seed: 1}, startTime)
 	servers := []Server{{URL: "a", Slots: 1}, {URL: "b", Slots: 1}, {URL: "lost", Slots: 2}}
-	inputs := []Input{Configure{Servers: servers, AssumesHealthy: true}}
+	inputs := []Input{Configure{Servers: servers}}
 	for index, url := range []string{"a", "b", "lost", "lost"} {
 		job := scheduler.Job{ID: scheduler.JobID(index + 1), Continuable: true}
 		inputs = append(inputs, Adopt{job, scheduler.History{RunningOn: url, TokenCount: 1000}})

@@ -2,7 +2,8 @@ package cell
 
 import "lengthwise/internal/request"
 
-// AttemptEnd tells what the end of an attempt means for its slot and its server. The values are part of the peer format.
+// AttemptEnd tells what the end of an attempt means for its slot and its server.
+// The values are part of the peer format.
 type AttemptEnd uint8
 
 const (
@@ -16,22 +17,25 @@ const (
 	EndBusy
 	// EndFailed got an error, a timeout or no connection. It counts against the server once the request succeeds on another.
 	EndFailed
-	// EndCannotContinue found that the server does not continue replies.
+	// EndCannotContinue found that the server does not continue replies, although its profile says so.
 	EndCannotContinue
-	// EndContextExceeded reached the end of the server's context. The job then needs a server with the longest one.
+	// EndContextExceeded was rejected for the length of its prompt, or filled the server's context. The job then
+	// leaves for a cell with a longer one.
 	EndContextExceeded
+	// EndEvicted was closed by the gateway because the server has announced its end.
+	EndEvicted
 )
 
 // GetStopReason returns the reason that has the same effect on a scheduler.
 func (end AttemptEnd) GetStopReason() request.StopReason {
 	switch end {
-	case EndCompleted:
+	case EndCompleted, EndContextExceeded:
 		return request.StopReason_FINISHED
 	case EndDisconnected:
 		return request.StopReason_PREEMPTED
-	case EndBusy, EndCannotContinue, EndContextExceeded:
+	case EndBusy, EndCannotContinue:
 		return request.StopReason_SERVER_BUSY
-	case EndFailed:
+	case EndFailed, EndEvicted:
 		return request.StopReason_SERVER_FAILED
 	default:
 		return request.StopReason_NOT_STOPPED

@@ -1,5 +1,5 @@
-// Package cell gives every generation slot one owner. A cell is a set of servers, their capacity, and the
-// scheduler that alone grants their slots.
+// Package cell gives every generation slot one owner. A cell is a set of servers of one profile, their capacity, and
+// the scheduler that alone grants their slots.
 //
 // A Cell is a state machine: Step takes the time and inputs and returns decisions. It has no mutex, clock, goroutine or
 // global randomness, so equal inputs produce equal outputs, in package cellservice and in the simulator alike.
@@ -31,12 +31,19 @@ type Cell struct {
 	tickTime time.Time
 	// isStarted is set by Start. Until then the cell collects jobs and decides nothing.
 	isStarted bool
+	// expectsServers and idleCheckInterval are those of the last Configure.
+	expectsServers    bool
+	idleCheckInterval time.Duration
+	// lastJobTime is the last time at which the cell had a job.
+	lastJobTime time.Time
 
 	jobs map[scheduler.JobID]*job
 	// currentJobID is 0 except during the input or the admission of one job.
 	currentJobID scheduler.JobID
-	// undecidedJobs await an admission decision, in arrival order.
-	undecidedJobs []*job
+	// deferredJobs have yet to be passed to the scheduler, and newJobs to get their first answer. Both are in arrival order.
+	deferredJobs, newJobs []*job
+	overflows             overflowGuard
+	doubt                 startDoubt
 
 	// servers and serversByURL hold the same servers. The slice fixes the order of iteration.
 	servers      []*server
@@ -50,12 +57,12 @@ type Cell struct {
 	refusalTime time.Time
 	// usableSlotCount is the sum of the servers' limits.
 	usableSlotCount, configuredSlotCount int
+	// lastResortSlotCount is the sum of the servers' lastResortLimit.
+	lastResortSlotCount int
 	// criticalStartCount and slotShortage are those of the last scheduler.Decisions.
 	criticalStartCount, slotShortage int
-	// maxUsableContextLength is the longest known context of a server in service.
-	maxUsableContextLength int
-	// hasContinuingServer tells that a server with usable slots continues replies.
-	hasContinuingServer bool
+	// hasStableServer tells that a server in service is not preemptible.
+	hasStableServer bool
 	// medianTokenInterval is that of the servers in service, or 0.
 	medianTokenInterval time.Duration
 	// probeDispatchDelay is the time, beyond its prefill, from the grant to the first token of the last job that was
@@ -79,7 +86,9 @@ func New(options scheduler.Options, now time.Time) *Cell {
 // which is due at Output.WakeTime at the latest. An input that names an unknown job or server is ignored.
 func (cell *Cell) Step(now time.Time, inputs ...Input) *Output {
 	cell.now = now
-	cell.output = Output{Decisions: cell.output.Decisions[:0], Checks: cell.output.Checks[:0], Events: cell.output.Events[:0]}
+	cell.output = Output{
+		Decisions: cell.output.Decisions[:0], Checks: cell.output.Checks[:0], Events: cell.output.Events[:0],
+	}
 	// Replies may be paused for lack of KV cache, whose size a new cell learns from its first checks.
 	if !cell.isStarted {
 		cell.scheduler.DelayResumptions(now.Add(3 * TickInterval))
@@ -87,15 +96,20 @@ func (cell *Cell) Step(now time.Time, inputs ...Input) *Output {
 	for _, input := range inputs {
 		cell.applyInput(input)
 	}
+	if len(cell.jobs) > 0 {
+		cell.lastJobTime = now
+	}
 	if !now.Before(cell.tickTime) {
 		cell.runTick()
 	}
 	cell.output.WakeTime = cell.tickTime
 	if cell.isStarted {
-		cell.decideAdmissions()
+		cell.submitArrivals()
+		cell.resolveDoubt()
 		cell.decideLeases()
 		cell.revokeLeases()
 		cell.runScheduler()
+		cell.announceDeferrals()
 	}
 	return &cell.output
 }
@@ -106,13 +120,18 @@ func (cell *Cell) GetMaxWait() time.Duration { return cell.maxWait }
 func (cell *Cell) runScheduler() {
 	decisions := cell.scheduler.Schedule(cell.now)
 	cell.criticalStartCount, cell.slotShortage = decisions.CriticalStartCount, decisions.SlotShortage
+	for _, id := range decisions.Acceptances {
+		cell.acceptJob(cell.jobs[id])
+	}
+	for _, refusal := range decisions.Refusals {
+		cell.refuseJob(cell.jobs[refusal.Job], refusal)
+	}
 	for _, grant := range decisions.Grants {
 		job := cell.jobs[grant.Job]
 		cell.occupySlot(job, cell.serversByURL[grant.Server])
 		cell.addDecision(Decision{
 			Job: grant.Job, Action: ActionGrant, Server: grant.Server,
-			MayHaveShortContext: cell.scheduler.MayHaveShortContext(grant.Job, grant.Server),
-			IsOnlyServer:        job.hasFailed && !cell.scheduler.HasAlternativeServer(grant.Job),
+			IsOnlyServer: job.hasFailed && !cell.scheduler.HasAlternativeServer(grant.Job),
 		})
 	}
 	for _, id := range decisions.Preemptions {
@@ -129,8 +148,11 @@ func (cell *Cell) runTick() {
 	cell.removeUnusedServers()
 	cell.refreshPoolSummary()
 	for _, server := range cell.servers {
+		if server.isDormant() {
+			continue
+		}
 		server.capacity.AdvanceClock(cell.now)
-		if server.isOwned {
+		if server.isMonitored() {
 			cell.requestDueCheck(server)
 			cell.requestDuePing(server)
 		} else if server.needsIdleCheck() {
@@ -138,6 +160,8 @@ func (cell *Cell) runTick() {
 		}
 		cell.checkSilentAttempts(server)
 		cell.reportLongPrefill(server)
+		cell.reportOutage(server)
+		cell.freeSlotForDescription(server)
 		cell.publishServer(server)
 	}
 	cell.endBackoffsWithoutCapacity()
@@ -146,4 +170,9 @@ func (cell *Cell) runTick() {
 
 func (cell *Cell) addDecision(decision Decision) {
 	cell.output.Decisions = append(cell.output.Decisions, decision)
+}
+
+// LacksSuitableServer reports whether servers are in service, but none of them has the slots for the admitted job.
+func (cell *Cell) LacksSuitableServer(id scheduler.JobID) bool {
+	return cell.scheduler.LacksSuitableServer(id)
 }

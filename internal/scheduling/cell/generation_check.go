@@ -19,7 +19,9 @@ const (
 type generationState struct {
 	// isObsolete is set if the result of the running check must be ignored.
 	isRunning, isObsolete bool
-	startTime             time.Time
+	// holdsSlot is set while a slot is withheld for the running check.
+	holdsSlot bool
+	startTime time.Time
 	// tokenCount is that of the running check. isPartial is set if the last result is the failure of a reply of several
 	// tokens. Accepted requests may still complete there, in several attempts.
 	tokenCount int
@@ -69,7 +71,12 @@ func (cell *Cell) requestDueGeneration(server *server) {
 	if state.isRunning || state.status == capacity.CheckPassed && !cell.needsGeneration(server) {
 		return
 	}
-	check := Check{Server: server.url, GenerationTokenCount: server.capacity.CountProofTokens(), Timeout: generationTimeout}
+	cell.requestGeneration(server, server.capacity.CountProofTokens())
+}
+
+func (cell *Cell) requestGeneration(server *server, tokenCount int) {
+	state := &server.generation
+	check := Check{Server: server.URL, GenerationTokenCount: tokenCount, Timeout: generationTimeout}
 	if state.status != capacity.CheckPassed {
 		check.Timeout = repeatedGenerationTimeout
 	}
@@ -80,9 +87,12 @@ func (cell *Cell) requestDueGeneration(server *server) {
 // needsGeneration reports whether only a prompt of the gateway can show that the requests did not cause the failures
 // or refusals of checked. While a server without either is in service, their next attempts show that.
 func (cell *Cell) needsGeneration(checked *server) bool {
+	// Among several servers, the failures of the others confirm a single one, which may have taken a long timeout.
+	isConfirmed := checked.capacity.HasFailedSince(cell.now.Add(-CheckInterval)) ||
+		cell.usableSlotCount > checked.limit && checked.capacity.IsSuspect() &&
+			cell.now.Sub(checked.failureTime) >= CheckInterval
 	// A server that fails only new attempts must finish its replies, but one that breaks them generates too.
-	hasFailed := checked.capacity.HasFailedSince(cell.now.Add(-CheckInterval)) &&
-		checked.failureTime.After(checked.generation.startTime) &&
+	hasFailed := isConfirmed && checked.failureTime.After(checked.generation.startTime) &&
 		(!checked.capacity.IsGenerating(cell.now) || checked.capacity.CountProofTokens() > 1)
 	isRefusing := checked.capacity.IsRefusing(cell.now) && !checked.capacity.HasHeldSlots() &&
 		cell.now.Sub(checked.capacity.GetProgressTime()) >= capacity.MinSilence
@@ -95,7 +105,10 @@ func (cell *Cell) needsGeneration(checked *server) bool {
 
 func (cell *Cell) recordGeneration(server *server, result *CheckResult) {
 	state := &server.generation
-	state.isRunning = false
+	if state.isRunning, state.holdsSlot = false, false; result.Status == capacity.CheckPassed {
+		cell.recordProof()
+	}
+	cell.publishServer(server)
 	hasProgressed := server.capacity.GetProgressTime().After(state.startTime)
 	if state.isObsolete || result.Status == state.status || result.Status == capacity.CheckUnanswered && hasProgressed {
 		return
@@ -103,7 +116,7 @@ func (cell *Cell) recordGeneration(server *server, result *CheckResult) {
 	state.status, state.cause = result.Status, result.Cause
 	state.isPartial = state.status == capacity.CheckFailed && state.tokenCount > 1
 	cell.publishServer(server)
-	if server.isOwned && !server.isCheckRunning {
+	if server.isMonitored() && !server.isCheckRunning {
 		cell.requestCheck(server, true)
 	}
 }

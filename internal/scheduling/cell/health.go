@@ -11,6 +11,10 @@ const (
 	CheckInterval = 2 * time.Second
 	// CheckTimeout is the time after which the caller ends a Check.
 	CheckTimeout = 2 * time.Second
+	// idleDelay is the time without a job after which Configure.IdleCheckInterval applies.
+	idleDelay = 10 * time.Second
+	// identityCheckPeriod makes one of that many checks identify a server that shows no sign of being replaced.
+	identityCheckPeriod = 16
 	// slowServerFactor is the multiple of the median token interval above which a server is ejected.
 	slowServerFactor = 6
 	// slowReportCount is the number of slow progress reports of one attempt that eject its server.
@@ -19,24 +23,17 @@ const (
 	maxProbeDispatchDelay = 3 * time.Second
 )
 
-func (cell *Cell) initializeHealth(server *server, isHealthy bool) {
-	server.checkTime, server.isVerified = cell.now, false
-	server.hasCurrentListing = false
-	status := capacity.CheckFailed
-	if isHealthy {
-		status, server.checkTime = capacity.CheckPassed, cell.now.Add(cell.drawJitteredDelay(TickInterval))
-		server.contextLengthDeadline = cell.now.Add(contextLengthTimeout)
-	} else {
-		server.cause = causeUnchecked
-	}
-	server.capacity.RecordCheck(status, cell.now)
-	server.state = server.capacity.GetState()
+// initializeHealth trusts a server that the catalog has described, until its first check.
+func (cell *Cell) initializeHealth(server *server) {
+	server.checkTime, server.isVerified = cell.now.Add(cell.drawJitteredDelay(TickInterval)), false
+	server.needsIdentity, server.outage, server.loadSource, server.tokenBudget = true, outageNone, "", 0
+	server.capacity.ResetBreaker()
+	server.generation.reset()
 }
 
 // applyTo keeps a new cell from granting the free slots of a failed server to its most urgent jobs.
 func (input Start) applyTo(cell *Cell) {
 	cell.isStarted = true
-	cell.inheritContextLengths(input.ContextLengths)
 	for _, url := range input.EjectedServers {
 		if server := cell.serversByURL[url]; server != nil {
 			server.cause = "ejected in the previous epoch"
@@ -48,7 +45,6 @@ func (input Start) applyTo(cell *Cell) {
 	for _, url := range input.DownServers {
 		if server := cell.serversByURL[url]; server != nil && !server.isVerified {
 			server.cause, server.checkTime = "down in the previous epoch", cell.now
-			server.contextLengthDeadline = time.Time{} // input.ContextLengths holds all that was known.
 			server.capacity.RecordCheck(capacity.CheckFailed, cell.now)
 			cell.publishServer(server)
 		}
@@ -68,19 +64,29 @@ func (cell *Cell) requestDueCheck(server *server) {
 		return
 	}
 	isFirst := !server.isVerified || server.state == capacity.StateDown
+	if !isFirst && !server.needsIdentity && server.isActive() && cell.now.Sub(cell.lastJobTime) >= idleDelay &&
+		cell.idleCheckInterval > CheckInterval && cell.now.Sub(server.lastCheckTime) < cell.idleCheckInterval {
+		return
+	}
 	needsLoad := isFirst ||
-		server.tokenBudget > 0 && 2*cell.scheduler.CountContextTokens(server.url) > min(server.tokenBudget, server.tokenCapacity)
-	if needsLoad || !server.hasCurrentListing || !server.capacity.IsGenerating(cell.now) {
+		server.tokenBudget > 0 && 2*cell.scheduler.CountContextTokens(server.URL) > min(server.tokenBudget, server.tokenCapacity)
+	if needsLoad || server.needsIdentity || !server.capacity.IsGenerating(cell.now) {
 		cell.requestCheck(server, needsLoad)
 	}
 }
 
 func (cell *Cell) requestCheck(server *server, needsLoad bool) {
 	server.isCheckRunning, server.lastCheckTime = true, cell.now
+	needsIdentity := server.isActive() && (server.needsIdentity || server.state != capacity.StateClosed) ||
+		server.isOwned && !server.IsOutOfService && server.checkCount+1 >= identityCheckPeriod
+	if server.checkCount++; needsIdentity {
+		server.checkCount = 0
+	}
 	cell.output.Checks = append(cell.output.Checks, Check{
-		Server: server.url, NeedsLoad: needsLoad, LoadSource: server.loadSource, NeedsIdleness: server.needsIdleCheck(),
-		NeedsContextLength: !server.hasCurrentListing || server.state != capacity.StateClosed,
+		Server: server.URL, NeedsLoad: needsLoad, LoadSource: server.loadSource, NeedsIdleness: server.needsIdleCheck(),
+		NeedsIdentity: needsIdentity,
 	})
+	server.needsIdentity = server.needsIdentity && !server.isActive()
 }
 
 func (input CheckResult) applyTo(cell *Cell) {
@@ -92,6 +98,10 @@ func (input CheckResult) applyTo(cell *Cell) {
 		cell.recordGeneration(server, &input)
 		return
 	}
+	if server.NeedsNewEpoch && server.outage != outageNone && input.Status == capacity.CheckPassed {
+		input.Status, input.Cause = capacity.CheckFailed, "its revision label may describe an earlier process"
+	}
+	hasPassed := input.Status == capacity.CheckPassed
 	cell.applyGenerationEvidence(server, &input)
 	interval := 2 * TickInterval
 	server.capacity.RecordCheck(input.Status, cell.now)
@@ -99,20 +109,17 @@ func (input CheckResult) applyTo(cell *Cell) {
 		interval, server.isVerified = CheckInterval, true
 	} else if server.capacity.GetState() == capacity.StateDown {
 		// The server may return with another engine or configuration.
-		server.cause, server.continuationTime, server.loadSource, server.tokenBudget = input.Cause, time.Time{}, "", 0
-		cell.scheduler.ClearCache(server.url)
+		server.cause, server.loadSource, server.tokenBudget = input.Cause, "", 0
+		cell.scheduler.ClearCache(server.URL)
 		if input.Status == capacity.CheckUnreachable {
 			cell.relocateUnstartedJobs(server)
 		}
-	}
-	if input.CannotContinue && input.Status == capacity.CheckPassed {
-		server.continuationTime = cell.now.Add(EvidenceLifetime)
 	}
 	if input.TokenCapacity > 0 {
 		server.loadSource, server.tokenCapacity = input.LoadSource, input.TokenCapacity
 		server.tokenBudget = cell.computeTokenBudget(server, input.UsedTokenCount)
 	}
-	server.recordContextLength(&input)
+	server.recordReachability(hasPassed)
 	cell.recordIdleness(server, input.IsIdle)
 	server.isCheckRunning, server.checkTime = false, cell.now.Add(cell.drawJitteredDelay(interval))
 	cell.publishServer(server)
@@ -121,7 +128,7 @@ func (input CheckResult) applyTo(cell *Cell) {
 // computeTokenBudget corrects the server's capacity by the difference between the cell's own count and usedTokenCount,
 // which is due to shared prefixes, estimated prompt sizes and other clients.
 func (cell *Cell) computeTokenBudget(server *server, usedTokenCount int) int {
-	difference, prefillTokenCount := cell.scheduler.CountContextTokens(server.url)-usedTokenCount, 0
+	difference, prefillTokenCount := cell.scheduler.CountContextTokens(server.URL)-usedTokenCount, 0
 	for _, job := range server.jobs {
 		if !job.attempt.HasProgressed() {
 			prefillTokenCount += job.PromptTokenCount + job.tokenCount
@@ -155,8 +162,12 @@ func (cell *Cell) relocateUnstartedJobs(server *server) {
 }
 
 func (cell *Cell) recordAttemptEnd(job *job, end AttemptEnd) {
+	if (end == EndFailed || end == EndBusy) && !job.attempt.HasProgressed() {
+		cell.recordFailedStart(job.server)
+	}
 	switch server := job.server; end {
 	case EndCompleted:
+		cell.recordProof()
 		server.capacity.RecordCompletion(&job.attempt)
 	case EndFailed:
 		// A request that fails after its tokens on every server would confirm its own failures.
@@ -165,21 +176,29 @@ func (cell *Cell) recordAttemptEnd(job *job, end AttemptEnd) {
 			job.failures = append(job.failures, failure{server, cell.now})
 		}
 		job.hasFailed, server.cause, server.failureTime = true, "attempts failed", cell.now
-		if server.isOwned && !server.isCheckRunning && server.state != capacity.StateDown {
+		server.needsIdentity = true
+		if server.isMonitored() && !server.isCheckRunning && server.state != capacity.StateDown {
 			cell.requestCheck(server, false)
 		}
 	case EndBusy:
 		server.capacity.RecordRefusal(&job.attempt, cell.now)
 	case EndCannotContinue:
-		server.continuationTime = cell.now.Add(EvidenceLifetime)
-		cell.refreshPoolSummary()
+		server.capacity.Eject(cell.now)
+		server.cause = "the server does not continue replies"
+	case EndEvicted:
+		if server.isActive() { // A sidecar has told its leaders, before any health check.
+			server.cause = "the server is shutting down"
+			server.capacity.RecordCheck(capacity.CheckFailed, cell.now)
+		}
+	case EndContextExceeded:
+		cell.overflows.recordRejection(job, cell.now)
 	}
 }
 
 // recordServerProgress credits job's server with new tokens. They also show that the job's earlier failures were not its own.
 func (cell *Cell) recordServerProgress(job *job, tokenCount int) {
 	server := job.server
-	if job.wasSilentProbe {
+	if cell.recordProof(); job.wasSilentProbe {
 		delay := cell.now.Sub(job.attempt.GrantTime) - cell.computePrefillTimeout(job)
 		job.wasSilentProbe, cell.probeDispatchDelay = false, min(max(0, delay), maxProbeDispatchDelay)
 	}
@@ -197,7 +216,7 @@ func (cell *Cell) recordServerProgress(job *job, tokenCount int) {
 	}
 	cell.publishServer(server)
 	for _, failed := range job.failures {
-		if failed.server != server && cell.serversByURL[failed.server.url] == failed.server {
+		if failed.server != server && cell.serversByURL[failed.server.URL] == failed.server {
 			failed.server.capacity.ConfirmFailure(failed.time, cell.now)
 			cell.publishServer(failed.server)
 		}
@@ -233,7 +252,7 @@ func (cell *Cell) compareSpeed(job *job, tokenCount int) {
 // an ejection takes. The median of a new cell can rest on two reports that a slow link has delivered together.
 func (cell *Cell) hasFasterServer(tokenInterval time.Duration) bool {
 	for _, server := range cell.servers {
-		interval := cell.scheduler.GetServerTokenInterval(server.url)
+		interval := cell.scheduler.GetServerTokenInterval(server.URL)
 		if server.speedReportCount >= slowReportCount && interval > 0 && slowServerFactor*interval < tokenInterval {
 			return true
 		}
@@ -252,8 +271,7 @@ func (cell *Cell) evictJobs(server *server) {
 
 // evictJob preempts job if it can continue on another server, and reports whether it did.
 func (cell *Cell) evictJob(job *job) bool {
-	if !job.Continuable || job.isEvictionPending || cell.usableSlotCount <= job.server.limit ||
-		cell.mustFinishJobs(job.server) {
+	if !job.Continuable || job.isEvictionPending || cell.usableSlotCount <= job.server.limit {
 		return false
 	}
 	job.isEvicted, job.isEvictionPending = true, true
@@ -284,7 +302,7 @@ func (cell *Cell) checkProbe(job *job) {
 }
 
 func (cell *Cell) recordStateChange(server *server) {
-	event := ServerEvent{Server: server.url, State: serverStates[server.state]}
+	event := ServerEvent{Server: server.URL, State: serverStates[server.state]}
 	if server.state == capacity.StateOpen || server.state == capacity.StateDown {
 		event.Cause = server.cause
 	}
@@ -300,8 +318,10 @@ func (cell *Cell) endBackoffsWithoutCapacity() {
 		return
 	}
 	for _, server := range cell.servers {
-		server.capacity.EndBackoff()
-		cell.publishServer(server)
+		if !server.isDormant() {
+			server.capacity.EndBackoff()
+			cell.publishServer(server)
+		}
 	}
 }
 
@@ -315,6 +335,7 @@ func (server *server) mayBeBlockedBy(job *job) bool {
 // checkSilentAttempts tells the attempts without recent tokens what the cell knows of their server.
 func (cell *Cell) checkSilentAttempts(server *server) {
 	for _, job := range server.jobs {
+		cell.checkOverdueStart(job)
 		if server.capacity.MayBeQueued(&job.attempt) {
 			cell.checkQueuedAttempt(job)
 		} else if job.attempt.IsProbe() && server.state == capacity.StateHalfOpen {

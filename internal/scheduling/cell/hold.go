@@ -7,7 +7,7 @@ import (
 	"lengthwise/internal/scheduling/capacity"
 )
 
-// EvidenceLifetime ends what nothing has tested since: a deposed leader's hold on slots, or a server's inability to continue.
+// EvidenceLifetime ends a deposed leader's hold on slots that nothing has tested since.
 const EvidenceLifetime = 5 * time.Minute
 
 // hold lists the slots of a deposed leader. A paused or partitioned leader keeps its connections to the servers.
@@ -79,6 +79,6 @@ func (cell *Cell) checkQueuedAttempt(job *job) {
 	job.server.capacity.RecordQueueing(cell.now)
 	isMoved := !job.isEvicted && cell.evictJob(job)
 	if !isMoved && isOverdue && cell.now.Sub(job.noticeTime) >= 2*TickInterval {
-		cell.scheduler.PreemptOn(job.server.url, cell.now)
+		cell.scheduler.PreemptOn(job.server.URL, cell.now)
 	}
 }

@@ -27,7 +27,7 @@ func (cell *Cell) assignHomes() {
 	})
 	servers := slices.DeleteFunc(slices.Clone(cell.servers), func(server *server) bool { return !server.isActive() })
 	slices.SortFunc(servers, func(left, right *server) int {
-		return cmp.Or(cmp.Compare(left.zone, right.zone), cmp.Compare(left.url, right.url))
+		return cmp.Or(cmp.Compare(left.Zone, right.Zone), cmp.Compare(left.URL, right.URL))
 	})
 	totalSlotCount, slotCount := 1, 0
 	for _, server := range servers {

@@ -11,7 +11,7 @@ import (
 func TestNewCellResumesPausedRepliesWithinTokenBudget(t *testing.T) {
 	now, grantCount := startTime, 0
 	cell := New(scheduler.Options{Seed: 1}, now)
-	inputs := []Input{Configure{Servers: []Server{{URL: "a", Slots: 16}}, AssumesHealthy: true}}
+	inputs := []Input{Configure{Servers: []Server{{URL: "a", Slots: 16}}}}
 	for id := range scheduler.JobID(12) {
 		job := scheduler.Job{ID: id + 1, Continuable: true, PromptTokenCount: 20_000}
 		inputs = append(inputs, Adopt{job, scheduler.History{TokenCount: 1000, Age: 30 * time.Second}})

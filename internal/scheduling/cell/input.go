@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"time"
+
 	"lengthwise/internal/scheduling/capacity"
 	"lengthwise/internal/scheduling/scheduler"
 )
@@ -8,29 +10,65 @@ import (
 // Input is an event for Step: a type of this file, of lease.go, of home.go or of prefix_cache.go.
 type Input interface{ applyTo(cell *Cell) }
 
-// Configure replaces the cell's servers and the scheduler's options.
+// Server is one generation server.
+type Server struct {
+	URL   string
+	Slots int
+	// Zone is empty if it is unknown.
+	Zone string
+	// Epoch changes whenever the server has been described again. That ends the evidence against it.
+	Epoch uint64
+	// A server with IsDraining or IsOutOfService finishes its attempts and gets no grants.
+	IsDraining, IsOutOfService bool
+	// IsLastResort lets a draining server run the cell's accepted jobs, because their profile has no other server.
+	IsLastResort bool
+	// NeedsFreeSlot is set while the server's description waits for a slot.
+	NeedsFreeSlot bool
+	// NeedsNewEpoch keeps the server down after an outage until the catalog has examined it, because no check could
+	// tell another revision from it.
+	NeedsNewEpoch bool
+	// IsPreemptible marks a server that may be reclaimed.
+	IsPreemptible bool
+}
+
+// Configure replaces the cell's servers and the scheduler's options. An added server is healthy until it fails.
 type Configure struct {
 	Servers   []Server
 	Scheduler scheduler.Options
-	// AssumesHealthy puts added servers in service before their first health check.
-	AssumesHealthy bool
+	// ExpectsServers is set while servers may be about to enter service. The cell then defers its refusals.
+	ExpectsServers bool
+	// IdleCheckInterval, if it exceeds CheckInterval, replaces that while the cell has had no job for idleDelay.
+	IdleCheckInterval time.Duration
 }
 
 // Start ends the recovery of a new cell, during which it collects the jobs of the previous epoch.
 type Start struct {
 	// These lists hold the result of ListFailedServers in the previous epoch.
 	DownServers, EjectedServers []string
-	// ContextLengths holds the result of MapContextLengths in the previous epoch.
-	ContextLengths map[string]uint32
 }
 
 // Submit asks for the admission of a job. ActionAdmit or ActionRefuse follows, possibly after ActionDefer.
-type Submit struct{ Job scheduler.Job }
+type Submit struct {
+	Job scheduler.Job
+	// Waited is the time that the job has spent without a decision, as in another cell.
+	Waited time.Duration
+	// NeedsSpareSlot asks for ActionDecline unless the job can start at once, without a preemption.
+	NeedsSpareSlot bool
+	// OverflowSlotCount is positive if the prompt may exceed the servers' context, although it fits those of another
+	// profile. It is the number of such prompts that those servers could take at once.
+	OverflowSlotCount int
+}
 
 // Adopt adds a job that another cell or epoch admitted.
 type Adopt struct {
 	Job     scheduler.Job
 	History scheduler.History
+}
+
+// AdoptRelease reports a slot whose attempt was closed Age ago, in an earlier epoch.
+type AdoptRelease struct {
+	Server string
+	Age    time.Duration
 }
 
 // Progress reports the token counts of running jobs. Send it every TickInterval, and after an attempt's first token.
@@ -69,14 +107,8 @@ type CheckResult struct {
 	IsGeneration bool
 	// Cause explains a status other than CheckPassed.
 	Cause string
-	// CannotContinue tells that a probe has found that the server does not continue replies.
-	CannotContinue bool
 	// TokenCapacity is the size of the server's KV cache, or 0 if it reported none. UsedTokenCount is the part in use.
 	TokenCapacity, UsedTokenCount int
-	// ContextLength is the server's limit on the tokens of a prompt and its reply, or 0 if it reported none.
-	ContextLength int
-	// HasListingFailed tells that the request for ContextLength got no answer, or a temporary error.
-	HasListingFailed bool
 	// IsIdle tells that the server has reported no running or waiting request.
 	IsIdle bool
 	// LoadSource tells the next Check where the load was found.

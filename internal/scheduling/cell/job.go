@@ -11,11 +11,17 @@ import (
 
 type job struct {
 	scheduler.Job
+	// acceptTime is the time of the arrival until isAccepted is set by the decision on a Submit.
 	acceptTime                     time.Time
 	tokenCount, withheldTokenCount int
-	isDeferralAnnounced            bool
-	// awaitedCheckCount is the number of unchecked servers when the undecided job last failed the admission test.
-	awaitedCheckCount int
+	isAccepted                     bool
+	// refusedSlotCount is the usableSlotCount at which the undecided job last failed the admission test, or 0.
+	refusedSlotCount int
+	// needsSpareSlot and overflowSlotCount are those of Submit.
+	needsSpareSlot    bool
+	overflowSlotCount int
+	// isUnproven is set while overflowGuard counts the job.
+	isUnproven bool
 	// isEvicted is set once the cell has moved the job off a server. isEvictionPending is set until that attempt ends.
 	isEvicted, isEvictionPending bool
 	// wasSilentProbe is set from the job's eviction as a silent probe until its next token.
@@ -51,7 +57,10 @@ func (cell *Cell) addArrival(arrival scheduler.Job) *job {
 
 func (input Submit) applyTo(cell *Cell) {
 	cell.setProbeSlotCount(input.Job.ChoiceCount)
-	cell.undecidedJobs = append(cell.undecidedJobs, cell.addArrival(input.Job))
+	added := cell.addArrival(input.Job)
+	added.needsSpareSlot, added.overflowSlotCount = input.NeedsSpareSlot, input.OverflowSlotCount
+	added.acceptTime = cell.now.Add(-input.Waited)
+	cell.deferredJobs, cell.newJobs = append(cell.deferredJobs, added), append(cell.newJobs, added)
 }
 
 func (input Adopt) applyTo(cell *Cell) {
@@ -65,6 +74,10 @@ func (input Adopt) applyTo(cell *Cell) {
 		}
 		cell.occupySlot(added, server)
 	}
+}
+
+func (input AdoptRelease) applyTo(cell *Cell) {
+	cell.scheduler.AdoptRelease(input.Server, input.Age, cell.now)
 }
 
 func (input Progress) applyTo(cell *Cell) {
@@ -84,9 +97,6 @@ func (input EndAttempt) applyTo(cell *Cell) {
 	}
 	cell.recordProgress(job, input.TokenCount)
 	cell.setWithheldTokenCount(job, job.tokenCount-input.TokenCount)
-	if input.End == EndContextExceeded {
-		cell.scheduler.RequireLongestContext(job.ID)
-	}
 	cell.scheduler.Requeue(job.ID, job.selectStopReason(input.End), cell.now)
 	job.tokenCount, job.withheldTokenCount = input.TokenCount, 0
 	cell.vacateSlot(job, input.End)
@@ -102,12 +112,13 @@ func (input RemoveJob) applyTo(cell *Cell) {
 		cell.vacateSlot(job, input.End)
 	}
 	cell.scheduler.Finish(job.ID, input.End.GetStopReason(), cell.now)
+	cell.overflows.removeJob(job)
 	delete(cell.jobs, job.ID)
 }
 
 func (input Pin) applyTo(cell *Cell) {
 	if job := cell.jobs[input.Job]; job != nil {
-		job.Continuable, job.isEvictionPending = false, false
+		job.Continuable, job.Yields, job.isEvictionPending = false, false, false
 		cell.scheduler.Pin(job.ID, cell.now)
 	}
 }
@@ -117,55 +128,6 @@ func (input SetLowPriority) applyTo(cell *Cell) {
 		job.LowPriority = input.IsLowPriority
 		cell.scheduler.SetLowPriority(job.ID, input.IsLowPriority, cell.now)
 	}
-}
-
-// decideAdmissions admits or refuses jobs in arrival order, until the scheduler lacks the evidence for one.
-// A continuable job does not wait for one that is not, which may be deferred although slots are free.
-func (cell *Cell) decideAdmissions() {
-	var blocker *job
-	uncheckedCount := cell.countUncheckedServers()
-	cell.undecidedJobs = slices.DeleteFunc(cell.undecidedJobs, func(job *job) bool {
-		switch cell.currentJobID = job.ID; {
-		case blocker != nil && (blocker.Continuable || !job.Continuable):
-			return false
-		case cell.jobs[job.ID] != job:
-			return true
-		case cell.scheduler.ShouldDefer(job.Job, job.acceptTime, cell.now):
-			blocker = job
-			return false
-		case cell.shouldAwaitChecks(job, uncheckedCount): // It does not delay the jobs that can be admitted.
-			return false
-		default:
-			cell.admitJob(job)
-			return true
-		}
-	})
-	cell.currentJobID = 0
-	for _, job := range slices.Backward(cell.undecidedJobs) {
-		if job.isDeferralAnnounced {
-			break
-		}
-		if job.isDeferralAnnounced = true; cell.jobs[job.ID] == job {
-			cell.addDecision(Decision{Job: job.ID, Action: ActionDefer})
-		}
-	}
-}
-
-func (cell *Cell) admitJob(job *job) {
-	refusal := cell.findGenerationRefusal()
-	if refusal == nil {
-		refusal = cell.scheduler.Admit(job.Job, cell.now)
-	}
-	if refusal != nil {
-		cell.addDecision(Decision{Job: job.ID, Action: ActionRefuse, Refusal: refusal})
-		delete(cell.jobs, job.ID)
-		if job.Continuable && !job.LowPriority { // Others use no leases, and have admission tests of their own.
-			cell.refusalTime = cell.now
-		}
-		return
-	}
-	job.acceptTime = cell.now
-	cell.addDecision(Decision{Job: job.ID, Action: ActionAdmit})
 }
 
 func (cell *Cell) occupySlot(job *job, server *server) {
@@ -194,7 +156,7 @@ func (job *job) selectStopReason(end AttemptEnd) request.StopReason {
 	// These resume at once and elsewhere, and say nothing about the time that the server takes to free a slot.
 	// The victims that make room after a crash include jobs on the crashed server, whose leaders have not noticed it yet.
 	isVictimOfCrash := end == EndDisconnected && (job.server.state == capacity.StateDown || job.server.capacity.IsSuspect())
-	if end == EndCannotContinue || end == EndContextExceeded || job.isEvictionPending || isVictimOfCrash ||
+	if end == EndCannotContinue || job.isEvictionPending || isVictimOfCrash ||
 		end == EndBusy && job.server.capacity.MayBeQueued(&job.attempt) {
 		return request.StopReason_SERVER_FAILED
 	}
@@ -208,6 +170,7 @@ func (cell *Cell) recordProgress(job *job, tokenCount int) {
 	cell.scheduler.ReportProgress(job.ID, tokenCount, cell.now)
 	cell.checkSlowdown(job, tokenCount)
 	cell.recordServerProgress(job, tokenCount-job.tokenCount)
+	cell.overflows.recordToken(job)
 	job.tokenCount = tokenCount
 }
 

@@ -36,7 +36,8 @@ type UseLease struct {
 // GetLeaseLimit returns the number of leases that the caller may divide among the shard leaders.
 // It is 0 while the cell refuses or queues arrivals, because a lease would bypass both.
 func (cell *Cell) GetLeaseLimit() int {
-	if !cell.isStarted || cell.now.Sub(cell.refusalTime) < capacity.ProbeInterval || cell.scheduler.HasStandingQueue() {
+	if !cell.isStarted || cell.now.Sub(cell.refusalTime) < capacity.ProbeInterval ||
+		cell.scheduler.HasStandingQueue() || cell.isInDoubt() {
 		return 0
 	}
 	return int(maxLeasedFraction * float64(cell.usableSlotCount+len(cell.leases)))
@@ -97,7 +98,7 @@ func (input UseLease) applyTo(cell *Cell) {
 		return
 	}
 	added := cell.addArrival(input.Job)
-	if !cell.scheduler.AdmitOn(input.Job, server.url, cell.now) {
+	if !cell.scheduler.AdmitOn(input.Job, server.URL, cell.now) {
 		cell.refusalTime = cell.now
 	}
 	cell.occupySlot(added, server)

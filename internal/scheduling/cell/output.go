@@ -14,6 +14,8 @@ type Output struct {
 	// Pings lists the servers to ping. A server gets no other until its final PingResult.
 	Pings  []string
 	Events []ServerEvent
+	// Outages lists the servers that the catalog should describe again.
+	Outages []Outage
 	// WakeTime is the latest time of the next step.
 	WakeTime time.Time
 }
@@ -30,8 +32,10 @@ const (
 	ActionGrant
 	// ActionPreempt asks for EndAttempt or Pin.
 	ActionPreempt
-	// ActionDefer tells that the admission decision awaits more evidence.
+	// ActionDefer tells that a submitted job waits for its decision, for max_wait at most.
 	ActionDefer
+	// ActionDecline removes a submitted job with NeedsSpareSlot, for lack of one.
+	ActionDecline
 	// ActionLease withholds a slot until UseLease or ReturnLease.
 	ActionLease
 	// ActionRevoke asks for ReturnLease, unless the lease has been used.
@@ -55,8 +59,6 @@ type Decision struct {
 	Refusal *scheduler.Refusal
 	// MaxPromptTokenCount limits the requests that may use a lease, unless it is 0.
 	MaxPromptTokenCount int
-	// MayHaveShortContext marks an ActionGrant if another server may have a longer context than Server.
-	MayHaveShortContext bool
 	// IsOnlyServer marks an ActionGrant after a failed attempt, if no other server in service can run the job.
 	IsOnlyServer bool
 }
@@ -66,8 +68,8 @@ type Check struct {
 	Server string
 	// NeedsLoad also asks for the size and use of the server's KV cache.
 	NeedsLoad bool
-	// NeedsContextLength also asks for the server's context length.
-	NeedsContextLength bool
+	// NeedsIdentity fails the check unless the server still is the one that the catalog describes.
+	NeedsIdentity bool
 	// GenerationTokenCount, if positive, asks for a reply of up to that many tokens instead.
 	GenerationTokenCount int
 	// Timeout, if positive, replaces CheckTimeout.

@@ -44,3 +44,6 @@ func (cell *Cell) GetCacheGain() time.Duration { return cell.scheduler.GetMeasur
 
 // GetAffinityGain returns the expected time per prompt token that a request loses in a leased slot.
 func (cell *Cell) GetAffinityGain() time.Duration { return cell.scheduler.EstimatePlacementGain() }
+
+// GetShortPromptGain is GetAffinityGain for the prompts below prefix.LongPromptTokenCount.
+func (cell *Cell) GetShortPromptGain() time.Duration { return cell.scheduler.EstimateShortPromptGain() }

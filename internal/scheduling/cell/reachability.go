@@ -62,9 +62,9 @@ func (cell *Cell) requestDuePing(server *server) {
 }
 
 func (cell *Cell) startPing(server *server, isSpeculative bool) {
-	if ping := &server.ping; !ping.isRunning && server.isOwned && server.state != capacity.StateDown {
+	if ping := &server.ping; !ping.isRunning && server.isMonitored() && server.state != capacity.StateDown {
 		ping.isRunning, ping.isSpeculative, ping.startTime = true, isSpeculative, cell.now
-		cell.output.Pings = append(cell.output.Pings, server.url)
+		cell.output.Pings = append(cell.output.Pings, server.URL)
 	}
 }
 
@@ -103,6 +103,7 @@ func (cell *Cell) isPingOverdue(pinged *server, duration time.Duration) bool {
 func (cell *Cell) markUnreachable(server *server) {
 	server.cause, server.checkTime = "the host accepts no connection", cell.now
 	server.capacity.RecordCheck(capacity.CheckFailed, cell.now)
+	server.recordReachability(false)
 	cell.publishServer(server)
 	for _, job := range server.jobs {
 		if job.Continuable {

@@ -26,7 +26,7 @@ func newPingRun(roundTrips map[string]time.Duration) *pingRun {
 		roundTrips: roundTrips, startTimes: map[string]time.Time{},
 	}
 	servers := []Server{{URL: "a", Slots: 2}, {URL: "b", Slots: 2}, {URL: "c", Slots: 2}}
-	run.step(Configure{Servers: servers, AssumesHealthy: true},
+	run.step(Configure{Servers: servers},
 		Adopt{scheduler.Job{ID: 1, Continuable: true}, scheduler.History{RunningOn: "a"}},
 		Adopt{scheduler.Job{ID: 2}, scheduler.History{RunningOn: "a"}}, Start{})
 	return run

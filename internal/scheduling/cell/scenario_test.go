@@ -18,19 +18,21 @@ import (
 var (
 	startTime   = time.Unix(1000, 0)
 	attemptEnds = map[string]AttemptEnd{
-		"completed": EndCompleted, "disconnected": EndDisconnected, "busy": EndBusy, "failed": EndFailed, "cannot-continue": EndCannotContinue,
+		"completed": EndCompleted, "disconnected": EndDisconnected, "busy": EndBusy, "failed": EndFailed,
+		"cannot-continue": EndCannotContinue, "context-exceeded": EndContextExceeded,
 	}
 	checkStatuses = map[string]capacity.CheckStatus{
 		"failed": capacity.CheckFailed, "unreachable": capacity.CheckUnreachable, "unanswered": capacity.CheckUnanswered,
 	}
 	actionNames = map[Action]string{
 		ActionRefuse: "refuse", ActionGrant: "grant", ActionPreempt: "preempt", ActionLease: "lease", ActionRevoke: "revoke",
-		ActionServerProgresses: "server-progresses", ActionServerSuspected: "server-suspected",
+		ActionDecline: "decline", ActionServerProgresses: "server-progresses", ActionServerSuspected: "server-suspected",
 	}
 )
 
 // TestScenarios runs the scripts in testdata, one for each rule of this package and of package capacity.
-// Each "run" starts a new cell with the given servers. Its "show" argument adds "checks", "notices" or "free-slots" to the output.
+// Each "run" starts a new cell with the given servers. Its "show" argument adds "checks", "notices", "outages" or
+// "free-slots" to the output.
 // The method applyCommand defines the commands. The flag -rewrite updates the expected output.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -43,7 +45,7 @@ func TestScenarios(t *testing.T) {
 			data.ScanArgs(t, "servers", &urls)
 			data.ScanArgs(t, "slots", &run.slotCount)
 			data.MaybeScanArgs(t, "show", &run.shown)
-			run.step(run.buildConfigure(urls, true))
+			run.step(run.buildConfigure(urls))
 			for line := range strings.Lines(data.Input) {
 				if fields := strings.Fields(line); fields[0] != "#" {
 					run.applyCommand(fields[0], fields[1:])
@@ -76,18 +78,16 @@ func (run *scenario) applyCommand(command string, arguments []string) {
 		run.step(Start{DownServers: arguments})
 	case "start-ejected": // start-ejected EJECTED_SERVER...
 		run.step(Start{EjectedServers: arguments})
-	case "configure": // configure SERVER...
-		run.step(run.buildConfigure(arguments, false))
+	case "configure": // configure SERVER[:ATTRIBUTE]...
+		run.step(run.buildConfigure(arguments))
 	case "advance": // advance DURATION
 		run.advanceClock(run.parseDuration(arguments[0]))
 	case "health": // health SERVER passed|failed|unreachable|unanswered
 		run.results[arguments[0]] = CheckResult{Status: checkStatuses[arguments[1]], Cause: arguments[1]}
-	case "no-continuation": // no-continuation SERVER
-		run.results[arguments[0]] = CheckResult{CannotContinue: true}
+	case "generation": // generation SERVER failed|unanswered
+		run.results["generation "+arguments[0]] = CheckResult{Status: checkStatuses[arguments[1]], Cause: arguments[1]}
 	case "load": // load SERVER USED_TOKENS TOKEN_CAPACITY
 		run.results[arguments[0]] = CheckResult{UsedTokenCount: run.parseInteger(arguments[1]), TokenCapacity: run.parseInteger(arguments[2])}
-	case "context": // context SERVER TOKEN_COUNT
-		run.results[arguments[0]] = CheckResult{ContextLength: run.parseInteger(arguments[1])}
 	case "restore-gain": // restore-gain DURATION_PER_TOKEN
 		run.step(RestoreCache{Gain: run.parseDuration(arguments[0])})
 	case "hold": // hold SERVER...
@@ -109,12 +109,16 @@ func (run *scenario) applyCommand(command string, arguments []string) {
 func (run *scenario) applyJobCommand(command string, id scheduler.JobID, arguments []string) {
 	job := scheduler.Job{ID: id, Continuable: true, PromptTokenCount: 100}
 	switch command {
-	case "submit": // submit JOBS [low-priority] [pinned] [two-choices]
+	case "submit": // submit JOBS [low-priority] [pinned] [two-choices] [spare] [may-overflow]
 		if slices.Contains(arguments, "two-choices") {
 			job.ChoiceCount = 2
 		}
-		job.LowPriority, job.Continuable = slices.Contains(arguments, "low-priority"), !slices.Contains(arguments, "pinned")
-		run.step(Submit{job})
+		job.Yields, job.Continuable = slices.Contains(arguments, "low-priority"), !slices.Contains(arguments, "pinned")
+		input := Submit{Job: job, NeedsSpareSlot: slices.Contains(arguments, "spare")}
+		if slices.Contains(arguments, "may-overflow") {
+			input.OverflowSlotCount = 1
+		}
+		run.step(input)
 	case "adopt": // adopt JOBS SERVER
 		run.step(Adopt{job, scheduler.History{RunningOn: arguments[0]}})
 	case "lease": // lease LEASES
@@ -149,10 +153,19 @@ func (run *scenario) applyJobCommand(command string, id scheduler.JobID, argumen
 	}
 }
 
-func (run *scenario) buildConfigure(urls []string, assumesHealthy bool) Configure {
-	input := Configure{Scheduler: scheduler.Options{Seed: 1}, AssumesHealthy: assumesHealthy}
-	for _, url := range urls {
-		input.Servers = append(input.Servers, Server{URL: url, Slots: run.slotCount})
+func (run *scenario) buildConfigure(servers []string) Configure {
+	input := Configure{Scheduler: scheduler.Options{Seed: 1}}
+	for _, text := range servers {
+		url, attribute, _ := strings.Cut(text, ":")
+		server := Server{
+			URL: url, Slots: run.slotCount, IsDraining: attribute == "draining", IsPreemptible: attribute == "preemptible",
+			IsOutOfService: attribute == "pending" || attribute == "down", NeedsFreeSlot: attribute == "pending",
+			NeedsNewEpoch: attribute == "labelled",
+		}
+		if attribute == "described" {
+			server.Epoch = 1
+		}
+		input.Servers = append(input.Servers, server)
 	}
 	return input
 }
@@ -186,17 +199,25 @@ func (run *scenario) step(inputs ...Input) {
 			run.printLine("free-slot", decision.Job)
 		}
 	}
+	for _, outage := range output.Outages {
+		if run.shown == "outages" {
+			run.printLine("outage of", outage.Server, "in epoch", outage.Epoch)
+		}
+	}
 	var results []Input
 	for _, check := range output.Checks {
 		result := run.results[check.Server]
-		if result.Server = check.Server; !check.NeedsLoad {
+		if generation, exists := run.results["generation "+check.Server]; exists && check.GenerationTokenCount > 0 {
+			result = generation
+		}
+		if result.Server, result.IsGeneration = check.Server, check.GenerationTokenCount > 0; !check.NeedsLoad {
 			result.TokenCapacity = 0
 		}
-		if !check.NeedsContextLength {
-			result.ContextLength = 0
-		}
 		if results = append(results, result); run.shown == "checks" {
-			run.printLine("check", check.Server, map[bool]string{true: "with load"}[check.NeedsLoad])
+			run.printLine("check", check.Server, map[bool]string{true: "with load"}[check.NeedsLoad]+
+				map[bool]string{true: "with a prompt"}[result.IsGeneration])
+		} else if run.shown == "outages" && check.NeedsIdentity {
+			run.printLine("identify", check.Server)
 		}
 	}
 	if len(results) > 0 {
@@ -207,7 +228,7 @@ func (run *scenario) step(inputs ...Input) {
 func (run *scenario) printLimits() {
 	values := []any{"limits"}
 	for _, server := range run.cell.servers {
-		if values = append(values, fmt.Sprintf("%s=%d", server.url, server.limit)); server.tokenBudget > 0 {
+		if values = append(values, fmt.Sprintf("%s=%d", server.URL, server.limit)); server.tokenBudget > 0 {
 			values = append(values, fmt.Sprintf("(%d tokens)", server.tokenBudget))
 		}
 	}

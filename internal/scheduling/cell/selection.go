@@ -116,3 +116,21 @@ func (load Load) IsOverloaded() bool { return load.IsDegraded && load.JobsPerSlo
 func (load Load) ShouldMoveTo(destination Load) bool {
 	return load.IsOverloaded() && load.JobsPerSlot > (1+loadMargin)*destination.JobsPerSlot
 }
+
+// findOwningCell maps hash to a cell index by rendezvous hashing, so a new cell takes an equal share from each other cell.
+func findOwningCell(hash uint64, cellCount int) int {
+	bestIndex, bestScore := 0, uint64(0)
+	for index := range cellCount {
+		if score := mixHash(hash, index); score > bestScore {
+			bestIndex, bestScore = index, score
+		}
+	}
+	return bestIndex
+}
+
+// mixHash returns an independent score for each index. It is the first two rounds of SplitMix64.
+func mixHash(hash uint64, index int) uint64 {
+	score := hash + uint64(index+1)*0x9e3779b97f4a7c15
+	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
+	return (score ^ score>>27) * 0x94d049bb133111eb
+}

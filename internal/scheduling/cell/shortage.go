@@ -7,7 +7,7 @@ func (cell *Cell) retryBlockedSlots() {
 	}
 	// Further preemptions do not help on an engine that frees every slot late.
 	for _, server := range cell.servers {
-		for range cell.scheduler.CountProvenSlots(server.url) - server.capacity.GetLimit() {
+		for range cell.scheduler.CountProvenSlots(server.URL) - server.capacity.GetLimit() {
 			cell.tryUnblockSlot(server)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/scheduling/capacity"
 	"lengthwise/internal/scheduling/latency"
 	"lengthwise/internal/scheduling/scheduler"
@@ -22,7 +23,7 @@ const (
 	ServerEjected ServerState = "ejected"
 	// ServerHalfOpen has a half-open circuit breaker.
 	ServerHalfOpen ServerState = "trial"
-	// ServerDraining finishes its attempts and gets no grants.
+	// ServerDraining finishes its attempts, and gets no grants except as described by Server.IsLastResort.
 	ServerDraining ServerState = "draining"
 )
 
@@ -33,7 +34,7 @@ var serverStates = [...]ServerState{
 
 // Status is a snapshot of the cells that one replica hosts.
 type Status struct {
-	// Cells lists the hosted cells by model and index.
+	// Cells lists the hosted cells by model, index and profile.
 	Cells []CellStatus `json:"cells"`
 	// RefusalCount counts refused Reserve calls, MoveCount requests that changed cell, and SnapshotCount link generations.
 	RefusalCount  uint64 `json:"refusal_count"`
@@ -46,18 +47,23 @@ type Status struct {
 
 // CellStatus is a snapshot of one cell. Its counters start at zero in each epoch.
 type CellStatus struct {
-	Model        string `json:"model"`
-	Index        int    `json:"index"`
-	Shard        int    `json:"shard"`
-	Epoch        uint64 `json:"epoch"`
-	IsRecovering bool   `json:"is_recovering"`
+	Model        string     `json:"model"`
+	Profile      profile.ID `json:"profile"`
+	Index        int        `json:"index"`
+	Shard        int        `json:"shard"`
+	Epoch        uint64     `json:"epoch"`
+	IsRecovering bool       `json:"is_recovering"`
+	// CatalogVersion is a version of the catalog that the cell and all shard leaders have applied.
+	CatalogVersion uint64 `json:"catalog_version,omitempty"`
 	// Slots is the sum over Servers, which is sorted by URL.
 	Slots   SlotCounts     `json:"slots"`
 	Servers []ServerStatus `json:"servers"`
 	// QueuedCount counts jobs that wait for their first start, and PausedCount all other waiting jobs.
-	RunningCount    int    `json:"running_count"`
-	QueuedCount     int    `json:"queued_count"`
-	PausedCount     int    `json:"paused_count"`
+	RunningCount int `json:"running_count"`
+	QueuedCount  int `json:"queued_count"`
+	PausedCount  int `json:"paused_count"`
+	// YieldedCount counts the waiting jobs of low priority, which those two omit.
+	YieldedCount    int    `json:"yielded_count"`
 	AdmissionCount  uint64 `json:"admission_count"`
 	RefusalCount    uint64 `json:"refusal_count"`
 	PreemptionCount uint64 `json:"preemption_count"`
@@ -70,7 +76,7 @@ type CellStatus struct {
 	ClaimedSlotCount   int `json:"claimed_slot_count"`
 	PinnedSlotCount    int `json:"pinned_slot_count"`
 	KVLimitedSlotCount int `json:"kv_limited_slot_count"`
-	// Latencies is indexed like Servers. A replica of cluster version 2 does not report it.
+	// Latencies is indexed like Servers.
 	Latencies []latency.Summary `json:"latencies"`
 }
 
@@ -96,9 +102,9 @@ const (
 
 func (server *server) findFault(now time.Time) ServerFault {
 	switch {
-	case server.isDraining && server.state == capacity.StateDown:
+	case server.IsDraining && (server.IsOutOfService || server.state == capacity.StateDown):
 		return FaultDown
-	case server.isDraining || server.state != capacity.StateClosed:
+	case !server.isActive() || server.state != capacity.StateClosed:
 		return ""
 	case server.capacity.IsSilent(now):
 		return FaultSilent
@@ -136,6 +142,7 @@ func (cell *Cell) GetStatus() CellStatus {
 	status := CellStatus{
 		IsRecovering: !cell.isStarted, Servers: make([]ServerStatus, 0, len(source.Servers)),
 		RunningCount: source.RunningCount, QueuedCount: source.QueuedCount, PausedCount: source.PausedCount,
+		YieldedCount:   source.YieldedCount,
 		AdmissionCount: source.AdmissionCount, RefusalCount: source.RefusalCount,
 		PreemptionCount: source.PreemptionCount, EjectionCount: cell.ejectionCount,
 		HeadroomCount: source.HeadroomCount, TokenInterval: source.TokenInterval, ReleaseDelay: source.ReleaseDelay,
@@ -148,7 +155,10 @@ func (cell *Cell) GetStatus() CellStatus {
 		}}
 		server := cell.serversByURL[usage.Name]
 		if server != nil && !server.isActive() {
-			entry.Blocked = server.capacity.CountHeldSlots()
+			entry.Free, entry.Blocked = 0, server.capacity.CountHeldSlots()
+			if source.QueuedCount+source.PausedCount+source.YieldedCount > 0 { // A drain must not end between two attempts.
+				entry.Blocked += max(0, server.lastResortLimit-entry.Short-entry.Long)
+			}
 		}
 		if server != nil && server.isOwned {
 			entry.Fault = server.findFault(cell.now)
@@ -156,6 +166,8 @@ func (cell *Cell) GetStatus() CellStatus {
 			withheldCount := max(0, server.capacity.SlotCount-entry.Short-entry.Long-entry.Free-entry.Blocked)
 			if server.isActive() {
 				entry.State = serverStates[server.state]
+			} else if !server.IsDraining {
+				entry.State = ServerDown
 			}
 			if entry.State == ServerHealthy {
 				entry.Blocked += withheldCount
@@ -176,11 +188,11 @@ func (cell *Cell) addHeldServers(sorted []scheduler.ServerStatus) []scheduler.Se
 		if server.isOwned || !server.capacity.HasHeldSlots() {
 			continue
 		}
-		index, isListed := slices.BinarySearchFunc(sorted, server.url, func(usage scheduler.ServerStatus, url string) int {
+		index, isListed := slices.BinarySearchFunc(sorted, server.URL, func(usage scheduler.ServerStatus, url string) int {
 			return cmp.Compare(usage.Name, url)
 		})
 		if !isListed {
-			sorted = slices.Insert(sorted, index, scheduler.ServerStatus{Name: server.url})
+			sorted = slices.Insert(sorted, index, scheduler.ServerStatus{Name: server.URL})
 		}
 	}
 	return sorted
@@ -192,9 +204,9 @@ func (cell *Cell) ListFailedServers() (down, ejected []string) {
 		switch {
 		case !server.isOwned || server.state == capacity.StateClosed:
 		case server.state == capacity.StateDown:
-			down = append(down, server.url)
+			down = append(down, server.URL)
 		default:
-			ejected = append(ejected, server.url)
+			ejected = append(ejected, server.URL)
 		}
 	}
 	return down, ejected

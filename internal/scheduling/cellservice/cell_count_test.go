@@ -16,7 +16,7 @@ func TestSessionCutOffFromFirstCellLearnsCellCount(t *testing.T) {
 			cluster.submitRequest(cluster.getCellShard(1), &testRequest{length: 2000, isPinned: true})
 		}
 		time.Sleep(3 * time.Second)
-		cluster.configureAll(buildTopology(30, 2))
+		cluster.applyCatalog(cluster.buildCatalog(30, 2))
 		time.Sleep(8 * time.Second)
 		cluster.submitRequests(90, 10*time.Millisecond, 100)
 		time.Sleep(5 * time.Second)

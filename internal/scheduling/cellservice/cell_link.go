@@ -1,11 +1,12 @@
 package cellservice
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"lengthwise/internal/catalog"
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/scheduling/capacity"
 	"lengthwise/internal/scheduling/cell"
 )
@@ -15,11 +16,13 @@ type cellLink struct {
 	pool         *sessionPool
 	key          cellKey
 	reservations map[uint64]*SlotReservation
-	// orphans lists those on the servers of the cell, for a cell of a later epoch.
-	orphans []*Orphan
+	// layout is nil if the cell has no server.
+	layout *cellLayout
 
 	// host is zero until the first snapshot is sent.
-	host                                      leadership
+	host leadership
+	// knownVersion is a version of the catalog that the host has applied, or whose Assignment it has been sent.
+	knownVersion                              uint64
 	generation                                uint64
 	nextOutboundSequence, nextInboundSequence uint64
 	// lateness sums the ticks for which the cell has owed an answer, or has been recovering.
@@ -34,15 +37,13 @@ type cellLink struct {
 	load                       cell.Load
 	hasSpareSlots, awaitsProbe bool
 	leases                     []heldLease
-	// isHealthStale is set while health describes the servers that the cell had at an earlier cell count.
-	isHealthStale bool
-	// contextLength is the last CellMessage.max_context_length other than 0.
-	contextLength int
 	// affinityGain is the last CellMessage.affinity_gain_nanoseconds.
-	affinityGain *int64
-	// cacheGain and cachedPrompts are kept for the next host of the cell.
+	affinityGain    *int64
+	shortPromptGain time.Duration
+	// cacheGain, cachedPrompts and closedSlots are kept for the next host of the cell.
 	cacheGain     int64
 	cachedPrompts []*CachedPrompt
+	closedSlots   []closedSlot
 }
 
 func (link *cellLink) hasReservations() bool { return len(link.reservations) > 0 }
@@ -63,8 +64,9 @@ func (link *cellLink) send(message *SessionMessage, urgency urgency) {
 		return
 	}
 	message.Header = newHeader(link.key, link.host.term, session.key, link.generation, link.nextOutboundSequence)
+	message.Assignment = link.takeAssignment()
 	link.nextOutboundSequence++
-	session.service.send(link.host.replica, kindSessionMessage, message, urgency)
+	session.service.send(link.host.replica, transport.KindSessionMessage, message, urgency)
 }
 
 // sendSnapshot starts a generation with the cell's current host. Grants of earlier generations are void from here on.
@@ -77,15 +79,15 @@ func (link *cellLink) sendSnapshot() {
 	session.service.snapshotCount.Add(1)
 	previousHost := link.host
 	link.host, link.generation = session.service.getCellLeader(link.key), session.lastGeneration
+	link.knownVersion = 0
 	link.nextOutboundSequence, link.nextInboundSequence, link.isResponsive, link.leases = 0, 0, false, nil
-	if time.Since(session.recoveryTime) > cell.EvidenceLifetime {
-		link.orphans = nil
-	}
 	message := &SessionMessage{
-		Snapshot: &Snapshot{CellCount: uint32(len(pool.links)), Orphans: link.orphans, Health: link.health},
+		Snapshot: &Snapshot{Orphans: link.listOrphans(), Health: link.health}, CatalogVersion: pool.layout.version,
 	}
+	message.Snapshot.IsUnlinked = !slices.Contains(pool.links, link)
 	if link.host != previousHost {
 		message.Snapshot.CacheGainNanoseconds, message.Snapshot.CachedPrompts = link.cacheGain, link.cachedPrompts
+		message.Snapshot.ClosedSlots = link.listClosedSlots()
 	}
 	for _, serial := range slices.Sorted(maps.Keys(link.reservations)) {
 		message.Reservations = append(message.Reservations, link.reservations[serial].encodeState())
@@ -111,7 +113,7 @@ func (link *cellLink) runTick(isIdleTick bool) {
 
 // sendHeartbeat reports all changed token counts in one message. The cell answers with its load.
 func (link *cellLink) sendHeartbeat(urgency urgency) {
-	message, hasWithheldTokens := &SessionMessage{}, false
+	message, hasWithheldTokens := &SessionMessage{CatalogVersion: link.pool.layout.version}, false
 	for serial, reservation := range link.reservations {
 		if reservation.state != stateRunning {
 			continue
@@ -146,18 +148,20 @@ func (link *cellLink) applyMessage(message *CellMessage) {
 		link.lateness, link.isAnswerDue = 0, false
 	}
 	if message.Health != nil {
-		link.health, link.isHealthStale = message.Health, false
+		link.setHealth(message.Health)
 	}
+	link.knownVersion = max(link.knownVersion, message.CatalogVersion)
+	link.pool.session.service.catalogLag.recordVersion(message.CatalogVersion)
 	link.hasSpareSlots, link.affinityGain = message.HasSpareSlots, message.AffinityGainNanoseconds
 	link.cacheGain, link.awaitsProbe = message.CacheGainNanoseconds, message.AwaitsProbe
-	link.contextLength = cmp.Or(int(message.MaxContextLength), link.contextLength)
+	link.shortPromptGain = time.Duration(message.ShortPromptGainNanoseconds)
 	link.setLoad(cell.Load{
 		JobsPerSlot: message.Load, SlotCount: int(message.UsableSlotCount), IsDegraded: message.Degraded,
 		Wait: time.Duration(message.WaitNanoseconds), MissCost: time.Duration(message.MissCostNanoseconds),
 	})
 	for _, decision := range message.Decisions {
 		if reservation := link.reservations[decision.Serial]; reservation != nil {
-			reservation.applyDecision(decision, message.UsableSlotCount > 0)
+			reservation.applyDecision(decision, message)
 		}
 	}
 	link.applyLeases(message)
@@ -181,16 +185,22 @@ func (link *cellLink) applyMessage(message *CellMessage) {
 	if link.isResponsive && link.load.IsOverloaded() {
 		link.rebalanceReservations()
 	}
-	if cellCount := max(1, int(message.CellCount)); cellCount != len(link.pool.links) && link.canSetCellCount(cellCount) {
-		link.pool.setCellCount(cellCount)
-	}
 }
 
-// canSetCellCount is true for cell 0. While that is silent, it is true for a cell that agrees with the local topology.
-func (link *cellLink) canSetCellCount(cellCount int) bool {
-	pool := link.pool
-	layout := pool.session.service.getPools()[pool.model]
-	return link.key.index == 0 || pool.links[0].lateness >= silenceTimeout && layout != nil && layout.cellCount == cellCount
+func (link *cellLink) setHealth(health *HealthReport) {
+	isNew := func(url string) bool { return !slices.Contains(link.health.GetDownServers(), url) }
+	if slices.ContainsFunc(health.DownServers, isNew) {
+		link.pool.lossTime = time.Now()
+	}
+	link.health = health
+}
+
+// hasServerBesides reports whether the cell has a server in service other than url, as far as the session knows.
+func (link *cellLink) hasServerBesides(url string) bool {
+	return link.layout != nil && slices.ContainsFunc(link.layout.servers, func(server *catalog.Server) bool {
+		return server.IsActive() && server.URL != url && !slices.Contains(link.health.GetDownServers(), server.URL) &&
+			!slices.Contains(link.health.GetEjectedServers(), server.URL)
+	})
 }
 
 func (link *cellLink) recordServerEvidence(serials []uint64, isProgressing bool) {

@@ -12,7 +12,7 @@ func TestNewCellTakesItsShareOfPausedReplies(t *testing.T) {
 		cluster.submitRequests(200, 150*time.Millisecond, 8000)
 		acceptedCount := cluster.countRequests(func(live *testRequest) bool { return live.isAccepted })
 		expectRange(t, "accepted requests", 2*serverCount*slotCount, 200, acceptedCount)
-		cluster.configureAll(buildTopology(serverCount+1, slotCount))
+		cluster.applyCatalog(cluster.buildCatalog(serverCount+1, slotCount))
 		time.Sleep(2 * time.Second)
 		var pausedCounts [2]int
 		for _, replica := range cluster.replicas {

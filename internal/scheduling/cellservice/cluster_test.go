@@ -13,9 +13,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lengthwise/internal/catalog"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/scheduling/capacity"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/scheduler"
 	"lengthwise/internal/testing/memnet"
 )
 
@@ -34,8 +37,8 @@ type clusterOptions struct {
 	// prefillTime precedes an attempt's first token. With hasPrefixCache, a conversation pays it once on each server.
 	prefillTime    time.Duration
 	hasPrefixCache bool
-	// isVersion1 removes the fields of cluster version 2 from every message.
-	isVersion1 bool
+	// disablesLeases removes the sessions' requests for leases.
+	disablesLeases bool
 	// chunkTokenCount is the number of tokens that a server sends at once, by default 4.
 	chunkTokenCount int64
 }
@@ -46,6 +49,8 @@ type testCluster struct {
 	t        testing.TB
 	network  *memnet.Network
 	replicas []*testReplica
+	// catalog is the newest version.
+	catalog *catalog.Catalog
 
 	urgentMessageCount, deferredMessageCount atomic.Int64
 
@@ -68,37 +73,29 @@ type testReplica struct {
 	*transport.Transport
 	cluster             *testCluster
 	service             *Service
+	isReceivingReplies  atomic.Bool
 	hasDetachedAttempts atomic.Bool
 }
 
 func (replica *testReplica) Send(to string, kind transport.Kind, payload []byte) bool {
 	replica.cluster.urgentMessageCount.Add(1)
-	payload = replica.cluster.downgradeMessage(kind, payload)
+	payload = replica.cluster.removeLeaseRequest(kind, payload)
 	return replica.sendWithFaults(func() bool { return replica.Transport.Send(to, kind, payload) })
 }
 
 func (replica *testReplica) SendDeferred(to string, kind transport.Kind, payload []byte) bool {
 	replica.cluster.deferredMessageCount.Add(1)
-	payload = replica.cluster.downgradeMessage(kind, payload)
+	payload = replica.cluster.removeLeaseRequest(kind, payload)
 	return replica.sendWithFaults(func() bool { return replica.Transport.SendDeferred(to, kind, payload) })
 }
 
-func (cluster *testCluster) downgradeMessage(kind transport.Kind, payload []byte) []byte {
-	var fromSession SessionMessage
-	var fromCell CellMessage
-	switch {
-	case cluster.isVersion1 && kind == kindSessionMessage && fromSession.UnmarshalVT(payload) == nil:
-		if update := fromSession.Update; update != nil {
-			update.AttemptEnd, update.LowPriority = 0, false
-		}
-		fromSession.RequestsLease = false
-		return transport.MustMarshal(&fromSession)
-	case cluster.isVersion1 && kind == kindCellMessage && fromCell.UnmarshalVT(payload) == nil:
-		fromCell.HasSpareSlots, fromCell.ProgressingSerials, fromCell.SuspectedSerials = false, nil, nil
-		return transport.MustMarshal(&fromCell)
-	default:
+func (cluster *testCluster) removeLeaseRequest(kind transport.Kind, payload []byte) []byte {
+	var message SessionMessage
+	if !cluster.disablesLeases || kind != transport.KindSessionMessage || message.UnmarshalVT(payload) != nil {
 		return payload
 	}
+	message.RequestsLease = false
+	return transport.MustMarshal(&message)
 }
 
 // sendWithFaults drops, delays or duplicates a message with the cluster's faultProbability.
@@ -125,6 +122,7 @@ func startCluster(t testing.TB, options clusterOptions, latency time.Duration) *
 		replicas: make([]*testReplica, options.replicaCount), leaders: make([]*testLeader, options.shardCount),
 		engines: map[string]*testEngine{},
 	}
+	cluster.buildCatalog(options.serverCount, options.slotCount)
 	for index := range cluster.replicas {
 		cluster.startReplica(index)
 	}
@@ -144,12 +142,25 @@ func startCluster(t testing.TB, options clusterOptions, latency time.Duration) *
 func formatReplicaName(index int) string { return fmt.Sprint("replica", index) }
 func formatServerURL(index int) string   { return fmt.Sprint("server", index) }
 
-func buildTopology(serverCount, slotCount int) cell.Topology {
-	pool := cell.Pool{Model: testModel}
+var testProfile = profile.Profile{Engine: profile.EngineVLLM, Revision: "1", ContinuesText: true}
+
+func listTestServers(serverCount, slotCount int) (servers []catalog.Server) {
 	for index := range serverCount {
-		pool.Servers = append(pool.Servers, cell.Server{URL: formatServerURL(index), Slots: slotCount})
+		servers = append(servers, catalog.Server{URL: formatServerURL(index), Slots: slotCount})
 	}
-	return cell.Topology{Pools: []cell.Pool{pool}}
+	return servers
+}
+
+// commitServers returns the next version of the catalog, which no replica has applied yet.
+func (cluster *testCluster) commitServers(model string, servers []catalog.Server, others ...profile.Profile) *catalog.Catalog {
+	cluster.catalog = cluster.catalog.ReplacePools(catalog.PoolSpec{
+		Model: model, Profile: testProfile, OtherProfiles: others, Servers: servers, ServersPerCell: cluster.serversPerCell,
+	})
+	return cluster.catalog
+}
+
+func (cluster *testCluster) buildCatalog(serverCount, slotCount int) *catalog.Catalog {
+	return cluster.commitServers(testModel, listTestServers(serverCount, slotCount))
 }
 
 func (cluster *testCluster) startReplica(index int) {
@@ -170,7 +181,7 @@ func (cluster *testCluster) startReplica(index int) {
 		Name: name, Transport: replica, ShardCount: cluster.shardCount, GetLeader: cluster.getLeader,
 		CheckServer: func(ctx context.Context, _ string, check cell.Check) cell.CheckResult {
 			result := cell.CheckResult{Server: check.Server, Status: cluster.checkHealth(ctx, name, check.Server)}
-			if check.NeedsIdleness && !cluster.hidesRequestCounts {
+			if result.IsGeneration = check.GenerationTokenCount > 0; check.NeedsIdleness && !cluster.hidesRequestCounts {
 				cluster.runLocked(func() { result.IsIdle = cluster.getEngineLocked(check.Server).activeCount == 0 })
 			}
 			return result
@@ -181,9 +192,12 @@ func (cluster *testCluster) startReplica(index int) {
 		IsReachable: func(ctx context.Context, _, url string) bool {
 			return cluster.checkHealth(ctx, name, url) == capacity.CheckPassed
 		},
-		ServersPerCell: cluster.serversPerCell, LoadViewDelay: cluster.loadViewDelay, Logger: cluster.logger,
+		IsReceivingFrom: func(string) bool { return replica.isReceivingReplies.Load() },
+		ReportOutage:    func(string, string, uint64) {}, ReportMismatch: func(string, string) {},
+		LoadViewDelay: cluster.loadViewDelay, Logger: cluster.logger,
 	})
-	replica.service.Configure(buildTopology(cluster.serverCount, cluster.slotCount))
+	replica.service.SetCatalog(cluster.catalog)
+	replica.service.Configure(map[string]scheduler.Options{testModel: {}})
 	replica.Start()
 	cluster.replicas[index] = replica
 }
@@ -246,15 +260,21 @@ func (cluster *testCluster) transferLeadership(shard, replicaIndex int) {
 	cluster.electLeader(shard, replicaIndex)
 }
 
-func (cluster *testCluster) configureAll(topology cell.Topology) {
+func (cluster *testCluster) applyCatalog(current *catalog.Catalog) {
 	for _, replica := range cluster.replicas {
-		replica.service.Configure(topology)
+		replica.service.SetCatalog(current)
+	}
+}
+
+func (cluster *testCluster) configurePools(pools map[string]scheduler.Options) {
+	for _, replica := range cluster.replicas {
+		replica.service.Configure(pools)
 	}
 }
 
 // getCellShard returns the shard that is designated for a cell. With three shards, it is also the index of its first host.
 func (cluster *testCluster) getCellShard(index int) int {
-	return cellKey{testModel, index}.getShard(cluster.shardCount)
+	return cellKey{model: testModel, index: index}.getShard(cluster.shardCount)
 }
 
 func (cluster *testCluster) listServers() (servers []cell.ServerStatus) {
@@ -291,7 +311,7 @@ func (cluster *testCluster) expectQuiescence() {
 	expectEqual(cluster.t, "slots", cell.SlotCounts{Free: cluster.serverCount * cluster.slotCount}, cluster.sumSlots())
 	for _, replica := range cluster.replicas {
 		for _, status := range replica.service.GetStatus().Cells {
-			expectEqual(cluster.t, "jobs left in a cell", 0, status.RunningCount+status.QueuedCount+status.PausedCount)
+			expectEqual(cluster.t, "jobs left in a cell", 0, status.YieldedCount+status.RunningCount+status.QueuedCount+status.PausedCount)
 		}
 	}
 }

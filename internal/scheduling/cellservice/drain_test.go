@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lengthwise/internal/catalog"
 	"lengthwise/internal/testing/testutil"
 )
 
@@ -14,13 +15,13 @@ func TestDrainEndsOnceASilentLeadersRepliesHaveEnded(t *testing.T) {
 			shard := cluster.getCellShard(1)
 			cluster.submitRequest(shard, &testRequest{length: 1500, isPinned: true})
 			time.Sleep(time.Second)
-			topology := buildTopology(1, 4)
-			if server := &topology.Pools[0].Servers[0]; isRemoved {
+			servers := listTestServers(1, 4)
+			if server := &servers[0]; isRemoved {
 				server.URL = formatServerURL(1)
 			} else {
-				server.Draining = true
+				server.IsDraining = true
 			}
-			cluster.configureAll(topology)
+			cluster.applyCatalog(cluster.commitServers(testModel, servers))
 			cluster.network.Partition([]string{formatReplicaName(shard)}, []string{formatReplicaName(cluster.getCellShard(0))})
 			for _, expectedCount := range []int{1, 0} {
 				time.Sleep(35 * time.Second)
@@ -38,9 +39,9 @@ func TestDrainOfServerWithoutRequestCountsEndsOnceIdle(t *testing.T) {
 		shard := cluster.getCellShard(1)
 		cluster.submitRequest(shard, &testRequest{length: 300, isPinned: true})
 		time.Sleep(time.Second)
-		topology := buildTopology(1, 4)
-		topology.Pools[0].Servers[0].Draining = true
-		cluster.configureAll(topology)
+		servers := listTestServers(1, 4)
+		servers[0].IsDraining = true
+		cluster.applyCatalog(cluster.commitServers(testModel, servers))
 		cluster.network.Partition([]string{formatReplicaName(shard)}, []string{formatReplicaName(cluster.getCellShard(0))})
 		time.Sleep(time.Minute)
 		cluster.runLocked(func() { expectEqual(t, "running attempts", 0, cluster.getEngineLocked(formatServerURL(0)).activeCount) })
@@ -48,6 +49,31 @@ func TestDrainOfServerWithoutRequestCountsEndsOnceIdle(t *testing.T) {
 		if count := cluster.sumSlots().Blocked; count > 0 {
 			violation = fmt.Errorf("blocked slots of the idle server: expected 0, actual %d", count)
 		}
-		testutil.ExpectKnownBug(t, violation)
+		testutil.ExpectKnownBug(t, `blocked slots of the idle server`, violation)
+	})
+}
+
+func TestPausedRepliesOfAllCellsFinishOnTheLastTerminatingServer(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 8, slotCount: 2, serversPerCell: 2}, func(t *testing.T, cluster *testCluster) {
+		cluster.submitRequests(8, 100*time.Millisecond, 300)
+		servers := listTestServers(8, 2)
+		for index := range 7 {
+			servers[index].State = catalog.Down
+		}
+		servers[7].IsLeaving, servers[7].Origin.IsTerminating = true, true
+		cluster.applyCatalog(cluster.commitServers(testModel, servers))
+		cluster.setFault(7, faultDead)
+		time.Sleep(time.Second)
+		for _, leader := range cluster.leaders { // An executor does this once a second.
+			leader.session.mutex.Lock()
+			waiting := leader.session.ensurePool(testModel).listReservations(stateWaiting)
+			leader.session.mutex.Unlock()
+			for _, reservation := range waiting {
+				reservation.MoveToLastResort()
+			}
+		}
+		time.Sleep(2 * time.Minute)
+		expectEqual(t, "finished requests", 8, cluster.countRequests(func(live *testRequest) bool { return live.isFinished }))
+		cluster.expectNoOverflow()
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/capacity"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/fit"
+	"lengthwise/internal/scheduling/prefix"
 )
 
 const (
@@ -114,7 +116,9 @@ func (cluster *testCluster) checkHealth(ctx context.Context, replica, url string
 type testRequest struct {
 	length                int64
 	choiceCount           uint32
+	promptTokenCount      uint32
 	affinityKey           uint64
+	survival              []float32
 	isPinned, isPoisonous bool
 
 	tokenCount         atomic.Int64
@@ -129,6 +133,7 @@ type testRequest struct {
 	isAccepted, isStarted, isFinished bool
 	openServer, lastServer            string
 	runner                            *request.Runner
+	binding                           fit.Binding
 	failureCount, preemptionCount     int
 	// interruptTime is the time at which a fault took the request's slot, and maxStall the longest wait after one.
 	interruptTime time.Time
@@ -136,6 +141,8 @@ type testRequest struct {
 }
 
 func (*testRequest) OnGrant() {}
+
+func (live *testRequest) Evict() { live.Preempt() }
 
 func (live *testRequest) Preempt() {
 	live.isPreemptRequested.Store(true)
@@ -148,8 +155,8 @@ func (live *testRequest) isRejected() bool   { return live.err != nil }
 // hashPrefixes gives the requests with equal affinity keys the same prompt,
 // and one without a key a prompt without a block.
 func (live *testRequest) hashPrefixes() (hashes []uint64) {
-	for index := uint64(1); live.affinityKey != 0 && index <= 7; index++ {
-		hashes = append(hashes, live.affinityKey<<3+index)
+	for index := 1; live.affinityKey != 0 && prefix.CountTokens(index) <= int(cmp.Or(live.promptTokenCount, 1000)); index++ {
+		hashes = append(hashes, live.affinityKey<<8+uint64(index))
 	}
 	return hashes
 }
@@ -161,10 +168,11 @@ func (live *testRequest) buildJob() Job {
 	}
 	return Job{
 		Spec: &request.Spec{
-			Model: testModel, MaxTokenCount: uint32(live.length), PromptTokenCount: 1000,
+			Model: testModel, MaxTokenCount: uint32(live.length), PromptTokenCount: cmp.Or(live.promptTokenCount, 1000),
 			AffinityKey: live.affinityKey, PrefixHashes: live.hashPrefixes(), ChoiceCount: live.choiceCount,
+			Continuable: !live.isPinned, Survival: live.survival,
 		},
-		Continuable: !live.isPinned, TokenCount: live.GetTokenCount(), Started: live.isStarted, Age: time.Since(live.submitTime),
+		Binding: live.binding, TokenCount: live.GetTokenCount(), Started: live.isStarted, Age: time.Since(live.submitTime),
 		PreviousServer: live.lastServer, LostAttempt: lostAttempt,
 	}
 }
@@ -229,6 +237,10 @@ func (leader *testLeader) runRequest(live *testRequest, reservation *SlotReserva
 			return
 		case grant := <-reservation.Grants():
 			end = leader.runAttempt(live, reservation, grant.Server)
+			if live.GetTokenCount() > 0 && leader.ctx.Err() == nil {
+				leader.cluster.runLocked(func() { live.binding = fit.Binding{IsBound: true, Profile: grant.Profile} })
+				reservation.Bind(grant.Profile)
+			}
 		}
 		if leader.ctx.Err() != nil {
 			return

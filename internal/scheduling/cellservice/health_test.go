@@ -124,14 +124,14 @@ func TestReadinessNeedsOneLiveServer(t *testing.T) {
 func TestDrainingServerFinishesItsAttempts(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 2, slotCount: 4}, func(t *testing.T, cluster *testCluster) {
 		cluster.submitRequests(4, 10*time.Millisecond, 100)
-		topology := buildTopology(2, 4)
-		topology.Pools[0].Servers[0].Draining = true
-		cluster.configureAll(topology)
+		servers := listTestServers(2, 4)
+		servers[0].IsDraining = true
+		cluster.applyCatalog(cluster.commitServers(testModel, servers))
 		expected := cell.ServerStatus{URL: formatServerURL(0), State: cell.ServerDraining, SlotCounts: cell.SlotCounts{Short: 2, Down: 2}}
 		expectEqual(t, "draining server", expected, cluster.listServers()[0])
 		cluster.submitRequests(20, 500*time.Millisecond, 20)
 		expectEqual(t, "attempts on the draining server", 2, cluster.countAttempts(1))
-		cluster.configureAll(buildTopology(2, 4))
+		cluster.applyCatalog(cluster.buildCatalog(2, 4))
 		cluster.expectQuiescence()
 	})
 }
@@ -139,7 +139,7 @@ func TestDrainingServerFinishesItsAttempts(t *testing.T) {
 func TestRemovedPoolServesItsReservations(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 1, slotCount: 1}, func(t *testing.T, cluster *testCluster) {
 		cluster.submitRequests(3, 10*time.Millisecond, 20)
-		cluster.configureAll(cell.Topology{})
+		cluster.configurePools(nil)
 		cluster.submitRequests(1, 10*time.Millisecond, 20)
 		cluster.expectQuiescence()
 		expectEqual(t, "rejected requests", 1, cluster.countRequests((*testRequest).isRejected))
@@ -169,6 +169,10 @@ func TestIsolation(t *testing.T) {
 		"cut off from the servers": {func(cluster *testCluster, replica string) {
 			cluster.runLocked(func() { cluster.cutOffReplica = replica })
 		}, true},
+		"late answers from servers whose replies arrive": {func(cluster *testCluster, replica string) {
+			cluster.replicas[cluster.getCellShard(1)].isReceivingReplies.Store(true)
+			cluster.runLocked(func() { cluster.cutOffReplica = replica })
+		}, false},
 		"cut off from the cell": {func(cluster *testCluster, replica string) {
 			cluster.network.PartitionOneWay([]string{replica}, []string{formatReplicaName(cluster.getCellShard(0))})
 		}, true},

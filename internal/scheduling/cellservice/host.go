@@ -4,16 +4,19 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/base/panics"
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/scheduling/cell"
 	"lengthwise/internal/scheduling/scheduler"
 )
+
+// idleTimeout stops a cell that no session uses.
+const idleTimeout = 3 * failoverTimeout
 
 // host runs one cell during one epoch. It turns the sessions' messages into inputs, and the cell's decisions into messages.
 type host struct {
@@ -43,18 +46,17 @@ type host struct {
 	lastJobID      scheduler.JobID
 	// health is immutable, and replaced when it changes.
 	health *HealthReport
-	// isHealthStale is set if the cell's servers may have changed since health was built.
-	isHealthStale bool
-	// maxContextLength is the cell's longest context as of health.
-	maxContextLength int
 
 	// sources is the last cell.SetSources.
-	sources cell.SetSources
-	layout  *poolLayout
-	seed    uint64
-	// The cell owns the servers that all cellCounts assign to it. From moveDeadline on they equal liveCellCounts.
-	cellCounts, liveCellCounts []int
-	moveDeadline               time.Time
+	sources   cell.SetSources
+	layout    *poolLayout
+	seed      uint64
+	ownership ownership
+	// isOwnershipStale makes the next step call refreshOwnership.
+	isOwnershipStale bool
+	// configuration and laterAssignments describe the last cell.Configure.
+	configuration    cellConfiguration
+	laterAssignments []*Assignment
 }
 
 func newHost(ctx context.Context, service *Service, instance cellInstance, layout *poolLayout) *host {
@@ -71,6 +73,7 @@ func newHost(ctx context.Context, service *Service, instance cellInstance, layou
 		leases:           map[scheduler.JobID]*hostedLease{},
 		layout:           layout,
 		seed:             rand.Uint64(),
+		isOwnershipStale: true,
 	}
 	created.cell = cell.New(created.getSchedulerOptions(), now)
 	for shard := range service.options.ShardCount {
@@ -115,7 +118,9 @@ func (host *host) run() {
 			timer.Reset(time.Until(wakeTime))
 		}
 		if statusReply != nil {
-			statusReply <- host.cell.GetStatus()
+			status := host.cell.GetStatus()
+			status.CatalogVersion = host.ownership.version
+			statusReply <- status
 		}
 	}
 }
@@ -126,6 +131,10 @@ func (host *host) runStep(now time.Time) time.Time {
 	if isTickDue {
 		host.tickTime = cell.ComputeTickTime(now)
 		host.runTick()
+	}
+	if host.isOwnershipStale {
+		host.isOwnershipStale = false
+		host.refreshOwnership()
 	}
 	if host.isRecovering() {
 		host.checkRecovery(now)
@@ -146,16 +155,17 @@ func (host *host) runStep(now time.Time) time.Time {
 	for _, serverURL := range output.Pings {
 		host.startPing(serverURL)
 	}
+	for _, outage := range output.Outages {
+		host.service.options.ReportOutage(host.model, outage.Server, outage.Epoch)
+	}
 	for _, event := range output.Events {
 		host.enqueueLog("server state changed", "server", event.Server, "state", event.State, "cause", event.Cause)
 	}
 	if isTickDue || !host.isReady.Load() {
 		host.isReady.Store(host.cell.HasVerifiedCapacity() && !host.layout.isRemoved)
 	}
-	if isTickDue || host.isHealthStale || host.maxContextLength != host.cell.GetMaxContextLength() {
-		host.refreshHealthReport()
-	}
 	if isTickDue {
+		host.refreshHealthReport()
 		host.reportExcludedJobs()
 		host.probeHolders()
 	}
@@ -176,8 +186,8 @@ func (host *host) runTick() {
 		host.checkSilence(link)
 	}
 	host.refreshLayout()
-	host.refreshOwnership()
-	if host.idleDuration += cell.TickInterval; host.idleDuration >= 3*failoverTimeout {
+	host.findUnlinkedSessions()
+	if host.idleDuration += cell.TickInterval; host.idleDuration >= idleTimeout {
 		host.cancel()
 	}
 }
@@ -191,11 +201,10 @@ func (host *host) checkRecovery(now time.Time) {
 	}
 	host.enqueueLog("cell started", "job_count", len(host.jobs), "all_shards_reported", !isIncomplete)
 	host.recoveryDeadline = time.Time{}
-	start := cell.Start{ContextLengths: map[string]uint32{}}
+	var start cell.Start
 	for _, link := range host.links {
 		start.DownServers = append(start.DownServers, link.health.GetDownServers()...)
 		start.EjectedServers = append(start.EjectedServers, link.health.GetEjectedServers()...)
-		maps.Copy(start.ContextLengths, link.health.GetContextLengths())
 		link.markUnflushed(urgent)
 	}
 	start.DownServers, start.EjectedServers = buildSortedSet(start.DownServers), buildSortedSet(start.EjectedServers)
@@ -203,29 +212,45 @@ func (host *host) checkRecovery(now time.Time) {
 	if host.service.hasSilentPeer() {
 		host.addInput(cell.PingAll{})
 	}
-	host.health = &HealthReport{
-		DownServers: start.DownServers, EjectedServers: start.EjectedServers, ContextLengths: start.ContextLengths,
-		HasPendingContextLength: new(true),
-	}
+	host.health = &HealthReport{DownServers: start.DownServers, EjectedServers: start.EjectedServers}
 }
 
 func (host *host) refreshHealthReport() {
 	down, ejected := host.cell.ListFailedServers()
-	host.isHealthStale, host.maxContextLength = false, host.cell.GetMaxContextLength()
-	// While sessions use different cell counts, no cell reports the lengths of the moving servers.
-	lengths, isPending := host.cell.MapContextLengths(), host.cell.HasPendingContextLength() || len(host.cellCounts) > 1
-	if !host.isRecovering() && (!slices.Equal(down, host.health.DownServers) ||
-		!slices.Equal(ejected, host.health.EjectedServers) || !maps.Equal(lengths, host.health.ContextLengths) ||
-		isPending != host.health.GetHasPendingContextLength()) {
-		host.health = &HealthReport{
-			DownServers: down, EjectedServers: ejected, ContextLengths: lengths, HasPendingContextLength: new(isPending),
-		}
+	if !host.isRecovering() &&
+		(!slices.Equal(down, host.health.DownServers) || !slices.Equal(ejected, host.health.EjectedServers)) {
+		host.health = &HealthReport{DownServers: down, EjectedServers: ejected}
 	}
+}
+
+func (host *host) refreshLayout() {
+	host.layout, host.isOwnershipStale = host.service.getPools()[host.model], true
+}
+
+// refreshSources tells the cell which replica leads each shard.
+func (host *host) refreshSources() {
+	var zones map[string]string
+	if mapZones := host.service.options.MapZones; mapZones != nil {
+		zones = mapZones()
+	}
+	sources := make(cell.SetSources, len(host.links))
+	for shard, link := range host.links {
+		sources[shard] = cell.Source{Name: link.replica, Zone: zones[link.replica]}
+	}
+	if !slices.Equal(sources, host.sources) {
+		host.sources = sources
+		host.addInput(sources)
+	}
+}
+
+func buildSortedSet(values []string) []string {
+	slices.Sort(values)
+	return slices.Compact(values)
 }
 
 func (host *host) startCheck(check cell.Check) {
 	host.service.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(host.ctx, cmp.Or(check.Timeout, cell.CheckTimeout))
+		ctx, cancel := timing.WithScheduledTimeout(host.ctx, cmp.Or(check.Timeout, cell.CheckTimeout))
 		defer cancel()
 		host.deliverInput(host.service.options.CheckServer(ctx, host.model, check))
 	})
@@ -240,8 +265,8 @@ func (host *host) notifyStop() {
 	}
 }
 
-// fetchStatus returns false if the cell has stopped.
-func (host *host) fetchStatus() (status cell.CellStatus, isRunning bool) {
+// fetchStatus returns false if the cell has stopped, or only waits to do so.
+func (host *host) fetchStatus() (status cell.CellStatus, isUsed bool) {
 	reply := make(chan cell.CellStatus, 1)
 	select {
 	case host.statusRequests <- reply:
@@ -253,12 +278,13 @@ func (host *host) fetchStatus() (status cell.CellStatus, isRunning bool) {
 	case <-host.ctx.Done():
 		return status, false
 	}
-	status.Model, status.Index, status.Epoch = host.model, host.index, host.epoch
+	status.Model, status.Profile, status.Index, status.Epoch = host.model, host.profile, host.index, host.epoch
 	status.Shard = host.getShard(host.service.options.ShardCount)
-	return status, true
+	isEmpty := len(status.Servers)+status.QueuedCount+status.PausedCount+status.YieldedCount == 0
+	return status, !isEmpty || host.service.getPools()[host.model].findCell(host.cellKey) != nil
 }
 
 func (host *host) enqueueLog(message string, arguments ...any) {
-	identity := []any{"model", host.model, "cell", host.index, "epoch", host.epoch}
+	identity := []any{"model", host.model, "cell", host.index, "profile", host.profile.String(), "epoch", host.epoch}
 	host.service.enqueueLog(slog.LevelInfo, message, append(identity, arguments...)...)
 }

@@ -30,13 +30,21 @@ func (job *hostedJob) listSlots() []string {
 
 var wireActions = [...]Decision_Action{
 	cell.ActionAdmit: Decision_ADMIT, cell.ActionRefuse: Decision_REFUSE, cell.ActionGrant: Decision_GRANT,
-	cell.ActionPreempt: Decision_PREEMPT, cell.ActionDefer: Decision_DEFER,
+	cell.ActionPreempt: Decision_PREEMPT, cell.ActionDefer: Decision_DEFER, cell.ActionDecline: Decision_DECLINE,
 }
 
 func (host *host) applyChanges(link *sessionLink, message *SessionMessage) {
 	link.silence = 0
 	for _, state := range message.Reservations {
 		host.applyReservationState(link, state)
+	}
+	host.holdOrphans(link.key.shard, message.MovedOrphans...)
+	if message.CatalogVersion > link.catalogVersion {
+		link.catalogVersion, host.isOwnershipStale = message.CatalogVersion, true
+		host.service.catalogLag.recordVersion(message.CatalogVersion)
+	}
+	if message.Assignment != nil {
+		link.assignment, host.isOwnershipStale = message.Assignment, true
 	}
 	host.applyLeaseChanges(link, message)
 	host.applyProgress(link, message)
@@ -50,7 +58,7 @@ func (host *host) applyChanges(link *sessionLink, message *SessionMessage) {
 func (host *host) applyReservationState(link *sessionLink, state *ReservationState) {
 	if known := link.jobs[state.Serial]; known != nil {
 		update := &ReservationUpdate{Operation: ReservationUpdate_REPORT, TokenCount: state.TokenCount, LowPriority: state.LowPriority}
-		if host.applyUpdate(known, update); !state.Continuable {
+		if host.applyUpdate(known, update); !state.Continuable && !state.Yields {
 			host.addInput(cell.Pin{Job: known.id})
 		}
 		return
@@ -62,23 +70,25 @@ func (host *host) applyReservationState(link *sessionLink, state *ReservationSta
 	job := scheduler.Job{
 		ID: added.id, Source: link.replica, PromptTokenCount: int(state.PromptTokenCount), MaxTokenCount: int(state.MaxTokenCount),
 		AffinityKey: state.AffinityKey, Continuable: state.Continuable, MayPin: state.OffersTools, LowPriority: state.LowPriority,
-		ChoiceCount: added.slotCount, PrefixHashes: state.PrefixHashes, NeedsLongestContext: state.NeedsLongestContext,
-		SurvivesOverflow: state.SurvivesOverflow,
+		ChoiceCount: added.slotCount, PrefixHashes: state.PrefixHashes, Client: scheduler.Client(state.Client), Yields: state.Yields,
 	}
+	job.MaxWait, job.HighPriority = time.Duration(state.MaxWaitNanoseconds), state.HighPriority
 	copy(job.Distribution[:], state.Survival)
 	if state.NeedsAdmission {
-		host.addInput(cell.Submit{Job: job})
+		host.addInput(cell.Submit{
+			Job: job, NeedsSpareSlot: state.NeedsSpareSlot, OverflowSlotCount: int(state.OverflowSlotCount),
+			Waited: time.Duration(state.WaitedNanoseconds),
+		})
 		return
 	}
 	if lease := scheduler.JobID(state.LeaseId); host.takeLease(link, lease) {
 		host.addInput(cell.UseLease{Lease: lease, Job: job})
 		return
 	}
-	job.MaxWait = time.Duration(state.MaxWaitNanoseconds)
 	host.addInput(cell.Adopt{Job: job, History: scheduler.History{
 		Age: time.Duration(state.AgeNanoseconds), Waited: time.Duration(state.WaitedNanoseconds), TokenCount: int(state.TokenCount),
 		Started: state.Started, Interrupted: state.Interrupted, RunningOn: state.Server, PreviousServer: state.PreviousServer,
-		FailedServer: state.FailedServer,
+		FailedServer: state.FailedServer, GrantTokenCount: int(state.GrantTokenCount),
 	}})
 }
 
@@ -155,7 +165,7 @@ func (host *host) addDecision(decision cell.Decision) {
 	default:
 		encoded := &Decision{
 			Serial: job.serial, Action: wireActions[decision.Action], Server: decision.Server,
-			MayHaveShortContext: decision.MayHaveShortContext, IsOnlyServer: decision.IsOnlyServer,
+			IsOnlyServer: decision.IsOnlyServer,
 		}
 		if decision.Action == cell.ActionAdmit {
 			encoded.MaxWaitNanoseconds = int64(host.cell.GetMaxWait())
@@ -163,6 +173,8 @@ func (host *host) addDecision(decision cell.Decision) {
 		if refusal := decision.Refusal; refusal != nil {
 			encoded.RefusalReason, encoded.RetryAfterNanoseconds = refusal.Reason, int64(refusal.RetryAfter)
 			encoded.RefusalCause = refusal.Cause
+		}
+		if decision.Action == cell.ActionRefuse || decision.Action == cell.ActionDecline {
 			host.forgetJob(job)
 		}
 		job.server = cmp.Or(decision.Server, job.server)
@@ -173,7 +185,7 @@ func (host *host) addDecision(decision cell.Decision) {
 
 // reportExcludedJobs lets the sessions move the jobs that only another cell may be able to run.
 func (host *host) reportExcludedJobs() {
-	if host.layout.cellCount == 1 || host.isRecovering() {
+	if len(host.layout.cells) == 1 || host.isRecovering() {
 		return
 	}
 	for _, job := range host.jobs {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/scheduling/cell"
 )
@@ -24,19 +25,15 @@ type isolationState struct {
 	// peerIndexes maps a model to the index of the peer that is asked about its servers.
 	peerIndexes    sync.Map
 	sampleRequests chan struct{}
-	unlisted       unlistedServerState
 }
 
-// IsIsolated reports whether this replica is cut off from most cells, or from most
-// of a pool's servers that a peer can reach. Servers that are down isolate no replica.
-// The granted servers that only a cell's host lists are judged separately.
+// IsIsolated reports whether this replica is cut off from most cells, from most of a pool's servers that a peer can
+// reach, or from the changes of the catalog. Servers that are down isolate no replica.
 func (service *Service) IsIsolated() bool {
-	return service.isCutOffFromCells() || service.isolation.isCutOffFromPool.Load() ||
-		service.isolation.unlisted.isCutOff.Load()
+	return service.isCutOffFromCells() || service.isolation.isCutOffFromPool.Load() || service.catalogLag.isLasting()
 }
 
-// IsMostlyIsolated is IsIsolated, except after the loss of only pools with under half of the servers,
-// or of only unlisted servers.
+// IsMostlyIsolated is IsIsolated, except for an outdated catalog or the loss of pools with under half of the servers.
 func (service *Service) IsMostlyIsolated() bool {
 	return service.isCutOffFromCells() || service.IsCutOffFromServers()
 }
@@ -54,14 +51,14 @@ func (service *Service) IsCutOffFromServers() bool {
 
 // checkCellReachability counts the consecutive ticks in which most hosts of some pool's cells are Silent.
 func (service *Service) checkCellReachability() {
-	for model, layout := range service.getPools() {
-		silentCount := 0
-		for index := range layout.cellCount {
-			if service.isHostSilent(cellKey{model, index}) {
+	for _, layout := range service.getPools() {
+		silentCount, cellCount := 0, layout.countCatalogCells()
+		for index := range cellCount {
+			if service.isHostSilent(cellKey{model: layout.model, index: index}) {
 				silentCount++
 			}
 		}
-		if 2*silentCount > layout.cellCount && !layout.isRemoved {
+		if 2*silentCount > cellCount && !layout.isRemoved {
 			service.isolation.silentHostTickCount.Add(1)
 			return
 		}
@@ -101,16 +98,15 @@ func (service *Service) sampleServers() {
 	var serverCount int
 	var cutOffCount atomic.Int64
 	var samples sync.WaitGroup
-	samples.Go(service.sampleUnlistedServers)
 	wasCutOff := service.isolation.isCutOffFromPool.Load()
 	for _, layout := range service.getPools() {
 		if layout.isRemoved {
 			continue
 		}
-		serverCount += len(layout.Servers)
+		serverCount += layout.serverCount
 		samples.Go(func() {
-			if service.isCutOffFrom(drawServerSample(layout), wasCutOff, service.isReachedByPeer) {
-				cutOffCount.Add(int64(len(layout.Servers)))
+			if service.isCutOffFrom(drawServerSample(layout), wasCutOff) {
+				cutOffCount.Add(int64(layout.serverCount))
 			}
 		})
 	}
@@ -122,41 +118,57 @@ func (service *Service) sampleServers() {
 }
 
 // isCutOffFrom checks one of targets, after a failure or a late answer all, and asks a peer if most of them fail.
-func (service *Service) isCutOffFrom(
-	targets []*ServerSample_Target, wasCutOff bool, isReachedByPeer func([]*ServerSample_Target, int) bool,
-) bool {
-	if !wasCutOff && len(service.findFailingServers(service.ctx, cell.TickInterval, targets[:min(1, len(targets))])) == 0 {
+func (service *Service) isCutOffFrom(targets []*ServerSample_Target, wasCutOff bool) bool {
+	findFailing := func(timeout time.Duration, targets []*ServerSample_Target) []*ServerSample_Target {
+		return findFailingServers(service.ctx, timeout, targets, service.isReachedOrReceived)
+	}
+	if !wasCutOff && len(findFailing(cell.TickInterval, targets[:min(1, len(targets))])) == 0 {
 		return false
 	}
-	failing := service.findFailingServers(service.ctx, silenceTimeout, targets)
+	failing := findFailing(silenceTimeout, targets)
 	reachedCount := len(targets) - len(failing)
-	isCutOff := len(failing) > reachedCount && isReachedByPeer(failing, reachedCount)
+	isCutOff := len(failing) > reachedCount && service.isReachedByPeer(failing, reachedCount)
 	if isCutOff && !wasCutOff {
 		// The servers may have started between the local check and the peer's.
-		isCutOff = 2*len(service.findFailingServers(service.ctx, cell.TickInterval, failing)) > len(failing)
+		isCutOff = 2*len(findFailing(cell.TickInterval, failing)) > len(failing)
 	}
 	return isCutOff
 }
 
-// drawServerSample returns up to sampleSize distinct servers of a pool, drawn uniformly.
+// isReachedOrReceived does not hold a late answer against a server whose replies keep arriving. Otherwise the busiest
+// replica would pass its shards to an idle one, which would then become the busiest.
+func (service *Service) isReachedOrReceived(ctx context.Context, model, serverURL string) bool {
+	return service.options.IsReachable(ctx, model, serverURL) || ctx.Err() != nil && service.options.IsReceivingFrom(serverURL)
+}
+
+// drawServerSample returns up to sampleSize distinct servers of a pool, drawn uniformly. It includes those that are
+// out of service, because this replica may have taken them out.
 func drawServerSample(layout *poolLayout) (targets []*ServerSample_Target) {
-	for _, index := range rand.Perm(len(layout.Servers))[:min(sampleSize, len(layout.Servers))] {
-		targets = append(targets, &ServerSample_Target{Model: layout.Model, Url: layout.Servers[index].URL})
+	for len(targets) < min(sampleSize, layout.serverCount) {
+		index, cells := rand.IntN(layout.serverCount), layout.cells
+		for ; index >= len(cells[0].servers); cells = cells[1:] {
+			index -= len(cells[0].servers)
+		}
+		url := cells[0].servers[index].URL
+		if !slices.ContainsFunc(targets, func(target *ServerSample_Target) bool { return target.Url == url }) {
+			targets = append(targets, &ServerSample_Target{Model: layout.model, Url: url})
+		}
 	}
 	return targets
 }
 
 // findFailingServers checks targets concurrently.
-func (service *Service) findFailingServers(
+func findFailingServers(
 	ctx context.Context, timeout time.Duration, targets []*ServerSample_Target,
+	isReachable func(ctx context.Context, model, serverURL string) bool,
 ) []*ServerSample_Target {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := timing.WithScheduledTimeout(ctx, timeout)
 	defer cancel()
 	failing := slices.Clone(targets)
 	var checks sync.WaitGroup
 	for index, target := range targets {
 		checks.Go(func() {
-			if service.options.IsReachable(ctx, target.Model, target.Url) {
+			if isReachable(ctx, target.Model, target.Url) {
 				failing[index] = nil
 			}
 		})
@@ -184,29 +196,22 @@ func (service *Service) countServersReachedByPeer(targets []*ServerSample_Target
 	if len(peers) == 0 {
 		return 0
 	}
-	reachedCount, _ := service.requestServerSample(peers[peerIndex%uint32(len(peers))].Name, targets)
-	return reachedCount
-}
-
-// requestServerSample asks peer to check targets. It returns zero values without an answer.
-func (service *Service) requestServerSample(
-	peer string, targets []*ServerSample_Target,
-) (reachedCount int, isPeerIsolated bool) {
 	payload, err := (&ServerSample{Targets: targets}).MarshalVT()
-	if err != nil || !service.isPeerConnected(peer) {
-		return 0, false
+	if err != nil {
+		return 0
 	}
+	peer := peers[peerIndex%uint32(len(peers))].Name
 	ctx, cancel := context.WithTimeout(service.ctx, 2*silenceTimeout)
 	defer cancel()
 	var failing ServerSample
-	payload, err = service.options.Transport.Call(ctx, peer, kindServerSample, payload)
+	payload, err = service.options.Transport.Call(ctx, peer, transport.KindServerSample, payload)
 	if err != nil || failing.UnmarshalVT(payload) != nil {
-		return 0, false
+		return 0
 	}
-	return len(targets) - len(failing.Targets), failing.IsIsolated
+	return len(targets) - len(failing.Targets)
 }
 
-// handleServerSample reports a target outside the local topology as failing, without contacting it.
+// handleServerSample reports a target that the local catalog lacks as failing, without contacting it.
 func (service *Service) handleServerSample(ctx context.Context, _ string, payload []byte) ([]byte, error) {
 	var sample ServerSample
 	if err := sample.UnmarshalVT(payload); err != nil {
@@ -214,12 +219,12 @@ func (service *Service) handleServerSample(ctx context.Context, _ string, payloa
 	}
 	var listed, failing []*ServerSample_Target
 	for _, target := range sample.Targets {
-		if service.isServerListed(target.Model, target.Url) {
+		if service.FindPool(target.Model).FindServer(target.Url) != nil {
 			listed = append(listed, target)
 		} else {
 			failing = append(failing, target)
 		}
 	}
-	failing = append(failing, service.findFailingServers(ctx, silenceTimeout, listed)...)
-	return (&ServerSample{Targets: failing, IsIsolated: service.IsIsolated()}).MarshalVT()
+	failing = append(failing, findFailingServers(ctx, silenceTimeout, listed, service.options.IsReachable)...)
+	return (&ServerSample{Targets: failing}).MarshalVT()
 }

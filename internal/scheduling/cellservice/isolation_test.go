@@ -4,15 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/scheduler"
 )
 
 func TestReplicaThatIsCutOffFromASmallPoolIsIsolatedButReady(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 10, slotCount: 4}, func(t *testing.T, cluster *testCluster) {
-		servers := buildTopology(10, 4).Pools[0].Servers
-		cluster.configureAll(cell.Topology{Pools: []cell.Pool{
-			{Model: testModel, Servers: servers[:8]}, {Model: "small", Servers: servers[8:]},
-		}})
+		servers := listTestServers(10, 4)
+		cluster.commitServers(testModel, servers[:8])
+		cluster.applyCatalog(cluster.commitServers("small", servers[8:]))
+		cluster.configurePools(map[string]scheduler.Options{testModel: {}, "small": {}})
 		affected := cluster.replicas[cluster.getCellShard(1)]
 		cluster.runLocked(func() {
 			cluster.cutOffReplica = affected.GetName()

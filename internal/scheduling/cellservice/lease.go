@@ -1,10 +1,12 @@
 package cellservice
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/fit"
 	"lengthwise/internal/scheduling/scheduler"
 )
 
@@ -19,6 +21,8 @@ const minAffinityGain = time.Millisecond
 type heldLease struct {
 	*Lease
 	expireTime time.Time
+	// hostVersion is the CellMessage.catalog_version that came with it.
+	hostVersion uint64
 }
 
 // recordRoundTrip smooths as TCP does.
@@ -29,19 +33,20 @@ func (pool *sessionPool) recordRoundTrip(elapsed time.Duration) {
 // prefersLease excludes the requests that gain more from a cached prefix than a round trip
 // to link costs, and those to which stricter admission tests apply.
 func (reservation *SlotReservation) prefersLease(link *cellLink) bool {
-	return reservation.state == stateReserving && reservation.isContinuable && !reservation.isLowPriority &&
-		reservation.isAffinityNegligible(link)
+	return reservation.state == stateReserving && !reservation.isLowPriority &&
+		reservation.isAffinityNegligible(link) && reservation.rankLink(link) == fit.Preferred &&
+		reservation.isContinuableOn(link.key.profile)
 }
 
 func (reservation *SlotReservation) isAffinityNegligible(link *cellLink) bool {
 	gain := link.affinityGain
-	return len(reservation.spec.PrefixHashes) == 0 ||
-		gain != nil && time.Duration(*gain)*time.Duration(reservation.spec.PromptTokenCount) <=
+	return len(reservation.request.Spec.PrefixHashes) == 0 ||
+		gain != nil && time.Duration(*gain)*time.Duration(reservation.request.Spec.PromptTokenCount) <=
 			max(minAffinityGain, reservation.pool.roundTrip)
 }
 
 // startOnLease admits a new reservation and grants it a slot that is leased
-// from the cell of link, or else from any other. It returns false if no lease applies.
+// from the cell of link, or else from any other of its profile. It returns false if no lease applies.
 func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
 	pool := reservation.pool
 	if link.awaitsProbe || !reservation.prefersLease(link) {
@@ -50,8 +55,10 @@ func (reservation *SlotReservation) startOnLease(link *cellLink) bool {
 	if reservation.takeLease(link) {
 		return true
 	}
+	index, _ := pool.searchLinks(link.key)
 	for offset := 1; offset < len(pool.links); offset++ {
-		if other := pool.links[(link.key.index+offset)%len(pool.links)]; other.isUsable() && reservation.takeLease(other) {
+		other := pool.links[(index+offset)%len(pool.links)]
+		if other.key.profile == link.key.profile && other.isUsable() && reservation.takeLease(other) {
 			link.send(&SessionMessage{RequestsLease: true}, deferred)
 			return true
 		}
@@ -69,23 +76,22 @@ func (pool *sessionPool) countLeases() (count int) {
 // takeLease asks for the replacement at once only if the next request may otherwise find no lease in any cell.
 func (reservation *SlotReservation) takeLease(link *cellLink) bool {
 	now := time.Now()
-	if link.isSlow(now) || link.hasShortContext() {
+	if link.isSlow(now) {
 		return false
 	}
 	// The newest lease is used first, so that surplus ones expire.
 	for index, lease := range slices.Backward(link.leases) {
-		if limit := lease.MaxPromptTokenCount; limit > 0 && reservation.spec.PromptTokenCount > limit || now.After(lease.expireTime) {
+		if limit := lease.MaxPromptTokenCount; limit > 0 && reservation.request.Spec.PromptTokenCount > limit || now.After(lease.expireTime) {
 			continue
 		}
-		comparison := link.pool.compareContext(lease.Server)
-		if !reservation.survivesOverflow() && (comparison.IsShort() || comparison.IsPending && comparison.Length == 0) {
-			continue // The cell may have a server with a longer context for this request.
+		if !link.ownsServer(lease.Server, lease.hostVersion) {
+			continue
 		}
 		link.leases = slices.Delete(link.leases, index, index+1)
+		// A shorter bound of the submission applies only until the acceptance.
+		reservation.maxWait = max(reservation.maxWait, cmp.Or(link.pool.layout.options.MaxWait, scheduler.DefaultMaxWait))
 		reservation.attachTo(link)
-		reservation.grantSlot(Grant{
-			Server: lease.Server, MayHaveShortContext: comparison.MayBeShort(), HasShortContext: comparison.IsShort(),
-		})
+		reservation.grantSlot(Grant{Server: lease.Server})
 		state := reservation.encodeState()
 		state.LeaseId = lease.Id
 		link.pool.session.service.leasedStartCount.Add(1)
@@ -99,7 +105,7 @@ func (reservation *SlotReservation) takeLease(link *cellLink) bool {
 
 func (link *cellLink) applyLeases(message *CellMessage) {
 	for _, lease := range message.Leases {
-		link.leases = append(link.leases, heldLease{lease, time.Now().Add(failoverTimeout)})
+		link.leases = append(link.leases, heldLease{lease, time.Now().Add(failoverTimeout), message.CatalogVersion})
 		link.pool.session.service.options.WarmConnection(link.key.model, lease.Server)
 	}
 	if len(message.RevokedLeaseIds) > 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/scheduler"
 )
 
 var leaseCellCount = flag.Int("lease-cells", 0, "measure leases in this many cells of 200 servers")
@@ -35,6 +36,24 @@ func TestShortPromptStartsWithoutRoundTrip(t *testing.T) {
 		expectEqual(t, "starts without delay", requestCount-1, cluster.countRequests(func(live *testRequest) bool {
 			return live.startDelay == 0
 		}))
+	})
+}
+
+func TestLeasedStartHasMaxWaitOfPool(t *testing.T) {
+	runCluster(t, leaseOptions, func(t *testing.T, cluster *testCluster) {
+		for range 2 {
+			live := &testRequest{length: 4, submitTime: time.Now()}
+			job := live.buildJob()
+			job.Spec.MaxWait = time.Millisecond.Microseconds()
+			reservation, err := cluster.leaders[cluster.getCellShard(2)].session.Reserve(t.Context(), job, live)
+			if err != nil {
+				t.Fatal(err)
+			}
+			expectEqual(t, "max_wait", scheduler.DefaultMaxWait, reservation.GetMaxWait())
+			reservation.Release(cell.EndUnused)
+			time.Sleep(100 * time.Millisecond)
+		}
+		expectEqual(t, "leased starts", 1, cluster.countLeasedStarts())
 	})
 }
 
@@ -98,7 +117,7 @@ func TestLeasesNeitherLeakNorDuplicateSlotsUnderRandomFaults(t *testing.T) {
 					cluster.injectRandomFault(random)
 				}
 				<-isDone
-				cluster.configureAll(buildTopology(options.serverCount, options.slotCount))
+				cluster.applyCatalog(cluster.buildCatalog(options.serverCount, options.slotCount))
 				time.Sleep(failoverTimeout)
 				cluster.expectQuiescence()
 				cluster.expectNoOverflow()
@@ -123,7 +142,7 @@ func TestMeasureLeases(t *testing.T) {
 	for _, latency := range []time.Duration{700 * time.Microsecond, 1700 * time.Microsecond} {
 		for _, usesLeases := range []bool{false, true} {
 			options := clusterOptions{
-				serverCount: 200 * *leaseCellCount, slotCount: 16, replicaCount: 20, shardCount: 20, latency: latency, isVersion1: !usesLeases,
+				serverCount: 200 * *leaseCellCount, slotCount: 16, replicaCount: 20, shardCount: 20, latency: latency, disablesLeases: !usesLeases,
 			}
 			runCluster(t, options, func(t *testing.T, cluster *testCluster) {
 				t.Logf("round_trip=%s leases=%t: %s", 3*latency, usesLeases, cluster.measureLeases())

@@ -6,14 +6,6 @@ import (
 	"lengthwise/internal/cluster/transport"
 )
 
-const (
-	kindSessionMessage transport.Kind = 32 + iota
-	kindCellMessage
-	kindAnnouncement
-	kindServerSample
-	kindReadinessQuery
-)
-
 // urgency tells whether a request waits for a message. Others share the next packet to their peer.
 type urgency bool
 
@@ -55,7 +47,7 @@ func (service *Service) routeSessionMessage(from string, message *SessionMessage
 	service.mutex.RLock()
 	hosted := service.hosts[instance]
 	service.mutex.RUnlock()
-	if hosted == nil && !message.Closed {
+	if hosted == nil && !message.Closed && !message.Snapshot.GetIsUnlinked() {
 		hosted = service.startHost(instance)
 	}
 	if hosted != nil {
@@ -64,7 +56,7 @@ func (service *Service) routeSessionMessage(from string, message *SessionMessage
 }
 
 // startHost returns nil unless this replica leads the cell's shard in that epoch and knows the pool.
-// Cells start on demand, because the number of cells need not match the local topology.
+// Cells start on demand, because a session may have applied another version of the catalog.
 func (service *Service) startHost(instance cellInstance) *host {
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
@@ -90,7 +82,8 @@ func (service *Service) routeCellMessage(from string, message *CellMessage) {
 	service.mutex.RUnlock()
 	if session == nil {
 		if !service.mayHoldConnections(int(message.Header.GetShard())) {
-			service.send(from, kindSessionMessage, &SessionMessage{Header: message.Header, Closed: true}, urgent)
+			closed := &SessionMessage{Header: message.Header, Closed: true}
+			service.send(from, transport.KindSessionMessage, closed, urgent)
 		}
 		return
 	}

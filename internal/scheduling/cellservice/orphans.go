@@ -3,7 +3,9 @@ package cellservice
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
 )
@@ -17,30 +19,29 @@ func (key sessionKey) getHolder() cell.Holder { return cell.Holder{Shard: key.sh
 // getSuccessorHolder names the slots that are kept for the shard's next leader. No session has term 0.
 func (key sessionKey) getSuccessorHolder() cell.Holder { return cell.Holder{Shard: key.shard} }
 
-// recordOrphan notes the slots of an open attempt that nobody follows, for the link's later snapshots.
+// recordOrphan notes the slots of an open attempt that nobody follows, for the later snapshots.
 func (pool *sessionPool) recordOrphan(attempt *request.Attempt, spec *request.Spec) *Orphan {
 	// An attempt of a release without runners belongs to the previous leader.
 	predecessor := pool.session.predecessor
 	orphan := &Orphan{
 		Replica: cmp.Or(attempt.Runner.GetReplica(), predecessor.replica), Term: cmp.Or(attempt.Runner.GetTerm(), predecessor.term),
-		Server: attempt.Server, SlotCount: max(spec.ChoiceCount, 1),
+		Server: attempt.Server, SlotCount: max(spec.ChoiceCount, 1), Profile: attempt.ProfileId,
 	}
-	pool.addOrphan(orphan)
+	pool.orphans = append(pool.orphans, orphan)
+	pool.findServerLink(orphan.Server, profile.ID(orphan.Profile))
 	return orphan
 }
 
-func (pool *sessionPool) addOrphan(orphan *Orphan) {
-	link := pool.findServerLink(orphan.Server)
-	link.orphans = append(link.orphans, orphan)
-}
-
-// listOrphans also understands a session of cluster version 2, which names only its predecessor's attempts.
-func (snapshot *Snapshot) listOrphans() []*Orphan {
-	orphans := snapshot.Orphans
-	for _, server := range snapshot.PredecessorServers {
-		orphans = append(orphans, &Orphan{
-			Replica: snapshot.PredecessorReplica, Term: snapshot.PredecessorTerm, Server: server, SlotCount: 1,
-		})
+// listOrphans returns those on the servers of the link's cell.
+func (link *cellLink) listOrphans() (orphans []*Orphan) {
+	pool := link.pool
+	if recoveryTime := pool.session.recoveryTime; !recoveryTime.IsZero() && time.Since(recoveryTime) > cell.EvidenceLifetime {
+		pool.orphans = nil
+	}
+	for _, orphan := range pool.orphans {
+		if pool.layout.findAttemptCell(orphan.Server, profile.ID(orphan.Profile)) == link.key {
+			orphans = append(orphans, orphan)
+		}
 	}
 	return orphans
 }

@@ -29,7 +29,7 @@ func (host *host) stopAfterPanic(err error) {
 // abortAfterPanic ends an admitted reservation that its cell has forgotten, so that no snapshot includes it.
 func (reservation *SlotReservation) abortAfterPanic() {
 	reservation.detach()
-	reservation.pool.liveKeys.Remove(getAffinityKeys(reservation.spec))
+	reservation.pool.liveKeys.Remove(getAffinityKeys(reservation.request.Spec))
 	reservation.state = stateReleased
 	if claimant, isAbortable := reservation.claimant.(abortableClaimant); isAbortable {
 		claimant.Abort()

@@ -2,6 +2,7 @@ package cellservice
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ func (host *host) startPing(serverURL string) {
 			case <-answered:
 				result.Duration, result.IsAnswered = min(time.Since(startTime), result.Duration+cell.PingInterval), true
 			case <-time.After(cell.PingInterval):
+				runtime.Gosched() // A timer overtakes the run queue, where an answer may wait.
 				result.Duration += cell.PingInterval
 			case <-ctx.Done():
 			}

@@ -5,6 +5,7 @@ import (
 
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/prefix"
 )
 
 // cachedPromptsPerSlot bounds the prompts that the sessions keep for a cell's next host. It covers the
@@ -17,7 +18,17 @@ func getAffinityKeys(spec *request.Spec) cell.AffinityKeys {
 
 // selectKey returns the key that selects the reservation's cell.
 func (reservation *SlotReservation) selectKey() uint64 {
-	return reservation.pool.liveKeys.SelectKey(getAffinityKeys(reservation.spec))
+	return reservation.pool.liveKeys.SelectKey(getAffinityKeys(reservation.request.Spec))
+}
+
+// isWorthAwaiting reports whether a new reservation with a long prompt should stay with link although that answers late.
+// Another cell lacks its prefix, so it waits for as long as its prefill takes, and at most until the cell counts as silent.
+func (reservation *SlotReservation) isWorthAwaiting(link *cellLink) bool {
+	tokenCount := reservation.request.Spec.PromptTokenCount
+	maxWait := min(silenceTimeout, time.Duration(link.cacheGain)*time.Duration(tokenCount))
+	return reservation.state == stateReserving && tokenCount >= prefix.LongPromptTokenCount &&
+		max(link.lateness, time.Since(reservation.acceptTime)) < maxWait &&
+		reservation.selectKey() != 0 && link.pool.session.service.isPeerConnected(link.host.replica)
 }
 
 // recordPrompt keeps the prompt of a completed request, if the cell's servers cache prefixes.

@@ -163,9 +163,10 @@ func TestUnreachableSessionDoesNotLeakSlots(t *testing.T) {
 func TestServersMoveBetweenCellsUnderLoad(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 12, slotCount: 4, serversPerCell: 12}, func(t *testing.T, cluster *testCluster) {
 		for _, serverCount := range []int{36, 24, 12} {
+			next := cluster.buildCatalog(serverCount, cluster.slotCount)
 			for _, replica := range cluster.replicas {
 				cluster.submitRequests(40, 50*time.Millisecond, 80)
-				replica.service.Configure(buildTopology(serverCount, cluster.slotCount))
+				replica.service.SetCatalog(next)
 			}
 			cluster.serverCount = serverCount
 			time.Sleep(time.Second)
@@ -218,7 +219,7 @@ func TestRandomFaultsNeitherLeakNorDuplicateSlots(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			options := clusterOptions{seed: seed, shardCount: 6, serverCount: 12, slotCount: 4, serversPerCell: 12 / int(1+seed%3)}
-			options.isVersion1 = seed%4 == 3
+			options.disablesLeases = seed%4 == 3
 			runCluster(t, options, func(t *testing.T, cluster *testCluster) {
 				var load sync.WaitGroup
 				load.Go(func() { cluster.submitRequests(400, 100*time.Millisecond, 60) })
@@ -228,7 +229,7 @@ func TestRandomFaultsNeitherLeakNorDuplicateSlots(t *testing.T) {
 					cluster.injectRandomFault(random)
 				}
 				load.Wait()
-				cluster.configureAll(buildTopology(cluster.serverCount, cluster.slotCount))
+				cluster.applyCatalog(cluster.buildCatalog(cluster.serverCount, cluster.slotCount))
 				time.Sleep(time.Second)
 				cluster.expectQuiescence()
 				cluster.expectNoOverflow()
@@ -244,11 +245,16 @@ func (cluster *testCluster) injectRandomFault(random *rand.Rand) {
 	cluster.runLocked(func() { cluster.faultProbability = 0.3 * random.Float64() })
 	time.Sleep(time.Duration(random.IntN(2500)) * time.Millisecond)
 	cluster.runLocked(func() { cluster.faultProbability = 0 })
+	for _, replica := range cluster.replicas {
+		if replica.service.catalogLag.isLasting() { // Otherwise it would lose its shards.
+			replica.service.SetCatalog(cluster.catalog)
+		}
+	}
 	switch index := random.IntN(cluster.replicaCount); random.IntN(3) {
 	case 0:
 		cluster.transferLeadership(random.IntN(cluster.shardCount), index)
 	case 1:
-		cluster.replicas[index].service.Configure(buildTopology(cluster.serverCount+random.IntN(8), cluster.slotCount))
+		cluster.replicas[index].service.SetCatalog(cluster.buildCatalog(cluster.serverCount+random.IntN(8), cluster.slotCount))
 	default:
 		cluster.crashReplica(index)
 		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)

@@ -6,10 +6,13 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"lengthwise/internal/cluster/transport"
 )
 
 var (
-	errNoCapacity = errors.New("no reachable cell has a healthy generation server")
+	// ErrNoCapacity is the error of CheckReady on a replica that is not isolated.
+	ErrNoCapacity = errors.New("no reachable cell has a healthy generation server")
 	errIsolated   = errors.New("this replica is cut off from the cells or the generation servers")
 )
 
@@ -32,7 +35,7 @@ func (service *Service) CheckReady() error {
 		return errIsolated
 	}
 	if _, age := service.readiness.getLastAnswer(); age > silenceTimeout+failoverTimeout { // It outlasts the failover of its cell.
-		return errNoCapacity
+		return ErrNoCapacity
 	}
 	return nil
 }
@@ -40,11 +43,11 @@ func (service *Service) CheckReady() error {
 // queryReadiness asks the replica that answered last and, if it is silent, the host of a random cell of each pool.
 func (service *Service) queryReadiness() {
 	replica, age := service.readiness.getLastAnswer()
-	service.send(replica, kindReadinessQuery, &ReadinessQuery{}, deferred)
+	service.send(replica, transport.KindReadinessQuery, &ReadinessQuery{}, deferred)
 	if age >= silenceTimeout {
-		for model, layout := range service.getPools() {
-			leader := service.getCellLeader(cellKey{model, rand.IntN(layout.cellCount)})
-			service.send(leader.replica, kindReadinessQuery, &ReadinessQuery{}, deferred)
+		for _, layout := range service.getPools() {
+			leader := service.getCellLeader(layout.cells[rand.IntN(len(layout.cells))].key)
+			service.send(leader.replica, transport.KindReadinessQuery, &ReadinessQuery{}, deferred)
 		}
 	}
 }
@@ -55,6 +58,6 @@ func (service *Service) handleReadinessQuery(from string, query *ReadinessQuery)
 		defer service.readiness.mutex.Unlock()
 		service.readiness.replica, service.readiness.answerTime = from, time.Now()
 	} else if slices.ContainsFunc(service.listHosts(), func(hosted *host) bool { return hosted.isReady.Load() }) {
-		service.send(from, kindReadinessQuery, &ReadinessQuery{IsAnswer: true}, deferred)
+		service.send(from, transport.KindReadinessQuery, &ReadinessQuery{IsAnswer: true}, deferred)
 	}
 }

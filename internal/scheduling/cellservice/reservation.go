@@ -1,37 +1,42 @@
 package cellservice
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
 	"lengthwise/internal/base/wakeup"
+	"lengthwise/internal/catalog/profile"
 	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/fit"
 )
 
 // Job describes a request to the cells.
 type Job struct {
 	ID   request.ID
 	Spec *request.Spec
-	// Continuable is false if the request or its pool's engine rules out a continuation.
-	Continuable bool
+	fit.Binding
+	// IsPinned rules out a preemption, whatever the profile allows.
+	IsPinned bool
 	// LowPriority makes the request yield to all others.
 	LowPriority bool
 	TokenCount  int
 	Started     bool
 	// Age is the time since acceptance, and Waited the duration of the current wait or pause.
 	Age, Waited time.Duration
-	// PreviousServer ran the last attempt.
-	PreviousServer string
+	// PreviousServer ran the last attempt, and had PreviousProfile then.
+	PreviousServer  string
+	PreviousProfile profile.ID
 	// LostAttempt is that attempt if an earlier leader left it open and this one cannot follow it.
 	LostAttempt *request.Attempt
 	// PreviousStopReason ended that attempt, if it is closed.
 	PreviousStopReason request.StopReason
 	// IsRunning is set if the last attempt goes on in this session, and so keeps its slot of PreviousServer.
 	IsRunning bool
-	// NeedsLongestContext is set if an attempt has exceeded the context of its server.
-	NeedsLongestContext bool
+	// GrantTokenCount is the token count at which that attempt began.
+	GrantTokenCount int
+	// MinContextLength is that of fit.Request.
+	MinContextLength int
 }
 
 // Claimant is the request behind a reservation. Its methods are called under the session's
@@ -41,6 +46,8 @@ type Claimant interface {
 	OnGrant()
 	// Preempt requests the end of the attempt. The answer is EndAttempt or Pin.
 	Preempt()
+	// Evict reports that the server of the attempt is about to stop. It needs no answer.
+	Evict()
 	// GetTokenCount returns the number of tokens of all attempts. It may fall just before EndAttempt.
 	GetTokenCount() int
 }
@@ -50,13 +57,10 @@ type withholdingClaimant interface{ GetWithheldTokenCount() int }
 
 // Grant is the right to use one slot of Server until EndAttempt or Release.
 type Grant struct {
-	Server string
-	// These are the fields of cell.Decision.
-	MayHaveShortContext, IsOnlyServer bool
-	// HasShortContext is set if another server is known to have a longer context.
-	HasShortContext bool
-	// IsUnlisted is set if this replica's topology, unlike that of the cell's host, lacks Server.
-	IsUnlisted bool
+	Server  string
+	Profile profile.ID
+	// IsOnlyServer is that of cell.Decision.
+	IsOnlyServer bool
 }
 
 type reservationState uint8
@@ -70,11 +74,9 @@ const (
 
 // SlotReservation is an admitted request's claim on a slot. No method blocks.
 type SlotReservation struct {
-	pool     *sessionPool
-	claimant Claimant
-	grants   chan Grant
-	// answered wakes Reserve after an admission, a refusal or a crash of the cell's host.
-	answered            chan struct{}
+	pool                *sessionPool
+	claimant            Claimant
+	grants              chan Grant
 	serverProgressCount atomic.Uint64
 	isServerSuspected   atomic.Bool
 	// freeSlotTime is the time of the attempt's last cell.ActionServerHasFreeSlot, or nil.
@@ -83,36 +85,30 @@ type SlotReservation struct {
 	longPrefillTime atomic.Pointer[time.Time]
 
 	// The session's mutex guards the remaining fields.
-	spec  *request.Spec
-	state reservationState
-	link  *cellLink
-	// refusal is the last refusal, and refusingLinks lists the cells that refused. refusalCount counts those with capacity.
-	refusal       *request.RefusedError
-	refusingLinks []*cellLink
-	refusalCount  int
-	// unsuitableLinks lists the cells that the reservation has left for lack of a suitable server.
-	unsuitableLinks []*cellLink
-	// deferredSerial equals serial if the reservation's cell has deferred its admission.
-	deferredSerial uint64
+	request   fit.Request
+	state     reservationState
+	link      *cellLink
+	admission admission
+	// unsuitableLinks lists the cells that the reservation has left for lack of a suitable server, and failedLinks
+	// those in which it had no other server than one that failed it.
+	unsuitableLinks, failedLinks []*cellLink
+	// profile is that of the last attempt.
+	profile profile.ID
 	// serial changes with the link, so that a decision made before a move matches no reservation.
 	serial                                uint64
 	server, previousServer                string
 	acceptTime, waitStartTime, attachTime time.Time
 	// cachedFraction is the result of ReportCachedTokens for the current attempt, or nil.
 	cachedFraction *float32
-	// grantTokenCount is the token count at the start of the attempt, or 0 if another session started it.
-	grantTokenCount                          int
-	reportedTokenCount                       int
-	isContinuable, isLowPriority, hasStarted bool
+	// grantTokenCount is the token count at the start of the attempt.
+	grantTokenCount                     int
+	reportedTokenCount                  int
+	isPinned, isLowPriority, hasStarted bool
 	// isInterrupted is set if a failure, not a preemption, ended the last attempt.
 	isInterrupted bool
 	// failedServer ran the last attempt if that ended with cell.EndFailed.
 	failedServer string
-	// needsLongestContext is set once an attempt has ended with cell.EndContextExceeded.
-	needsLongestContext bool
-	// acceptsShortContext is set once the cells with the longest context have refused the request.
-	acceptsShortContext bool
-	maxWait             time.Duration
+	maxWait      time.Duration
 }
 
 func newReservation(pool *sessionPool, job Job, claimant Claimant, state reservationState) *SlotReservation {
@@ -131,12 +127,14 @@ func newReservation(pool *sessionPool, job Job, claimant Claimant, state reserva
 	}
 	pool.liveKeys.Add(getAffinityKeys(job.Spec))
 	return &SlotReservation{
-		pool: pool, claimant: claimant, grants: make(chan Grant, 1), answered: make(chan struct{}, 1),
-		spec: job.Spec, state: state, previousServer: job.PreviousServer, failedServer: failedServer,
-		needsLongestContext: job.NeedsLongestContext,
-		maxWait:             time.Duration(job.Spec.MaxWait) * time.Microsecond,
-		acceptTime:          now.Add(-job.Age), waitStartTime: now.Add(-job.Waited),
-		isContinuable: job.Continuable, isLowPriority: job.LowPriority, hasStarted: job.Started, isInterrupted: isInterrupted,
+		pool: pool, claimant: claimant, grants: make(chan Grant, 1), admission: admission{answered: make(chan struct{}, 1)},
+		request: fit.Request{
+			Spec: job.Spec, Binding: job.Binding, IsAccepted: state != stateReserving, MinContextLength: job.MinContextLength,
+		},
+		state: state, previousServer: job.PreviousServer, profile: job.PreviousProfile, failedServer: failedServer,
+		maxWait:    time.Duration(job.Spec.MaxWait) * time.Microsecond,
+		acceptTime: now.Add(-job.Age), waitStartTime: now.Add(-job.Waited),
+		grantTokenCount: job.GrantTokenCount, isPinned: job.IsPinned, isLowPriority: job.LowPriority, hasStarted: job.Started, isInterrupted: isInterrupted,
 	}
 }
 
@@ -211,7 +209,7 @@ func (reservation *SlotReservation) Pin() {
 	reservation.pool.session.mutex.Lock()
 	defer reservation.pool.session.mutex.Unlock()
 	if reservation.link != nil {
-		reservation.isContinuable = false
+		reservation.isPinned = true
 		reservation.sendUpdate(&ReservationUpdate{Operation: ReservationUpdate_PIN}, urgent)
 	}
 }
@@ -234,6 +232,8 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *requ
 	case <-reservation.grants:
 	default:
 	}
+	reservation.recordClosedSlots(end)
+	server, hasFailedTwice := reservation.server, reservation.failedServer == reservation.server
 	if reservation.failedServer = ""; end == cell.EndFailed {
 		reservation.failedServer = reservation.server
 	}
@@ -241,7 +241,6 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *requ
 	reservation.isServerSuspected.Store(false)
 	reservation.freeSlotTime.Store(nil)
 	reservation.longPrefillTime.Store(nil)
-	reservation.needsLongestContext = reservation.needsLongestContext || end == cell.EndContextExceeded
 	if reservation.isInterrupted = end != cell.EndDisconnected; reservation.isInterrupted {
 		reservation.previousServer = "" // A cell that adopts the reservation would prefer that server.
 	}
@@ -251,14 +250,19 @@ func (reservation *SlotReservation) requeue(end cell.AttemptEnd, abandoned *requ
 	}
 	update := reservation.newEndUpdate(ReservationUpdate_REQUEUE, end)
 	if abandoned != nil {
-		update.Orphan = reservation.pool.recordOrphan(abandoned, reservation.spec)
+		update.Orphan = reservation.pool.recordOrphan(abandoned, reservation.request.Spec)
 	}
 	reservation.sendUpdate(update, urgent)
-	if reservation.link.isContextTooShort(reservation) {
-		pool := reservation.pool
-		reservation.moveTo(cmp.Or(pool.selectLink(reservation, nil), pool.findLongestContextLink()))
-	} else if end == cell.EndCannotContinue { // A cell without a continuing server would grant the same slot again.
-		reservation.leaveUnsuitableCell()
+	if end == cell.EndCannotContinue {
+		reservation.pool.session.service.options.ReportMismatch(reservation.request.Spec.Model, server)
+	}
+	switch link := reservation.link; {
+	case reservation.rankLink(link) == fit.Unusable:
+		reservation.moveUnlessThere(reservation.findDestination())
+	case end == cell.EndEvicted && link.layout.activeCount == 0:
+		reservation.avoidLastResort()
+	case end == cell.EndCannotContinue, end == cell.EndFailed && (hasFailedTwice || !link.hasServerBesides(server)):
+		reservation.leaveCell(&reservation.failedLinks) // It never returns, because a move ends the job's backoff.
 	}
 }
 
@@ -272,10 +276,10 @@ func (reservation *SlotReservation) Release(end cell.AttemptEnd) {
 	if reservation.state != stateRunning {
 		end = cell.EndUnused // A grant in flight was never used.
 	}
-	if end == cell.EndCompleted {
-		reservation.link.recordPrompt(reservation.server, reservation.spec.PrefixHashes)
+	if reservation.recordClosedSlots(end); end == cell.EndCompleted {
+		reservation.link.recordPrompt(reservation.server, reservation.request.Spec.PrefixHashes)
 	}
-	reservation.pool.liveKeys.Remove(getAffinityKeys(reservation.spec))
+	reservation.pool.liveKeys.Remove(getAffinityKeys(reservation.request.Spec))
 	reservation.withdraw(end)
 	reservation.state = stateReleased
 }
@@ -310,13 +314,17 @@ func (reservation *SlotReservation) withdraw(end cell.AttemptEnd) {
 	}
 }
 
-// moveTo transfers a reservation that holds no slot to the cell of link.
+// moveTo transfers a reservation to the cell of link, which must own the server of its slot if it holds one.
 func (reservation *SlotReservation) moveTo(link *cellLink) {
 	if reservation.link != nil {
 		reservation.pool.session.service.moveCount.Add(1)
 	}
 	reservation.withdraw(cell.EndUnused)
 	reservation.attachTo(link)
+	if link.host.replica == "" && link.layout == nil { // The link has just been added for this reservation.
+		link.sendSnapshot()
+		return
+	}
 	states := []*ReservationState{reservation.encodeState()}
 	link.send(&SessionMessage{Reservations: states, RequestsLease: reservation.prefersLease(link)}, urgent)
 }
@@ -337,78 +345,67 @@ func (reservation *SlotReservation) detach() {
 
 func (reservation *SlotReservation) encodeState() *ReservationState {
 	now := time.Now()
-	return &ReservationState{
-		Serial:            reservation.serial,
-		NeedsAdmission:    reservation.state == stateReserving,
-		Survival:          reservation.spec.Survival,
-		PromptTokenCount:  reservation.spec.PromptTokenCount,
-		MaxTokenCount:     reservation.spec.MaxTokenCount,
-		AffinityKey:       reservation.spec.AffinityKey,
-		PrefixHashes:      reservation.spec.PrefixHashes,
-		ChoiceCount:       reservation.spec.ChoiceCount,
-		OffersTools:       reservation.spec.OffersTools,
-		Continuable:       reservation.isContinuable,
-		LowPriority:       reservation.isLowPriority,
-		AgeNanoseconds:    int64(now.Sub(reservation.acceptTime)),
-		WaitedNanoseconds: int64(now.Sub(reservation.waitStartTime)),
-		TokenCount:        uint32(reservation.claimant.GetTokenCount()),
-		Started:           reservation.hasStarted,
-		Interrupted:       reservation.isInterrupted,
-		Server:            reservation.server,
-		PreviousServer:    reservation.previousServer,
-		FailedServer:      reservation.failedServer,
-
-		NeedsLongestContext: reservation.needsLongestContext,
-		SurvivesOverflow:    reservation.survivesOverflow(),
-		MaxWaitNanoseconds:  int64(reservation.maxWait),
+	state := &ReservationState{
+		Serial:             reservation.serial,
+		NeedsAdmission:     reservation.state == stateReserving,
+		Survival:           reservation.request.Spec.Survival,
+		PromptTokenCount:   reservation.request.Spec.PromptTokenCount,
+		MaxTokenCount:      reservation.request.Spec.MaxTokenCount,
+		AffinityKey:        reservation.request.Spec.AffinityKey,
+		PrefixHashes:       reservation.request.Spec.PrefixHashes,
+		ChoiceCount:        reservation.request.Spec.ChoiceCount,
+		OffersTools:        reservation.request.Spec.OffersTools,
+		Continuable:        reservation.isContinuable(),
+		LowPriority:        reservation.isLowPriority,
+		Yields:             reservation.yields(),
+		HighPriority:       reservation.request.Spec.ServiceTier == request.TierPriority,
+		AgeNanoseconds:     int64(now.Sub(reservation.acceptTime)),
+		WaitedNanoseconds:  int64(now.Sub(reservation.waitStartTime)),
+		TokenCount:         uint32(reservation.claimant.GetTokenCount()),
+		GrantTokenCount:    uint32(reservation.grantTokenCount),
+		Started:            reservation.hasStarted,
+		Interrupted:        reservation.isInterrupted,
+		Server:             reservation.server,
+		PreviousServer:     reservation.previousServer,
+		FailedServer:       reservation.failedServer,
+		MaxWaitNanoseconds: int64(reservation.maxWait),
 	}
+	if state.NeedsAdmission {
+		profiles := &reservation.pool.layout.profiles
+		state.NeedsSpareSlot, state.Client = reservation.admission.needsSpareSlot, uint32(classifyClient(reservation.request.Spec))
+		state.OverflowSlotCount = uint32(profiles.CountOverflowSlots(reservation.request.Spec, reservation.link.key.profile))
+	}
+	return state
 }
 
-func (reservation *SlotReservation) applyDecision(decision *Decision, hasCapacity bool) {
+func (reservation *SlotReservation) applyDecision(decision *Decision, message *CellMessage) {
 	switch action, state := decision.Action, reservation.state; {
-	case action == Decision_DEFER:
-		reservation.deferredSerial = reservation.serial
-	case state == stateReserving && action == Decision_ADMIT:
-		// The request is accepted only now, so time spent in Reserve does not count toward max_wait.
-		now := time.Now()
-		if reservation.deferredSerial != reservation.serial {
-			reservation.pool.recordRoundTrip(now.Sub(reservation.acceptTime))
-		}
-		reservation.state, reservation.acceptTime, reservation.waitStartTime = stateWaiting, now, now
-		reservation.maxWait = cmp.Or(time.Duration(decision.MaxWaitNanoseconds), reservation.maxWait)
-		reservation.wakeReserve()
-	case state == stateReserving && action == Decision_REFUSE:
-		reservation.refusal = &request.RefusedError{
-			Cause: decision.RefusalCause, Reason: decision.RefusalReason,
-			RetryAfter: time.Duration(decision.RetryAfterNanoseconds),
-		}
-		reservation.refusingLinks = append(reservation.refusingLinks, reservation.link)
-		if hasCapacity {
-			reservation.refusalCount++
-		}
-		reservation.detach()
-		reservation.wakeReserve()
+	case state == stateReserving:
+		reservation.applyAdmission(decision, message.UsableSlotCount > 0)
 	case action == Decision_REFUSE && decision.RefusalCause == request.CausePanic:
 		reservation.abortAfterPanic()
+	case state == stateWaiting && action == Decision_GRANT &&
+		!reservation.link.ownsServer(decision.Server, message.CatalogVersion):
+		// The host has an earlier catalog. A refusal makes it offer other servers until it has caught up.
+		reservation.sendUpdate(reservation.newEndUpdate(ReservationUpdate_REQUEUE, cell.EndBusy), urgent)
+		if reservation.link.layout == nil {
+			reservation.moveUnlessThere(reservation.findDestination())
+		}
 	case state == stateWaiting && action == Decision_GRANT:
-		reservation.grantSlot(Grant{
-			Server: decision.Server, IsOnlyServer: decision.IsOnlyServer,
-			MayHaveShortContext: decision.MayHaveShortContext || reservation.link.hasShortContext(),
-			HasShortContext:     reservation.link.hasShortContext() || reservation.link.hasLongerContextThan(decision.Server),
-		})
-	case state == stateRunning && action == Decision_PREEMPT && reservation.isContinuable:
+		reservation.grantSlot(Grant{Server: decision.Server, IsOnlyServer: decision.IsOnlyServer})
+	case state == stateRunning && action == Decision_PREEMPT && (reservation.isContinuable() || reservation.yields()):
 		reservation.claimant.Preempt()
 	}
 }
 
 func (reservation *SlotReservation) grantSlot(grant Grant) {
-	grant.IsUnlisted = reservation.link.recordServerIfUnlisted(grant.Server)
-	reservation.state, reservation.server = stateRunning, grant.Server
+	grant.Profile, reservation.request.IsAccepted = reservation.link.key.profile, true
+	reservation.state, reservation.server, reservation.profile = stateRunning, grant.Server, grant.Profile
 	reservation.grantTokenCount = reservation.claimant.GetTokenCount()
 	reservation.grants <- grant
 	reservation.claimant.OnGrant()
 }
 
 func (reservation *SlotReservation) wakeReserve() {
-	wakeup.Send(reservation.answered)
+	wakeup.Send(reservation.admission.answered)
 }

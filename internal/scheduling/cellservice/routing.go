@@ -1,180 +1,107 @@
 package cellservice
 
 import (
-	"context"
-	"fmt"
+	"cmp"
 	"slices"
 	"time"
 
-	"lengthwise/internal/request"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/fit"
 )
 
-// minAnswerTimeout is half of the wait that a short request may have while a replica fails.
-const minAnswerTimeout = 50 * time.Millisecond
-
-// getAnswerTimeout returns the wait for a cell's answer before a reservation moves. Reserve doubles it with each move.
-// Like TCP's first timeout it is three round trips, so that a slow network does not make every cell look late.
-func (pool *sessionPool) getAnswerTimeout() time.Duration {
-	return max(minAnswerTimeout, 3*pool.roundTrip)
+func (reservation *SlotReservation) rankLink(link *cellLink) fit.Rank {
+	if link.layout == nil {
+		return fit.Unusable
+	}
+	return reservation.pool.layout.profiles.RankProfile(&reservation.request, link.key.profile)
 }
 
-// Reserve asks a cell to admit job, and a second cell if the first refuses. If a slot is free, the reservation already holds
-// its Grant. The error is a *request.RefusedError, or wraps request.ErrUnavailable if no cell answers before ctx ends.
-func (session *Session) Reserve(ctx context.Context, job Job, claimant Claimant) (*SlotReservation, error) {
-	layout := session.service.getPools()[job.Spec.Model]
-	if layout == nil || layout.isRemoved {
-		return nil, fmt.Errorf("reserve a slot for %s: model %q has no pool: %w", job.ID, job.Spec.Model, request.ErrUnavailable)
-	}
-	// A pool without servers may get some, so its refusal is the cell's.
-	if count := int(job.Spec.ChoiceCount); layout.maxSlotCount > 0 && count > layout.maxSlotCount {
-		return nil, &request.RefusedError{Cause: request.CauseChoiceCount, Reason: fmt.Sprintf(
-			"the request has %d choices (n times the number of prompts), "+
-				"and the largest server of model %q runs %d at once",
-			count, job.Spec.Model, layout.maxSlotCount)}
-	}
-	session.mutex.Lock()
-	reservation := newReservation(session.ensurePool(job.Spec.Model), job, claimant, stateReserving)
-	link := reservation.pool.selectLink(reservation, nil)
-	if link == nil {
-		link = reservation.pool.getAffineLink(reservation)
-	} else if reservation.startOnLease(link) {
-		session.mutex.Unlock()
-		return reservation, nil
-	}
-	reservation.moveTo(link)
-	timeout := reservation.pool.getAnswerTimeout()
-	session.mutex.Unlock()
-
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	for ; ctx.Err() == nil && session.ctx.Err() == nil; timer.Reset(timeout) {
-		select {
-		case <-reservation.answered:
-		case <-timer.C:
-		case <-ctx.Done():
-			continue
-		}
-		if isAdmitted, refusal := reservation.advanceAdmission(&timeout); isAdmitted {
-			return reservation, nil
-		} else if refusal != nil {
-			session.service.refusalCount.Add(1)
-			reservation.Release(cell.EndUnused)
-			return nil, refusal
-		}
-	}
-	reservation.Release(cell.EndUnused)
-	return nil, fmt.Errorf("reserve a slot for %s: no cell of model %q answered: %w", job.ID, job.Spec.Model, request.ErrUnavailable)
-}
-
-// advanceAdmission returns the final answer, or tries another cell after a refusal, a crash or a timeout.
-func (reservation *SlotReservation) advanceAdmission(timeout *time.Duration) (isAdmitted bool, refusal *request.RefusedError) {
+// listCandidates returns the cells of at least minRank and their loads, in buffers that the next call reuses.
+// Their sizes come from the catalog, so that all sessions map a key to the same cell from the start.
+func (reservation *SlotReservation) listCandidates(minRank fit.Rank) ([]*cellLink, []cell.Load) {
 	pool := reservation.pool
-	pool.session.mutex.Lock()
-	defer pool.session.mutex.Unlock()
-	switch link := reservation.link; {
-	case reservation.state != stateReserving:
-		return true, nil
-	case link == nil:
-		next := pool.selectLink(reservation, reservation.refusingLinks)
-		promptTokenCount := int(reservation.spec.PromptTokenCount)
-		if next == nil || reservation.refusalCount > 1 ||
-			!reservation.refusingLinks[0].load.ShouldRetryIn(next.load, promptTokenCount) {
-			next = reservation.selectFallbackLink()
-		}
-		if next == nil && reservation.refusalCount == 0 { // Only cells without servers have refused.
-			next = reservation.findPendingLink()
-		}
-		if next == nil {
-			return false, reservation.refusal
-		}
-		reservation.moveTo(next)
-	case reservation.deferredSerial == reservation.serial && link.isUsable():
-		// The cell has answered, and decides later.
-	case time.Since(reservation.attachTime) >= *timeout, pool.session.service.isPeerDown(link.host.replica):
-		if link.isResponsive {
-			link.isResponsive, link.lateTime = false, time.Now()
-		}
-		if next := pool.selectLink(reservation, nil); next != nil {
-			*timeout *= 2
-			reservation.moveTo(next)
+	pool.candidates, pool.loads = pool.candidates[:0], pool.loads[:0]
+	for _, link := range pool.links {
+		if reservation.rankLink(link) >= minRank {
+			load := link.load
+			load.ConfiguredSlotCount = link.layout.slotCount
+			pool.candidates, pool.loads = append(pool.candidates, link), append(pool.loads, load)
 		}
 	}
-	return false, nil
+	return pool.candidates, pool.loads
 }
 
-// findPendingLink returns an unasked cell that last had capacity and whose answer is not yet overdue, or nil.
-// After a change of the number of cells, every cell is unusable until it has answered the session's snapshot.
-func (reservation *SlotReservation) findPendingLink() *cellLink {
-	pool, now := reservation.pool, time.Now()
-	for _, link := range pool.links {
-		if link.load.SlotCount > 0 && link.lateness < silenceTimeout && !link.isSlow(now) &&
-			pool.session.service.isPeerConnected(link.host.replica) &&
-			!slices.Contains(reservation.refusingLinks, link) && !link.isContextTooShort(reservation) {
-			return link
+// selectLink returns a usable cell of at least minRank with capacity, a slow one only if no other is left, or nil.
+// isExcluded may be nil.
+func (reservation *SlotReservation) selectLink(minRank fit.Rank, isExcluded func(*cellLink) bool) *cellLink {
+	now, key := time.Now(), reservation.selectKey()
+	for _, acceptsSlow := range [...]bool{false, true} {
+		links, loads := reservation.listCandidates(minRank)
+		if len(links) == 0 {
+			return nil
+		}
+		for index, link := range links {
+			isLate := !link.isUsable() || link.isSlow(now) && !acceptsSlow
+			if isLate && !reservation.isWorthAwaiting(link) || isExcluded != nil && isExcluded(link) {
+				loads[index].SlotCount = 0
+			}
+		}
+		promptTokenCount := int(reservation.request.Spec.PromptTokenCount)
+		if index := cell.SelectCell(loads, key, promptTokenCount, reservation.pool.session.random); index >= 0 {
+			return links[index]
 		}
 	}
 	return nil
 }
 
-// listLoads returns the cells' loads in a buffer that the next call reuses.
-// Their sizes come from the topology, so that all sessions map a key to the same cell from the start.
-func (pool *sessionPool) listLoads() []cell.Load {
-	layout := pool.session.service.getPools()[pool.model]
-	pool.loads = pool.loads[:0]
-	for index, link := range pool.links {
-		if pool.loads = append(pool.loads, link.load); layout != nil && layout.cellCount == len(pool.links) {
-			pool.loads[index].ConfiguredSlotCount = layout.cellSlotCounts[index]
-		}
+// selectBestLink is selectLink for the highest rank that has a result.
+func (reservation *SlotReservation) selectBestLink(isExcluded func(*cellLink) bool) *cellLink {
+	if link := reservation.selectLink(fit.Preferred, isExcluded); link != nil {
+		return link
 	}
-	return pool.loads
+	return reservation.selectLink(fit.Fallback, isExcluded)
 }
 
-func (pool *sessionPool) getAffineLink(reservation *SlotReservation) *cellLink {
-	link := pool.links[cell.FindAffineCell(pool.listLoads(), reservation.selectKey(), pool.session.random)]
-	if link.isContextTooShort(reservation) {
-		return pool.findLongestContextLink()
+// findDestination always returns a cell. Without one that has capacity it selects by the catalog, and without one
+// that may run the request, it returns the cell of profile 0, which grants nothing. There it waits and blocks no slot.
+func (reservation *SlotReservation) findDestination() *cellLink {
+	pool := reservation.pool
+	if link := reservation.selectBestLink(nil); link != nil {
+		return link
+	}
+	links, loads := reservation.listCandidates(fit.Fallback)
+	if len(links) == 0 {
+		return pool.ensureLink(cellKey{model: pool.layout.model})
+	}
+	link := links[cell.FindAffineCell(loads, reservation.selectKey(), pool.session.random)]
+	if index := slices.IndexFunc(links, func(other *cellLink) bool { return other.layout.activeCount > 0 }); index >= 0 &&
+		link.layout.activeCount == 0 {
+		return links[index]
 	}
 	return link
 }
 
-// selectLink returns a usable cell with capacity, a slow one only if no other is left, or nil.
-func (pool *sessionPool) selectLink(reservation *SlotReservation, excluded []*cellLink) *cellLink {
-	now, key := time.Now(), reservation.selectKey()
-	for _, acceptsSlow := range [...]bool{false, true} {
-		loads := pool.listLoads()
-		for index, link := range pool.links {
-			if !link.isUsable() || link.isSlow(now) && !acceptsSlow || slices.Contains(excluded, link) ||
-				link.isContextTooShort(reservation) {
-				loads[index].SlotCount = 0
-			}
-		}
-		index := cell.SelectCell(loads, key, int(reservation.spec.PromptTokenCount), pool.session.random)
-		if index >= 0 {
-			return pool.links[index]
-		}
-	}
-	return nil
+// buildMembershipTest returns a function that reports whether a link is among links.
+func buildMembershipTest(links []*cellLink) func(*cellLink) bool {
+	return func(link *cellLink) bool { return slices.Contains(links, link) }
 }
 
 // rebalanceReservations moves waiting reservations out of a cell that is silent or has lost capacity.
 func (link *cellLink) rebalanceReservations() {
-	if len(link.pool.links) == 1 || link.isUsable() && !link.load.IsOverloaded() {
+	if link.isUsable() && !link.load.IsOverloaded() || !link.hasBetterCell() {
 		return
 	}
-	excluded, reservationCount := []*cellLink{link}, len(link.reservations)
+	isCurrent, reservationCount := buildMembershipTest([]*cellLink{link}), len(link.reservations)
 	for _, reservation := range link.reservations {
 		if reservation.state != stateWaiting {
 			continue
 		}
-		destination := link.pool.selectLink(reservation, excluded)
-		if destination == nil {
-			break
-		}
-		if link.shouldMove(reservation, destination) {
+		if destination := reservation.selectBestLink(isCurrent); destination != nil && link.shouldMove(reservation, destination) {
 			reservation.moveTo(destination)
 			link.adjustLoad(-1)
-			destination.adjustLoad(1)
+			if destination.adjustLoad(1); !link.hasBetterCell() {
+				break
+			}
 		}
 	}
 	if len(link.reservations) < reservationCount {
@@ -182,19 +109,43 @@ func (link *cellLink) rebalanceReservations() {
 	}
 }
 
+// hasBetterCell reports whether any reservation could have a reason and a cell to move to. Each message of an overloaded
+// cell asks that on a peer's reader, where a search for each reservation would delay the commits.
+func (link *cellLink) hasBetterCell() bool {
+	isServing := link.isUsable() && link.layout != nil && link.layout.activeCount > 0
+	return slices.ContainsFunc(link.pool.links, func(other *cellLink) bool {
+		return other != link && other.load.SlotCount > 0 && (!isServing || link.load.ShouldMoveTo(other.load)) && other.isUsable()
+	})
+}
+
 // leaveUnsuitableCell tries the other cells in turn, because only a cell knows what its servers can run now.
 func (reservation *SlotReservation) leaveUnsuitableCell() {
-	reservation.unsuitableLinks = append(reservation.unsuitableLinks, reservation.link)
-	if destination := reservation.pool.selectLink(reservation, reservation.unsuitableLinks); destination != nil {
-		reservation.moveTo(destination)
-	} else {
+	if !reservation.leaveCell(&reservation.unsuitableLinks) {
 		reservation.unsuitableLinks = nil
+	}
+}
+
+// leaveCell adds the reservation's cell to left, and moves it to one that left lacks. It reports whether one exists.
+func (reservation *SlotReservation) leaveCell(left *[]*cellLink) bool {
+	if !slices.Contains(*left, reservation.link) {
+		*left = append(*left, reservation.link)
+	}
+	destination := reservation.selectBestLink(buildMembershipTest(*left))
+	reservation.moveUnlessThere(cmp.Or(destination, reservation.link))
+	return destination != nil
+}
+
+func (reservation *SlotReservation) moveUnlessThere(destination *cellLink) {
+	if destination != reservation.link {
+		reservation.moveTo(destination)
 	}
 }
 
 func (link *cellLink) shouldMove(reservation *SlotReservation, destination *cellLink) bool {
 	isSettled := time.Since(reservation.attachTime) >= 2*link.pool.getAnswerTimeout()
 	switch {
+	case link.layout == nil || link.layout.activeCount == 0:
+		return true
 	case link.isUsable():
 		return isSettled && link.load.ShouldMoveTo(destination.load)
 	case reservation.hasStarted && !reservation.isInterrupted:

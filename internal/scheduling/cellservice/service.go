@@ -20,8 +20,10 @@ import (
 
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/base/wakeup"
+	"lengthwise/internal/catalog"
 	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/scheduler"
 )
 
 // Silence is counted in executed ticks, so a pause of the local process is not attributed to a peer.
@@ -48,7 +50,7 @@ type Transport interface {
 	WatchPeers(watcher func(peer string, state transport.PeerState))
 }
 
-// Options configures a Service. The fields up to WarmConnection are required.
+// Options configures a Service. The fields up to WarmConnection are required, except for MapZones.
 type Options struct {
 	Name       string
 	Transport  Transport
@@ -59,17 +61,21 @@ type Options struct {
 	CheckServer func(ctx context.Context, model string, check cell.Check) cell.CheckResult
 	// IsReachable reports whether the server gives any answer before ctx ends.
 	IsReachable func(ctx context.Context, model, serverURL string) bool
+	// IsReceivingFrom reports whether the replies of a server keep arriving at this replica.
+	IsReceivingFrom func(serverURL string) bool
 	// HasDetachedAttempts reports whether this replica runs an attempt of shard that no leader follows. It must not block.
 	HasDetachedAttempts func(shard int) bool
 	// PingHost reports whether the server's host accepts or refuses a connection before ctx ends.
 	PingHost func(ctx context.Context, serverURL string) bool
+	// ReportOutage asks for a new description of a server that has stopped answering in epoch. It must not block.
+	ReportOutage func(model, serverURL string, epoch uint64)
+	// ReportMismatch asks for one of a server that has contradicted its profile. It must not block.
+	ReportMismatch func(model, serverURL string)
 	// MapZones returns the zone of each replica that has one. It may be nil.
 	MapZones func() map[string]string
 	// WarmConnection announces a request to the server. It must not block.
 	WarmConnection func(model, serverURL string)
 	Logger         *slog.Logger
-	// ServersPerCell is the target size of a cell. The default is cell.DefaultServersPerCell.
-	ServersPerCell int
 	// LoadViewDelay delays the cells' load reports. It gains nothing in production, so it is off. Turn it on
 	// to run the herd workload, which has no other way to make a replica's views stale (journal/slot-ownership.md).
 	LoadViewDelay time.Duration
@@ -93,6 +99,7 @@ type Service struct {
 	logQueue   chan func()
 	isolation  isolationState
 	readiness  readinessState
+	catalogLag catalogLag
 	// isIdleTick is set in every second tick, the only ones in which an idle replica sends anything. Only runTick uses it.
 	isIdleTick bool
 
@@ -101,6 +108,7 @@ type Service struct {
 	// mutex may be acquired under the mutex of a session, never the reverse.
 	mutex    sync.RWMutex
 	pools    map[string]*poolLayout // Copy-on-write; nil before Configure.
+	catalog  *catalog.Catalog
 	leaders  []shardLeaders
 	sessions map[sessionKey]*Session
 	hosts    map[cellInstance]*host
@@ -109,7 +117,6 @@ type Service struct {
 // New registers the Service's handlers with options.Transport. Call Configure next.
 func New(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.ServersPerCell = cmp.Or(options.ServersPerCell, cell.DefaultServersPerCell)
 	service := &Service{
 		options:  options,
 		logQueue: make(chan func(), queueSize),
@@ -119,34 +126,65 @@ func New(options Options) *Service {
 	}
 	service.isolation.sampleRequests = make(chan struct{}, 1)
 	service.ctx, service.cancel = context.WithCancel(context.Background())
-	registerHandler(service, kindSessionMessage, service.routeSessionMessage)
-	registerHandler(service, kindCellMessage, service.routeCellMessage)
-	registerHandler(service, kindAnnouncement, service.handleAnnouncement)
-	registerHandler(service, kindReadinessQuery, service.handleReadinessQuery)
-	options.Transport.HandleCall(kindServerSample, service.handleServerSample)
+	registerHandler(service, transport.KindSessionMessage, service.routeSessionMessage)
+	registerHandler(service, transport.KindCellMessage, service.routeCellMessage)
+	registerHandler(service, transport.KindCellAnnouncement, service.handleAnnouncement)
+	registerHandler(service, transport.KindReadinessQuery, service.handleReadinessQuery)
+	options.Transport.HandleCall(transport.KindServerSample, service.handleServerSample)
 	options.Transport.WatchPeers(service.handlePeerState)
 	return service
 }
 
-// Configure applies topology to running sessions and cells. Replicas may disagree on it.
-func (service *Service) Configure(topology cell.Topology) {
-	pools := map[string]*poolLayout{}
-	for _, pool := range topology.Pools {
-		pools[pool.Model] = newPoolLayout(pool, service.options.ServersPerCell)
-	}
-	service.mutex.Lock()
-	for model, previous := range service.pools {
-		if pools[model] == nil {
-			removed := *previous
-			removed.isRemoved = true
-			pools[model] = &removed
+// Configure sets the pools, with the options of their schedulers. Replicas may disagree on both.
+func (service *Service) Configure(options map[string]scheduler.Options) {
+	service.updateLayouts(func() map[string]*poolLayout {
+		if service.pools == nil && service.ctx.Err() == nil {
+			service.goroutines.Go(service.writeLog)
+			service.goroutines.Go(func() { timing.RunPeriodically(service.ctx, cell.TickInterval, service.runTick) })
+			service.goroutines.Go(service.runSampler)
 		}
+		pools := map[string]*poolLayout{}
+		for model, previous := range service.pools {
+			pools[model] = service.buildLayout(model, previous.options, true)
+		}
+		for model, poolOptions := range options {
+			pools[model] = service.buildLayout(model, poolOptions, false)
+		}
+		return pools
+	})
+}
+
+// SetCatalog applies a later version of the catalog to the sessions and cells. Its cost depends on the changed cells.
+func (service *Service) SetCatalog(current *catalog.Catalog) {
+	service.updateLayouts(func() map[string]*poolLayout {
+		service.catalog = current
+		pools := maps.Clone(service.pools)
+		for model, previous := range pools {
+			pools[model] = service.buildLayout(model, previous.options, previous.isRemoved)
+		}
+		return pools
+	})
+}
+
+// buildLayout returns the current layout if nothing has changed. A removed pool keeps its last servers.
+func (service *Service) buildLayout(model string, options scheduler.Options, isRemoved bool) *poolLayout {
+	previous, servers := service.pools[model], service.catalog.FindPool(model)
+	if isRemoved {
+		servers = cmp.Or(servers, previous.servers)
 	}
-	if service.pools == nil && service.ctx.Err() == nil {
-		service.goroutines.Go(service.writeLog)
-		service.goroutines.Go(func() { timing.RunPeriodically(service.ctx, cell.TickInterval, service.runTick) })
-		service.goroutines.Go(service.runSampler)
+	if previous != nil && previous.servers == servers && previous.options == options && previous.isRemoved == isRemoved {
+		return previous
 	}
+	layout := newPoolLayout(model, servers, service.catalog.GetVersion(), previous)
+	layout.options, layout.isRemoved = options, isRemoved
+	return layout
+}
+
+// updateLayouts calls build under mutex, and passes the resulting layouts on.
+func (service *Service) updateLayouts(build func() map[string]*poolLayout) {
+	service.mutex.Lock()
+	previous := service.pools
+	pools := build()
 	service.pools = pools
 	service.mutex.Unlock()
 	for _, hosted := range service.listHosts() {
@@ -155,6 +193,25 @@ func (service *Service) Configure(topology cell.Topology) {
 	for _, session := range service.listSessions() {
 		session.refreshLinks()
 	}
+	for model, layout := range previous {
+		if pools[model] != layout {
+			close(layout.replaced)
+		}
+	}
+}
+
+// FindPool returns the servers and profiles of model, or nil.
+func (service *Service) FindPool(model string) *catalog.Pool {
+	if layout := service.getPools()[model]; layout != nil {
+		return layout.servers
+	}
+	return nil
+}
+
+func (service *Service) getCatalogVersion() uint64 {
+	service.mutex.RLock()
+	defer service.mutex.RUnlock()
+	return service.catalog.GetVersion()
 }
 
 // OpenSession starts the session of a shard that this replica leads in term. The
@@ -169,9 +226,9 @@ func (service *Service) OpenSession(shard int, term uint64) *Session {
 	service.sessions[session.key] = session
 	service.mutex.Unlock()
 	announcement := &Announcement{Shard: uint32(shard), Term: term}
-	service.send(service.options.Name, kindAnnouncement, announcement, urgent)
+	service.send(service.options.Name, transport.KindCellAnnouncement, announcement, urgent)
 	for _, peer := range service.options.Transport.GetStatus() {
-		service.send(peer.Name, kindAnnouncement, announcement, urgent)
+		service.send(peer.Name, transport.KindCellAnnouncement, announcement, urgent)
 	}
 	return session
 }
@@ -191,12 +248,13 @@ func (service *Service) GetStatus() cell.Status {
 		SnapshotCount: service.snapshotCount.Load(), LeasedStartCount: service.leasedStartCount.Load(), IsIsolated: service.IsIsolated(),
 	}
 	for _, hosted := range service.listHosts() {
-		if hostedStatus, isRunning := hosted.fetchStatus(); isRunning {
+		if hostedStatus, isUsed := hosted.fetchStatus(); isUsed {
 			status.Cells = append(status.Cells, hostedStatus)
 		}
 	}
 	slices.SortFunc(status.Cells, func(left, right cell.CellStatus) int {
-		return cmp.Or(cmp.Compare(left.Model, right.Model), cmp.Compare(left.Index, right.Index))
+		return cmp.Or(cmp.Compare(left.Model, right.Model), cmp.Compare(left.Index, right.Index),
+			cmp.Compare(left.Profile, right.Profile))
 	})
 	return status
 }
@@ -232,6 +290,7 @@ func (service *Service) runTick() {
 		session.runTick(service.isIdleTick)
 	}
 	service.checkCellReachability()
+	service.catalogLag.runTick(service.getCatalogVersion())
 	if service.isIdleTick {
 		service.queryReadiness()
 		wakeup.Send(service.isolation.sampleRequests)

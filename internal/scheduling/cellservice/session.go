@@ -3,13 +3,12 @@ package cellservice
 import (
 	"context"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/scheduling/fit"
 )
 
 // Session is a shard leader's access to the cells for one term. All methods are safe for concurrent use.
@@ -26,19 +25,6 @@ type Session struct {
 	// recoveryTime is zero before MarkRecovered. Nothing is sent until then.
 	recoveryTime               time.Time
 	lastSerial, lastGeneration uint64
-}
-
-// sessionPool is a session's view of one pool.
-type sessionPool struct {
-	session *Session
-	model   string
-	// links is indexed by cell.
-	links []*cellLink
-	// roundTrip is the recent mean time for which Reserve waited for a cell.
-	roundTrip time.Duration
-	liveKeys  cell.KeyCounter
-	// loads is the buffer of listLoads.
-	loads []cell.Load
 }
 
 func newSession(service *Service, key sessionKey) *Session {
@@ -58,17 +44,16 @@ func (session *Session) Enqueue(job Job, claimant Claimant) *SlotReservation {
 	}
 	if job.IsRunning {
 		reservation.state, reservation.server = stateRunning, job.PreviousServer
+		reservation.moveTo(pool.findServerLink(job.PreviousServer, job.PreviousProfile))
+		return reservation
 	}
-	if job.PreviousServer != "" {
-		reservation.moveTo(pool.findServerLink(job.PreviousServer))
+	server := pool.layout.servers.FindServer(reservation.previousServer)
+	if server != nil && pool.layout.profiles.RankProfile(&reservation.request, server.Profile) != fit.Unusable {
+		reservation.moveTo(pool.findServerLink(server.URL, server.Profile))
 	} else {
-		reservation.moveTo(pool.getAffineLink(reservation))
+		reservation.moveTo(reservation.findDestination())
 	}
 	return reservation
-}
-
-func (pool *sessionPool) findServerLink(server string) *cellLink {
-	return pool.links[cell.FindServerCell(server, len(pool.links))]
 }
 
 // MarkRecovered reports that every inherited request has been enqueued, and sends the session's state to the cells.
@@ -108,26 +93,29 @@ func (session *Session) iterateLinks() iter.Seq[*cellLink] {
 func (session *Session) ensurePool(model string) *sessionPool {
 	pool := session.pools[model]
 	if pool == nil {
-		pool = &sessionPool{session: session, model: model}
+		pool = &sessionPool{session: session}
 		session.pools[model] = pool
-		cellCount := 1
 		if layout := session.service.getPools()[model]; layout != nil {
-			cellCount = layout.cellCount
+			pool.applyLayout(layout)
+		} else {
+			pool.applyLayout(newPoolLayout(model, nil, 0, nil))
 		}
-		pool.setCellCount(cellCount)
 	}
 	return pool
 }
 
-// refreshLinks follows changes of the topology and of the cells' hosts.
+// refreshLinks follows changes of the catalog and of the cells' hosts.
 func (session *Session) refreshLinks() {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	for model, layout := range session.service.getPools() {
-		if !layout.isRemoved {
-			session.ensurePool(model)
-		} else if pool := session.pools[model]; pool != nil && !slices.ContainsFunc(pool.links, (*cellLink).hasReservations) {
+		switch pool := session.pools[model]; {
+		case layout.isRemoved && (pool == nil || !slices.ContainsFunc(pool.links, (*cellLink).hasReservations)):
 			delete(session.pools, model)
+		case pool == nil:
+			session.ensurePool(model)
+		case pool.layout != layout:
+			pool.applyLayout(layout)
 		}
 	}
 	for link := range session.iterateLinks() {
@@ -155,7 +143,7 @@ func (session *Session) runTick(isIdleTick bool) {
 		link.runTick(isIdleTick)
 	}
 	for _, pool := range session.pools {
-		pool.recordSettledContexts()
+		pool.removeUnusedLinks()
 	}
 }
 
@@ -178,45 +166,13 @@ func (session *Session) handleMessage(message *CellMessage) {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	key := message.Header.getCellKey()
-	switch pool := session.pools[key.model]; {
-	case pool == nil || session.ctx.Err() != nil:
-	case key.index < len(pool.links):
-		pool.links[key.index].handleMessage(message)
-	case message.NeedsSnapshot: // A cell beyond the cell count may have missed its last snapshot.
+	pool := session.pools[key.model]
+	if pool == nil || session.ctx.Err() != nil {
+		return
+	}
+	if index, exists := pool.searchLinks(key); exists {
+		pool.links[index].handleMessage(message)
+	} else if message.NeedsSnapshot { // The cell learns that the session has nothing there.
 		(&cellLink{pool: pool, key: key}).sendSnapshot()
-	}
-}
-
-// setCellCount moves each running reservation to the cell that owns its server among cellCount cells. The snapshot
-// that takes a reservation from its old cell also stops that cell's grants on the server (see host.refreshOwnership).
-func (pool *sessionPool) setCellCount(cellCount int) {
-	links, previousCount := pool.links, len(pool.links)
-	for index := len(links); index < cellCount; index++ {
-		links = append(links, &cellLink{pool: pool, key: cellKey{pool.model, index}, reservations: map[uint64]*SlotReservation{}})
-	}
-	pool.links = slices.Clip(links[:cellCount])
-	for _, link := range links {
-		orphans := link.orphans
-		link.orphans = nil
-		for _, orphan := range orphans {
-			pool.addOrphan(orphan)
-		}
-		for _, reservation := range slices.Collect(maps.Values(link.reservations)) {
-			destination := link
-			if reservation.state == stateRunning {
-				destination = pool.findServerLink(reservation.server)
-			} else if link.key.index >= cellCount {
-				destination = pool.getAffineLink(reservation)
-			} else if index := pool.session.random.IntN(cellCount); index >= previousCount && reservation.state == stateWaiting {
-				destination = links[index] // A new cell takes its share of the servers, and so of the waiting jobs.
-			}
-			if destination != link {
-				reservation.attachTo(destination)
-			}
-		}
-	}
-	for _, link := range links {
-		link.isHealthStale = true
-		link.sendSnapshot()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lengthwise/internal/cluster/transport"
 	"lengthwise/internal/runner"
 	"lengthwise/internal/scheduling/cell"
 )
@@ -20,10 +21,12 @@ const (
 
 // sessionLink is the cell's end of a link.
 type sessionLink struct {
-	key       sessionKey
-	replica   string
-	state     linkState
-	cellCount int
+	key     sessionKey
+	replica string
+	state   linkState
+	// These are the last values of the fields of SessionMessage with the same names.
+	catalogVersion uint64
+	assignment     *Assignment
 	// health is the report that the session has.
 	health *HealthReport
 	// jobs is keyed by reservation serial.
@@ -83,11 +86,11 @@ func (host *host) applySnapshot(from string, message *SessionMessage) {
 	if key != link.key {
 		host.vacateLink(link)
 		host.releaseHeldSlots(link.key, true)
-		host.holdOrphans(key.shard, message.Snapshot.listOrphans()...)
+		host.holdOrphans(key.shard, message.Snapshot.Orphans...)
 		link = &sessionLink{key: key, replica: from, jobs: map[uint64]*hostedJob{}}
 		host.links[key.shard] = link
 	}
-	link.state, link.cellCount, link.health = linkSynchronized, int(message.Snapshot.CellCount), message.Snapshot.Health
+	link.state, link.health = linkSynchronized, message.Snapshot.Health
 	link.generation, link.nextInboundSequence, link.nextOutboundSequence = message.Header.Generation, 1, 0
 	servers := make(map[uint64]string, len(message.Reservations))
 	for _, reservation := range message.Reservations {
@@ -101,9 +104,10 @@ func (host *host) applySnapshot(from string, message *SessionMessage) {
 	host.invalidateLeases(link)
 	host.releaseHeldSlots(key, true)
 	host.restoreCache(message.Snapshot)
+	host.adoptClosedSlots(message.Snapshot)
 	host.applyChanges(link, message)
 	link.markUnflushed(urgent)
-	host.refreshOwnership()
+	host.isOwnershipStale = true
 }
 
 // suspendLink drops the link's waiting jobs, so that no slot is granted to a session that cannot use it.
@@ -180,7 +184,7 @@ func (host *host) checkSilence(link *sessionLink) {
 // requestSnapshot is also a probe: a replica that does not have the session answers that it is closed.
 func (host *host) requestSnapshot(replica string, key sessionKey, generation uint64, urgency urgency) {
 	header := newHeader(host.cellKey, host.epoch, key, generation, 0)
-	host.service.send(replica, kindCellMessage, &CellMessage{Header: header, NeedsSnapshot: true}, urgency)
+	host.service.send(replica, transport.KindCellMessage, &CellMessage{Header: header, NeedsSnapshot: true}, urgency)
 }
 
 func (host *host) flushLinks() {
@@ -196,16 +200,16 @@ func (host *host) sendMessage(link *sessionLink, message *CellMessage) {
 	load := host.cell.GetLoad()
 	message.Header = newHeader(host.cellKey, host.epoch, link.key, link.generation, link.nextOutboundSequence)
 	message.Load, message.UsableSlotCount, message.Degraded = load.JobsPerSlot, uint32(load.SlotCount), load.IsDegraded
-	message.Recovering, message.CellCount = host.isRecovering(), uint32(host.layout.cellCount)
+	message.Recovering, message.CatalogVersion = host.isRecovering(), host.layout.version
 	// A deferred release is missed only if the free slots run out before it arrives.
 	message.HasSpareSlots = host.cell.CountFreeSlots() >= len(host.links)
 	message.WaitNanoseconds, message.MissCostNanoseconds = int64(load.Wait), int64(load.MissCost)
 	message.CacheGainNanoseconds, message.AwaitsProbe = int64(host.cell.GetCacheGain()), host.cell.AwaitsProbe()
-	message.MaxContextLength = uint32(host.cell.GetMaxContextLength())
 	message.AffinityGainNanoseconds = new(int64(host.cell.GetAffinityGain()))
+	message.ShortPromptGainNanoseconds = int64(host.cell.GetShortPromptGain())
 	if !host.isRecovering() && link.health != host.health {
 		message.Health, link.health = host.health, host.health
 	}
 	link.nextOutboundSequence++
-	host.service.send(link.replica, kindCellMessage, message, link.urgency)
+	host.service.send(link.replica, transport.KindCellMessage, message, link.urgency)
 }

@@ -132,7 +132,7 @@ func (learner *Learner) readInput(ctx context.Context, spec *request.Spec) (pred
 		return predictor.Input{}, false
 	}
 	body := spec.Body
-	if len(body) == 0 && learner.options.LoadBody != nil {
+	if spec.IsBodyChunked() && learner.options.LoadBody != nil {
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
 		var err error

@@ -77,3 +77,16 @@ func (d Distribution) ComputeMean() float64 {
 	}
 	return mean
 }
+
+// ComputeMeanBeyond returns the expected length of a reply that has reached tokenCount tokens, and at least tokenCount.
+func (d Distribution) ComputeMeanBeyond(tokenCount int) float64 {
+	start, survival, area := float64(tokenCount), d.ComputeSurvival(tokenCount), 0.0
+	if survival <= 0 {
+		return start
+	}
+	for index := findInterval(tokenCount); index <= ThresholdCount; index++ {
+		piece := d.getSegment(index)
+		area += (piece.endTokens - max(start, piece.startTokens)) * (min(survival, piece.startSurvival) + piece.endSurvival) / 2
+	}
+	return start + area/survival
+}

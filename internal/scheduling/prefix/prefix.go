@@ -15,6 +15,9 @@ import (
 const (
 	// MinBlockTokenCount is the shortest prefix that has a hash. A shorter one is not worth a choice of server.
 	MinBlockTokenCount = 128
+	// LongPromptTokenCount is the size from which a prompt is taken for a part of a conversation, whose prefix is
+	// worth a round trip or more.
+	LongPromptTokenCount = 2048
 	// BytesPerToken converts the length of text to an estimate of its tokens.
 	BytesPerToken = 4
 	// blocksPerDoubling is the number of equal blocks between one power of two and the next.

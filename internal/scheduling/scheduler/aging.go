@@ -14,6 +14,8 @@ const (
 	// rankStepFraction is the part of a quantum after which a job past its first is ranked again. It
 	// saves CPU time, and must be below 1, because a job's footprint covers one quantum of growth.
 	rankStepFraction = 0.5
+	// highPriorityCredit exceeds the range of the logarithms of ranks and of preemption costs.
+	highPriorityCredit = 64
 )
 
 // computeWaitedTime returns the part of a job's age in which it did not decode.
@@ -74,7 +76,11 @@ func (scheduler *Scheduler) computeNextAgingTime() time.Duration {
 func (scheduler *Scheduler) computeRank(job *jobRecord) float64 {
 	allowedWait := max(1, scheduler.computeAllowedWait(job.forecast.earlyTokenCount))
 	usedFraction := float64(scheduler.computeWaitedTime(job)) / float64(allowedWait)
-	return math.Log(job.forecast.rank) - math.Pow(agingScale*usedFraction, agingExponent)
+	credit := math.Pow(agingScale*usedFraction, agingExponent)
+	if job.HighPriority {
+		credit += highPriorityCredit
+	}
+	return math.Log(job.forecast.rank) - credit
 }
 
 // computePreemptionCost returns the logarithm of the prefill time that a preemption repeats, divided by the job's aged rank.

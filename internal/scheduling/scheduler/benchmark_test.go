@@ -36,7 +36,7 @@ func BenchmarkShortJob(b *testing.B) {
 			job := Job{Distribution: buildDistribution(100, 0.01), PromptTokenCount: 700, Continuable: true}
 			for b.Loop() {
 				now = now.Add(time.Second)
-				scheduler.Admit(job, now)
+				scheduler.Submit(job, 0, now)
 				if grants := scheduler.Schedule(now).Grants; len(grants) != 1 {
 					b.Fatalf("expected one grant, actual %v", grants)
 				}
@@ -53,7 +53,7 @@ func BenchmarkRefusal(b *testing.B) {
 	scheduler := newLoadedScheduler(200, 0, 4*3200)
 	job := Job{Distribution: buildDistribution(100, 0.01), PromptTokenCount: 700, Continuable: true}
 	for b.Loop() {
-		if scheduler.Admit(job, testEpoch) == nil {
+		if scheduler.Submit(job, 0, testEpoch) == nil {
 			b.Fatal("expected a refusal, actual an admission")
 		}
 		scheduler.Schedule(testEpoch)

@@ -90,7 +90,16 @@ func (scheduler *Scheduler) getCacheGain() time.Duration {
 // EstimatePlacementGain returns the time per prompt token by which
 // an arrival's first token comes later on an arbitrary server.
 func (scheduler *Scheduler) EstimatePlacementGain() time.Duration {
-	if fraction := &scheduler.typicalCachedFraction; fraction.sampleCount > 0 {
+	return scheduler.scaleCacheGain(scheduler.typicalCachedFraction)
+}
+
+// EstimateShortPromptGain is EstimatePlacementGain for the prompts below prefix.LongPromptTokenCount.
+func (scheduler *Scheduler) EstimateShortPromptGain() time.Duration {
+	return scheduler.scaleCacheGain(scheduler.shortCachedFraction)
+}
+
+func (scheduler *Scheduler) scaleCacheGain(fraction sampleMean) time.Duration {
+	if fraction.sampleCount > 0 {
 		return scaleDuration(scheduler.getCacheGain(), fraction.value)
 	}
 	return scheduler.getCacheGain()

@@ -51,8 +51,10 @@ func (job *jobRecord) countUncachedTokens() int {
 
 // serverChoice is a server with its cost for one job. Times are in seconds.
 type serverChoice struct {
-	server           *serverRecord
-	cost, wait       float64
+	server     *serverRecord
+	cost, wait float64
+	// ownDelay is the part of cost that precedes the job's own first token.
+	ownDelay         float64
 	cachedTokenCount int
 }
 
@@ -68,12 +70,16 @@ type costModel struct {
 	tokenTime, turn, preemptionTime, waited float64
 	// spareTime is the latest serverRecord.fullTime of a server that has a slot to spare.
 	spareTime time.Duration
+	now       time.Duration
+	// workingSetCost is the cost of each token in a server's workingSet.
+	workingSetCost float64
 }
 
 func (scheduler *Scheduler) buildCostModel(job *jobRecord) costModel {
 	return costModel{
-		job: job, tokenTime: scheduler.getCacheGain().Seconds(),
-		turn:           scheduler.typicalTurn.computePosterior(scheduler.computeLoadWindow().Seconds()),
+		job: job, now: scheduler.now, tokenTime: scheduler.getCacheGain().Seconds(),
+		workingSetCost: scheduler.computeWorkingSetCost(job),
+		turn:           scheduler.estimateTurn(),
 		preemptionTime: scheduler.computePoolReleaseDelay().Seconds(),
 		waited:         (scheduler.now - job.waitStartTime).Seconds(),
 		spareTime:      max(0, scheduler.now-scheduler.computeLoadWindow()),
@@ -131,11 +137,18 @@ func (model *costModel) computeChoice(server *serverRecord, cachedTokenCount int
 	choice := serverChoice{server: server, cachedTokenCount: cachedTokenCount}
 	choice.wait = model.computeWait(server, cachedTokenCount)
 	choice.cost = choice.wait
+	choice.ownDelay = choice.wait + model.tokenTime*float64(backlog+job.getInputTokenCount()-cachedTokenCount)
 	if choice.wait > model.preemptionTime && cachedTokenCount > 0 {
 		// A copy of the prefix on another server would end the wait of the jobs that share it too.
 		choice.cost *= 1 + model.countSharers(server)
 	}
 	choice.cost += model.tokenTime * float64(backlog+(job.getInputTokenCount()-cachedTokenCount)*(1+otherCount))
+	if model.workingSetCost > 0 {
+		choice.cost += model.workingSetCost * server.cache.workingSet.countTokens(model.now)
+	}
+	if job.risksReclamation(server) {
+		choice.cost += model.turn
+	}
 	return choice
 }
 
@@ -151,7 +164,7 @@ func (scheduler *Scheduler) selectByCost(job *jobRecord) (best, bestFree serverC
 	consider := func(server *serverRecord, cachedTokenCount int) {
 		server.selectionCount = scheduler.selectionCount
 		isDistrusted := server.Preference == PreferenceProbe || server.Preference == PreferenceFailing
-		if isDistrusted || scheduler.isExcluded(job, server) {
+		if isDistrusted || job.isExcluded(server) {
 			return
 		}
 		choice := model.computeChoice(server, cachedTokenCount)
@@ -176,13 +189,24 @@ func (scheduler *Scheduler) selectByCost(job *jobRecord) (best, bestFree serverC
 			}
 		}
 	}
+	if job.deadlineQueue != nil && model.isWaitWasted(best, bestFree) {
+		return bestFree, bestFree
+	}
 	return best, bestFree
+}
+
+// isWaitWasted reports whether awaiting best would delay the job for a prefill that is shorter than a preemption. The
+// other jobs would hardly notice that prefill, and chance alone gives many small prompts such a prefix.
+func (model *costModel) isWaitWasted(best, bestFree serverChoice) bool {
+	savedTime := model.tokenTime * float64(best.cachedTokenCount-bestFree.cachedTokenCount)
+	return bestFree.server != nil && best.wait > 0 && savedTime < model.preemptionTime && best.ownDelay > bestFree.ownDelay
 }
 
 // isPlacedByCost reports whether job has a cached prefix, or a prefill that is long enough to matter
 // more than its home servers do. After a failure, avoiding the next one matters most.
 func (scheduler *Scheduler) isPlacedByCost(job *jobRecord) bool {
 	hasLongPrefill := time.Duration(job.getInputTokenCount())*scheduler.GetMeasuredCacheGain() > reportLatency
-	return scheduler.getCacheGain() > 0 && (job.cachedTokenCount > 0 || hasLongPrefill) &&
-		job.failedServer == "" && job.ChoiceCount == 1
+	return scheduler.getCacheGain() > 0 && (job.cachedTokenCount > 0 || hasLongPrefill ||
+		job.startsConversation() && scheduler.GetMeasuredCacheGain() > 0) &&
+		job.failedServer == "" && job.ChoiceCount == 1 && !scheduler.isSegregated(job)
 }

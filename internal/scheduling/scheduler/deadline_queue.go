@@ -10,8 +10,9 @@ import (
 // slack depends on a job's index. Nearly all insertions are at the end, and nearly all removals at the front.
 type deadlineQueue struct {
 	jobs []*jobRecord
-	// readyJobs holds those that await no particular server, in the same order.
-	readyJobs priorityQueue[jobRecord]
+	// readyJobs holds those that await no particular server, by computeOrderKey.
+	readyJobs         priorityQueue[jobRecord]
+	highPriorityCount int
 }
 
 func (queue *deadlineQueue) Len() int { return len(queue.jobs) }
@@ -39,11 +40,16 @@ func (queue *deadlineQueue) setDeadline(job *jobRecord, deadline time.Duration) 
 	}
 	job.deadline, job.deadlineQueue = deadline, queue
 	queue.jobs = slices.Insert(queue.jobs, queue.countUntil(deadline), job)
-	job.queueJob(&queue.readyJobs, float64(deadline))
+	job.queueJob(&queue.readyJobs, job.computeOrderKey())
+	if job.HighPriority {
+		queue.highPriorityCount++
+	}
 }
 
 func (queue *deadlineQueue) removeJob(job *jobRecord) {
-	job.deadlineQueue = nil
+	if job.deadlineQueue = nil; job.HighPriority {
+		queue.highPriorityCount--
+	}
 	if queue.jobs[0] == job {
 		queue.jobs[0], queue.jobs = nil, queue.jobs[1:]
 		return

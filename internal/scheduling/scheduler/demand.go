@@ -1,35 +1,23 @@
 package scheduler
 
-import (
-	"math"
-	"time"
-
-	"lengthwise/internal/request"
-)
-
 // demand is one job's claim on the slots, or the sum over all jobs. A turn is a use of a slot that an arrival cannot preempt.
 type demand struct {
 	// slotCount counts a slot for each choice of each job. The other counts of pinned jobs are in slots too.
 	slotCount int
-	// turnCount counts the preemptible jobs that are in a turn, or get one before an arrival does.
-	// turnTokenCount sums their protected output tokens.
-	turnCount, turnTokenCount int
-	// prefillCount counts those of them whose prefill has not ended, and prefillTokenCount sums their input tokens.
-	prefillCount, prefillTokenCount int
-	// unprovenCount counts those of them that have no token, and so have not shown that they stay continuable.
-	unprovenCount int
-	// blockingCount counts the jobs that cannot be preempted, or may pin in their turn.
-	// blockedTime sums the parts of max_wait for which they can hold their slots at worst.
-	blockingCount int
-	blockedTime   time.Duration
-	// endingCount is the part of blockingCount that is forecast to reach its token limit within max_wait.
-	endingCount int
+	// heldCount counts the slots that are in a turn or pinned. stuckCount is the part of that for pinned jobs which
+	// are not expected to end within max_wait.
+	heldCount  int
+	stuckCount float64
+	// victimCount counts the running jobs that a job without slack can count on preempting.
+	victimCount int
+	// blockedCount sums countBlockedSlots over the accepted jobs that hold a slot against an arrival, or will.
+	blockedCount float64
 	// pinnedCount counts the jobs that cannot be preempted, and yieldingCount the others that have low priority.
 	pinnedCount, yieldingCount int
 	// surplusCount is the part of pinnedCount for which isSurplus holds. Those jobs block no slot of the capacity.
 	surplusCount int
-	// yieldedCount counts the jobs of stateYielded.
-	yieldedCount int
+	// yieldedCount counts the jobs of stateYielded, and yieldedSlotCount their slots.
+	yieldedCount, yieldedSlotCount int
 	// resumedCount counts the running jobs within the quantum that follows stateDue.
 	resumedCount int
 	// lateQuantumCount counts those of them with attempt.hasLateQuantum.
@@ -46,18 +34,15 @@ type demand struct {
 
 func (total *demand) addScaled(term *demand, factor int) {
 	total.slotCount += factor * term.slotCount
-	total.turnCount += factor * term.turnCount
-	total.turnTokenCount += factor * term.turnTokenCount
-	total.prefillCount += factor * term.prefillCount
-	total.prefillTokenCount += factor * term.prefillTokenCount
-	total.unprovenCount += factor * term.unprovenCount
-	total.blockingCount += factor * term.blockingCount
-	total.blockedTime += time.Duration(factor) * term.blockedTime
-	total.endingCount += factor * term.endingCount
+	total.heldCount += factor * term.heldCount
+	total.stuckCount += float64(factor) * term.stuckCount
+	total.victimCount += factor * term.victimCount
+	total.blockedCount += float64(factor) * term.blockedCount
 	total.pinnedCount += factor * term.pinnedCount
 	total.yieldingCount += factor * term.yieldingCount
 	total.surplusCount += factor * term.surplusCount
 	total.yieldedCount += factor * term.yieldedCount
+	total.yieldedSlotCount += factor * term.yieldedSlotCount
 	total.resumedCount += factor * term.resumedCount
 	total.lateQuantumCount += factor * term.lateQuantumCount
 	total.lateDueCount += factor * term.lateDueCount
@@ -78,46 +63,39 @@ func (scheduler *Scheduler) setDemand(job *jobRecord, current demand) {
 func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 	result := demand{slotCount: job.ChoiceCount, longTokenCount: float64(job.ChoiceCount) * job.forecast.longTokenCount}
 	switch {
+	case job.isFarBack && !job.isAccepted && job.attempt.server == nil:
+		return demand{} // It starts in time only if the jobs ahead turn out to be short.
+	case job.state == stateBacklogged:
+		return demand{}
+	case job.state == stateYielded, job.Yields && job.state == stateExcluded:
+		return demand{slotCount: job.ChoiceCount, yieldingCount: job.ChoiceCount, yieldedCount: 1, yieldedSlotCount: job.ChoiceCount}
 	case !job.isPreemptible() && job.isSurplus():
 		return demand{slotCount: job.ChoiceCount, pinnedCount: job.ChoiceCount, surplusCount: job.ChoiceCount}
 	case !job.isPreemptible():
 		result.pinnedCount = job.ChoiceCount
 		result.pinnedLongCount = float64(job.ChoiceCount) * job.forecast.longProbability
 	case job.LowPriority:
-		result = demand{slotCount: 1, yieldingCount: 1}
-		if job.state == stateYielded {
-			result.yieldedCount = 1
-		}
+		result = demand{slotCount: job.ChoiceCount, yieldingCount: job.ChoiceCount}
 	default:
 		result.longCount = job.forecast.longProbability
 		result.longPromptCount = result.longCount * float64(job.PromptTokenCount)
 		result.longOutputCount, result.longAcceptTime = result.longCount*float64(job.tokenCount), result.longCount*job.acceptTime.Seconds()
 	}
-	hasTurn := job.state <= stateInterrupted || job.state == stateReserved || job.isProtected()
-	remainingCount := job.getTokenLimit() - job.tokenCount
+	server := job.attempt.server
+	if server != nil && (result.pinnedCount > 0 || job.state == stateReserved || job.isProtected()) {
+		result.heldCount = job.ChoiceCount
+	}
+	if result.heldCount > 0 || job.isAccepted && job.state <= stateInterrupted {
+		result.blockedCount = scheduler.countBlockedSlots(job)
+	}
 	switch {
-	case result.pinnedCount > 0, hasTurn && job.MayPin,
-		!request.CanDiscardWithheldTokens(job.attempt.withheldTokenCount, job.hasDiscardedTokens):
-		duration := scaleDuration(scheduler.latency.EstimateTokenInterval(nil).Upper, float64(remainingCount))
-		if !job.attempt.hasProgressed {
-			duration += scheduler.latency.EstimatePrefill(scheduler.countPrefillTokens(job, job.cachedTokenCount)).Mean
-		}
-		horizon := max(1, scheduler.options.MaxWait-scheduler.computeMargin(scheduler.options.MaxWait))
-		result.blockingCount = job.ChoiceCount
-		if safetyFactor*duration < horizon {
-			result.endingCount = job.ChoiceCount
-		}
-		blockedFraction := min(1, safetyFactor*float64(duration)/float64(max(1, horizon-pinnedWaitMargin)))
-		result.blockedTime = scaleDuration(scheduler.options.MaxWait, float64(job.ChoiceCount)*blockedFraction)
-	case hasTurn:
-		result.turnCount = 1
-		result.turnTokenCount = min(remainingCount, max(1, scheduler.options.QuantumTokenCount-job.tokenCount))
-		if !job.attempt.hasProgressed {
-			result.prefillCount, result.prefillTokenCount = 1, scheduler.countPrefillTokens(job, job.cachedTokenCount)
-		}
-		if !job.hasStarted {
-			result.unprovenCount = 1
-		}
+	case server == nil, job.state == stateReserved:
+	case result.pinnedCount > 0:
+		remainingTime := scheduler.computeDecodingTime(job.forecast.shortTokenCount + job.forecast.longTokenCount)
+		endProbability := max(1-job.forecast.longProbability, float64(scheduler.options.MaxWait)/float64(max(1, remainingTime)))
+		result.stuckCount = float64(job.ChoiceCount) * max(0, 1-endProbability)
+	case job.hasStarted && server.slotCount > 0 && (!job.MayPin || !job.isProtected()):
+		result.victimCount = 1
 	}
 	if job.state != statePreempting && job.tokenCount < job.attempt.quantumEnd {
 		result.resumedCount = 1
@@ -129,35 +107,4 @@ func (scheduler *Scheduler) computeDemand(job *jobRecord) demand {
 		result.lateDueCount = 1
 	}
 	return result
-}
-
-// queueEvidence holds what has been observed since the last arrival that found a slot at once. A queue is forecast
-// from that alone, because the jobs that form a queue often differ from the ones before them.
-type queueEvidence struct {
-	startTime           time.Duration
-	isFirstTokenPending bool
-	// isArrivalDeferred tells that the job of the last ShouldDefer call has waited. Such jobs are part of the queue.
-	isArrivalDeferred bool
-	// slotTime, in nanoseconds, was spent in turns, of which endCount have ended. Both decay exponentially.
-	slotTime, endCount float64
-}
-
-func (evidence *queueEvidence) addSlotTime(elapsed time.Duration, turnCount int, window time.Duration) {
-	factor := math.Exp(-float64(elapsed) / float64(window))
-	evidence.slotTime = evidence.slotTime*factor + float64(turnCount)*float64(window)*(1-factor)
-	evidence.endCount *= factor
-}
-
-// estimateTurn returns the mean duration of a turn by Little's law, which accounts for the turns that have not ended yet.
-func (evidence *queueEvidence) estimateTurn() time.Duration {
-	if evidence.endCount == 0 {
-		return scaleDuration(never, 1)
-	}
-	return scaleDuration(1, evidence.slotTime/evidence.endCount)
-}
-
-func (scheduler *Scheduler) recordTurnEnd(job *jobRecord) {
-	scheduler.typicalTurn.addSample((scheduler.now - job.attempt.grantTime).Seconds())
-	scheduler.evidence.endCount++
-	scheduler.pinProbability -= scheduler.pinProbability / sampleWindow
 }

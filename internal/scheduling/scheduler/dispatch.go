@@ -16,7 +16,10 @@ type Grant struct {
 
 // Decisions is the result of one Schedule step. Its slices are valid until the next step.
 type Decisions struct {
-	Grants []Grant
+	// Acceptances and Refusals decide on submitted jobs. A job's acceptance precedes its first Grant, or comes with it.
+	Acceptances []JobID
+	Refusals    []*Refusal
+	Grants      []Grant
 	// Preemptions lists jobs to stop. Each keeps its slot until Requeue or Finish; Pin cancels the preemption.
 	Preemptions []JobID
 	// CriticalStartCount counts the queued jobs without slack, and SlotShortage those for which no slot is being freed.
@@ -37,9 +40,13 @@ type urgency struct {
 func (scheduler *Scheduler) Schedule(now time.Time) Decisions {
 	scheduler.advanceClock(now)
 	decisions := &scheduler.decisions
-	*decisions = Decisions{Grants: decisions.Grants[:0], Preemptions: decisions.Preemptions[:0]}
+	*decisions = Decisions{
+		Acceptances: decisions.Acceptances[:0], Refusals: decisions.Refusals[:0],
+		Grants: decisions.Grants[:0], Preemptions: decisions.Preemptions[:0],
+	}
 	scheduler.expireJobTimers()
-	scheduler.preemptOutgrownJobs()
+	scheduler.advanceBacklog()
+	scheduler.updateSegregation()
 	scheduler.relieveServers()
 	scheduler.selectAwaitedServers()
 	scheduler.offerFreeSlots()
@@ -57,11 +64,12 @@ func (scheduler *Scheduler) Schedule(now time.Time) Decisions {
 	}
 	serverWakeTime := scheduler.relieveServers()
 	scheduler.selectAwaitedServers()
+	reviewTime := scheduler.reviewArrivals()
 	critical := scheduler.computeUrgency()
 	scheduler.preemptVictims(critical, headroom, hysteresis)
 	decisions.CriticalStartCount = critical.startCount
 	decisions.SlotShortage = max(0, critical.startCount-scheduler.vacantCount-scheduler.preemptionTimers.Len())
-	wakeTime := min(serverWakeTime, critical.nextTime, getFirstTime(&scheduler.releases),
+	wakeTime := min(serverWakeTime, reviewTime, critical.nextTime, getFirstTime(&scheduler.releases),
 		getFirstTime(&scheduler.dueTimers), getFirstTime(&scheduler.preemptionTimers),
 		getFirstTime(&scheduler.choiceTimers))
 	if scheduler.now < scheduler.startRetryEndTime {
@@ -149,15 +157,6 @@ func (scheduler *Scheduler) isShareUnused() bool {
 	return scheduler.demand.resumedCount < scheduler.computeLongShare()
 }
 
-// HasStandingQueue reports whether arrivals alone keep the slots busy: the oldest has waited for longer than a preemption takes.
-func (scheduler *Scheduler) HasStandingQueue() bool {
-	if scheduler.starts.Len() == 0 {
-		return false
-	}
-	minTurn := scheduler.computeMinTurn(scheduler.latency.EstimateTypicalPrefill().Mean)
-	return scheduler.now-scheduler.starts.jobs[0].waitStartTime > safetyFactor*minTurn
-}
-
 // selectWaitingJob returns the job that gets the next free slot, or nil to keep the slot free.
 // A job without slack takes any slot, even if it awaits another server.
 func (scheduler *Scheduler) selectWaitingJob(headroom, hysteresis int) (job *jobRecord, isCritical bool) {
@@ -176,9 +175,9 @@ func (scheduler *Scheduler) selectWaitingJob(headroom, hysteresis int) (job *job
 }
 
 func (scheduler *Scheduler) selectReadyJob(headroom, hysteresis int) *jobRecord {
-	starts, continuations := &scheduler.starts.readyJobs, &scheduler.continuations.readyJobs
+	start, continuations := scheduler.selectFirstStart(), &scheduler.continuations.readyJobs
 	resumptions := &scheduler.resumptions.readyJobs
-	hasStart, hasResumption := starts.Len() > 0, resumptions.Len() > 0
+	hasStart, hasResumption := start != nil, resumptions.Len() > 0
 	isShareUnused := hasResumption && scheduler.isShareUnused()
 	// Arrivals can take every slot without forming a standing queue, as those of a fixed number of clients do.
 	isLateJobBlocked := scheduler.demand.lateDueCount > 0 && scheduler.runningJobs[tierRanked].Len() == 0
@@ -186,13 +185,15 @@ func (scheduler *Scheduler) selectReadyJob(headroom, hysteresis int) *jobRecord 
 	case continuations.Len() > 0:
 		return continuations.getFirst()
 	case hasStart && (!isShareUnused || !scheduler.HasStandingQueue() && !isLateJobBlocked):
-		return starts.getFirst()
+		return start
 	case hasStart, hasResumption && scheduler.freeCount > headroom, isShareUnused && scheduler.runningJobs[tierRanked].Len() == 0:
 		return resumptions.getFirst()
 	case scheduler.freeCount <= headroom+hysteresis, scheduler.now < scheduler.resumeStartTime:
 		return nil
 	case scheduler.pausedJobs.Len() > 0:
 		return scheduler.pausedJobs.getFirst()
+	case scheduler.arrivals.isSuspended:
+		return nil
 	default:
 		return scheduler.yieldedJobs.getFirst()
 	}
@@ -202,6 +203,9 @@ func (scheduler *Scheduler) selectReadyJob(headroom, hysteresis int) *jobRecord 
 func (scheduler *Scheduler) preemptVictims(critical urgency, headroom, hysteresis int) {
 	criticalCount := critical.startCount + critical.continuationCount + critical.resumptionCount
 	readyCount := scheduler.starts.readyJobs.Len() + scheduler.continuations.readyJobs.Len()
+	if arrivalCount := scheduler.arrivals.countReadyJobs(); arrivalCount > 0 && scheduler.canArrivalsPreempt() {
+		readyCount += arrivalCount
+	}
 	claimedCount := scheduler.preemptForWaitingJobs()
 	urgentCount := max(criticalCount, claimedCount+readyCount+critical.resumptionCount)
 	dueCount := max(criticalCount, claimedCount+readyCount+scheduler.resumptions.readyJobs.Len()) + headroom
@@ -215,7 +219,7 @@ func (scheduler *Scheduler) preemptVictims(critical urgency, headroom, hysteresi
 				claimCount = dueCount
 			case tier == tierResumed && scheduler.demand.resumedCount > scheduler.computeLongShare():
 				claimCount = urgentCount + headroom
-			case tier == tierResumed && !scheduler.HasStandingQueue(), tier == tierWithholding:
+			case tier == tierResumed && !scheduler.HasStandingQueue():
 				claimCount = urgentCount
 			case tier <= tierProtected:
 				claimCount = criticalCount

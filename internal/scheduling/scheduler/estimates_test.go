@@ -25,7 +25,7 @@ func TestPromptThatNoCacheHoldsDoesNotBlockSlots(t *testing.T) {
 	scheduler.SetServer("s0", 16)
 	scheduler.SetPlacement("s0", Placement{TokenBudget: 100_000})
 	for index, tokenCount := range []int{100, 4_000_000} {
-		scheduler.Admit(Job{ID: JobID(index), Continuable: true, PromptTokenCount: tokenCount}, testEpoch)
+		scheduler.Submit(Job{ID: JobID(index), Continuable: true, PromptTokenCount: tokenCount}, 0, testEpoch)
 		scheduler.Schedule(testEpoch)
 		scheduler.Finish(JobID(index), request.StopReason_FINISHED, testEpoch)
 	}

@@ -27,7 +27,7 @@ func (scheduler *Scheduler) findHomeServer(source string) *serverRecord {
 
 // indexHome updates the position of server among the available servers of its home. A failing one looks idle.
 func (scheduler *Scheduler) indexHome(server *serverRecord) {
-	if server.Home == "" || server.freeCount == 0 || server.Preference == PreferenceFailing {
+	if server.Home == "" || server.freeCount == 0 || server.Preference == PreferenceFailing || server.isSegregated {
 		server.homeNode.remove()
 		return
 	}

@@ -29,16 +29,17 @@ type Job struct {
 	Source string
 	// Continuable is false for a job that must never be preempted.
 	Continuable bool
-	// NeedsLongestContext is set once the job has exceeded the context of a server.
-	NeedsLongestContext bool
-	// SurvivesOverflow tells that the job moves to another server if it exceeds a context, instead of ending there.
-	SurvivesOverflow bool
-	// MaxWait is the bound by which another scheduler admitted the job, or 0.
+	// MaxWait lowers Options.MaxWait for the job, unless it is 0. Such a job is accepted only with a slot.
 	MaxWait time.Duration
+	Client  Client
 	// MayPin announces that the job may become non-continuable while it runs.
 	MayPin bool
-	// LowPriority admits the job only to a spare slot. After its first token it yields to every other job, for any duration.
+	// LowPriority makes a continuable job yield to every other from its first token on, for any duration.
 	LowPriority bool
+	// Yields extends LowPriority to any job and any moment, and removes its start deadline. Pin ends it.
+	Yields bool
+	// HighPriority makes the job precede those that are not accepted yet, and be refused and paused last.
+	HighPriority bool
 }
 
 // History is the past of a job that another scheduler admitted.
@@ -53,6 +54,8 @@ type History struct {
 	Interrupted bool
 	// RunningOn is the server on which the job holds a slot, or "" if the job waits.
 	RunningOn string
+	// GrantTokenCount is the TokenCount at which the attempt on RunningOn began. Until it has added a token, Waited goes on.
+	GrantTokenCount int
 	// PreviousServer is the server of the last attempt, if any.
 	PreviousServer string
 	// FailedServer is the server of the last attempt if that failed. The job avoids it.
@@ -62,7 +65,7 @@ type History struct {
 type jobState uint8
 
 const (
-	// stateQueued has no token yet. Its deadline is max_wait.
+	// stateQueued has no token yet. Its deadline is max_wait, at which it is refused unless it has been accepted.
 	stateQueued jobState = iota
 	// stateInterrupted was stopped by a failure or within its first quantum, and precedes every arrival.
 	stateInterrupted
@@ -72,6 +75,8 @@ const (
 	stateDue
 	// stateYielded has low priority and waits, without a deadline, for a slot that no other job needs.
 	stateYielded
+	// stateBacklogged has Job.Yields and no token, and becomes stateYielded when few jobs are.
+	stateBacklogged
 	// stateExcluded cannot use the free slots. It returns to stateBeforeExclusion, with the same deadline.
 	stateExcluded
 	// stateReserved holds a slot on a server that has no room for it yet. Its Grant follows when the server has.
@@ -90,11 +95,9 @@ const (
 	tierRanked
 	// tierResumed is within the quantum that follows stateDue.
 	tierResumed
-	// tierWithholding would lose tokens.
-	tierWithholding
 	// tierLate is within a quantum that max_slowdown requires. It yields only to a job without slack.
 	tierLate
-	// tierProtected is within its first quantum, or would lose tokens for the second time.
+	// tierProtected is within its first quantum.
 	tierProtected
 	// tierRefilling has started earlier, and its current attempt has no token yet.
 	tierRefilling
@@ -112,6 +115,8 @@ type attempt struct {
 	// progressTime is the time of the grant or of the last progress report.
 	progressTime time.Duration
 	heldSample   tokenSample
+	// prefillTime is the value of the server's prefillClock at progressTime.
+	prefillTime time.Duration
 	// quantumEnd is the token count at which tierResumed or tierLate ends.
 	quantumEnd int
 	// hasLateQuantum selects tierLate.
@@ -119,9 +124,8 @@ type attempt struct {
 	grantTime      time.Duration
 	// startTokenCount is the job's token count at the grant.
 	startTokenCount int
-	// While withheldTokenCount is positive, the client has had deliveredTokenCount tokens since withholdTime.
-	withheldTokenCount, deliveredTokenCount int
-	withholdTime                            time.Duration
+	// withheldTokenCount is set by SetWithheldTokens.
+	withheldTokenCount int
 	// prefillTokenCount is the result of countPrefillTokens at the grant.
 	prefillTokenCount int
 	// matchedFraction and matchAge describe the longest prefix of the input that the server has had, however long ago.
@@ -153,15 +157,20 @@ type jobRecord struct {
 	// rankedTokenCount is the token count that forecast is conditioned on.
 	rankedTokenCount int
 	// wasPolicyPreemptive stays set after a change of policy, because admission has counted on preempting the job.
-	wasPolicyPreemptive            bool
-	hasStarted, hasDiscardedTokens bool
-	// acceptsShortContext is set by dropContextMargin.
-	acceptsShortContext bool
+	wasPolicyPreemptive bool
+	// isAccepted is set once the job can no longer be refused, and wasGranted once it has had a slot.
+	isAccepted, wasGranted, hasStarted bool
+	// isInLastingOverload tells that the job arrived during one, and isFarBack that a job for each slot preceded it.
+	isInLastingOverload, isFarBack bool
 	// isLate applies to stateDue. It tells that max_slowdown requires the resumption earlier than max_pause does.
 	isLate bool
 	// maxWait is the lowest Options.MaxWait since the job's admission.
 	maxWait                   time.Duration
 	acceptTime, waitStartTime time.Duration
+	// acceptanceDelay is the time that the job waited before its acceptance. It is 0 from the first grant on.
+	acceptanceDelay time.Duration
+	// waitReduction is the amount by which Job.MaxWait has lowered maxWait. It is 0 from the acceptance on.
+	waitReduction time.Duration
 	// failedServer is the server of the last attempt that failed or was refused.
 	failedServer string
 	// refusalCount counts the attempts that servers have refused since the last token.
@@ -193,6 +202,9 @@ func (scheduler *Scheduler) newJobRecord(job *Job) *jobRecord {
 		maxWait:    min(cmp.Or(job.MaxWait, never), scheduler.options.MaxWait),
 		acceptTime: scheduler.now, waitStartTime: scheduler.now,
 	}
+	record.LowPriority = job.LowPriority || job.Yields
+	record.HighPriority = job.HighPriority && !job.Yields
+	record.Client = min(job.Client, ClientAwaitsID)
 	record.ChoiceCount = max(1, job.ChoiceCount)
 	record.Continuable = job.Continuable && record.ChoiceCount == 1
 	record.rankNode.item, record.timerNode.item, record.choiceNode.item = record, record, record
@@ -211,6 +223,19 @@ func (scheduler *Scheduler) updateForecast(job *jobRecord) {
 	job.forecast = hazards.computeForecast(job.tokenCount, scheduler.options.QuantumTokenCount, job.getTokenLimit())
 }
 
+// getOrderTime orders the jobs with a deadline, so that neither an early acceptance nor Job.MaxWait changes a position.
+func (job *jobRecord) getOrderTime() time.Duration {
+	return job.deadline - job.acceptanceDelay + job.waitReduction
+}
+
+// computeOrderKey returns the job's key in deadlineQueue.readyJobs.
+func (job *jobRecord) computeOrderKey() float64 {
+	if job.HighPriority && !job.isAccepted {
+		return float64(job.getOrderTime() - 2*MaxAcceptanceWait)
+	}
+	return float64(job.getOrderTime())
+}
+
 func (job *jobRecord) getInputTokenCount() int { return job.PromptTokenCount + job.tokenCount }
 
 func (job *jobRecord) countTokensPerChoice(tokenCount int) int {
@@ -226,8 +251,9 @@ func (job *jobRecord) getTokenLimit() int {
 }
 
 func (job *jobRecord) isPreemptible() bool {
-	server := job.attempt.server
-	return job.Continuable && job.wasPolicyPreemptive && !job.attempt.isUnresponsive && (server == nil || !server.pinsJobs)
+	attempt := &job.attempt
+	return (job.Yields || job.keepsOutput()) && job.wasPolicyPreemptive && !attempt.isUnresponsive &&
+		(attempt.server == nil || !attempt.server.pinsJobs)
 }
 
 func (job *jobRecord) isLateAndDue() bool { return job.state == stateDue && job.isLate }
@@ -237,14 +263,11 @@ func (job *jobRecord) isProtected() bool {
 	return job.state == stateRunning && job.attempt.tier >= tierProtected && job.attempt.tier < tierPinned
 }
 
-func (scheduler *Scheduler) countProtectedJobs() int {
-	running := &scheduler.runningJobs
-	return running[tierProtected].Len() + running[tierRefilling].Len() + running[tierStarting].Len()
-}
-
 // selectWaitingState returns the state of a job without a slot. isInterrupted tells that it did not stop by a preemption.
 func (scheduler *Scheduler) selectWaitingState(job *jobRecord, isInterrupted bool) jobState {
 	switch {
+	case job.Yields:
+		return stateYielded
 	case !job.hasStarted:
 		return stateQueued
 	case job.LowPriority && job.isPreemptible():
@@ -262,18 +285,16 @@ func (scheduler *Scheduler) classifyRunningJob(job *jobRecord) (tier, float64) {
 	switch {
 	case !job.isPreemptible():
 		return tierPinned, 0
+	case job.Yields, job.LowPriority && job.hasStarted:
+		return tierLowPriority, job.computeYieldKey()
 	case !job.hasStarted:
 		return tierStarting, 0
-	case job.LowPriority:
-		return tierLowPriority, -job.forecast.rank
 	case !attempt.hasProgressed:
 		return tierRefilling, -float64(attempt.progressTime)
-	case job.tokenCount < scheduler.options.QuantumTokenCount, attempt.withheldTokenCount > 0 && job.hasDiscardedTokens:
+	case job.tokenCount < scheduler.options.QuantumTokenCount:
 		return tierProtected, -tokenCount
 	case attempt.hasLateQuantum && job.tokenCount < attempt.quantumEnd:
 		return tierLate, float64(attempt.quantumEnd) - tokenCount
-	case attempt.withheldTokenCount > 0:
-		return tierWithholding, float64(attempt.withheldTokenCount)
 	case job.tokenCount < attempt.quantumEnd:
 		return tierResumed, float64(attempt.quantumEnd) - tokenCount
 	default:
@@ -293,7 +314,7 @@ func (scheduler *Scheduler) dequeueJob(job *jobRecord) {
 func (scheduler *Scheduler) setState(job *jobRecord, state jobState) {
 	scheduler.dequeueJob(job)
 	job.state = state
-	if state < stateExcluded && scheduler.getCacheGain() > 0 {
+	if state < stateBacklogged && scheduler.getCacheGain() > 0 {
 		job.cachedTokenCount = scheduler.findLongestMatch(job)
 		scheduler.choiceTimers.setKey(&job.choiceNode, float64(scheduler.now))
 	}
@@ -308,7 +329,11 @@ func (scheduler *Scheduler) updateJob(job *jobRecord) {
 	scheduler.updateForecast(job)
 	switch job.state {
 	case stateQueued:
-		scheduler.starts.setDeadline(job, job.waitStartTime+job.maxWait)
+		queue := &scheduler.arrivals.deadlineQueue
+		if job.isAccepted {
+			queue = &scheduler.starts
+		}
+		queue.setDeadline(job, job.waitStartTime+job.maxWait)
 	case stateInterrupted:
 		scheduler.continuations.setDeadline(job, scheduler.computeResumptionDeadline(job))
 	case stateDue:
@@ -317,7 +342,9 @@ func (scheduler *Scheduler) updateJob(job *jobRecord) {
 		job.queueJob(&scheduler.pausedJobs, scheduler.computeRank(job))
 		scheduler.dueTimers.setKey(&job.timerNode, float64(min(scheduler.computeDueTime(job), scheduler.computeNextAgingTime())))
 	case stateYielded:
-		job.queueJob(&scheduler.yieldedJobs, job.forecast.rank)
+		job.queueJob(&scheduler.yieldedJobs, job.acceptTime.Seconds())
+	case stateBacklogged:
+		scheduler.backlog.setKey(&job.rankNode, job.acceptTime.Seconds())
 	case stateExcluded:
 		scheduler.excludedJobs.setKey(&job.rankNode, 0)
 		scheduler.dueTimers.setKey(&job.timerNode, float64(scheduler.now+reportLatency))
@@ -327,9 +354,6 @@ func (scheduler *Scheduler) updateJob(job *jobRecord) {
 		scheduler.setFootprint(job, tier, scheduler.computeFootprint(job, job.attempt.server))
 		if job.state == stateRunning {
 			scheduler.runningJobs[tier].setKey(&job.rankNode, key)
-			if tier < tierRefilling && scheduler.isContextTooShort(job, job.attempt.server) {
-				scheduler.outgrownJobs = append(scheduler.outgrownJobs, job)
-			}
 		}
 	}
 	scheduler.setDemand(job, scheduler.computeDemand(job))

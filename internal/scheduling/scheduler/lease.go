@@ -10,9 +10,8 @@ import (
 // No slot is spare while a server awaits a probe, which only a submitted job can run.
 func (scheduler *Scheduler) TakeSpareServer(source string) (name string, maxTokenCount int) {
 	server := cmp.Or(scheduler.findHomeServer(source), scheduler.availableServers.getFirst())
-	if server == nil || server.freeCount <= server.UnprovenSlotCount ||
-		scheduler.hasShortContext(server) || scheduler.AwaitsProbe() ||
-		scheduler.freeCount <= scheduler.starts.Len()+scheduler.continuations.Len() {
+	if server == nil || server.freeCount <= server.UnprovenSlotCount || scheduler.AwaitsProbe() ||
+		scheduler.freeCount <= scheduler.arrivals.Len()+scheduler.starts.Len()+scheduler.continuations.Len() {
 		return "", 0
 	}
 	if server.TokenBudget > 0 {
@@ -21,15 +20,17 @@ func (scheduler *Scheduler) TakeSpareServer(source string) (name string, maxToke
 	return server.name, maxTokenCount
 }
 
-// AdmitOn adds an arrival that has just started in a withheld slot of a server. It reports whether Admit would have accepted it.
+// AdmitOn adds an arrival that has just started in a withheld slot of a server. It reports whether it would have got a slot without the lease.
 func (scheduler *Scheduler) AdmitOn(job Job, serverName string, now time.Time) bool {
 	scheduler.advanceClock(now)
 	record := scheduler.newJobRecord(&job)
 	record.cachedTokenCount = scheduler.findLongestMatch(record)
-	isAdmissible := scheduler.findRefusalReason(record) == ""
+	isAdmissible := scheduler.findRefusalReason(record) == "" && scheduler.hasOpenSlot()
 	scheduler.recordArrival(record)
 	scheduler.admissionCount++
-	scheduler.jobs[job.ID] = record
+	scheduler.detectOverload(record)
+	scheduler.overload.recordStart()
+	scheduler.jobs[job.ID], record.isAccepted, record.wasGranted = record, true, true
 	scheduler.occupySlot(record, scheduler.ensureServer(serverName), stateRunning)
 	return isAdmissible
 }

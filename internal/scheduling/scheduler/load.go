@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lengthwise/internal/scheduling/predictor"
+	"lengthwise/internal/scheduling/prefix"
 )
 
 // offeredLoad holds exponentially weighted rates of arrivals, refused ones included.
@@ -70,6 +71,9 @@ func (scheduler *Scheduler) recordArrival(job *jobRecord) {
 		cachedFraction = float64(job.cachedTokenCount) / float64(job.PromptTokenCount)
 	}
 	scheduler.typicalCachedFraction.addSample(cachedFraction)
+	if job.PromptTokenCount < prefix.LongPromptTokenCount {
+		scheduler.shortCachedFraction.addSample(cachedFraction)
+	}
 	if job.LowPriority {
 		return
 	}

@@ -1,6 +1,9 @@
 package scheduler
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // growthFraction is the part of a long job's decoding time for which an overload is assumed to last.
 const growthFraction = 1.0 / 3
@@ -13,10 +16,14 @@ func (scheduler *Scheduler) computeReserve(meanCount, pinnedFraction float64) fl
 
 // canPinSlots reports whether one more pinned job of slotCount slots, of any predicted
 // length, leaves the continuable short jobs their slots, and finds its own on one server.
-func (scheduler *Scheduler) canPinSlots(slotCount int) bool {
+func (scheduler *Scheduler) canPinSlots(slotCount int, isHighPriority bool) bool {
 	reservedCount := int(scheduler.computeReserve(scheduler.load.continuableSlotCount, 1))
+	if isHighPriority {
+		reservedCount = int(scheduler.computeReserve(scheduler.load.continuableSlotCount, 0))
+	}
 	pinnedCount := scheduler.demand.pinnedCount - scheduler.demand.surplusCount
-	return (reservedCount == 0 || pinnedCount+slotCount+reservedCount <= scheduler.capacity) &&
+	isIdle := scheduler.demand.slotCount == scheduler.demand.yieldingCount // Otherwise some jobs could never run.
+	return (reservedCount == 0 || isIdle || pinnedCount+slotCount+reservedCount <= scheduler.capacity) &&
 		(slotCount == 1 || scheduler.countSlotGroups(slotCount) > 0)
 }
 
@@ -26,7 +33,7 @@ func (scheduler *Scheduler) countSlotGroups(slotCount int) (groupCount int) {
 	for _, server := range scheduler.serverList {
 		groupCount += max(0, server.slotCount-server.tierOccupancies[tierPinned].slotCount) / slotCount
 	}
-	for _, job := range scheduler.starts.jobs {
+	for _, job := range slices.Concat(scheduler.starts.jobs, scheduler.arrivals.jobs) {
 		if !job.isPreemptible() {
 			groupCount -= (job.ChoiceCount + slotCount - 1) / slotCount
 		}
@@ -37,14 +44,15 @@ func (scheduler *Scheduler) countSlotGroups(slotCount int) (groupCount int) {
 // canMeetMaxSlowdown is the demand-bound test over the lifetime of a long job. Short jobs need their mean demand, and the
 // long ones share the other slots. Above that bound the admitted work falls continuously, so the longest predictions go first.
 func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
-	waitingCount := scheduler.demand.slotCount - scheduler.occupiedCount - scheduler.demand.yieldedCount
+	waitingCount := scheduler.demand.slotCount - scheduler.occupiedCount - scheduler.demand.yieldedSlotCount
 	// A job that takes a free slot and yields it later delays no other.
 	yieldingCount := int(math.Round((1 - scheduler.pinProbability) * float64(scheduler.freeCount)))
 	if !job.wasPolicyPreemptive || job.isPreemptible() && yieldingCount > waitingCount {
 		return true
 	}
 	// The backlog of a brief overload drains after it, so only a job that is probably long adds to a lasting one.
-	if job.forecast.longProbability < 0.5 && scheduler.HasStandingQueue() && scheduler.isOverloadBrief(0) {
+	if job.forecast.longProbability < 0.5 && (scheduler.HasStandingQueue() || !scheduler.hasOpenSlot()) &&
+		scheduler.isOverloadBrief(0) {
 		return true
 	}
 	neededCount := scheduler.computeLongDemand()
@@ -59,6 +67,9 @@ func (scheduler *Scheduler) canMeetMaxSlowdown(job *jobRecord) bool {
 	// The admitted work falls by a factor of e over the random range of a Poisson count.
 	excess := (neededCount - slotCount) / (deviationCount * math.Sqrt(max(1, slotCount)))
 	if scheduler.retries.isDueRetry(job, scheduler.now) {
+		excess--
+	}
+	if job.HighPriority {
 		excess--
 	}
 	return job.forecast.longTokenCount <= scheduler.computeMeanLongTokenCount()*math.Exp(-excess)

@@ -33,14 +33,8 @@ type Placement struct {
 	// UnprovenSlotCount is the number of offered slots that a deposed leader's connections may still hold.
 	// An attempt in one may wait in the engine's queue, so a job with a deadline would rather preempt another.
 	UnprovenSlotCount int
-	// ContextLength is the server's limit on the input and output tokens of one reply, or 0 if it is unknown.
-	ContextLength int
-	// IsContextLengthPending is set while the server may be about to report its ContextLength.
-	IsContextLengthPending bool
-	// IsListingPending is IsContextLengthPending for a server that is not down.
-	IsListingPending bool
-	// CannotContinue excludes the jobs that have tokens.
-	CannotContinue bool
+	// IsPreemptible marks a server that may be reclaimed. A job that is not continuable prefers any other.
+	IsPreemptible bool
 }
 
 // SetPlacement sets the restrictions of a server that SetServer has added.
@@ -49,11 +43,7 @@ func (scheduler *Scheduler) SetPlacement(name string, placement Placement) {
 	if server == nil || server.Placement == placement {
 		return
 	}
-	hasNewContextLength := server.ContextLength != placement.ContextLength ||
-		server.IsContextLengthPending != placement.IsContextLengthPending || server.IsListingPending != placement.IsListingPending
-	if server.Placement = placement; hasNewContextLength {
-		scheduler.refreshMaxContextLength()
-	}
+	server.Placement = placement
 	for _, job := range server.jobs {
 		scheduler.setFootprint(job, job.attempt.tier, scheduler.computeFootprint(job, server))
 	}
@@ -89,7 +79,7 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 	isDistrusted := server.name == job.failedServer || job.backoff > 0 && scheduler.now < job.retryTime ||
 		hasFailed && (server.Preference == PreferenceProbe || server.Preference == PreferenceFailing)
 	switch {
-	case scheduler.isExcluded(job, server):
+	case job.isExcluded(server):
 		return fitnessExcluded
 	case hasRoom && isDistrusted:
 		return fitnessDistrusted
@@ -100,8 +90,7 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 		return fitnessUnproven
 	case hasRoom && isRisky && job.refusalCount > 1 && scheduler.now >= server.lateReleaseDeadline:
 		return fitnessUnproven // Any number of servers may refuse every attempt.
-	case hasRoom && (isRisky || job.acceptsShortContext && scheduler.exceedsContextMargin(job, server)),
-		hasRoom && scheduler.maxContextLength > 0 && job.risksUnknownContext(server):
+	case hasRoom && (isRisky || job.risksReclamation(server)):
 		return fitnessRisky
 	case hasRoom:
 		return fitnessFree
@@ -117,16 +106,20 @@ func (scheduler *Scheduler) computeFitness(job *jobRecord, server *serverRecord)
 }
 
 // isExcluded reports whether server could not run job even if it were empty.
-func (scheduler *Scheduler) isExcluded(job *jobRecord, server *serverRecord) bool {
-	return server.slotCount < job.ChoiceCount || server.CannotContinue && job.tokenCount > 0 ||
-		scheduler.isContextTooShort(job, server) || job.NeedsLongestContext && scheduler.mayHaveShortContext(job, server)
+func (job *jobRecord) isExcluded(server *serverRecord) bool {
+	return server.slotCount < job.ChoiceCount
+}
+
+// risksReclamation reports whether server may be reclaimed, and job would then lose its output.
+func (job *jobRecord) risksReclamation(server *serverRecord) bool {
+	return server.IsPreemptible && !job.Continuable
 }
 
 // HasAlternativeServer reports whether a job that holds a slot could also run on another server.
 func (scheduler *Scheduler) HasAlternativeServer(id JobID) bool {
 	job := scheduler.jobs[id]
 	return slices.ContainsFunc(scheduler.serverList, func(server *serverRecord) bool {
-		return server != job.attempt.server && !scheduler.isExcluded(job, server)
+		return server != job.attempt.server && !job.isExcluded(server)
 	})
 }
 
@@ -190,6 +183,14 @@ func (scheduler *Scheduler) findFreeHolder(job *jobRecord) (best *serverRecord) 
 
 // placeJob gives a waiting job a slot, or takes it out of the way of the others. It returns false if it did neither.
 func (scheduler *Scheduler) placeJob(job *jobRecord, isCritical bool) bool {
+	if scheduler.isSegregated(job) && !scheduler.isExcludedEverywhere(job) {
+		server := scheduler.selectSegregatedServer(job)
+		if server != nil {
+			scheduler.occupySlot(job, server, stateRunning)
+			scheduler.grantSlot(job)
+		}
+		return server != nil
+	}
 	server, awaited := scheduler.selectCheapestServer(job, isCritical)
 	if awaited.server != nil {
 		scheduler.awaitServer(job, awaited)
@@ -201,14 +202,11 @@ func (scheduler *Scheduler) placeJob(job *jobRecord, isCritical bool) bool {
 	} else {
 		server, fitness = scheduler.selectServer(job)
 	}
-	if fitness >= fitnessAfterTurn && scheduler.dropContextMargin(job) {
-		server, fitness = scheduler.selectServer(job)
-	}
 	switch {
 	case fitness <= fitnessRisky, fitness == fitnessUnproven,
 		fitness == fitnessDistrusted && job.backoffEndTime <= scheduler.now:
 		scheduler.occupySlot(job, server, stateRunning)
-		scheduler.decisions.Grants = append(scheduler.decisions.Grants, Grant{Job: job.ID, Server: server.name})
+		scheduler.grantSlot(job)
 	case fitness == fitnessExcluded, job.deadlineQueue == nil && scheduler.isRestricted(job):
 		scheduler.excludeJob(job)
 	case job.deadlineQueue == nil:

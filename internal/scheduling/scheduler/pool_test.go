@@ -39,7 +39,7 @@ type testJob struct {
 	isAccepted, isRefused, isPreempted                      bool
 	arrivalTime, waitStartTime, endTime                     time.Time
 	nextTokenTime, reportTime                               time.Time
-	wait, longestPause, decisionDelay                       time.Duration
+	wait, longestPause, decisionDelay, refusalDelay         time.Duration
 	preemptionCount                                         int
 }
 
@@ -68,6 +68,9 @@ func (pool *testPool) adoptJob(job testJob, history History) {
 	pool.scheduler.Adopt(job.Job, history, pool.now)
 	if history.RunningOn != "" {
 		job.nextTokenTime, pool.running = pool.now.Add(pool.tokenInterval), append(pool.running, &job)
+		if history.GrantTokenCount > 0 && history.GrantTokenCount == history.TokenCount {
+			job.nextTokenTime = pool.now.Add(pool.prefill)
+		}
 	}
 }
 
@@ -121,7 +124,7 @@ func (pool *testPool) pinJob(job *testJob) {
 func (pool *testPool) endAttempt(job *testJob, reason request.StopReason) {
 	pool.running = slices.DeleteFunc(pool.running, func(other *testJob) bool { return other == job })
 	job.tokenCount -= job.withheldTokenCount
-	job.isPreempted, job.hasOpenCall, job.withheldTokenCount = false, false, 0
+	job.isPreempted, job.hasOpenCall, job.withheldTokenCount = false, job.Yields && !job.Continuable, 0
 	if job.tokenCount > job.startTokenCount {
 		job.waitStartTime = pool.now
 	}
@@ -136,20 +139,27 @@ func (pool *testPool) finishJob(job *testJob, reason request.StopReason) {
 }
 
 func (pool *testPool) runStep() {
-	var blocker *testJob
 	pool.arrivals = slices.DeleteFunc(pool.arrivals, func(job *testJob) bool {
-		if job.arrivalTime.After(pool.now) || blocker != nil && (blocker.Continuable || !job.Continuable) {
+		waited := pool.now.Sub(job.arrivalTime)
+		if waited < 0 || waited < maxSilence && pool.scheduler.ShouldAwaitPinnedSlots(job.Job, pool.now) {
 			return false
 		}
-		if pool.scheduler.ShouldDefer(job.Job, job.arrivalTime, pool.now) {
-			blocker = job
-			return false
+		job.waitStartTime = job.arrivalTime
+		if refusal := pool.scheduler.Submit(job.Job, waited, pool.now); refusal != nil {
+			pool.recordRefusal(refusal)
 		}
-		pool.decideAdmission(job)
 		return true
 	})
 	decisions := pool.scheduler.Schedule(pool.now)
 	pool.wakeTime = decisions.WakeTime
+	for _, id := range decisions.Acceptances {
+		job := pool.jobs[id]
+		job.isAccepted, job.decisionDelay = true, pool.now.Sub(job.arrivalTime)
+		pool.logEvent("accept", id, "")
+	}
+	for _, refusal := range decisions.Refusals {
+		pool.recordRefusal(refusal)
+	}
 	for _, grant := range decisions.Grants {
 		pool.startAttempt(pool.jobs[grant.Job], grant.Server)
 	}
@@ -159,13 +169,9 @@ func (pool *testPool) runStep() {
 	}
 }
 
-func (pool *testPool) decideAdmission(job *testJob) {
-	job.waitStartTime, job.decisionDelay = pool.now, pool.now.Sub(job.arrivalTime)
-	refusal := pool.scheduler.Admit(job.Job, pool.now)
-	if job.isAccepted, job.isRefused = refusal == nil, refusal != nil; job.isAccepted {
-		pool.logEvent("admit", job.ID, "")
-		return
-	}
+func (pool *testPool) recordRefusal(refusal *Refusal) {
+	job := pool.jobs[refusal.Job]
+	job.isRefused, job.refusalDelay = true, pool.now.Sub(job.arrivalTime)
 	pool.logEvent("refuse", job.ID, ": "+refusal.Reason)
 	pool.logEvent("retry-after", job.ID, fmt.Sprint(": ", refusal.RetryAfter.Round(time.Second)))
 }
@@ -217,7 +223,7 @@ func (pool *testPool) logText(format string, values ...any) {
 // logSummary logs the outcomes of the given jobs so far, and the maximum of each of their delays.
 func (pool *testPool) logSummary(label string, ids []JobID) {
 	var acceptedCount, refusedCount, preemptionCount int
-	var decisionDelay, wait, pause time.Duration
+	var decisionDelay, refusalDelay, wait, pause time.Duration
 	for _, id := range ids {
 		job := pool.jobs[id]
 		if job.isAccepted {
@@ -225,11 +231,12 @@ func (pool *testPool) logSummary(label string, ids []JobID) {
 		} else if job.isRefused {
 			refusedCount++
 		}
-		preemptionCount += job.preemptionCount
+		preemptionCount, refusalDelay = preemptionCount+job.preemptionCount, max(refusalDelay, job.refusalDelay)
 		decisionDelay, wait, pause = max(decisionDelay, job.decisionDelay), max(wait, job.wait), max(pause, job.longestPause)
 	}
-	pool.logText("jobs %s: %d accepted, %d refused, %d preemptions; decision %.1fs, wait %.1fs, pause %.1fs",
-		label, acceptedCount, refusedCount, preemptionCount, decisionDelay.Seconds(), wait.Seconds(), pause.Seconds())
+	pool.logText("jobs %s: %d accepted, %d refused, %d preemptions; refusal %.1fs, acceptance %.1fs, wait %.1fs, pause %.1fs",
+		label, acceptedCount, refusedCount, preemptionCount,
+		refusalDelay.Seconds(), decisionDelay.Seconds(), wait.Seconds(), pause.Seconds())
 }
 
 func (pool *testPool) formatLog() string {

@@ -22,6 +22,7 @@ type prefixCache struct {
 	useTimes recentTable[int]
 	// resetClock is the clock at which the server last lost its cache.
 	resetClock int
+	workingSet workingSet
 }
 
 // findMatch returns the size and the age of the longest prefix of job's input that was used within maxAge.
@@ -93,6 +94,8 @@ func (scheduler *Scheduler) startPrefill(job *jobRecord) {
 	}
 	attempt.isBehindPrefill = float64(backlog) > minGainFraction*float64(inputTokenCount)
 	scheduler.storePrefix(server, job.PrefixHashes, inputTokenCount-job.cachedTokenCount)
+	server.cache.workingSet.addAttempt(job, scheduler.now)
+	scheduler.workingSet.addAttempt(job, scheduler.now)
 }
 
 // iterateHolders yields the servers that may have a part of job's input, possibly one of them twice.

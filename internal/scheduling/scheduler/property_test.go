@@ -15,7 +15,8 @@ func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand,
 		ID: id, Distribution: buildDistribution(1<<random.IntN(14), 0), PromptTokenCount: random.IntN(3) * random.IntN(3000),
 		MaxTokenCount: random.IntN(2) * random.IntN(3000), AffinityKey: random.Uint64N(3),
 		Continuable: random.IntN(4) > 0, MayPin: random.IntN(8) == 0, LowPriority: random.IntN(8) == 0,
-		ChoiceCount: 1 + random.IntN(4)*(random.IntN(8)/7),
+		ChoiceCount: 1 + random.IntN(4)*(random.IntN(8)/7), Client: Client(random.IntN(3)), Yields: random.IntN(8) == 0,
+		HighPriority: random.IntN(8) == 0, MaxWait: time.Duration(random.IntN(8)/7) * time.Second / 2,
 	}
 	job.PrefixHashes = hashPrompt(job.AffinityKey, job.PromptTokenCount)
 	reason := request.StopReason(random.IntN(6))
@@ -26,7 +27,7 @@ func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand,
 		scheduler.SetPlacement(server, Placement{
 			Preference: Preference(random.IntN(4)), TokenBudget: 4000 * random.IntN(3),
 			UnprovenSlotCount: random.IntN(2) * random.IntN(4),
-			ContextLength:     4000 * random.IntN(3), CannotContinue: random.IntN(4) == 0,
+			IsPreemptible:     random.IntN(4) == 0,
 		})
 	case 2:
 		scheduler.RemoveServer(fmt.Sprint("s", random.IntN(16)))
@@ -51,11 +52,12 @@ func applyRandomOperation(t *testing.T, scheduler *Scheduler, random *rand.Rand,
 		scheduler.SetWithheldTokens(id, random.IntN(2)*random.IntN(300), now)
 	case 16:
 		scheduler.ReportCachedFraction(id, random.Float64())
+	case 17:
+		scheduler.SuspendArrivals(random.IntN(4) == 0)
 	case 15:
 		scheduler.PreemptOn(server, now)
 	default:
-		scheduler.ShouldDefer(job, now, now)
-		if refusal := scheduler.Admit(job, now); refusal != nil && (refusal.RetryAfter < time.Second || refusal.RetryAfter > time.Minute) {
+		if refusal := scheduler.Submit(job, 0, now); refusal != nil && (refusal.RetryAfter < time.Second || refusal.RetryAfter > time.Minute) {
 			t.Fatalf("expected a RetryAfter from 1s to 1m, actual %+v", refusal)
 		}
 	}
@@ -68,6 +70,9 @@ func checkStepInvariants(t *testing.T, scheduler *Scheduler, now time.Time) {
 	}
 	runningCounts := make(map[string]int)
 	for _, job := range scheduler.jobs {
+		if !job.isAccepted && scheduler.now > job.waitStartTime+scheduler.options.MaxWait+reviewInterval {
+			t.Fatalf("job %d has no decision after max_wait=%s", job.ID, scheduler.options.MaxWait)
+		}
 		switch {
 		case job.state == stateReserved:
 			if job.attempt.server.overcommitNode.queue == nil {
@@ -85,12 +90,12 @@ func checkStepInvariants(t *testing.T, scheduler *Scheduler, now time.Time) {
 	}
 	for _, grant := range decisions.Grants {
 		server, job := scheduler.servers[grant.Server], scheduler.jobs[grant.Job]
-		if runningCounts[server.name]+server.releasingCount > server.slotCount || server.CannotContinue && job.tokenCount > 0 {
+		if !job.isAccepted || runningCounts[server.name]+server.releasingCount > server.slotCount {
 			t.Fatalf("grant %+v with %d tokens violates the limits of %+v", grant, job.tokenCount, server)
 		}
 	}
 	for _, id := range decisions.Preemptions {
-		if job := scheduler.jobs[id]; !job.Continuable || job.state != statePreempting || !job.hasStarted {
+		if job := scheduler.jobs[id]; job.state != statePreempting || !job.Yields && (!job.Continuable || !job.hasStarted) {
 			t.Fatalf("preempted job %d is not continuable, not running or has no token", id)
 		}
 	}
@@ -114,7 +119,7 @@ func TestRandomOperationsNeverOvercommitOrLeakSlots(t *testing.T) {
 				t.Errorf("expected an idle cell, actual %+v with wake time %s", scheduler.GetStatus(), wakeTime)
 			}
 			for _, server := range scheduler.serverList {
-				if server.tokenCount != 0 || server.reservedCount+server.occupiedCount+len(server.waitingJobs) != 0 ||
+				if server.tokenCount != 0 || server.prefills.attemptCount != 0 || server.reservedCount+server.occupiedCount+len(server.waitingJobs) != 0 ||
 					server.tierOccupancies != [tierCount]occupancy{} {
 					t.Errorf("expected an empty server, actual %+v", server)
 				}

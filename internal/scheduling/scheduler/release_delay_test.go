@@ -12,7 +12,7 @@ func TestResetOfReleaseDelayFreesPendingSlots(t *testing.T) {
 	now := time.Unix(1, 0)
 	scheduler := New(Options{ReleaseDelay: 500 * time.Minute}, now)
 	scheduler.SetServer("server", 1)
-	scheduler.Admit(Job{ID: 1, Continuable: true}, now)
+	scheduler.Submit(Job{ID: 1, Continuable: true}, 0, now)
 	testutil.ExpectEqual(t, "grants", 1, len(scheduler.Schedule(now).Grants))
 	scheduler.Finish(1, request.StopReason_PREEMPTED, now)
 	now = now.Add(time.Minute)

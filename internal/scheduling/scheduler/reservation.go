@@ -39,7 +39,7 @@ func (scheduler *Scheduler) relieveServers() time.Duration {
 // the reservation. At the deadline a lack of tokens is left to the engine. The result is the time of the next step, or never.
 func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 	server := job.attempt.server
-	if scheduler.isExcluded(job, server) {
+	if job.isExcluded(server) {
 		return scheduler.cancelReservation(job)
 	}
 	// Healthy servers can be full for a moment, as after a failover, and immediate retries would use up the job's attempts.
@@ -52,12 +52,14 @@ func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 		}
 		return job.backoffEndTime
 	}
-	maxTier, wakeTime := tierWithholding, job.deadline-scheduler.computeMargin(scheduler.options.MaxWait)
-	if wakeTime <= scheduler.now {
+	maxTier, wakeTime := tierResumed, job.deadline-scheduler.computeMargin(scheduler.options.MaxWait)
+	if !job.isAccepted {
+		wakeTime = never // At its deadline it is refused.
+	} else if wakeTime <= scheduler.now {
 		maxTier, wakeTime = tierRefilling, job.deadline-safetyFactor*reportLatency
 	}
 	isLate := wakeTime <= scheduler.now
-	job.attempt.avoidsUnproven = job.attempt.avoidsUnproven && maxTier == tierWithholding
+	job.attempt.avoidsUnproven = job.attempt.avoidsUnproven && maxTier == tierResumed
 	current, final := scheduler.makeRoom(server, job, maxTier)
 	switch {
 	case server.canHold(current), isLate && current.slotCount <= server.slotCount:
@@ -65,7 +67,7 @@ func (scheduler *Scheduler) advanceReservation(job *jobRecord) time.Duration {
 		job.attempt.progressTime = scheduler.now
 		scheduler.setState(job, stateRunning)
 		scheduler.indexServer(server)
-		scheduler.decisions.Grants = append(scheduler.decisions.Grants, Grant{Job: job.ID, Server: server.name})
+		scheduler.grantSlot(job)
 		return never
 	case server.canHold(final) && (job.refusalCount == 0 || !scheduler.hasRoomFor(job)):
 		return never // A confirmation or a release causes the next step.

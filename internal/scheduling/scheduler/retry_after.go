@@ -14,6 +14,28 @@ type retrySchedule struct {
 	startTime, longTime time.Duration
 	// retryTimes holds the earliest retry time given to recently refused jobs.
 	retryTimes recentTable[time.Duration]
+	keyStates  recentTable[retryKeyState]
+}
+
+// retryKeyState is what has recently happened to the jobs of one retry key.
+type retryKeyState uint8
+
+const (
+	keyArrived retryKeyState = iota + 1
+	keyRefused
+	// keyShared has arrived twice without a refusal in between, so it identifies no request.
+	keyShared
+)
+
+// recordArrival reports whether job is the retry of a refused one. slotCount sizes the table.
+func (retries *retrySchedule) recordArrival(job *jobRecord, slotCount int) (isRetry bool) {
+	key, state := job.computeRetryKey(), keyArrived
+	previous := retries.keyStates.findValue(key)
+	if previous == keyArrived || previous == keyShared {
+		state = keyShared
+	}
+	retries.keyStates.storeValue(key, state, recentEntriesPerSlot*slotCount)
+	return previous == keyRefused
 }
 
 // computeRetryKey returns a key that is equal for a refused job and its retry, or 0 if the job has no affinity key.
@@ -32,7 +54,7 @@ func (scheduler *Scheduler) computeRetryAfter(reason string, job *jobRecord) tim
 	switch reason {
 	case ReasonNoCapacity:
 		tokenCount = 0
-	case ReasonMaxSlowdown, ReasonPinnedSlots, ReasonNoSpareSlot:
+	case ReasonMaxSlowdown, ReasonPinnedSlots, ReasonNoSpareSlot, ReasonBacklogFull:
 		queueEnd, tokenCount = &scheduler.retries.longTime, job.forecast.shortTokenCount+job.forecast.longTokenCount
 	}
 	spacing := scheduler.computeDecodingTime(tokenCount / float64(max(1, scheduler.capacity)))
@@ -41,5 +63,8 @@ func (scheduler *Scheduler) computeRetryAfter(reason string, job *jobRecord) tim
 	delay = min(maxRetryAfter/2, max(minRetryAfter, delay))
 	generationSize := recentEntriesPerSlot * scheduler.capacity
 	scheduler.retries.retryTimes.storeValue(job.computeRetryKey(), scheduler.now+delay, generationSize)
+	if key := job.computeRetryKey(); scheduler.retries.keyStates.findValue(key) == keyArrived {
+		scheduler.retries.keyStates.storeValue(key, keyRefused, generationSize)
+	}
 	return scaleDuration(delay, 1+scheduler.random.Float64())
 }

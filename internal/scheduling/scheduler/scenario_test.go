@@ -104,10 +104,12 @@ func (arguments arguments) takeJob() testJob {
 	job.Job = Job{
 		PromptTokenCount: arguments.takeInteger("prompt", 100), MaxTokenCount: arguments.takeInteger("limit", 0),
 		AffinityKey: uint64(arguments.takeInteger("key", 0)), Continuable: !arguments.takeFlag("pinned"),
-		MayPin: arguments.takeFlag("may-pin"), LowPriority: arguments.takeFlag("low"),
+		MayPin: arguments.takeFlag("may-pin"), LowPriority: arguments.takeFlag("low"), Yields: arguments.takeFlag("yields"),
 		ChoiceCount: arguments.takeInteger("choices", 0), Source: arguments.takeText("source"),
-		SurvivesOverflow: arguments.takeFlag("survives"),
+		HighPriority: arguments.takeFlag("high"), MaxWait: arguments.takeDuration("max-wait", 0),
 	}
+	job.hasOpenCall = job.Yields && !job.Continuable
+	job.Client = map[string]Client{"stream": ClientAwaitsStream, "background": ClientAwaitsID}[arguments.takeText("client")]
 	job.PrefixHashes = hashPrompt(job.AffinityKey, job.PromptTokenCount)
 	job.Distribution = buildDistribution(arguments.takeInteger("predict", job.length), arguments.takeFloat("long", 0))
 	return job
@@ -147,8 +149,12 @@ func (pool *testPool) applyCommand(command string, arguments arguments) {
 		pool.scheduler.SetPlacement(arguments.first, Placement{
 			Preference: preferences[arguments.takeText("preference")], TokenBudget: arguments.takeInteger("budget", 0),
 			Home: arguments.takeText("home"), UnprovenSlotCount: arguments.takeInteger("unproven", 0),
-			CannotContinue: arguments.takeFlag("cannot-continue"), ContextLength: arguments.takeInteger("context", 0),
+			IsPreemptible: arguments.takeFlag("preemptible"),
 		})
+	case "suspend", "resume":
+		pool.scheduler.SuspendArrivals(command == "suspend")
+	case "adopt-release": // adopt-release SERVER
+		pool.scheduler.AdoptRelease(arguments.first, arguments.takeDuration("age", 0), pool.now)
 	case "preempt-on": // preempt-on SERVER
 		pool.scheduler.PreemptOn(arguments.first, pool.now)
 	case "speed":
@@ -182,6 +188,8 @@ func (pool *testPool) applyCommand(command string, arguments arguments) {
 		job.tokenCount = arguments.takeInteger("tokens", 0)
 		age := arguments.takeDuration("age", waited+time.Duration(job.tokenCount)*pool.tokenInterval)
 		history := History{Age: age, Waited: waited, TokenCount: job.tokenCount, RunningOn: arguments.takeText("on")}
+		history.GrantTokenCount = arguments.takeInteger("granted-at", 0)
+		job.startTokenCount = history.GrantTokenCount
 		for _, job.ID = range arguments.listIDs() {
 			pool.adoptJob(job, history)
 		}

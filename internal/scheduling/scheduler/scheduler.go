@@ -3,7 +3,8 @@
 //
 // The model has three parts. A job's first quantum of tokens is protected from preemption. Every waiting
 // job has a deadline, and the less slack it has, the higher the tier of running jobs that it may preempt
-// (dispatch.go). A job is admitted only if the demand that precedes each deadline fits the slots (admission.go).
+// (dispatch.go). A job is admitted only if the paused ones still get their turns (admission.go), and is accepted
+// only once its start is certain (arrivals.go).
 //
 // The package performs no I/O, starts no goroutines and is not safe for concurrent use. Callers pass the
 // current time, so identical inputs produce identical decisions. Calls that name an unknown job or server are ignored.
@@ -29,11 +30,13 @@ type Scheduler struct {
 
 	jobs map[JobID]*jobRecord
 	// demand is the sum of the jobs' demands.
-	demand demand
-	// starts, continuations and resumptions hold the jobs of stateQueued, stateInterrupted and stateDue.
+	demand   demand
+	arrivals arrivalQueue
+	// starts, continuations and resumptions hold the accepted jobs of stateQueued, stateInterrupted and stateDue.
 	starts, continuations, resumptions deadlineQueue
-	// pausedJobs and yieldedJobs hold the jobs of statePaused and stateYielded, best rank first.
-	pausedJobs, yieldedJobs priorityQueue[jobRecord]
+	// These hold the jobs of statePaused, best rank first, and those of stateYielded and
+	// stateBacklogged, oldest first.
+	pausedJobs, yieldedJobs, backlog priorityQueue[jobRecord]
 	// excludedJobs holds the jobs of stateExcluded.
 	excludedJobs priorityQueue[jobRecord]
 	// runningJobs holds the jobs of stateRunning, next victim first.
@@ -43,8 +46,6 @@ type Scheduler struct {
 
 	// placingJobID is 0 except during placeJob.
 	placingJobID JobID
-	// outgrownJobs lists the running jobs that have come near their servers' context lengths since the last step.
-	outgrownJobs []*jobRecord
 
 	servers map[string]*serverRecord
 	// serverList has the values of servers in a reproducible order.
@@ -65,19 +66,13 @@ type Scheduler struct {
 	// prefixHolders maps the hash of a first block to the servers that have received it.
 	prefixHolders recentTable[[]*serverRecord]
 	evictions     evictionModel
-	gain          cacheGain
+	// workingSet is the sum of those of the servers.
+	workingSet workingSet
+	gain       cacheGain
 	// capacity counts the usable slots, freeCount the grantable ones, and occupiedCount those that jobs hold.
 	capacity, freeCount, occupiedCount int
 	// runningCount counts the jobs that hold slots.
 	runningCount int
-	// maxContextLength is the highest Placement.ContextLength.
-	maxContextLength int
-	// minContextLength is the lowest Placement.ContextLength other than 0.
-	minContextLength int
-	// hasPendingContextLength is set if any server has Placement.IsContextLengthPending.
-	hasPendingContextLength bool
-	// hasPendingListing is set if any server has Placement.IsListingPending.
-	hasPendingListing bool
 
 	latency latency.Model
 	// lateServer is the server that last refused a released slot, or nil.
@@ -94,7 +89,8 @@ type Scheduler struct {
 	lifeTables        map[predictionClass]*lifeTable
 	cellLifeTable     lifeTable
 	load              offeredLoad
-	evidence          queueEvidence
+	overload          overloadDetector
+	segregation       segregation
 	// overloadStartTime is the last time at which no job with a deadline waited or was paused.
 	overloadStartTime time.Duration
 	// pinProbability is 1 after a job without Job.MayPin was pinned in its turn, and decays with each job that was not.
@@ -102,7 +98,8 @@ type Scheduler struct {
 	// typicalFootprint is the recent mean of the arrivals' KV cache tokens.
 	typicalFootprint sampleMean
 	// typicalCachedFraction is the recent mean part of a prompt that some server has cached.
-	typicalCachedFraction sampleMean
+	// shortCachedFraction covers only the prompts below prefix.LongPromptTokenCount.
+	typicalCachedFraction, shortCachedFraction sampleMean
 	// typicalTurn is the recent mean duration of a first turn, in seconds.
 	typicalTurn sampleMean
 	retries     retrySchedule
@@ -130,7 +127,7 @@ func (scheduler *Scheduler) SetOptions(options Options, now time.Time) {
 	if options = options.applyDefaults(); options == scheduler.options {
 		return
 	}
-	scheduler.options = options
+	scheduler.options, scheduler.arrivals.reviewTime = options, scheduler.now
 	for _, release := range scheduler.releases.listItems() {
 		endTime := release.startTime + scheduler.computeReleaseDelay(&release.server.latency)
 		scheduler.releases.setKey(&release.node, float64(endTime))
@@ -150,11 +147,12 @@ func (scheduler *Scheduler) advanceClock(now time.Time) {
 		return
 	}
 	scheduler.now += elapsed
-	if len(scheduler.jobs) == scheduler.runningCount+scheduler.demand.yieldedCount {
+	if len(scheduler.jobs) == scheduler.runningCount+scheduler.countYieldedJobs() {
 		scheduler.overloadStartTime = scheduler.now
 	}
 	scheduler.load.decay(elapsed, scheduler.computeLoadWindow())
-	scheduler.evidence.addSlotTime(elapsed, scheduler.countProtectedJobs(), scheduler.options.MaxWait)
+	scheduler.arrivals.progress.advanceTime(elapsed, scheduler.options.MaxWait)
+	scheduler.advanceOverload(elapsed)
 	scheduler.expireReleases()
 }
 
@@ -169,8 +167,7 @@ func (scheduler *Scheduler) findJob(id JobID, now time.Time) *jobRecord {
 func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 	scheduler.Finish(job.ID, request.StopReason_LEADER_CHANGED, now)
 	record := scheduler.newJobRecord(&job)
-	scheduler.jobs[job.ID] = record
-	record.acceptsShortContext = job.SurvivesOverflow // Its admission may have counted on the shorter contexts.
+	scheduler.jobs[job.ID], record.isAccepted, record.wasGranted = record, true, true
 	record.tokenCount = record.countTokensPerChoice(history.TokenCount)
 	if history.PreviousServer != "" && history.RunningOn == "" {
 		server := scheduler.ensureServer(history.PreviousServer)
@@ -180,7 +177,11 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 	record.failedServer = history.FailedServer
 	record.acceptTime -= history.Age
 	record.waitStartTime -= history.Waited
-	if history.RunningOn == "" && !job.LowPriority {
+	if history.RunningOn == "" && job.Yields && !record.hasStarted {
+		scheduler.setState(record, stateBacklogged)
+		return
+	}
+	if history.RunningOn == "" && !record.LowPriority {
 		// A new cell cannot tell for how long its predecessor was overloaded.
 		startTime := scheduler.now - scheduler.options.MaxPause - scheduler.options.MaxWait
 		scheduler.overloadStartTime = min(scheduler.overloadStartTime, startTime)
@@ -193,8 +194,15 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 		return
 	}
 	scheduler.occupySlot(record, scheduler.ensureServer(history.RunningOn), stateRunning)
-	record.attempt.isAdopted, record.attempt.hasProgressed = true, record.tokenCount > 0
-	record.attempt.startTokenCount = 0 // It is unknown, and history.Waited is not that of a current pause.
+	attempt := &record.attempt
+	attempt.startTokenCount = record.countTokensPerChoice(history.GrantTokenCount)
+	attempt.isAdopted, attempt.hasProgressed = true, record.tokenCount > attempt.startTokenCount
+	if attempt.hasProgressed {
+		attempt.server.prefills.addAttempts(-1, scheduler.now)
+	}
+	if attempt.startTokenCount > 0 { // The resumption may have been due.
+		attempt.quantumEnd = attempt.startTokenCount + scheduler.options.QuantumTokenCount
+	}
 	scheduler.updateJob(record)
 }
 
@@ -202,7 +210,7 @@ func (scheduler *Scheduler) Adopt(job Job, history History, now time.Time) {
 // an attempt's first token, every few hundred milliseconds afterwards, and just before Requeue and Finish.
 func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Time) {
 	job := scheduler.findJob(id, now)
-	if job == nil {
+	if job == nil || !job.isAccepted {
 		return
 	}
 	if tokenCount = job.countTokensPerChoice(tokenCount); tokenCount <= job.tokenCount {
@@ -210,6 +218,7 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 	}
 	wasProtected := job.isProtected()
 	if job.attempt.server != nil {
+		scheduler.learnContention(job, tokenCount-job.tokenCount)
 		scheduler.learnLatency(job, tokenCount-job.tokenCount)
 		job.attempt.hasProgressed, job.attempt.isUnresponsive = true, false
 	}
@@ -228,13 +237,13 @@ func (scheduler *Scheduler) ReportProgress(id JobID, tokenCount int, now time.Ti
 // Pin marks a job as not continuable and cancels its outstanding preemption, if any.
 func (scheduler *Scheduler) Pin(id JobID, now time.Time) {
 	job := scheduler.findJob(id, now)
-	if job == nil || !job.Continuable {
+	if job == nil || !job.Continuable && !job.Yields {
 		return
 	}
 	if !job.MayPin && job.isProtected() {
 		scheduler.pinProbability = 1
 	}
-	job.Continuable = false
+	job.Continuable, job.Yields = false, false
 	switch {
 	case job.attempt.server == nil:
 		scheduler.setState(job, scheduler.selectWaitingState(job, true))
@@ -248,7 +257,7 @@ func (scheduler *Scheduler) Pin(id JobID, now time.Time) {
 // SetLowPriority changes Job.LowPriority of a live job. A paused job that regains its priority resumes at once.
 func (scheduler *Scheduler) SetLowPriority(id JobID, isLowPriority bool, now time.Time) {
 	job := scheduler.findJob(id, now)
-	if job == nil || job.LowPriority == isLowPriority {
+	if job == nil || job.Yields || job.LowPriority == isLowPriority {
 		return
 	}
 	job.LowPriority = isLowPriority
@@ -264,20 +273,15 @@ func (scheduler *Scheduler) SetLowPriority(id JobID, isLowPriority bool, now tim
 	}
 }
 
-// SetWithheldTokens sets the number of a running job's tokens that a preemption would discard, such as
-// those of an open tool call. Other jobs are preempted first while it is positive. Requeue subtracts it.
+// SetWithheldTokens sets the number of a running job's tokens that the end of its attempt would discard, such as
+// those of an open tool call. The job is not preempted while that is positive. Requeue subtracts it.
 func (scheduler *Scheduler) SetWithheldTokens(id JobID, tokenCount int, now time.Time) {
 	job := scheduler.findJob(id, now)
 	if job == nil || job.attempt.server == nil {
 		return
 	}
-	attempt, tokenCount := &job.attempt, max(0, tokenCount)
-	deliveredCount := job.tokenCount - tokenCount
-	if attempt.withheldTokenCount == 0 || deliveredCount > attempt.deliveredTokenCount {
-		attempt.deliveredTokenCount, attempt.withholdTime = deliveredCount, scheduler.now
-	}
-	if attempt.withheldTokenCount != tokenCount {
-		attempt.withheldTokenCount = tokenCount
+	if tokenCount = max(0, tokenCount); job.attempt.withheldTokenCount != tokenCount {
+		job.attempt.withheldTokenCount = tokenCount
 		scheduler.updateJob(job)
 	}
 }
@@ -299,11 +303,7 @@ func (scheduler *Scheduler) Requeue(id JobID, reason request.StopReason, now tim
 	// delivered none ended no wait or pause, so the previous deadline still applies.
 	if job.tokenCount > ended.startTokenCount {
 		job.waitStartTime = scheduler.now
-		if ended.withheldTokenCount > 0 {
-			job.waitStartTime = ended.withholdTime
-		}
 	}
-	job.hasDiscardedTokens = job.hasDiscardedTokens || ended.withheldTokenCount > 0
 	isPreempted := reason == request.StopReason_PREEMPTED
 	if isPreempted && job.hasStarted {
 		scheduler.preemptionCount++
@@ -314,15 +314,17 @@ func (scheduler *Scheduler) Requeue(id JobID, reason request.StopReason, now tim
 // Finish removes a job in any state. With reason FINISHED the server ended the reply, so
 // the slot is free at once and the length is learned; otherwise the release delay applies.
 func (scheduler *Scheduler) Finish(id JobID, reason request.StopReason, now time.Time) {
-	job := scheduler.findJob(id, now)
-	if job == nil {
-		return
+	if job := scheduler.findJob(id, now); job != nil {
+		scheduler.removeJob(job, reason)
 	}
+}
+
+func (scheduler *Scheduler) removeJob(job *jobRecord, reason request.StopReason) {
 	if job.attempt.server != nil {
 		if reason == request.StopReason_FINISHED && job.tokenCount > 0 {
 			job.lifeTable.recordEnd(job.tokenCount)
 			scheduler.cellLifeTable.recordEnd(job.tokenCount)
-			if job.isProtected() {
+			if job.demand.heldCount > 0 {
 				scheduler.recordTurnEnd(job)
 			}
 		}
@@ -330,7 +332,7 @@ func (scheduler *Scheduler) Finish(id JobID, reason request.StopReason, now time
 	}
 	scheduler.dequeueJob(job)
 	scheduler.setDemand(job, demand{})
-	delete(scheduler.jobs, id)
+	delete(scheduler.jobs, job.ID)
 	if len(scheduler.jobs) == 0 {
 		scheduler.demand = demand{} // Discards accumulated rounding errors.
 	}

@@ -20,6 +20,8 @@ type serverRecord struct {
 	isListed                               bool
 	// pinsJobs is set by SetPinsJobs.
 	pinsJobs bool
+	// isSegregated is set while the server is among segregation.ownServers. Other jobs take it last.
+	isSegregated bool
 	// jobs holds the jobs that occupy a slot, in grant order. reservedCount counts those of stateReserved.
 	jobs          []*jobRecord
 	reservedCount int
@@ -39,6 +41,7 @@ type serverRecord struct {
 	// waitingJobs holds the jobs that wait for this server alone.
 	waitingJobs []*jobRecord
 	outlook     serverOutlook
+	prefills    prefillClock
 	// lateReleaseDeadline is the time by which the slot of the last disconnect is free and has been tried.
 	lateReleaseDeadline time.Duration
 	provenSlotCount     int
@@ -76,7 +79,6 @@ func (scheduler *Scheduler) RemoveServer(name string) {
 		server.slotCount, server.isListed = 0, false
 		scheduler.refreshSurplus(server)
 		scheduler.indexServer(server)
-		scheduler.refreshMaxContextLength()
 	}
 }
 
@@ -107,6 +109,9 @@ func (server *serverRecord) getUsedCount() int { return server.occupiedCount + s
 // computeLoad returns the fraction of the slots or of the token budget that is in use after one more job starts.
 func (server *serverRecord) computeLoad() float64 {
 	load := float64(server.getUsedCount()+server.UnprovenSlotCount+1) / float64(max(1, server.slotCount))
+	if server.isSegregated {
+		load++
+	}
 	if server.TokenBudget > 0 {
 		return max(load, float64(server.tokenCount)/float64(server.TokenBudget))
 	}
@@ -160,6 +165,7 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, sta
 		server.reservedCount++
 	}
 	server.jobs = append(server.jobs, job)
+	server.prefills.addAttempts(1, scheduler.now)
 	server.tierOccupancies[job.attempt.tier].slotCount += job.ChoiceCount
 	server.occupiedCount += job.ChoiceCount
 	scheduler.occupiedCount += job.ChoiceCount
@@ -174,6 +180,9 @@ func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason
 	isFailure := reason == request.StopReason_SERVER_FAILED || reason == request.StopReason_SERVER_BUSY
 	if job.attempt.hasProgressed && !isFailure && reason != request.StopReason_FINISHED {
 		scheduler.recordDisconnect(server)
+	}
+	if !job.attempt.hasProgressed {
+		server.prefills.addAttempts(-1, scheduler.now)
 	}
 	scheduler.setFootprint(job, job.attempt.tier, 0)
 	server.tierOccupancies[job.attempt.tier].slotCount -= job.ChoiceCount
@@ -213,21 +222,32 @@ func (scheduler *Scheduler) vacateSlot(job *jobRecord, reason request.StopReason
 	if job.state == stateReserved {
 		server.reservedCount--
 	} else if reason != request.StopReason_FINISHED {
-		release := &slotRelease{
-			server: server, startTime: scheduler.now, isDisconnect: !isFailure,
-			slotCount: job.ChoiceCount, footprint: footprint,
-		}
-		release.node.item = release
-		server.releasingCount += release.slotCount
-		server.tokenCount += footprint
 		delay := scheduler.computeReleaseDelay(&server.latency)
 		if reason == request.StopReason_SERVER_BUSY && scheduler.now < server.lateReleaseDeadline && scheduler.extendStartRetries(job) {
 			// The refused attempt held no slot, and a job without slack cannot wait for a second release delay.
 			delay = scheduler.latency.EstimateRelease(nil).Upper
 		}
-		scheduler.releases.setKey(&release.node, float64(scheduler.now+delay))
+		scheduler.addRelease(&slotRelease{server: server, isDisconnect: !isFailure, slotCount: job.ChoiceCount, footprint: footprint}, delay)
 	}
 	scheduler.indexServer(server)
+}
+
+func (scheduler *Scheduler) addRelease(release *slotRelease, delay time.Duration) {
+	release.startTime, release.node.item = scheduler.now, release
+	release.server.releasingCount += release.slotCount
+	release.server.tokenCount += release.footprint
+	scheduler.releases.setKey(&release.node, float64(scheduler.now+delay))
+}
+
+// AdoptRelease withholds a slot of a server for the rest of the release delay. Its attempt was closed age ago, under
+// another scheduler.
+func (scheduler *Scheduler) AdoptRelease(name string, age time.Duration, now time.Time) {
+	scheduler.advanceClock(now)
+	if delay := scheduler.computeReleaseDelay(nil) - age; delay > 0 {
+		server := scheduler.ensureServer(name)
+		scheduler.addRelease(&slotRelease{server: server, slotCount: 1}, delay)
+		scheduler.indexServer(server)
+	}
 }
 
 // extendStartRetries follows a refusal of job that a late release can explain. It reports whether a start has no slack.

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 )
 
@@ -12,7 +13,7 @@ import (
 func precedes(left, right *jobRecord) bool {
 	switch leftClass, rightClass := max(left.state, stateInterrupted), max(right.state, stateInterrupted); {
 	case left.deadlineQueue != nil && right.deadlineQueue != nil:
-		return left.deadline < right.deadline || left.deadline == right.deadline && left.ID < right.ID
+		return cmp.Or(cmp.Compare(left.computeOrderKey(), right.computeOrderKey()), cmp.Compare(left.ID, right.ID)) < 0
 	case left.deadlineQueue != nil || right.deadlineQueue != nil:
 		return left.deadlineQueue != nil
 	case leftClass != rightClass:
@@ -158,7 +159,7 @@ func (scheduler *Scheduler) preemptForWaitingJobs() (claimedCount int) {
 		}{
 			{tierLowPriority, outlook.queuedCount + pausedCount},
 			{tierRanked, outlook.queuedCount},
-			{tierWithholding, urgentCount},
+			{tierResumed, urgentCount},
 		} {
 			for supplyCount < claim.slotCount && scheduler.preemptOnServer(server, claim.maxTier) != nil {
 				supplyCount++

@@ -27,8 +27,9 @@ type Status struct {
 	// Servers is sorted by name.
 	Servers                 []ServerStatus
 	SlotCount, RunningCount int
-	// QueuedCount counts jobs that wait for their first start, and PausedCount all other waiting jobs.
-	QueuedCount, PausedCount                      int
+	// QueuedCount counts jobs that wait for their first start, accepted or not, and PausedCount those that wait for a later one.
+	// Neither includes the low-priority jobs without a deadline, which YieldedCount counts.
+	QueuedCount, PausedCount, YieldedCount        int
 	AdmissionCount, RefusalCount, PreemptionCount uint64
 	// ClaimedSlotCount counts a slot for each choice of each job that does not have low priority.
 	// PinnedSlotCount is the part of that for jobs that cannot be preempted.
@@ -43,11 +44,13 @@ type Status struct {
 // GetStatus returns a snapshot. Its cost is linear in the number of slots.
 func (scheduler *Scheduler) GetStatus() Status {
 	headroom, _ := scheduler.computeHeadroom()
+	queuedCount := scheduler.arrivals.Len() + scheduler.starts.Len()
 	status := Status{
 		Servers:         make([]ServerStatus, 0, len(scheduler.servers)),
 		RunningCount:    scheduler.runningCount,
-		QueuedCount:     scheduler.starts.Len(),
-		PausedCount:     len(scheduler.jobs) - scheduler.runningCount - scheduler.starts.Len(),
+		QueuedCount:     queuedCount,
+		PausedCount:     len(scheduler.jobs) - scheduler.runningCount - queuedCount - scheduler.countYieldedJobs(),
+		YieldedCount:    scheduler.countYieldedJobs(),
 		AdmissionCount:  scheduler.admissionCount,
 		RefusalCount:    scheduler.refusalCount,
 		PreemptionCount: scheduler.preemptionCount,
@@ -90,22 +93,27 @@ func (scheduler *Scheduler) GetStatus() Status {
 	return status
 }
 
-// GetLoad returns the number of live jobs per usable slot, or +Inf without a usable slot.
+// GetLoad returns the number of live jobs per usable slot, without those of low priority, or +Inf without a usable slot.
 // Of two cells, the one with the lower load should get the next job.
 func (scheduler *Scheduler) GetLoad() float64 {
 	if scheduler.capacity == 0 {
 		return math.Inf(1)
 	}
 	demand := &scheduler.demand
-	return float64(demand.slotCount-demand.yieldedCount-demand.surplusCount) / float64(scheduler.capacity)
+	return float64(demand.slotCount-demand.yieldingCount-demand.surplusCount) / float64(scheduler.capacity)
 }
 
 // EstimateWait returns the mean time for which an arrival waits for the end of other jobs' turns.
 func (scheduler *Scheduler) EstimateWait() time.Duration {
-	excessCount := max(0, scheduler.demand.turnCount+scheduler.demand.blockingCount-scheduler.capacity)
+	excessCount := max(0, scheduler.arrivals.Len()-scheduler.countOpenSlots())
 	turnCount := float64(excessCount) / float64(max(1, scheduler.capacity))
-	return scaleDuration(time.Second, scheduler.typicalTurn.value*turnCount)
+	return scaleDuration(time.Second, scheduler.estimateTurn()*turnCount)
 }
 
 // GetFreeSlotCount returns the number of slots that can be granted now.
 func (scheduler *Scheduler) GetFreeSlotCount() int { return scheduler.freeCount }
+
+// CountSpareSlots returns the number of free slots that no waiting job needs. It is negative during a shortage.
+func (scheduler *Scheduler) CountSpareSlots() int {
+	return scheduler.freeCount - (scheduler.demand.slotCount - scheduler.occupiedCount - scheduler.demand.yieldedSlotCount)
+}

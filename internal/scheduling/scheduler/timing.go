@@ -46,6 +46,11 @@ func (scheduler *Scheduler) computeMinTurn(prefill time.Duration) time.Duration 
 	return prefill + reportLatency + scheduler.computePoolReleaseDelay()
 }
 
+// estimateTurn returns the mean duration of a turn in seconds, which is a quantum before the first has ended.
+func (scheduler *Scheduler) estimateTurn() float64 {
+	return scheduler.typicalTurn.computePosterior(scheduler.computeLoadWindow().Seconds())
+}
+
 // computeMargin returns the part of a wait bound that is needed for two messages: a preemption and the grant.
 func (scheduler *Scheduler) computeMargin(bound time.Duration) time.Duration {
 	return min(scaleDuration(bound, maxMarginFraction), 2*safetyFactor*reportLatency) + scheduler.computePoolReleaseDelay()
@@ -55,10 +60,14 @@ func (scheduler *Scheduler) computeMargin(bound time.Duration) time.Duration {
 // preemption has been seen to free a slot, it also covers an engine that does so late and queues silently.
 func (scheduler *Scheduler) computeStartMargin() time.Duration {
 	maxWait := scheduler.options.MaxWait
-	if scheduler.hasTestedRelease && scheduler.now >= scheduler.wideMarginEndTime {
+	if scheduler.isReleaseTrusted() {
 		return scheduler.computeMargin(maxWait)
 	}
 	return scheduler.computeMargin(maxWait) + min(latency.MaxReleaseTime, scaleDuration(maxWait, maxMarginFraction))
+}
+
+func (scheduler *Scheduler) isReleaseTrusted() bool {
+	return scheduler.hasTestedRelease && scheduler.now >= scheduler.wideMarginEndTime
 }
 
 // distrustPreemptionTime keeps the wider computeStartMargin for the jobs that are queued now. After a failover or a
@@ -83,7 +92,6 @@ func (scheduler *Scheduler) learnLatency(job *jobRecord, addedCount int) {
 		if !attempt.isBehindPrefill {
 			scheduler.gain.addSample(job.getInputTokenCount(), job.cachedTokenCount, prefill)
 		}
-		scheduler.evidence.isFirstTokenPending = false
 		scheduler.hasTestedRelease = scheduler.hasTestedRelease || attempt.isTestingRelease
 	case job.state != statePreempting: // The last report of a preempted attempt covers too short a time, and would bias the mean.
 		scheduler.learnTokenInterval(attempt, tokenSample{elapsed, addedCount})
@@ -126,6 +134,9 @@ func (scheduler *Scheduler) EstimatePrefill(tokenCount int) time.Duration {
 	return max(scheduler.latency.EstimatePrefill(tokenCount).Mean,
 		time.Duration(tokenCount)*scheduler.GetMeasuredCacheGain())
 }
+
+// HasPrefillSample reports whether EstimatePrefill rests on an observation.
+func (scheduler *Scheduler) HasPrefillSample() bool { return scheduler.latency.HasPrefillSample() }
 
 // EstimateFirstTokenDelay returns EstimatePrefill, or fallback before the first sample.
 func (scheduler *Scheduler) EstimateFirstTokenDelay(tokenCount int, fallback time.Duration) time.Duration {

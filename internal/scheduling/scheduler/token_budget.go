@@ -103,7 +103,7 @@ func (scheduler *Scheduler) setFootprint(job *jobRecord, tier tier, footprint in
 func (scheduler *Scheduler) canFitTokens(job *jobRecord) bool {
 	return slices.ContainsFunc(scheduler.serverList, func(server *serverRecord) bool {
 		pinnedCount := server.tierOccupancies[tierPinned].tokenCount
-		return !scheduler.isExcluded(job, server) &&
+		return !job.isExcluded(server) &&
 			server.canHoldTokens(pinnedCount+scheduler.computeFootprint(job, server))
 	})
 }

@@ -8,11 +8,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/base/descriptor"
 	"lengthwise/internal/base/timing"
 	"lengthwise/internal/tools/history"
 )
@@ -42,7 +44,8 @@ type client struct {
 }
 
 func (client *client) run(ctx context.Context) {
-	for timing.SleepUntil(ctx, client.sendTime.Add(-preparationTime)) {
+	// Only the first exchange is prepared early. In an overload, retries that did so would hold thousands of unused sockets.
+	for leadTime := preparationTime; timing.SleepUntil(ctx, client.sendTime.Add(-leadTime)); leadTime = 0 {
 		if client.getTarget().hasFailedRecently() {
 			client.switchTarget()
 		}
@@ -73,9 +76,20 @@ func (client *client) switchTarget() {
 	}
 }
 
+// prepareCall takes a descriptor from an idle connection if there is no other. Each target keeps as many connections as
+// its own peak needed, so in an overload their sum far exceeds the calls that are in progress.
+func (client *client) prepareCall(ctx context.Context) (call, error) {
+	for request := client.buildRequest(); ; {
+		prepared, err := client.getTarget().prepareCall(ctx, request)
+		if !descriptor.IsExhaustionError(err) || !slices.ContainsFunc(client.runner.targets, (*target).closeIdleConnection) {
+			return prepared, err
+		}
+	}
+}
+
 // performExchange sends one request and reads its response. It returns true if another exchange is due.
 func (client *client) performExchange(ctx context.Context) bool {
-	call, err := client.getTarget().prepareCall(ctx, client.buildRequest())
+	call, err := client.prepareCall(ctx)
 	client.runner.waitForSendTime(ctx, client.sendTime)
 	exchange := &history.Exchange{UrlIndex: int32(client.targetIndex), SendTime: client.runner.getTime()}
 	client.record.Exchanges = append(client.record.Exchanges, exchange)
@@ -156,7 +170,12 @@ func (client *client) handleErrorResponse(exchange *history.Exchange, response *
 	case client.refusalCount < client.runner.options.RefusalRetryCount && exchange.HasRetryAfter:
 		client.refusalCount++
 		client.resetRetries()
-		client.sendTime = time.Now().Add(time.Duration(retryAfterSeconds) * time.Second)
+		delay := time.Duration(retryAfterSeconds) * time.Second
+		milliseconds, err := strconv.ParseUint(response.header.Get("Retry-After-Ms"), 10, 31)
+		if err == nil && client.runner.options.ImitatesSDK {
+			delay = time.Duration(milliseconds) * time.Millisecond
+		}
+		client.sendTime = time.Now().Add(delay)
 		return true
 	default:
 		client.record.Ending = history.Ending_REFUSED

@@ -200,7 +200,8 @@ func TestClientDetectsStreamDefects(t *testing.T) {
 
 func TestClientObeysRetryAfter(t *testing.T) {
 	exchanges := runScript(t, Options{RefusalRetryCount: 1}, sendStatus(http.StatusTooManyRequests)).Clients[0].Exchanges
-	if len(exchanges) != 2 || exchanges[1].SendTime-exchanges[0].EndTime != int64(7*time.Second) {
+	const connectDuration = 2 * time.Millisecond // A retry connects only when it is due.
+	if len(exchanges) != 2 || exchanges[1].SendTime-exchanges[0].EndTime != int64(7*time.Second+connectDuration) {
 		t.Errorf("expected one retry after 7s, actual %v", exchanges)
 	}
 }
@@ -211,5 +212,17 @@ func TestDuplicatesAndStatusReadRecordSameDigest(t *testing.T) {
 	if len(request.Clients) < 2 || request.Clients[1].TextDigest != first.TextDigest ||
 		read.TextDigest != first.TextDigest || read.UrlIndex == first.Exchanges[0].UrlIndex {
 		t.Errorf("expected a duplicate and a status read on another replica, with equal digests, actual %v", request)
+	}
+}
+
+func TestClientLikeSDKObeysRetryAfterInMilliseconds(t *testing.T) {
+	refuse := func(writer http.ResponseWriter, request *http.Request, events []string) {
+		writer.Header().Set("Retry-After-Ms", "6500")
+		sendStatus(http.StatusTooManyRequests)(writer, request, events)
+	}
+	exchanges := runScript(t, Options{RefusalRetryCount: 1, ImitatesSDK: true}, refuse).Clients[0].Exchanges
+	delay := time.Duration(exchanges[1].SendTime - exchanges[0].EndTime)
+	if delay.Round(100*time.Millisecond) != 6500*time.Millisecond {
+		t.Errorf("delay of the retry: expected 6.5s, actual %s", delay)
 	}
 }

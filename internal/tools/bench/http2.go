@@ -23,7 +23,11 @@ func (target *target) newHTTP2Transport(silenceTimeout time.Duration) *http.Tran
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
-			return target.dial(ctx, network, address)
+			socket, err := target.dial(ctx, network, address)
+			if err != nil || target.scheme != "http" {
+				return socket, err
+			}
+			return newWindowUpdateBatcher(socket), nil
 		},
 	}
 }

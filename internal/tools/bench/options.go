@@ -76,6 +76,9 @@ type Options struct {
 	StatusReadShare float64
 	// RefusalRetryCount is the number of times that a client obeys the Retry-After of a 429 before it ends as refused.
 	RefusalRetryCount int
+	// ImitatesSDK makes clients obey Retry-After-Ms, and treat HTTP/1.1 connections as OpenAI's Python SDK does: it allows
+	// 5 s to connect, keeps an idle connection for 5 s, and does not close it because another has failed.
+	ImitatesSDK bool
 
 	// SilenceTimeout ends a connection that delivers no byte for that long. It must
 	// exceed the target's keep-alive interval. The default is 30 s, or none if Plain.
@@ -87,6 +90,9 @@ type Options struct {
 	// AbandonUndrained records those clients as interrupted, which breaks no promise, instead of as unfinished.
 	AbandonUndrained bool
 
+	// SkipsArrival, if set, is called shortly before each arrival of an open-loop workload, and may omit it. A test can
+	// thereby adapt the rate during a run.
+	SkipsArrival func() bool
 	// PartitionIndex and PartitionCount select the arrivals or sessions whose index
 	// modulo PartitionCount is PartitionIndex.
 	PartitionIndex, PartitionCount int
@@ -106,10 +112,7 @@ func (options Options) applyDefaults() Options {
 	options.Workload.ReplicaCount = len(options.URLs)
 	options.Model = cmp.Or(options.Model, simserver.DefaultModel)
 	options.APIKey = strings.TrimSpace(options.APIKey)
-	if workload.IsClosedLoop(options.Workload.Name) {
-		options.Cost = cmp.Or(options.Cost, simserver.GetCachingCostModel())
-	}
-	options.Cost = cmp.Or(options.Cost, simserver.GetDefaultCostModel())
+	options.Cost = cmp.Or(options.Cost, simserver.GetWorkloadCostModel(options.Workload.Name))
 	options.MaxDuplicateCount = max(1, cmp.Or(options.MaxDuplicateCount, 16))
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, time.Minute)
 	options.DrainTimeout = cmp.Or(options.DrainTimeout, 20*time.Minute)

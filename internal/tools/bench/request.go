@@ -51,6 +51,7 @@ func (runner *runner) planRequest(arrival workload.Arrival, earlier conversation
 			Index: int64(arrival.Index), Nonce: nonce, ScheduledTime: int64(arrival.Offset),
 			OutputTokenCount: int32(arrival.OutputTokenCount), LooksLong: arrival.LooksLong,
 			Kind: int32(arrival.Kind), CallTokenCount: int32(arrival.CallTokenCount),
+			PromptTokenCount:         int32(arrival.InputTokenCount),
 			ReusableTokenCount:       int32(arrival.ReusableTokenCount),
 			Keyed:                    random.Float64() >= options.KeylessShare,
 			IdleFirstTokenDuration:   int64(runner.cost.ComputeFirstTokenTime(prefillTokenCount)),
@@ -124,8 +125,10 @@ func (request *plannedRequest) encodeBody(arrival workload.Arrival, earlier conv
 		Tools           json.RawMessage `json:"tools,omitempty"`
 		ResponseFormat  json.RawMessage `json:"response_format,omitempty"`
 	}{Model: options.Model, Stream: true, User: arrival.GetUserName()}
-	if workload.IsClosedLoop(options.Workload.Name) {
+	if options.Cost.HasPrefixCache() || workload.IsClosedLoop(options.Workload.Name) { // The usage has the cached tokens.
 		body.StreamOptions = json.RawMessage(`{"include_usage":true}`)
+	}
+	if workload.IsClosedLoop(options.Workload.Name) {
 		body.Messages = append(body.Messages, message{"system", earlier.systemPrompt})
 	}
 	for _, turn := range earlier.turns {

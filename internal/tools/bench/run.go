@@ -122,6 +122,9 @@ func (runner *runner) sendArrivals(ctx context.Context, abort context.CancelCaus
 		if !timing.SleepUntil(ctx, runner.startTime.Add(arrival.Offset-preparationTime)) {
 			return
 		}
+		if skips := runner.options.SkipsArrival; skips != nil && skips() {
+			continue
+		}
 		runner.progress.countArrival()
 		requests.Go(func() {
 			request := runner.planRequest(arrival, conversation{turns: runner.generator.GetHistory(arrival)})

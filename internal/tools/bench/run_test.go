@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lengthwise/internal/base/sse"
+	"lengthwise/internal/testing/memnet"
 	"lengthwise/internal/tools/checker"
 	"lengthwise/internal/tools/history"
 	"lengthwise/internal/tools/simserver"
@@ -99,17 +100,24 @@ func TestCancelledRunBreaksNoPromise(t *testing.T) {
 }
 
 func TestRunOverTLSWithAPIKey(t *testing.T) {
-	t.Run("HTTP/1.1", func(t *testing.T) { runOverTLS(t, false) })
-	t.Run("HTTP/2", func(t *testing.T) { runOverTLS(t, true) })
+	t.Run("HTTP/1.1", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { runOverTLS(t, false) }) })
+	t.Run("HTTP/2", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { runOverTLS(t, true) }) })
 }
 
+// runOverTLS needs virtual time, because its concurrent handshakes can exceed connectTimeout on a busy machine.
 func runOverTLS(t *testing.T, usesHTTP2 bool) {
-	server := httptest.NewUnstartedServer(newServer(t, simserver.Options{APIKey: "secret", TimeScale: 1000}))
-	server.EnableHTTP2 = usesHTTP2
+	network := memnet.New(memnet.Options{})
+	listener, err := network.Listen("127.0.0.1:443")
+	if err != nil {
+		t.Fatal(err)
+	}
+	handler := newServer(t, simserver.Options{APIKey: "secret", TimeScale: 1000})
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}, EnableHTTP2: usesHTTP2}
 	server.StartTLS()
+	defer time.Sleep(time.Second) // The closes reach the client.
 	defer server.Close()
 	options := Options{
-		Workload: smallWorkload, Plain: true, HTTP2: usesHTTP2,
+		Workload: smallWorkload, Plain: true, HTTP2: usesHTTP2, Dial: network.NewDialer("client"),
 		URLs: []string{server.URL}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
 	}
 	if err := CheckReachable(t.Context(), options); err == nil || !strings.Contains(err.Error(), "API key") {

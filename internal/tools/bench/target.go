@@ -17,6 +17,8 @@ const (
 	connectTimeout = 2 * time.Second
 	// maxIdleTime is below the keep-alive timeout of common servers, so a pooled connection is still open when it is used.
 	maxIdleTime = 3 * time.Second
+	// sdkTimeout replaces both with Options.ImitatesSDK.
+	sdkTimeout = 5 * time.Second
 	// avoidanceDuration is how long clients prefer other targets after one failed, as a load balancer's health check would make them.
 	avoidanceDuration = time.Second
 )
@@ -27,6 +29,7 @@ type target struct {
 	commonHeader                      http.Header
 	tlsConfig                         *tls.Config
 	dial                              DialFunc
+	imitatesSDK                       bool
 	// http2Transports, each of which has one connection, replaces idleConnections unless it is empty.
 	http2Transports []*http.Transport
 
@@ -48,7 +51,7 @@ func newTarget(baseURL string, options Options) (*target, error) {
 		pathPrefix: strings.TrimSuffix(strings.TrimSuffix(path, chatCompletionsPath), "/v1"),
 		scheme:     parsed.Scheme, host: parsed.Host,
 		commonHeader: http.Header{"User-Agent": {"lengthwise-bench"}},
-		dial:         options.Dial,
+		dial:         options.Dial, imitatesSDK: options.ImitatesSDK,
 	}
 	if result.dial == nil {
 		result.dial = (&net.Dialer{KeepAlive: -1}).DialContext
@@ -69,9 +72,16 @@ func newTarget(baseURL string, options Options) (*target, error) {
 	return result, nil
 }
 
+func (target *target) selectTimeout(defaultTimeout time.Duration) time.Duration {
+	if target.imitatesSDK {
+		return sdkTimeout
+	}
+	return defaultTimeout
+}
+
 // acquireConnection returns an idle or new connection, which is closed if ctx ends before its release.
 func (target *target) acquireConnection(ctx context.Context) (*connection, error) {
-	target.closeIdleConnections(maxIdleTime)
+	target.closeIdleConnections(target.selectTimeout(maxIdleTime))
 	result := target.popIdleConnection()
 	if result == nil {
 		var err error
@@ -84,7 +94,7 @@ func (target *target) acquireConnection(ctx context.Context) (*connection, error
 }
 
 func (target *target) openConnection(ctx context.Context) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, target.selectTimeout(connectTimeout))
 	defer cancel()
 	dialed, err := target.dial(ctx, "tcp", target.address)
 	if err != nil {
@@ -112,6 +122,15 @@ func (target *target) popIdleConnection() *connection {
 	result := target.idleConnections[lastIndex]
 	target.idleConnections = target.idleConnections[:lastIndex]
 	return result
+}
+
+// closeIdleConnection reports whether there was one to close.
+func (target *target) closeIdleConnection() bool {
+	idle := target.popIdleConnection()
+	if idle != nil {
+		idle.close()
+	}
+	return idle != nil
 }
 
 // releaseConnection pools a connection whose response was read to its end, and closes any other.
@@ -142,7 +161,7 @@ func (target *target) closeIdleConnections(minIdleTime time.Duration) {
 }
 
 func (target *target) recordFailure() {
-	target.closeIdleConnections(0)
+	target.closeIdleConnections(target.selectTimeout(0))
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
 	target.failureTime = time.Now()

@@ -84,7 +84,7 @@ func convertRecord(record *simserver.AttemptRecord) attempt {
 		isShortReply:     report.ClassifyLength(record.ReplyTokenCount) == report.ClassShort,
 	}
 	if id, ok := request.ParseID(record.RequestID); ok {
-		result.shard = int32(id.Shard())
+		result.shard = int32(id.ClusterShard())
 	}
 	if !result.started {
 		return result

@@ -15,10 +15,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lengthwise/internal/base/timing"
 	"lengthwise/internal/config"
 	"lengthwise/internal/tools/simserver"
 )
@@ -31,14 +33,19 @@ const (
 
 // The ports of the first gateway and the first server under Options.PreferDefaultPorts.
 const (
-	defaultListenPort  = 8081
-	defaultPeerPort    = 7081
-	defaultAdminPort   = 9081
-	defaultServerPort  = 10001
-	defaultSidecarPort = 11001
+	defaultListenPort   = 8081
+	defaultFrontendPort = 8181
+	defaultPeerPort     = 7081
+	defaultAdminPort    = 9081
+	defaultServerPort   = 10001
+	defaultSidecarPort  = 11001
 )
 
-const startTimeout = time.Minute
+const (
+	startTimeout = time.Minute
+	// maxPartitionCount is the number of names from a to z.
+	maxPartitionCount = 26
+)
 
 // Options configures a Cluster. Zero values select the defaults.
 type Options struct {
@@ -49,6 +56,11 @@ type Options struct {
 	// Directory holds the configuration, data and logs. The default is a temporary directory that Close removes.
 	Directory    string
 	GatewayCount int
+	// PartitionCount, if set, deals the gateways in turn to the partitions a, b and so on. The pool is then divided even
+	// if it has only one server for each.
+	PartitionCount int
+	// FrontendCount is the number of front end processes.
+	FrontendCount int
 	// ServerCount is the number of simulated servers, one process each. Its default is 0 if ServerURLs is set.
 	ServerCount int
 	// SidecarCount is the number of simulated servers, the first ones, that get a sidecar process.
@@ -68,8 +80,8 @@ type Options struct {
 	// BasePort, if set, is the first gateway's client port. The other documented ports keep their distance from it,
 	// and a busy one is an error.
 	BasePort int
-	// ClusterSecret, SidecarSecret and APIKeys replace the inherited environment variables, even when empty.
-	ClusterSecret, SidecarSecret, APIKeys string
+	// ClusterSecret, SidecarSecret, FrontendSecret and APIKeys replace the inherited environment variables, even when empty.
+	ClusterSecret, SidecarSecret, FrontendSecret, APIKeys string
 	// Environment holds additional NAME=value pairs for every process.
 	Environment []string
 	// EditConfig may change the generated configuration, including the replicas' addresses.
@@ -84,6 +96,7 @@ type Cluster struct {
 	Gateways   []*Gateway
 	Servers    []*Server
 	Sidecars   []*Sidecar
+	Frontends  []*Frontend
 	Directory  string
 	ConfigPath string
 	// Config is what WriteConfig writes to ConfigPath.
@@ -109,7 +122,14 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 func newCluster(options Options) (c *Cluster, err error) {
-	options.GatewayCount = cmp.Or(options.GatewayCount, DefaultGatewayCount)
+	options.GatewayCount = cmp.Or(options.GatewayCount, DefaultGatewayCount*max(1, options.PartitionCount))
+	if maxCount := min(options.GatewayCount, maxPartitionCount); options.PartitionCount < 0 || options.PartitionCount > maxCount {
+		return nil, fmt.Errorf("partition count=%d with %d gateways, expected 0 to %d", options.PartitionCount, options.GatewayCount, maxCount)
+	}
+	if options.PartitionCount > 0 {
+		options.Environment = append([]string{config.TestMinServerCountVariable + "=1"},
+			options.Environment...)
+	}
 	if len(options.ServerURLs) == 0 {
 		options.ServerCount = cmp.Or(options.ServerCount, DefaultServerCount)
 	}
@@ -145,7 +165,32 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	if err := startAndWait(ctx, c.Sidecars); err != nil {
 		return err
 	}
-	return startAndWait(ctx, c.Gateways)
+	ctx, cancel := context.WithCancel(ctx)
+	var founding sync.WaitGroup
+	defer founding.Wait()
+	defer cancel()
+	founding.Go(func() { c.foundClusterIfAwaited(ctx) })
+	if err := startAndWait(ctx, c.Gateways); err != nil {
+		return err
+	}
+	return startAndWait(ctx, c.Frontends)
+}
+
+// foundClusterIfAwaited calls init once the first gateway asks for it, which only those off loopback do.
+// Like the command, it repeats the call until it succeeds, because a failed one may have founded only some partitions.
+// It ignores the errors, because the wait for the gateways reports why they are not ready.
+func (c *Cluster) foundClusterIfAwaited(ctx context.Context) {
+	for first, isAwaited := c.Gateways[0], false; timing.Sleep(ctx, pollInterval); {
+		var err error
+		if isAwaited {
+			_, err = c.sendRequest(ctx, http.MethodPost, first.AdminURL+"/admin/v1/init", c.options.ClusterSecret, nil)
+		} else if _, err = c.sendRequest(ctx, http.MethodGet, first.URL+"/readyz", "", nil); err != nil {
+			isAwaited = strings.Contains(err.Error(), "`lengthwise init`")
+		}
+		if err == nil {
+			return
+		}
+	}
 }
 
 // checkGatewayCount refuses a directory with the data of another number of gateways, because that holds the membership.
@@ -186,8 +231,9 @@ func startAndWait[Service interface {
 
 func (c *Cluster) generateConfig() error {
 	pool := config.Pool{Model: c.options.Model, Slots: c.options.SlotCount, Continuation: "prefill"}
-	if c.options.GatewayBinary == "" { // An older build may refuse the key.
-		pool.ReasoningContinuation = "field"
+	pool.ReasoningContinuation = "field"
+	if len(c.options.ServerURLs) == 0 && c.options.GatewayBinary == "" { // Release 0.4 refuses the key.
+		pool.CacheIsolation = "assume" // The simulated servers are no recognized engine.
 	}
 	for index := range c.options.ServerCount {
 		port, err := c.reservePort(defaultServerPort + index)
@@ -217,6 +263,11 @@ func (c *Cluster) generateConfig() error {
 	for index := range c.Config.Replicas {
 		c.Gateways = append(c.Gateways, c.newGateway(index))
 	}
+	for range c.options.FrontendCount {
+		if err := c.addFrontend(); err != nil {
+			return err
+		}
+	}
 	return c.WriteConfig()
 }
 
@@ -230,8 +281,11 @@ func (c *Cluster) appendReplica() error {
 		}
 		addresses = append(addresses, formatAddress(loopbackHost, port))
 	}
-	c.Config.Replicas = append(c.Config.Replicas,
-		config.Replica{Name: "gw" + strconv.Itoa(index+1), Listen: addresses[0], Peer: addresses[1], Admin: addresses[2]})
+	replica := config.Replica{Name: "gw" + strconv.Itoa(index+1), Listen: addresses[0], Peer: addresses[1], Admin: addresses[2]}
+	if count := c.options.PartitionCount; count > 0 {
+		replica.Partition = string(rune('a' + index%count))
+	}
+	c.Config.Replicas = append(c.Config.Replicas, replica)
 	return nil
 }
 
@@ -253,6 +307,7 @@ func (c *Cluster) newProcess(name string, arguments ...string) *Process {
 	secrets := []string{
 		config.ClusterSecretVariable + "=" + c.options.ClusterSecret, config.APIKeysVariable + "=" + c.options.APIKeys,
 		config.SidecarSecretVariable + "=" + c.options.SidecarSecret,
+		config.FrontendSecretVariable + "=" + c.options.FrontendSecret,
 	}
 	// An operator's shell may hold another cluster's read token or secret files, which would keep a replica from starting.
 	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool {
@@ -260,6 +315,7 @@ func (c *Cluster) newProcess(name string, arguments ...string) *Process {
 		return slices.Contains([]string{
 			config.ClusterSecretVariable, config.SecondarySecretVariable, config.ReadTokenVariable, config.APIKeysVariable,
 			config.SidecarSecretVariable, config.SidecarSecondarySecretVariable,
+			config.FrontendSecretVariable, config.FrontendSecondarySecretVariable,
 		}, strings.TrimSuffix(name, config.FileVariableSuffix))
 	})
 	return &Process{
@@ -294,7 +350,7 @@ func (c *Cluster) GetURLs() []string {
 	return urls
 }
 
-// ListProcesses returns the gateways' processes, then the servers' and then the sidecars'.
+// ListProcesses returns the gateways' processes, then the servers', the sidecars' and the front ends'.
 func (c *Cluster) ListProcesses() []*Process {
 	var processes []*Process
 	for _, gateway := range c.Gateways {
@@ -306,6 +362,9 @@ func (c *Cluster) ListProcesses() []*Process {
 	for _, sidecar := range c.Sidecars {
 		processes = append(processes, sidecar.Process)
 	}
+	for _, frontend := range c.Frontends {
+		processes = append(processes, frontend.Process)
+	}
 	return processes
 }
 
@@ -316,6 +375,9 @@ func (c *Cluster) Close() error {
 	}
 	c.ports.releasePorts()
 	if c.options.Directory == "" {
+		for _, gateway := range c.Gateways {
+			_ = gateway.SimulateReboot() // A later start removes a marker that remains.
+		}
 		return os.RemoveAll(c.Directory)
 	}
 	return nil

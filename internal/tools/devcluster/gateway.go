@@ -5,6 +5,8 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+
+	"lengthwise/internal/cluster/syncmarker"
 )
 
 // Gateway is a `lengthwise serve` process.
@@ -84,4 +86,24 @@ func (g *Gateway) GetStatus(ctx context.Context) (ReplicaStatus, error) {
 func (g *Gateway) WipeData() error {
 	g.Kill()
 	return os.RemoveAll(g.DataDirectory)
+}
+
+// SimulateReboot kills the gateway and removes its sync marker, as a power loss does. Unsynced writes stay.
+func (g *Gateway) SimulateReboot() error {
+	g.Kill()
+	return syncmarker.Remove(syncmarker.Owner{DataDirectory: g.DataDirectory, ReplicaName: g.Name})
+}
+
+// ListServerURLs returns the servers of the cells that the gateway hosts.
+func (g *Gateway) ListServerURLs(ctx context.Context) (urls []string, err error) {
+	type replicaStatus struct {
+		Cells []struct{ Servers []struct{ URL string } }
+	}
+	status, err := fetchJSON[replicaStatus](ctx, g.cluster, g.AdminURL+"/admin/v1/replica", g.cluster.options.ClusterSecret)
+	for _, hosted := range status.Cells {
+		for _, server := range hosted.Servers {
+			urls = append(urls, server.URL)
+		}
+	}
+	return urls, err
 }

@@ -1,6 +1,9 @@
 package devcluster
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -88,6 +91,17 @@ func (p *Process) IsRunning() bool {
 		return false
 	default:
 		return true
+	}
+}
+
+// WaitForExit returns the description of the latest start's exit, or false if ctx ends first.
+func (p *Process) WaitForExit(ctx context.Context) (description string, hasExited bool) {
+	run := p.current.Load()
+	select {
+	case <-run.exited:
+		return cmp.Or(run.exitError, errors.New("exit status 0")).Error(), true
+	case <-ctx.Done():
+		return "", false
 	}
 }
 

@@ -133,6 +133,7 @@ func (request *Request) BuildSample() (report.Sample, bool) {
 	sample := report.Sample{
 		Offset:           time.Duration(request.ScheduledTime),
 		OutputTokenCount: int(request.OutputTokenCount),
+		PromptTokenCount: int(request.PromptTokenCount),
 		LooksLong:        request.LooksLong,
 		Kind:             workload.Kind(request.Kind),
 		IsCallOnly:       request.IsCallOnly(),

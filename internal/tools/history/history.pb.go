@@ -311,8 +311,10 @@ type Request struct {
 	CallTokenCount int32 `protobuf:"varint,13,opt,name=call_token_count,json=callTokenCount,proto3" json:"call_token_count,omitempty"`
 	// The number of first input tokens that earlier requests or their replies contained.
 	ReusableTokenCount int32 `protobuf:"varint,14,opt,name=reusable_token_count,json=reusableTokenCount,proto3" json:"reusable_token_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The size of the prompt with its history.
+	PromptTokenCount int32 `protobuf:"varint,15,opt,name=prompt_token_count,json=promptTokenCount,proto3" json:"prompt_token_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -439,6 +441,13 @@ func (x *Request) GetCallTokenCount() int32 {
 func (x *Request) GetReusableTokenCount() int32 {
 	if x != nil {
 		return x.ReusableTokenCount
+	}
+	return 0
+}
+
+func (x *Request) GetPromptTokenCount() int32 {
+	if x != nil {
+		return x.PromptTokenCount
 	}
 	return 0
 }
@@ -850,7 +859,7 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	" \x01(\x05R\x0epartitionIndex\x12'\n" +
 	"\x0fpartition_count\x18\v \x01(\x05R\x0epartitionCount\x12\x12\n" +
 	"\x04urls\x18\f \x03(\tR\x04urls\x12\x14\n" +
-	"\x05plain\x18\r \x01(\bR\x05plain\"\xd9\x04\n" +
+	"\x05plain\x18\r \x01(\bR\x05plain\"\x87\x05\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x03R\x05index\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12%\n" +
@@ -868,7 +877,8 @@ const file_internal_tools_history_history_proto_rawDesc = "" +
 	"statusRead\x12\x12\n" +
 	"\x04kind\x18\f \x01(\x05R\x04kind\x12(\n" +
 	"\x10call_token_count\x18\r \x01(\x05R\x0ecallTokenCount\x120\n" +
-	"\x14reusable_token_count\x18\x0e \x01(\x05R\x12reusableTokenCount\"\x83\x06\n" +
+	"\x14reusable_token_count\x18\x0e \x01(\x05R\x12reusableTokenCount\x12,\n" +
+	"\x12prompt_token_count\x18\x0f \x01(\x05R\x10promptTokenCount\"\x83\x06\n" +
 	"\x06Client\x12:\n" +
 	"\texchanges\x18\x01 \x03(\v2\x1c.lengthwise.history.ExchangeR\texchanges\x122\n" +
 	"\x06ending\x18\x02 \x01(\x0e2\x1a.lengthwise.history.EndingR\x06ending\x12\x1d\n" +

@@ -227,6 +227,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PromptTokenCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromptTokenCount))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.ReusableTokenCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReusableTokenCount))
 		i--
@@ -783,6 +788,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.ReusableTokenCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReusableTokenCount))
+	}
+	if m.PromptTokenCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PromptTokenCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1704,6 +1712,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReusableTokenCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromptTokenCount", wireType)
+			}
+			m.PromptTokenCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PromptTokenCount |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -25,6 +25,8 @@ type Options struct {
 	ArrivalEnd time.Duration
 	// FaultsInjected adds Report.Minutes. The faults workload implies it.
 	FaultsInjected bool
+	// HasVariableSpeed is set if a stream's speed depends on its server's load.
+	HasVariableSpeed bool
 	// MaxPause and MaxSlowdown are the gateway's configured bounds. The defaults are 60 s and 3.
 	MaxPause    time.Duration
 	MaxSlowdown float64
@@ -41,14 +43,15 @@ type Evidence struct {
 
 // Collector accumulates samples in any order, at about 20 bytes each. It is not safe for concurrent use.
 type Collector struct {
-	options                    Options
-	classes                    [classCount]classValues
-	intervals                  []intervalValues
-	minutes                    []minuteValues
-	sendLags, serverLatenesses []float32
-	tokenCount                 int
-	throughput                 throughputMeter
-	headGaps, laterGaps        gapTotals
+	options                            Options
+	classes                            [classCount]classValues
+	intervals                          []intervalValues
+	minutes                            []minuteValues
+	sendLags, serverLatenesses         []float32
+	smallPromptWaits, largePromptWaits []float32
+	tokenCount                         int
+	throughput                         throughputMeter
+	headGaps, laterGaps                gapTotals
 }
 
 type classValues struct {
@@ -133,6 +136,13 @@ func (collector *Collector) Add(sample Sample) {
 	if hasWait {
 		values.addedWaits = append(values.addedWaits, addedWait)
 	}
+	if hasWait && class == ClassShort {
+		waits := &collector.smallPromptWaits
+		if sample.PromptTokenCount > LargePromptTokenCount {
+			waits = &collector.largePromptWaits
+		}
+		*waits = append(*waits, addedWait)
+	}
 	if hasLatency {
 		values.slowdowns = append(values.slowdowns, slowdown)
 	}
@@ -191,6 +201,10 @@ func (collector *Collector) BuildReport(evidence Evidence) *Report {
 		figures.AddedWait = SummarizeValues(values.addedWaits)
 		figures.Slowdown = SummarizeValues(values.slowdowns)
 		figures.LongestPause = SummarizeValues(values.pauses)
+	}
+	if len(collector.smallPromptWaits) > 0 && len(collector.largePromptWaits) > 0 {
+		report.SmallPromptWait = SummarizeValues(collector.smallPromptWaits)
+		report.LargePromptWait = SummarizeValues(collector.largePromptWaits)
 	}
 	seconds := options.getSeriesInterval().Seconds()
 	for index, interval := range collector.intervals {

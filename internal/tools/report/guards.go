@@ -73,7 +73,7 @@ func evaluateGuards(report *Report, options *Options, evidence Evidence) []Guard
 	switch short := &report.Short; options.Workload {
 	case workload.Faults:
 		return guards
-	case workload.Steady, workload.Burst, workload.Herd, workload.Mispredict,
+	case workload.Steady, workload.Burst, workload.Herd, workload.Mispredict, workload.Production,
 		workload.Agents, workload.SharedPrefix, workload.AgentsBurst:
 		guards.add("refused requests", Figure(refusedCount), AtMost, 0, UnitCount)
 	case workload.Mixed:
@@ -104,13 +104,13 @@ func (guards *guardList) addSlowdownGuards(report *Report, options *Options) {
 	}
 	short, medium, reports := &report.Short, &report.Medium, &report.ReportReplies
 	// A busy caching server slows every stream, whatever the gateway does.
-	if !workload.IsClosedLoop(options.Workload) {
+	if !workload.IsClosedLoop(options.Workload) && !options.HasVariableSpeed {
 		addGuard("short p99 slowdown", short, short.Slowdown.P99, 1.05)
 	}
 	isBurst := options.Workload == workload.Burst || options.Workload == workload.Mixed
 	if isBurst {
 		addGuard("medium p99 slowdown", medium, medium.Slowdown.P99, 1.5)
-	} else if options.Workload == workload.Trace {
+	} else if options.Workload == workload.Trace || options.Workload == workload.Production {
 		addGuard("medium p99 slowdown", medium, medium.Slowdown.P99, 1.1)
 	}
 	limit := Figure(options.MaxSlowdown)

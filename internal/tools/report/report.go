@@ -18,6 +18,10 @@ type Report struct {
 	Long          ClassFigures `json:"long"`
 	ReportReplies ClassFigures `json:"report"`
 
+	// SmallPromptWait and LargePromptWait divide Short.AddedWait at LargePromptTokenCount, if both sizes occur.
+	SmallPromptWait Distribution `json:"short_small_prompt_wait_seconds,omitzero"`
+	LargePromptWait Distribution `json:"short_large_prompt_wait_seconds,omitzero"`
+
 	// TokenCount counts the tokens of completed requests, warm-up included.
 	TokenCount int        `json:"token_count"`
 	Throughput Throughput `json:"throughput"`

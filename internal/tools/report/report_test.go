@@ -146,3 +146,12 @@ func TestWarningNamesToolThatExplainsWait(t *testing.T) {
 		}
 	}
 }
+
+func TestShortWaitIsDividedByPromptSize(t *testing.T) {
+	small, large := buildSample(100, 250*time.Millisecond), buildSample(100, 2*time.Second)
+	small.PromptTokenCount, large.PromptTokenCount = LargePromptTokenCount, LargePromptTokenCount+1
+	report := buildReport(Options{}, Evidence{}, small, large)
+	if report.SmallPromptWait.P99 != 0.25 || report.LargePromptWait.P99 != 2 {
+		t.Errorf("expected p99 waits of 0.25 and 2 s, actual %g and %g", report.SmallPromptWait.P99, report.LargePromptWait.P99)
+	}
+}

@@ -25,7 +25,7 @@ const (
 // ClassifyLength returns the class of a reply of tokenCount tokens.
 func ClassifyLength(tokenCount int) Class {
 	switch {
-	case tokenCount <= 200:
+	case tokenCount <= MaxShortTokenCount:
 		return ClassShort
 	case tokenCount <= 1000:
 		return ClassMedium
@@ -38,6 +38,9 @@ func ClassifyLength(tokenCount int) Class {
 func (class Class) String() string {
 	return [classCount]string{"short", "medium", "long", "report"}[class]
 }
+
+// LargePromptTokenCount is the size, 32 KB, above which the wait of a short reply is also reported separately.
+const LargePromptTokenCount = 8000
 
 // Outcome says how a request ended.
 type Outcome uint8
@@ -56,6 +59,8 @@ type Sample struct {
 	Offset time.Duration
 	// OutputTokenCount is the true reply length, also for a request that did not complete.
 	OutputTokenCount int
+	// PromptTokenCount is the size of the prompt with its history, or 0 if it is unknown.
+	PromptTokenCount int
 	LooksLong        bool
 	Kind             workload.Kind
 	// IsCallOnly marks a reply that is one tool call and nothing else. A gateway may withhold a call
@@ -104,3 +109,6 @@ type PoolPoint struct {
 	// WaitingCount is the number of queued and paused requests.
 	WaitingCount float64 `json:"waiting_count"`
 }
+
+// MaxShortTokenCount is the length of the longest short reply.
+const MaxShortTokenCount = 200

@@ -124,6 +124,10 @@ func (report *Report) WriteTable(writer io.Writer) error {
 	if workload.IsClosedLoop(report.Workload) || report.Throughput.CachedInputShare > 0 {
 		fmt.Fprintf(table, "throughput: %s\n", report.Throughput)
 	}
+	if report.LargePromptWait.Count > 0 {
+		fmt.Fprintf(table, "short p99 wait by prompt size: %s up to 32 KB, %s above\n",
+			formatP99Wait(report.SmallPromptWait), formatP99Wait(report.LargePromptWait))
+	}
 	fmt.Fprintf(table, "short p99 added wait: %s (guards: %s)\n", formatP99Wait(report.Short.AddedWait), FormatVerdict(report.MeetsGuards()))
 	return table.Flush()
 }

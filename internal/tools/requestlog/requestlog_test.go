@@ -132,3 +132,11 @@ func TestUsageBillsNoInputForAFailureWithoutOutput(t *testing.T) {
 	testutil.ExpectEqual(t, "totals",
 		`{"caller":"team","requests":1,"input_tokens":0,"cached_tokens":0,"output_tokens":0}`+"\n", output.String())
 }
+
+func TestUsageCountsForwardedCallsWithoutSequenceNumbers(t *testing.T) {
+	var output strings.Builder
+	content := formatUsageLines("chat", 7, 8) + formatUsageLines("embed", 0, 0) + formatUsageLines("rank", 0)
+	options := UsageOptions{Paths: writeDirectory(t, content), ListsRequests: true}
+	testutil.RequireNoError(t, WriteUsage(t.Context(), &output, options))
+	testutil.ExpectEqual(t, "line count", 4, strings.Count(output.String(), "\n"))
+}

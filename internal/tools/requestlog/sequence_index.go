@@ -42,6 +42,9 @@ func (index *sequenceIndex) addLine(reader *fieldReader) bool {
 		index.pages, index.conflictingIDs = map[pageKey]*[pageLength]uint32{}, map[string]struct{}{}
 		index.idHashes = map[uint64][]uint64{}
 	}
+	if sequence == 0 { // Only the replica that forwards an embedding or rerank call logs it.
+		return index.addID(id.Str)
+	}
 	key := pageKey{shard, sequence / pageLength}
 	if index.pages[key] == nil {
 		index.pages[key] = new([pageLength]uint32)

@@ -38,6 +38,8 @@ type UsageOptions struct {
 type groupTotals struct {
 	RequestCount int64 `json:"requests"`
 	usage.TokenCounts
+	// EstimatedCount counts the requests of which any count is an estimate.
+	EstimatedCount int64 `json:"estimated_requests,omitempty"`
 }
 
 // WriteUsage writes JSON Lines that count each request once. If the logs lack a request,
@@ -95,6 +97,10 @@ func (totals *groupTotals) addLine(reader *fieldReader) {
 	// Builds differ in the input that they log for such a request, and any copy of its line may be the first.
 	if reader.line.Get("status").Int() >= http.StatusBadRequest && reader.line.Get("output_tokens").Int() == 0 {
 		return
+	}
+	isMarked := func(name string) bool { return reader.line.Get(name).Bool() }
+	if slices.ContainsFunc([]string{"input_estimated", "cached_estimated", "output_estimated"}, isMarked) {
+		totals.EstimatedCount++
 	}
 	totals.InputTokenCount += reader.requireInteger(math.MaxUint32, "input_tokens")
 	totals.CachedTokenCount += reader.requireInteger(math.MaxUint32, "cached_tokens")

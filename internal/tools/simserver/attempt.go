@@ -65,10 +65,10 @@ func (a *attempt) serveRequest() {
 	outcome := a.generateTokens(a.startPrefill())
 	a.record.OutputTokenCount, a.record.Checksum = first.tokenCount, first.answer.GetChecksum()
 	if a.sequence != nil {
-		a.server.stepper.removeSequence(a.sequence, a.job.input+a.generatedText.String())
+		a.server.stepper.removeSequence(a.sequence, a.job.input, a.generatedText.String())
 		a.recordBatchPrefill()
 	} else if a.server.options.PrefixCacheTokenCount > 0 {
-		a.server.stepper.insertText(a.job.input + a.generatedText.String())
+		a.server.stepper.insertText(a.job.input, a.generatedText.String())
 	}
 	// The slot is free and the record is written before the client can see the end.
 	a.releaseSlot(outcome)
@@ -128,9 +128,9 @@ func (a *attempt) startPrefill() time.Time {
 		inputTokenCount = CountPromptTokens(len(a.job.input))
 	}
 	if options := &a.server.options; options.Cost.IsCaching() {
-		a.sequence = a.server.stepper.addSequence(a.job.input)
+		a.sequence = a.server.stepper.addSequence(a.job.buildCacheKey())
 	} else if options.PrefixCacheTokenCount > 0 && a.job.input != "" {
-		record.CachedTokenCount = inputTokenCount * a.server.stepper.insertText(a.job.input) / len(a.job.input)
+		record.CachedTokenCount = inputTokenCount * a.server.stepper.insertText(a.job.buildCacheKey(), "") / len(a.job.input)
 	}
 	a.encoder.inputTokenCount, a.encoder.cachedTokenCount = inputTokenCount, record.CachedTokenCount
 	record.PrefillDuration = a.server.options.Cost.ComputePrefillTime(inputTokenCount - record.CachedTokenCount)
@@ -145,55 +145,6 @@ func (a *attempt) startPrefill() time.Time {
 		a.encoder.appendRoleChunks()
 	}
 	return startTime
-}
-
-// generateTokens paces and streams every token. It leaves the last chunk unsent.
-func (a *attempt) generateTokens(startTime time.Time) Outcome {
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	allocation := a.server.kvCache.addAllocation()
-	defer a.server.kvCache.removeAllocation(allocation)
-	for stepCount := 0; ; stepCount++ {
-		if !a.reserveMemory(allocation) || !a.waitForToken(timer, stepCount) {
-			return OutcomeDisconnected
-		}
-		if outcome := a.applyFaults(startTime, stepCount); outcome != "" {
-			return outcome
-		}
-		if stepCount == 0 {
-			a.record.FirstTokenTime = time.Now().UnixNano()
-			a.record.FirstTokenLateness = max(0, time.Since(a.dueTime))
-			a.server.slots.recordLateness(a.record.FirstTokenLateness)
-		}
-		if finished := a.advanceChoices(); finished {
-			return OutcomeFinished
-		}
-		if a.job.stream && stepCount%a.job.tokensPerChunk == 0 && !a.choices[0].isSilent() {
-			a.encoder.appendChunks(a.choices)
-			if a.writeBuffer(); a.controller.Flush() != nil {
-				return OutcomeDisconnected
-			}
-		}
-	}
-}
-
-// waitForToken blocks until the token after the first stepCount is due. It returns false after a disconnect.
-func (a *attempt) waitForToken(timer *time.Timer, stepCount int) (isConnected bool) {
-	if a.sequence != nil {
-		a.dueTime, isConnected = a.server.stepper.waitForToken(a.ctx, a.sequence, stepCount)
-		if isConnected && stepCount == 0 {
-			a.recordBatchPrefill()
-		}
-		return isConnected
-	}
-	a.dueTime = a.dueTime.Add(a.server.computeTokenInterval())
-	timer.Reset(time.Until(a.dueTime))
-	select {
-	case <-timer.C:
-		return true
-	case <-a.ctx.Done():
-		return false
-	}
 }
 
 // recordBatchPrefill copies the figures of a prefill that has ended. The batch

@@ -65,9 +65,9 @@ func TestRunningSequenceIsEvictedOnlyAfterItsRemoval(t *testing.T) {
 }
 
 func TestPrefixCacheEvictsEndOfLeastRecentlyUsedText(t *testing.T) {
-	cache, first := NewPrefixCache(64), splitIntoSegments(strings.Repeat("a", 3*cacheBlockBytes))
+	cache, first := NewPrefixCache(64), splitIntoSegments(strings.Repeat("a", 3*cacheBlockBytes), "", cacheBlockBytes)
 	cache.Insert(first)
-	cache.Insert(splitIntoSegments(strings.Repeat("b", 2*cacheBlockBytes)))
+	cache.Insert(splitIntoSegments(strings.Repeat("b", 2*cacheBlockBytes), "", cacheBlockBytes))
 	testutil.ExpectEqual(t, "cached tokens", 32, cache.CountCachedTokens(first))
 }
 

@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"lengthwise/internal/tools/workload"
 )
 
 // The server models.
 const (
 	// ModelPlain is the reference server, whose generations do not delay each other.
 	ModelPlain = "plain"
+	// ModelPlainCached is the reference server with a prefix cache, whose tokens cost no prefill time.
+	ModelPlainCached = "plain-cached"
 	// ModelCaching is the server that Batch describes.
 	ModelCaching = "caching"
 )
@@ -29,6 +33,8 @@ type CostModel struct {
 	PerStream time.Duration `json:"per_stream_ns,omitempty"`
 	// PrefillChunkTokenCount, if positive, selects the caching server and limits the input tokens of one step.
 	PrefillChunkTokenCount int `json:"prefill_chunk_tokens,omitempty"`
+	// SkipsCachedTokens selects ModelPlainCached.
+	SkipsCachedTokens bool `json:"skips_cached_tokens,omitempty"`
 }
 
 // GetDefaultCostModel returns the costs of the reference server.
@@ -48,15 +54,49 @@ func GetCachingCostModel() CostModel {
 	}
 }
 
-// ParseCostModel returns the costs of ModelPlain or ModelCaching.
+// ParseCostModel returns the costs of one of the server models.
 func ParseCostModel(name string) (CostModel, error) {
 	switch strings.ToLower(name) {
 	case ModelPlain:
 		return GetDefaultCostModel(), nil
+	case ModelPlainCached:
+		model := GetDefaultCostModel()
+		model.SkipsCachedTokens = true
+		return model, nil
 	case ModelCaching:
 		return GetCachingCostModel(), nil
 	}
-	return CostModel{}, fmt.Errorf("server model=%q, expected %s or %s", name, ModelPlain, ModelCaching)
+	return CostModel{}, fmt.Errorf("server model=%q, expected %s, %s or %s",
+		name, ModelPlain, ModelPlainCached, ModelCaching)
+}
+
+// SelectWorkloadModel returns the server model for which the named workload is defined.
+func SelectWorkloadModel(workloadName string) string {
+	switch {
+	case workload.IsClosedLoop(workloadName):
+		return ModelCaching
+	case strings.EqualFold(workloadName, workload.Production):
+		return ModelPlainCached
+	}
+	return ModelPlain
+}
+
+// GetWorkloadCostModel returns the costs of the model that SelectWorkloadModel selects.
+func GetWorkloadCostModel(workloadName string) CostModel {
+	model, _ := ParseCostModel(SelectWorkloadModel(workloadName)) // It selects only valid names.
+	return model
+}
+
+// HasPrefixCache reports whether the server model includes a prefix cache.
+func (model CostModel) HasPrefixCache() bool { return model.IsCaching() || model.SkipsCachedTokens }
+
+// getCacheBlockBytes returns the unit of the prefix cache. ModelPlainCached serves prompts of up to 200,000 tokens in
+// thousands of servers on one machine, where small blocks would take most of the memory and the CPU time.
+func (model CostModel) getCacheBlockBytes() int {
+	if model.SkipsCachedTokens {
+		return largeCacheBlockBytes
+	}
+	return cacheBlockBytes
 }
 
 // IsCaching reports whether the costs are those of a caching server.
@@ -97,9 +137,9 @@ func (model CostModel) ComputeTotalTime(inputTokenCount, outputTokenCount int) t
 }
 
 // CountIdlePrefillTokens returns the input tokens that an idle server computes, which is the baseline of the added
-// wait. An idle caching server has the reusableTokenCount tokens that earlier requests contained.
+// wait. An idle server with a prefix cache has the reusableTokenCount tokens that earlier requests contained.
 func (model CostModel) CountIdlePrefillTokens(inputTokenCount, reusableTokenCount int) int {
-	if model.IsCaching() {
+	if model.HasPrefixCache() {
 		return inputTokenCount - reusableTokenCount
 	}
 	return inputTokenCount

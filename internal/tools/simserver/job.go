@@ -1,21 +1,25 @@
 package simserver
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"math"
+	"net/http"
 	"strings"
+	"unsafe"
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/base/jsonindex"
 	"lengthwise/internal/tools/simtext"
 )
 
 const (
-	chatPath       = "/v1/chat/completions"
-	maxChoiceCount = 128
+	chatPath        = "/v1/chat/completions"
+	maxChoiceCount  = 128
+	maxNestingDepth = 1024
 )
 
 var errUnknownModel = errors.New("unknown model")
@@ -41,6 +45,8 @@ type job struct {
 	isReplyExplicit bool
 	// input is the concatenated text of the prompt and the prefixes.
 	input string
+	// cacheSalt, unless it is empty, separates input from equal inputs with another salt in the prefix cache.
+	cacheSalt string
 	// promptTokenCount excludes the prefixes.
 	promptTokenCount              int
 	prefill                       prefill
@@ -52,19 +58,27 @@ type job struct {
 // requestFields holds the top-level fields of a request body.
 type requestFields map[string]gjson.Result
 
-func readFields(body io.Reader) (requestFields, error) {
-	var text strings.Builder
-	if _, err := io.Copy(&text, body); err != nil {
-		return nil, fmt.Errorf("read request body: %w", err)
+// readFields also returns the field messages, whose index spares another pass over a long prompt.
+func readFields(writer http.ResponseWriter, request *http.Request) (requestFields, jsonindex.Value, error) {
+	body := bytes.NewBuffer(make([]byte, 0, min(max(request.ContentLength, 0), maxBodyBytes)+bytes.MinRead))
+	if _, err := body.ReadFrom(http.MaxBytesReader(writer, request.Body, maxBodyBytes)); err != nil {
+		return nil, jsonindex.Value{}, fmt.Errorf("read request body: %w", err)
 	}
-	if !gjson.Valid(text.String()) {
-		return nil, errors.New("the request body is not valid JSON")
+	root, isValid := jsonindex.Parse(unsafe.String(unsafe.SliceData(body.Bytes()), body.Len()), maxNestingDepth)
+	if !isValid {
+		return nil, root, errors.New("the request body is not valid JSON")
 	}
-	return gjson.Parse(text.String()).Map(), nil
+	fields := requestFields{}
+	for key, value := range root.VisitChildren {
+		if key.Raw != "" && !fields[key.GetText()].Exists() {
+			fields[key.GetText()] = value.BuildResult()
+		}
+	}
+	return fields, root.GetMember("messages"), nil
 }
 
-func parseJob(body io.Reader, chat bool, options *Options) (*job, error) {
-	fields, err := readFields(body)
+func parseJob(writer http.ResponseWriter, request *http.Request, options *Options) (*job, error) {
+	fields, messages, err := readFields(writer, request)
 	if err != nil {
 		return nil, err
 	}
@@ -74,14 +88,16 @@ func parseJob(body io.Reader, chat bool, options *Options) (*job, error) {
 	if minimum := fields["min_tokens"].Int(); minimum >= math.MaxInt32 { // The gateway asks vLLM for its limits in this way.
 		return nil, fmt.Errorf("min_tokens=%d, expected less than %d", minimum, math.MaxInt32)
 	}
-	j := &job{chat: chat}
-	parseInput := j.parsePrompt
-	if chat {
-		parseInput = j.parseMessages
+	j, quirks := &job{chat: request.URL.Path == chatPath}, &options.Quirks
+	parseInput := func() error {
+		if j.chat {
+			return j.parseMessages(fields, messages, quirks)
+		}
+		return j.parsePrompt(fields)
 	}
-	quirks := &options.Quirks
 	j.parseStreamOptions(fields, quirks)
-	if err := cmp.Or(j.parseLimits(fields), j.parseExplicitReply(fields), parseInput(fields, quirks)); err != nil {
+	if err := cmp.Or(j.parseCacheSalt(fields, quirks.Engine), j.parseLimits(fields), j.parseExplicitReply(fields),
+		parseInput()); err != nil {
 		return nil, err
 	}
 	tokenCount := CountPromptTokens(len(j.input))
@@ -90,6 +106,9 @@ func parseJob(body io.Reader, chat bool, options *Options) (*job, error) {
 	}
 	if options.ContextLength > 0 {
 		j.maxTokenCount = min(j.maxTokenCount, options.ContextLength-tokenCount)
+	}
+	if quirks.Engine == EngineSGLang && fields["ignore_eos"].Bool() && !j.isReplyExplicit && j.maxTokenCount < math.MaxInt32 {
+		j.reply.TokenCount = max(j.reply.TokenCount, j.maxTokenCount+1) // The gateway measures a token limit in this way.
 	}
 	return j, nil
 }
@@ -152,7 +171,7 @@ func (j *job) parseExplicitReply(fields requestFields) error {
 }
 
 // parsePrompt reads the input of a legacy completion, at whose end a prefix of the reply may be.
-func (j *job) parsePrompt(fields requestFields, _ *Quirks) error {
+func (j *job) parsePrompt(fields requestFields) error {
 	if fields["prompt"].Type != gjson.String {
 		return errors.New("prompt: expected a string")
 	}
@@ -165,8 +184,8 @@ func (j *job) parsePrompt(fields requestFields, _ *Quirks) error {
 	return nil
 }
 
-func (j *job) parseMessages(fields requestFields, quirks *Quirks) error {
-	closedText, open, err := splitMessages(fields, quirks)
+func (j *job) parseMessages(fields requestFields, messages jsonindex.Value, quirks *Quirks) error {
+	closedText, open, err := splitMessages(fields, messages, quirks)
 	if err != nil {
 		return err
 	}

@@ -26,16 +26,23 @@ type Options struct {
 	Cost CostModel
 	// TimeScale divides the durations of Cost and Quirks.ReleaseDelay.
 	TimeScale float64
+	// TokensPerWrite is the number of tokens, after the first, whose chunks share one write. Above 1 it is a shortcut
+	// that divides the CPU time of a token by about that number, and delays each token until the last of its write is due.
+	TokensPerWrite int
+	// LateTokensPerWrite replaces TokensPerWrite after the first 256 tokens of a reply, where a gateway batches more too.
+	LateTokensPerWrite int
 	// BatchSlowdown is the relative increase of the time per token when every slot
 	// is busy. The increase is linear in the number of other running generations.
 	BatchSlowdown float64
 	// PrefixCacheTokenCount is the capacity of the prefix cache. Cached tokens cost no prefill time.
-	// The default is none on a plain server, and DefaultPrefixCacheTokenCount on a caching one.
+	// The default is none on a plain server, and DefaultPrefixCacheTokenCount on the others.
 	PrefixCacheTokenCount int
 	// MaxInputTokenCount, if positive, is the context limit. Longer inputs get status 400.
 	MaxInputTokenCount int
 	// ContextLength, if positive, is listed in /v1/models, and limits the sum of a reply's input and output tokens.
 	ContextLength int
+	// Revision is listed in /v1/models as the model's root.
+	Revision string
 	// KVTokenCount, if positive, is the number of prompt and output tokens that fit in memory at once.
 	// Beyond it the youngest generations pause silently, and pay for their prefill again.
 	KVTokenCount int
@@ -58,6 +65,8 @@ func resolveOptions(options Options) (Options, error) {
 	quirks.Continuation = cmp.Or(quirks.Continuation, ContinuationHonor)
 	quirks.RefusalStatus = cmp.Or(quirks.RefusalStatus, http.StatusTooManyRequests)
 	quirks.TokensPerChunk = max(quirks.TokensPerChunk, 1)
+	options.TokensPerWrite = max(options.TokensPerWrite, 1)
+	options.LateTokensPerWrite = max(options.LateTokensPerWrite, options.TokensPerWrite)
 	switch {
 	case options.SlotCount < 0:
 		return options, fmt.Errorf("slots=%d, expected at least 1", options.SlotCount)
@@ -77,7 +86,7 @@ func resolveOptions(options Options) (Options, error) {
 	case quirks.Continuation != ContinuationHonor && quirks.Continuation != ContinuationReject && quirks.Continuation != ContinuationIgnore:
 		return options, fmt.Errorf("continuation=%q, expected honor, reject or ignore", quirks.Continuation)
 	}
-	if cost.IsCaching() {
+	if cost.HasPrefixCache() {
 		options.PrefixCacheTokenCount = cmp.Or(options.PrefixCacheTokenCount, DefaultPrefixCacheTokenCount)
 	}
 	options.Cost = cost.ApplyTimeScale(options.TimeScale)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"lengthwise/internal/base/jsonindex"
 	"lengthwise/internal/tools/simtext"
 )
 
@@ -30,12 +31,17 @@ type prefill struct {
 }
 
 // splitMessages returns the text of the complete messages, and the message to continue.
-func splitMessages(fields requestFields, quirks *Quirks) (closedText string, open prefill, err error) {
-	messages := fields["messages"].Array()
+func splitMessages(
+	fields requestFields, array jsonindex.Value, quirks *Quirks,
+) (closedText string, open prefill, err error) {
+	var messages []jsonindex.Value
+	for _, message := range array.VisitChildren {
+		messages = append(messages, message)
+	}
 	if !fields["messages"].IsArray() || len(messages) == 0 {
 		return "", open, errors.New("messages: expected a non-empty array")
 	}
-	last := messages[len(messages)-1]
+	last := messages[len(messages)-1].BuildResult()
 	isContinued := fields["continue_final_message"].Bool() || quirks.ImplicitPrefill && last.Get("role").Str == "assistant"
 	if isContinued && quirks.Continuation != ContinuationIgnore {
 		switch {
@@ -49,8 +55,9 @@ func splitMessages(fields requestFields, quirks *Quirks) (closedText string, ope
 		messages, open = messages[:len(messages)-1], parsePrefill(last, quirks)
 	}
 	var builder strings.Builder
+	builder.Grow(len(array.Raw))
 	for _, message := range messages {
-		builder.WriteString(extractContent(message.Get("content")))
+		builder.WriteString(extractContent(message.GetMember("content").BuildResult()))
 	}
 	return builder.String(), open, nil
 }

@@ -1,13 +1,16 @@
 package simserver
 
 import (
-	"container/list"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-const cacheBlockBytes = 16 * bytesPerPromptToken
+const (
+	cacheBlockBytes = 16 * bytesPerPromptToken
+	// largeCacheBlockBytes makes a cache hit at most 6.4 ms slower than one without blocks, on the reference server.
+	largeCacheBlockBytes = 128 * bytesPerPromptToken
+)
 
 // Segment is a run of tokens of a text. Two segments have the same Key only if everything before them is equal
 // and one is a prefix of the other.
@@ -16,12 +19,16 @@ type Segment struct {
 	TokenCount int
 }
 
-// splitIntoSegments returns one segment per complete block of text, keyed by the hash of all text up to its end.
-func splitIntoSegments(text string) []Segment {
-	segments := make([]Segment, 0, len(text)/cacheBlockBytes)
-	for digest := xxhash.New(); len(text) >= cacheBlockBytes; text = text[cacheBlockBytes:] {
-		_, _ = digest.WriteString(text[:cacheBlockBytes]) // Documented never to fail.
-		segments = append(segments, Segment{digest.Sum64(), cacheBlockBytes / bytesPerPromptToken})
+// splitIntoSegments returns one segment per complete block of input followed by output, keyed by the hash of all text
+// up to its end.
+func splitIntoSegments(input, output string, blockBytes int) []Segment {
+	segments, digest := make([]Segment, 0, (len(input)+len(output))/blockBytes), xxhash.New()
+	alignedSize := len(input) - len(input)%blockBytes
+	for _, text := range [...]string{input[:alignedSize], input[alignedSize:] + output} {
+		for ; len(text) >= blockBytes; text = text[blockBytes:] {
+			_, _ = digest.WriteString(text[:blockBytes]) // Documented never to fail.
+			segments = append(segments, Segment{digest.Sum64(), blockBytes / bytesPerPromptToken})
+		}
 	}
 	return segments
 }
@@ -38,32 +45,34 @@ func truncateSegments(segments []Segment, tokenCount int) []Segment {
 }
 
 // PrefixCache is a server's cache of computed tokens. It evicts from the end of the least recently used text,
-// so the cached part of a text is always a prefix. It is not safe for concurrent use.
+// so the cached part of a text is always a prefix. Its entries have no pointers, because one process holds millions,
+// and each collection would otherwise delay its tokens. It is not safe for concurrent use.
 type PrefixCache struct {
 	capacity, tokenCount int
-	entries              map[uint64]*cacheEntry
-	// recencyList holds the entries without a pin, most recently used first.
-	recencyList list.List
+	// indexes maps a segment's key to its index in entries.
+	indexes map[uint64]int32
+	// entries[listHead] starts the circular list of the entries without a pin, most recently used first.
+	entries     []cacheEntry
+	freeIndexes []int32
 }
+
+const listHead = 0
 
 type cacheEntry struct {
 	Segment
-	pinCount int
-	element  *list.Element
+	pinCount       int
+	previous, next int32
 }
 
 // NewPrefixCache returns an empty cache for capacity tokens. A capacity of 0 caches nothing.
 func NewPrefixCache(capacity int) *PrefixCache {
-	return &PrefixCache{capacity: capacity, entries: make(map[uint64]*cacheEntry)}
+	return &PrefixCache{capacity: capacity, indexes: map[uint64]int32{}, entries: make([]cacheEntry, 1)}
 }
 
 // CountCachedTokens returns the length of the cached prefix of text.
 func (cache *PrefixCache) CountCachedTokens(text []Segment) (tokenCount int) {
 	for _, segment := range text {
-		var cachedCount int
-		if entry := cache.entries[segment.Key]; entry != nil {
-			cachedCount = min(entry.TokenCount, segment.TokenCount)
-		}
+		cachedCount := min(cache.entries[cache.indexes[segment.Key]].TokenCount, segment.TokenCount) // The head is empty.
 		if tokenCount += cachedCount; cachedCount < segment.TokenCount {
 			break
 		}
@@ -81,32 +90,49 @@ func (cache *PrefixCache) updateEntries(text []Segment, pinChange int) {
 		return
 	}
 	for _, segment := range slices.Backward(text) {
-		entry := cache.entries[segment.Key]
-		if entry == nil {
-			entry = &cacheEntry{Segment: Segment{Key: segment.Key}}
-			cache.entries[segment.Key] = entry
+		index, isCached := cache.indexes[segment.Key]
+		if !isCached {
+			index = cache.addEntry(segment.Key)
+		} else if cache.entries[index].pinCount == 0 {
+			cache.unlinkEntry(index)
 		}
+		entry, head := &cache.entries[index], &cache.entries[listHead]
 		growth := max(0, segment.TokenCount-entry.TokenCount)
 		entry.TokenCount, cache.tokenCount = entry.TokenCount+growth, cache.tokenCount+growth
-		if entry.element != nil {
-			cache.recencyList.Remove(entry.element)
-			entry.element = nil
-		}
 		if entry.pinCount += pinChange; entry.pinCount == 0 {
-			entry.element = cache.recencyList.PushFront(entry)
+			entry.previous, entry.next = listHead, head.next
+			cache.entries[entry.next].previous, head.next = index, index
 		}
 	}
 	cache.evictExcess()
 }
 
+// addEntry returns the index of an empty entry that is not in the list.
+func (cache *PrefixCache) addEntry(key uint64) (index int32) {
+	if freeCount := len(cache.freeIndexes); freeCount > 0 {
+		index, cache.freeIndexes = cache.freeIndexes[freeCount-1], cache.freeIndexes[:freeCount-1]
+	} else {
+		index, cache.entries = int32(len(cache.entries)), append(cache.entries, cacheEntry{})
+	}
+	cache.entries[index], cache.indexes[key] = cacheEntry{Segment: Segment{Key: key}}, index
+	return index
+}
+
+func (cache *PrefixCache) unlinkEntry(index int32) {
+	entry := cache.entries[index]
+	cache.entries[entry.previous].next, cache.entries[entry.next].previous = entry.next, entry.previous
+}
+
 func (cache *PrefixCache) evictExcess() {
-	for cache.tokenCount > cache.capacity && cache.recencyList.Len() > 0 {
-		entry := cache.recencyList.Back().Value.(*cacheEntry)
+	for cache.tokenCount > cache.capacity && cache.entries[listHead].previous != listHead {
+		index := cache.entries[listHead].previous
+		entry := &cache.entries[index]
 		evictedCount := min(entry.TokenCount, cache.tokenCount-cache.capacity)
 		cache.tokenCount -= evictedCount
 		if entry.TokenCount -= evictedCount; entry.TokenCount == 0 {
-			cache.recencyList.Remove(entry.element)
-			delete(cache.entries, entry.Key)
+			cache.unlinkEntry(index)
+			delete(cache.indexes, entry.Key)
+			cache.freeIndexes = append(cache.freeIndexes, index)
 		}
 	}
 }

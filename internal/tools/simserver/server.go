@@ -18,6 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lengthwise/internal/base/jsonwrite"
 )
 
 // Paths of the control endpoints, which stay available under every fault.
@@ -142,8 +144,9 @@ func (s *Server) handleHealth(writer http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) handleModels(writer http.ResponseWriter, _ *http.Request) {
 	writeJSON(writer, http.StatusOK, fmt.Appendf(nil,
-		`{"object":"list","data":[{"id":%s,"object":"model","created":0,"owned_by":%q,"max_model_len":%d}]}`,
-		s.modelJSON, cmp.Or(s.options.Quirks.Engine, "lengthwise"), s.options.ContextLength))
+		`{"object":"list","data":[{"id":%s,"object":"model","created":0,"owned_by":%q,"max_model_len":%d,"root":%s}]}`,
+		s.modelJSON, cmp.Or(s.options.Quirks.Engine, "lengthwise"), s.options.ContextLength,
+		jsonwrite.Quote(s.options.Revision)))
 }
 
 func (s *Server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
@@ -170,7 +173,7 @@ func (s *Server) handleGeneration(writer http.ResponseWriter, request *http.Requ
 		panic(http.ErrAbortHandler)
 	}
 	defer s.attempts.Done()
-	job, err := parseJob(http.MaxBytesReader(writer, request.Body, maxBodyBytes), request.URL.Path == chatPath, &s.options)
+	job, err := parseJob(writer, request, &s.options)
 	switch errorStatus := s.faults.Load().ErrorStatus; {
 	case errors.Is(err, errUnknownModel):
 		s.writeError(writer, http.StatusNotFound, err.Error())

@@ -31,9 +31,13 @@ func newStepper(server *Server) *stepper {
 	return result
 }
 
-// insertText caches text on a plain server and returns the byte length of its prefix that was already cached.
-func (s *stepper) insertText(text string) (cachedByteCount int) {
-	segments := splitIntoSegments(text)
+func (s *stepper) splitText(input, output string) []Segment {
+	return splitIntoSegments(input, output, s.server.options.Cost.getCacheBlockBytes())
+}
+
+// insertText caches input followed by output on a plain server, and returns the bytes that were already cached.
+func (s *stepper) insertText(input, output string) (cachedByteCount int) {
+	segments := s.splitText(input, output)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	cachedByteCount = s.cache.CountCachedTokens(segments) * bytesPerPromptToken
@@ -43,7 +47,7 @@ func (s *stepper) insertText(text string) (cachedByteCount int) {
 
 // addSequence starts the generation that follows input. The caller must be a registered attempt.
 func (s *stepper) addSequence(input string) *Sequence {
-	sequence := &Sequence{Input: splitIntoSegments(input), InputTokenCount: CountPromptTokens(len(input))}
+	sequence := &Sequence{Input: s.splitText(input, ""), InputTokenCount: CountPromptTokens(len(input))}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.batch.Add(sequence)
@@ -54,9 +58,9 @@ func (s *stepper) addSequence(input string) *Sequence {
 	return sequence
 }
 
-// removeSequence ends sequence. text is its input followed by its output.
-func (s *stepper) removeSequence(sequence *Sequence, text string) {
-	segments := splitIntoSegments(text)
+// removeSequence ends sequence, which has generated output after input.
+func (s *stepper) removeSequence(sequence *Sequence, input, output string) {
+	segments := s.splitText(input, output)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.batch.Remove(sequence, segments)

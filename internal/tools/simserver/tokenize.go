@@ -56,11 +56,11 @@ func (open *prefill) truncateReasoning(fields requestFields, closedText string) 
 // handleTokenize serves vLLM's /tokenize for chat messages.
 func (s *Server) handleTokenize(writer http.ResponseWriter, request *http.Request) {
 	s.abortIfDown()
-	fields, err := readFields(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
+	fields, messages, err := readFields(writer, request)
 	var closedText string
 	var open prefill
 	if err == nil {
-		closedText, open, err = splitMessages(fields, &s.options.Quirks)
+		closedText, open, err = splitMessages(fields, messages, &s.options.Quirks)
 	}
 	if err != nil {
 		s.writeError(writer, http.StatusBadRequest, err.Error())

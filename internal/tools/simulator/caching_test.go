@@ -49,3 +49,10 @@ func TestFindServerCountCoversMeanLoadOfShortTrace(t *testing.T) {
 		t.Errorf("expected 12 servers, actual %+v with error %v", result, err)
 	}
 }
+
+func TestGrowingConversationsDoNotEvictEachOther(t *testing.T) {
+	t.Parallel()
+	if result := runOrFail(t, buildOptions(workload.Production, 0.1)); !result.MeetsGuards() || result.LargePromptWait.P99 > 0.1 {
+		t.Errorf("expected every guard to hold and a p99 wait of at most 0.1s for large prompts, actual:\n%s", formatResults(t, result))
+	}
+}

@@ -13,12 +13,13 @@ const preemptionLatency = 20 * time.Millisecond
 
 // cellHost connects a production cell to simulated servers and clients.
 type cellHost struct {
-	simulation    *simulation
-	cell          *cell.Cell
-	configuration cell.Configure
-	servers       []*server
-	timer         wakeTimer
-	progress      cell.Progress
+	simulation        *simulation
+	cell              *cell.Cell
+	configuration     cell.Configure
+	servers           []*server
+	timer             wakeTimer
+	progress          cell.Progress
+	waitingBatchCount int
 }
 
 func newCellHost(simulation *simulation, index int) *cellHost {
@@ -29,7 +30,7 @@ func newCellHost(simulation *simulation, index int) *cellHost {
 	}
 	host := &cellHost{
 		simulation: simulation, cell: cell.New(options, virtualEpoch),
-		configuration: cell.Configure{Scheduler: options, AssumesHealthy: true},
+		configuration: cell.Configure{Scheduler: options},
 	}
 	host.timer = wakeTimer{clock: &simulation.clock, callback: func() { host.runStep() }}
 	return host
@@ -82,16 +83,18 @@ func (host *cellHost) runStep(inputs ...cell.Input) {
 
 func (host *cellHost) preemptJob(job *job) {
 	attempt := job.attempt
-	if attempt == nil || job.isPinned {
+	if attempt == nil || job.isPinned && !job.isBatch {
+		return
+	}
+	if progress := job.describeProgress(attempt.getTokenCount()); progress.WithheldTokenCount > 0 && !job.isBatch {
+		host.runStep(cell.Progress{progress}, cell.Pin{Job: job.id})
 		return
 	}
 	attempt.server.closeAttempt(attempt)
-	progress := job.describeProgress(job.tokenCount)
-	job.tokenCount -= progress.WithheldTokenCount
 	if attempt.hasSlot {
 		host.simulation.recordPause(job)
 	}
-	host.runStep(cell.Progress{progress}, cell.EndAttempt{Job: job.id, End: cell.EndDisconnected, TokenCount: job.tokenCount})
+	host.runStep(cell.EndAttempt{Job: job.id, End: cell.EndDisconnected, TokenCount: job.tokenCount})
 }
 
 func (host *cellHost) finishJob(job *job) {

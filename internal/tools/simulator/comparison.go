@@ -20,6 +20,8 @@ type Comparison struct {
 	Scheduled, Baseline *Result
 	// BaselineOnSamePool ran on as many servers as Scheduled.
 	BaselineOnSamePool *Result
+	// WithBatch is Scheduled with batch work in its idle time.
+	WithBatch *Result
 }
 
 // CompareWithBaseline runs FindServerCount for both. observeTrial may be called concurrently.
@@ -28,6 +30,7 @@ func CompareWithBaseline(
 ) (*Comparison, error) {
 	var comparison Comparison
 	options.Routing, options.Workload.MinReplayDuration = RoutingCells, minSizingDuration
+	options.Batch.IsEnabled = false
 	baseline := options
 	baseline.Routing = RoutingLeastLoaded
 	group, ctx := errgroup.WithContext(ctx)
@@ -39,6 +42,12 @@ func CompareWithBaseline(
 		if comparison.Scheduled, err = FindServerCount(ctx, options, shortWaitTarget, observeTrial); err != nil {
 			return err
 		}
+		group.Go(func() (err error) {
+			withBatch := options
+			withBatch.Servers.Count, withBatch.Batch.IsEnabled = comparison.Scheduled.ServerCount, true
+			comparison.WithBatch, err = RunSimulation(ctx, withBatch)
+			return err
+		})
 		samePool := baseline
 		samePool.Servers.Count = comparison.Scheduled.ServerCount
 		comparison.BaselineOnSamePool, err = RunSimulation(ctx, samePool)
@@ -73,7 +82,8 @@ func (comparison *Comparison) ListConclusions() []string {
 			formatServerCount(scheduled.ServerCount), scheduled.ReportReplies.Slowdown.P99,
 			baseline.ReportReplies.Slowdown.P99))
 	}
-	return conclusions
+	return append(conclusions, fmt.Sprintf("The idle time of %s yields %.0f tokens a second of batch work.",
+		formatServerCount(scheduled.ServerCount), comparison.WithBatch.Batch.TokenRate))
 }
 
 // DescribeSizing returns the conclusion from a result of FindServerCount.

@@ -17,7 +17,7 @@ type job struct {
 	observedTokenCount int
 	// tokenCount counts the tokens kept from the attempts that have ended, and generatedTokenCount the discarded ones too.
 	tokenCount, generatedTokenCount, inputTokenCount int
-	isPinned, hasStarted                             bool
+	isPinned, hasStarted, isBatch                    bool
 	leaderIndex, retryCount                          int
 	submitTime, acceptTime, lastTokenTime            time.Duration
 	description                                      scheduler.Job
@@ -59,6 +59,7 @@ func (simulation *simulation) scheduleArrival(arrival workload.Arrival, session 
 			arrival.Kind == workload.KindSchema,
 		sample: report.Sample{
 			Offset: arrival.Offset, OutputTokenCount: arrival.OutputTokenCount, LooksLong: arrival.LooksLong, Kind: arrival.Kind,
+			PromptTokenCount: arrival.InputTokenCount,
 		},
 	})
 }
@@ -76,6 +77,7 @@ func (simulation *simulation) scheduleSubmission(delay time.Duration, job *job) 
 
 func (simulation *simulation) submitJob(job *job) {
 	job.submitTime, simulation.jobs[job.id] = simulation.clock.now, job
+	simulation.usage.waitingCount++
 	if simulation.options.Routing != RoutingCells {
 		simulation.recordAcceptance(job)
 		simulation.selectServerFromView(job).submitJob(job)
@@ -91,6 +93,11 @@ func (simulation *simulation) submitJob(job *job) {
 
 // handleRefusal tries another cell, as a gateway does, and then lets the client retry or give up.
 func (simulation *simulation) handleRefusal(job *job, refusal *scheduler.Refusal) {
+	if job.isBatch {
+		job.host.waitingBatchCount--
+		delete(simulation.jobs, job.id)
+		return
+	}
 	if len(job.triedCells) < maxRefusalCount {
 		loads, index := simulation.cellLoadView, simulation.selectCell(job)
 		if index >= 0 && loads[job.triedCells[0]].ShouldRetryIn(loads[index], job.inputTokenCount) {
@@ -99,6 +106,10 @@ func (simulation *simulation) handleRefusal(job *job, refusal *scheduler.Refusal
 		}
 	}
 	simulation.removeJob(job)
+	simulation.usage.waitingCount--
+	if job.arrival.Phase != workload.PhaseWarmUp {
+		simulation.refusalDelays = append(simulation.refusalDelays, simulation.clock.now-job.submitTime)
+	}
 	if job.retryCount == simulation.options.MaxRetryCount {
 		job.sample.Outcome = report.Refused
 		simulation.collector.Add(job.sample)
@@ -115,7 +126,9 @@ func (simulation *simulation) handleRefusal(job *job, refusal *scheduler.Refusal
 // describeProgress returns the job's report at tokenCount tokens. Those of an unfinished tool call are withheld.
 func (job *job) describeProgress(tokenCount int) cell.JobProgress {
 	progress := cell.JobProgress{Job: job.id, TokenCount: tokenCount}
-	if job.arrival.Kind == workload.KindToolCall {
+	if job.isBatch && job.isPinned {
+		progress.WithheldTokenCount = tokenCount
+	} else if job.arrival.Kind == workload.KindToolCall {
 		progress.WithheldTokenCount = max(0, tokenCount-(job.arrival.OutputTokenCount-job.arrival.CallTokenCount))
 	}
 	return progress
@@ -124,10 +137,10 @@ func (job *job) describeProgress(tokenCount int) cell.JobProgress {
 // describeJob returns what the scheduler may know of job. Only the oracle reads the true length.
 func (simulation *simulation) describeJob(job *job) scheduler.Job {
 	input := simulation.generator.BuildPredictorInput(job.arrival)
-	description := scheduler.Job{ID: job.id, PromptTokenCount: job.inputTokenCount, AffinityKey: input.UserKey, Continuable: !job.isPinned}
+	description := scheduler.Job{ID: job.id, PromptTokenCount: job.inputTokenCount, AffinityKey: job.arrival.Prefix.Key, Continuable: !job.isPinned}
 	description.PrefixHashes = job.hashPrefixes()
-	if job.session != nil {
-		description.AffinityKey = job.arrival.Prefix.Key
+	if !simulation.options.IsUnstreamed {
+		description.Client = scheduler.ClientAwaitsStream
 	}
 	if simulation.options.Scheduler.Policy != PolicyOracle {
 		description.Distribution = simulation.predictor.Predict(input)
@@ -142,6 +155,9 @@ func (simulation *simulation) describeJob(job *job) scheduler.Job {
 
 // observeLength trains the predictor at the same points as a gateway does.
 func (simulation *simulation) observeLength(job *job, tokenCount int, isFinished bool) {
+	if job.isBatch { // Its arrival belongs to another generator.
+		return
+	}
 	if isFinished || tokenCount >= predictor.ComputeNextObservationPoint(job.observedTokenCount) {
 		observation := predictor.Observation{FromTokenCount: job.observedTokenCount, TokenCount: tokenCount, Finished: isFinished}
 		simulation.predictor.Observe(simulation.generator.BuildPredictorInput(job.arrival), observation)
@@ -151,7 +167,6 @@ func (simulation *simulation) observeLength(job *job, tokenCount int, isFinished
 
 func (simulation *simulation) recordAcceptance(job *job) {
 	job.acceptTime = simulation.clock.now
-	simulation.usage.waitingCount++
 	if job.retryCount > 0 {
 		simulation.result.RetryAdmittedCount++
 	}
@@ -159,19 +174,27 @@ func (simulation *simulation) recordAcceptance(job *job) {
 
 // recordStart ends a job's wait or pause. A scheduled job that starts after max_wait counts as failed.
 func (simulation *simulation) recordStart(job *job) {
+	if job.isBatch {
+		job.host.waitingBatchCount--
+		return
+	}
 	simulation.usage.waitingCount--
 	if job.hasStarted {
 		return
 	}
 	job.hasStarted = true
-	wait := simulation.clock.now - job.acceptTime
-	simulation.result.LongestWaitSeconds = max(simulation.result.LongestWaitSeconds, wait.Seconds())
-	if job.host != nil && wait > simulation.options.Scheduler.MaxWait {
+	now := simulation.clock.now
+	simulation.result.LongestWaitSeconds = max(simulation.result.LongestWaitSeconds, (now - job.submitTime).Seconds())
+	if job.host != nil && now-job.acceptTime > simulation.options.Scheduler.MaxWait {
 		job.sample.Outcome = report.Failed
 	}
 }
 
 func (simulation *simulation) recordPause(job *job) {
+	if job.isBatch {
+		job.host.waitingBatchCount++
+		return
+	}
 	simulation.usage.waitingCount++
 	job.sample.PreemptionCount++
 	if job.generatedTokenCount < cmp.Or(simulation.options.Scheduler.QuantumTokenCount, scheduler.DefaultQuantumTokenCount) {
@@ -196,8 +219,16 @@ func (job *job) recordOutput(attempt *attempt) {
 }
 
 func (simulation *simulation) completeJob(job *job) {
+	if job.isBatch {
+		job.host.finishJob(job)
+		delete(simulation.jobs, job.id)
+		return
+	}
 	job.sample.Completion = simulation.clock.now - job.submitTime
 	simulation.collector.Add(job.sample)
+	if job.arrival.Phase != workload.PhaseWarmUp && job.sample.OutputTokenCount <= report.MaxShortTokenCount {
+		simulation.servedWaits = append(simulation.servedWaits, job.sample.FirstToken-job.sample.IdleFirstToken)
+	}
 	if job.host != nil {
 		job.host.finishJob(job)
 	}

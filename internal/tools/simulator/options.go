@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"lengthwise/internal/scheduling/cell"
+	"lengthwise/internal/catalog"
 	"lengthwise/internal/scheduling/predictor"
 	"lengthwise/internal/scheduling/scheduler"
 	"lengthwise/internal/tools/simserver"
@@ -41,7 +41,7 @@ type ServerOptions struct {
 	// Count defaults to the number that belongs to the workload's scale.
 	Count     int
 	SlotCount int
-	// Cost selects the server model. The default is the caching server for a closed-loop workload.
+	// Cost selects the server model. The default is that of the workload.
 	Cost simserver.CostModel
 	// ReleaseDelay is the time for which a slot stays busy after a disconnect. The default is up to one token.
 	ReleaseDelay time.Duration
@@ -50,7 +50,7 @@ type ServerOptions struct {
 	// BatchSlowdown is the relative increase of the time per token when every slot is busy.
 	BatchSlowdown float64
 	// PrefixCacheTokenCount is the capacity of each server's prefix cache.
-	// The default is none on a plain server, and simserver.DefaultPrefixCacheTokenCount on a caching one.
+	// The default is none on a plain server, and simserver.DefaultPrefixCacheTokenCount on the others.
 	PrefixCacheTokenCount int
 	// TokenCapacity is the size of each server's KV cache, or 0 if the servers report none.
 	TokenCapacity int
@@ -65,6 +65,8 @@ type Options struct {
 	Scheduler scheduler.Options
 	Predictor predictor.Options
 	Servers   ServerOptions
+	// Batch applies only to RoutingCells.
+	Batch BatchOptions
 	// CellCount defaults to one cell per 200 servers, rounded as in a gateway.
 	CellCount int
 	Routing   string
@@ -77,6 +79,8 @@ type Options struct {
 	NonContinuableFraction float64
 	// PinsReasoning pins a reply that reasons at its first token, as a pool that cannot continue reasoning does.
 	PinsReasoning bool
+	// IsUnstreamed makes every client wait for its whole reply, so that no request is accepted without a slot.
+	IsUnstreamed bool
 	// ExtraInputTokenCount is added to every request's history.
 	ExtraInputTokenCount int
 	// MaxRetryCount is the number of times that a refused client tries again, each after its Retry-After.
@@ -87,15 +91,12 @@ func (options Options) applyDefaults(resolved workload.Options) (Options, error)
 	servers := &options.Servers
 	servers.Count = cmp.Or(servers.Count, resolved.GetServerCount())
 	servers.SlotCount = cmp.Or(servers.SlotCount, workload.ReferenceSlotCount)
-	if workload.IsClosedLoop(resolved.Name) {
-		servers.Cost = cmp.Or(servers.Cost, simserver.GetCachingCostModel())
-	}
-	servers.Cost = cmp.Or(servers.Cost, simserver.GetDefaultCostModel())
-	if servers.Cost.IsCaching() {
+	servers.Cost = cmp.Or(servers.Cost, simserver.GetWorkloadCostModel(resolved.Name))
+	if servers.Cost.HasPrefixCache() {
 		servers.PrefixCacheTokenCount = cmp.Or(servers.PrefixCacheTokenCount, simserver.DefaultPrefixCacheTokenCount)
 	}
 	options.BalanceThreshold = max(0, cmp.Or(options.BalanceThreshold, DefaultBalanceThreshold))
-	options.CellCount = cmp.Or(options.CellCount, cell.CountCells(servers.Count, cell.DefaultServersPerCell))
+	options.CellCount = cmp.Or(options.CellCount, catalog.CountCells(servers.Count, catalog.DefaultServersPerCell))
 	options.Routing = cmp.Or(strings.ToLower(options.Routing), RoutingCells)
 	options.Scheduler.MaxWait = cmp.Or(options.Scheduler.MaxWait, scheduler.DefaultMaxWait)
 	if resolved.Name == workload.Herd {
@@ -140,6 +141,7 @@ func (options Options) validateRanges() error {
 		{"KV cache token count", float64(servers.TokenCapacity), 0, maxTokenCount},
 		{"slow server fraction", servers.SlowFraction, 0, 1},
 		{"non-continuable fraction", options.NonContinuableFraction, 0, 1},
+		{"discarded fraction of the batch", options.Batch.DiscardedFraction, 0, 1},
 		{"extra input token count", float64(options.ExtraInputTokenCount), 0, maxTokenCount},
 		{"retry count", float64(options.MaxRetryCount), 0, 1000},
 		{"load view delay in seconds", options.LoadViewDelay.Seconds(), 0.001, 600},

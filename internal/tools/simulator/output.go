@@ -45,6 +45,15 @@ func (result *Result) describeExtras() (text string) {
 	if result.PeakCacheShare > 0 {
 		text += "; peak KV cache use " + report.UnitShare.Format(report.Figure(result.PeakCacheShare))
 	}
+	if result.RefusalDelayP99Seconds > 0 {
+		text += fmt.Sprintf("; p99 of %s until a refusal, and of %s until a served short reply",
+			report.UnitSeconds.Format(report.Figure(result.RefusalDelayP99Seconds)),
+			report.UnitSeconds.Format(report.Figure(result.ServedWaitP99Seconds)))
+	}
+	if batch := result.Batch; batch != nil {
+		text += fmt.Sprintf("; batch work: %.0f tokens a second in %.1f%% of the idle slot time, %.1f%% wasted",
+			batch.TokenRate, 100*batch.FilledShare, 100*batch.WastedShare)
+	}
 	if result.RetriedCount > 0 {
 		text += fmt.Sprintf("; %s of %d retrying clients admitted", formatShare(result.RetryAdmittedCount, result.RetriedCount), result.RetriedCount)
 	}

@@ -32,7 +32,7 @@ func (simulation *simulation) removeJob(job *job) {
 
 func (simulation *simulation) submitToCell(job *job, index int) {
 	job.host, job.triedCells = simulation.hosts[index], append(job.triedCells, index)
-	job.host.runStep(cell.Submit{Job: job.description})
+	job.host.runStep(cell.Submit{Job: job.description, Waited: simulation.clock.now - job.submitTime})
 }
 
 // selectServerFromView routes without a scheduler. A replica's view is the shared one plus its own requests since.

@@ -125,7 +125,7 @@ func (server *server) startPrefill(attempt *attempt) {
 func (server *server) recordPrefill(attempt *attempt, cachedTokenCount, prefilledTokenCount int) {
 	job, usage := attempt.job, &server.simulation.usage
 	repeatedTokenCount := min(prefilledTokenCount, max(0, job.arrival.ReusableTokenCount-cachedTokenCount))
-	if job.sample.InputTokenCount > 0 {
+	if job.sample.InputTokenCount > 0 && !job.isBatch {
 		repeatedTokenCount = prefilledTokenCount
 		usage.repeatedPrefillSeconds += server.cost.ComputePrefillTime(prefilledTokenCount).Seconds()
 	}
@@ -202,7 +202,6 @@ func (server *server) removeAttempt(removed *attempt, tokenCount int) {
 	}
 	server.running = slices.DeleteFunc(server.running, isRemoved)
 	now := server.simulation.clock.now
-	server.simulation.usage.addDemand(job.arrival.Phase, now-removed.startTime)
 	if server.batch != nil {
 		server.leaveBatch(removed)
 	} else {
@@ -210,6 +209,11 @@ func (server *server) removeAttempt(removed *attempt, tokenCount int) {
 		unfinishedShare := max(0, server.tokenClock-removed.decodeStart-float64(tokenCount-removed.prefixTokenCount))
 		removed.lastTokenTime = now - time.Duration(unfinishedShare*server.getTokenInterval())
 	}
+	if job.isBatch {
+		server.simulation.batch.recordAttempt(removed, now)
+		return
+	}
+	server.simulation.usage.addDemand(job.arrival.Phase, now-removed.startTime)
 	if tokenCount > removed.prefixTokenCount {
 		job.recordOutput(removed)
 	}

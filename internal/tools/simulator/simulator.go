@@ -8,6 +8,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -31,8 +32,12 @@ type Result struct {
 	*report.Report
 	Seed        uint64 `json:"seed"`
 	ServerCount int    `json:"server_count"`
-	// LongestWaitSeconds is the longest time from an acceptance to a slot.
+	// LongestWaitSeconds is the longest time from the send to a slot.
 	LongestWaitSeconds float64 `json:"longest_wait_seconds"`
+	// RefusalDelayP99Seconds is the time from the send within which 99% of the measured period's refusals came.
+	RefusalDelayP99Seconds float64 `json:"refusal_delay_p99_seconds"`
+	// ServedWaitP99Seconds is the p99 added wait of the measured period's short replies, without the refused ones.
+	ServedWaitP99Seconds float64 `json:"served_wait_p99_seconds"`
 	// SustainedLoad is the slot time that the last phase's requests needed, relative to what the pool has
 	// in that phase. Above 1, the run ended with a backlog that more of the same traffic would increase.
 	SustainedLoad float64 `json:"sustained_load"`
@@ -40,6 +45,8 @@ type Result struct {
 	PrefixCacheHitShare float64 `json:"prefix_cache_hit_share"`
 	// PeakCacheShare is the highest sampled use of a server's KV cache, relative to ServerOptions.TokenCapacity.
 	PeakCacheShare float64 `json:"peak_cache_share,omitempty"`
+	// Batch is nil without BatchOptions.IsEnabled.
+	Batch *BatchResult `json:"batch,omitempty"`
 	// RetriedCount counts the requests that were refused and sent again, and RetryAdmittedCount those then admitted.
 	RetriedCount       int `json:"retried_count"`
 	RetryAdmittedCount int `json:"retry_admitted_count"`
@@ -63,10 +70,14 @@ type simulation struct {
 	jobs                   map[scheduler.JobID]*job
 	keyCounters            [replicaCount]cell.KeyCounter
 	pendingSubmissionCount int
+	// batch is nil without BatchOptions.IsEnabled.
+	batch *batchQueue
 	// overtakenCount counts the preemptions within a first quantum.
 	overtakenCount int
-	usage          usageMeter
-	result         Result
+	// refusalDelays and servedWaits are the samples of the fields of Result with those names.
+	refusalDelays, servedWaits []time.Duration
+	usage                      usageMeter
+	result                     Result
 }
 
 // RunSimulation simulates one workload until every accepted request has completed.
@@ -76,6 +87,11 @@ func RunSimulation(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	simulation.startPool()
+	if options.Batch.IsEnabled && len(simulation.hosts) > 0 {
+		if err := simulation.startBatchQueue(); err != nil {
+			return nil, err
+		}
+	}
 	simulation.scheduleNextArrival()
 	for _, session := range simulation.generator.NewSessions() {
 		simulation.scheduleNextTurn(session)
@@ -93,7 +109,20 @@ func RunSimulation(ctx context.Context, options Options) (*Result, error) {
 	})
 	result.PrefixCacheHitShare = result.Throughput.CachedInputShare
 	result.SustainedLoad = usage.computeSustainedLoad(simulation.generator)
+	result.RefusalDelayP99Seconds = computeP99(simulation.refusalDelays).Seconds()
+	result.ServedWaitP99Seconds = computeP99(simulation.servedWaits).Seconds()
+	if simulation.batch != nil {
+		result.Batch = simulation.batch.buildResult(usage.slotCount)
+	}
 	return &result, nil
+}
+
+// computeP99 sorts samples. It returns 0 if there are none.
+func computeP99(samples []time.Duration) time.Duration {
+	if slices.Sort(samples); len(samples) == 0 {
+		return 0
+	}
+	return samples[len(samples)*99/100]
 }
 
 func newSimulation(options Options) (*simulation, error) {
@@ -119,7 +148,8 @@ func newSimulation(options Options) (*simulation, error) {
 		collector: report.NewCollector(report.Options{
 			Workload: resolved.Name, Label: label, LoadFactor: resolved.LoadFactor, WarmUp: generator.GetPhaseEnd(workload.PhaseWarmUp),
 			MaxPause: options.Scheduler.MaxPause, MaxSlowdown: options.Scheduler.MaxSlowdown,
-			ArrivalEnd: generator.GetDuration(),
+			ArrivalEnd:       generator.GetDuration(),
+			HasVariableSpeed: options.Servers.Cost.IsCaching() || options.Servers.BatchSlowdown > 0,
 		}),
 		random:             rand.New(rand.NewPCG(resolved.Seed, 2)),
 		continuationRandom: rand.New(rand.NewPCG(resolved.Seed, 3)),
@@ -181,7 +211,8 @@ func (simulation *simulation) addServer() *cellHost {
 	if len(simulation.hosts) == 0 {
 		return nil
 	}
-	host := simulation.hosts[cell.FindServerCell(server.url, len(simulation.hosts))]
+	// The catalog gives a new server to the smallest cell.
+	host := simulation.hosts[(len(simulation.servers)-1)%len(simulation.hosts)]
 	host.addServer(server)
 	return host
 }

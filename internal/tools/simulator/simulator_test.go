@@ -102,10 +102,11 @@ func TestLoadNeverBreaksWaitOrPauseBounds(t *testing.T) {
 			result := runOrFail(t, options)
 			longestPause := float64(max(result.Short.LongestPause.Max, result.Medium.LongestPause.Max,
 				result.ReportReplies.LongestPause.Max))
-			if result.LongestWaitSeconds > options.Scheduler.MaxWait.Seconds() || longestPause > options.Scheduler.MaxPause.Seconds() ||
+			_, lateStartCount := result.countUnserved()
+			if lateStartCount > 0 || longestPause > options.Scheduler.MaxPause.Seconds() ||
 				result.Pool.SlotOverflowCount > 0 || result.TokenCount == 0 {
-				t.Errorf("expected progress within the bounds and no overflow; actual wait %.2fs, pause %.2fs, %d overflows with %+v",
-					result.LongestWaitSeconds, longestPause, result.Pool.SlotOverflowCount, options)
+				t.Errorf("expected progress within the bounds and no overflow; actual %d late starts, pause %.2fs, %d overflows with %+v",
+					lateStartCount, longestPause, result.Pool.SlotOverflowCount, options)
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"lengthwise/internal/scheduling/scheduler"
@@ -17,14 +18,14 @@ const maxDoublingCount = 8
 const minSizingDuration = 30 * time.Minute
 
 // FindServerCount searches for the smallest pool, to within 1%, that refuses nothing, keeps the short p99
-// added wait within shortWaitTarget, and keeps the report p99 slowdown within max_slowdown. The pool must also
-// have the slots for the load with which the workload ends: a smaller one only defers work until arrivals stop.
+// added wait within shortWaitTarget, and keeps the report p99 slowdown within max_slowdown. With a scheduler
+// every guard must hold. The pool must also have the slots for the load with which the workload ends: a smaller one only defers work until arrivals stop.
 // It starts at options.Servers.Count, passes every trial to observeTrial, and returns the result for that pool.
 func FindServerCount(
 	ctx context.Context, options Options, shortWaitTarget time.Duration, observeTrial func(trial *Result, isSufficient bool),
 ) (*Result, error) {
 	var sufficient *Result
-	insufficientCount := 0
+	insufficientCount, hasScheduler := 0, strings.EqualFold(cmp.Or(options.Routing, RoutingCells), RoutingCells)
 	options.Workload.MinReplayDuration = minSizingDuration
 	for trialIndex := 0; ; trialIndex++ {
 		trial, err := RunSimulation(ctx, options)
@@ -33,6 +34,7 @@ func FindServerCount(
 		}
 		refusedCount, failedCount := trial.countUnserved()
 		isSufficient := refusedCount+failedCount == 0 && trial.SustainedLoad <= 1 &&
+			(!hasScheduler || trial.MeetsGuards() || trial.Short.RequestCount == 0) &&
 			float64(trial.Short.AddedWait.P99) <= shortWaitTarget.Seconds() &&
 			float64(trial.ReportReplies.Slowdown.P99) <=
 				cmp.Or(options.Scheduler.MaxSlowdown, scheduler.DefaultMaxSlowdown)
@@ -44,7 +46,8 @@ func FindServerCount(
 		}
 		switch {
 		case sufficient == nil && trialIndex == maxDoublingCount:
-			return nil, fmt.Errorf("no pool of up to %d servers meets a short p99 added wait of %s and max_slowdown", insufficientCount, shortWaitTarget)
+			return nil, fmt.Errorf("no pool of up to %d servers meets a short p99 added wait of %s and max_slowdown; guards: %s",
+				insufficientCount, shortWaitTarget, trial.describeGuards())
 		case sufficient == nil:
 			options.Servers.Count = 2 * insufficientCount
 		case sufficient.ServerCount-insufficientCount <= max(1, sufficient.ServerCount/100):

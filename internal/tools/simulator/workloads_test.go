@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -60,5 +61,41 @@ func TestTokenBudgetKeepsContextsWithinCache(t *testing.T) {
 	result := runOrFail(t, options)
 	if result.PeakCacheShare < 0.9 || result.PeakCacheShare > 1 || result.Short.RefusedCount > 0 || result.Short.AddedWait.P99 > 0.2 {
 		t.Errorf("expected a peak cache share from 0.9 to 1 and a short p99 wait of at most 0.2s, actual:\n%s", formatResults(t, result))
+	}
+}
+
+// buildShortTrace returns Poisson arrivals of replies with 20 to 200 tokens, of which a slot serves one in 3.4 s.
+func buildShortTrace(rate float64, duration time.Duration) (rows []workload.TraceRow) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for offset := time.Duration(0); offset < duration; offset += time.Duration(random.ExpFloat64() / rate * float64(time.Second)) {
+		rows = append(rows, workload.TraceRow{Offset: offset, InputTokenCount: 100, OutputTokenCount: 20 + random.IntN(181)})
+	}
+	return rows
+}
+
+func TestLastingOverloadKeepsNoStandingQueue(t *testing.T) {
+	const duration = 5 * time.Minute
+	for serverCount, rate := range map[int]float64{1: 9, 8: 56} {
+		result := runOrFail(t, Options{
+			Workload: workload.Options{Name: workload.Replay, WarmUp: 10 * time.Second, Trace: buildShortTrace(rate, duration)},
+			Servers:  ServerOptions{Count: serverCount},
+		})
+		points, busyShare := result.Pool.Series[2:duration/usageSamplePeriod], 0.0
+		for _, point := range points {
+			busyShare += point.BusyShare / float64(len(points))
+		}
+		if result.ServedWaitP99Seconds > 1 || result.RefusalDelayP99Seconds > 0.25 || busyShare < 0.97 {
+			t.Errorf("serverCount=%d: expected a p99 of 1s for waits and of 0.25s for refusals, and a busy share of 0.97; actual %g, %g and %g",
+				serverCount, result.ServedWaitP99Seconds, result.RefusalDelayP99Seconds, busyShare)
+		}
+	}
+}
+
+// Their cold caches overload the pool at first. Refusals would sustain themselves if a retry counted as new demand.
+func TestFixedNumberOfClientsIsNoLastingOverload(t *testing.T) {
+	options := buildOptions(workload.Agents, 0.01)
+	options.Workload.LoadFactor = 1.5
+	if result := runOrFail(t, options); result.Short.RefusedCount > 0 {
+		t.Errorf("expected no refusal, actual:\n%s", formatResults(t, result))
 	}
 }

@@ -1,6 +1,7 @@
 package training
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -44,9 +45,9 @@ func (r *Row) isHeldOut() bool {
 // logLine holds the fields that a line has in addition to those of an OpenAI request.
 type logLine struct {
 	Messages     []json.RawMessage `json:"messages"`
-	OutputTokens json.Number       `json:"output_tokens"`
+	OutputTokens json.RawMessage   `json:"output_tokens"`
 	Usage        struct {
-		CompletionTokens json.Number `json:"completion_tokens"`
+		CompletionTokens json.RawMessage `json:"completion_tokens"`
 	} `json:"usage"`
 	FinishReason string `json:"finish_reason"`
 	Source       string `json:"source"`
@@ -73,6 +74,9 @@ func ReadLog(ctx context.Context, path string) ([]Row, error) {
 
 // ParseLine parses one line of a request log.
 func ParseLine(line []byte) (Row, error) {
+	if bytes.HasPrefix(line, []byte("[")) {
+		return Row{}, errors.New("expected one JSON object per line, found an array; convert it with: jq -c '.[]'")
+	}
 	var fields logLine
 	if err := json.Unmarshal(line, &fields); err != nil {
 		if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {
@@ -80,7 +84,8 @@ func ParseLine(line []byte) (Row, error) {
 		}
 		return Row{}, fmt.Errorf("expected one JSON object per line: %w", err)
 	}
-	number := cmp.Or(fields.OutputTokens, fields.Usage.CompletionTokens)
+	number := json.Number(cmp.Or(
+		gjson.ParseBytes(fields.OutputTokens).String(), gjson.ParseBytes(fields.Usage.CompletionTokens).String()))
 	tokenCount, err := number.Float64()
 	if err != nil || tokenCount < 0 || tokenCount > math.MaxInt32 || tokenCount != math.Trunc(tokenCount) {
 		return Row{}, fmt.Errorf("expected a non-negative integer in output_tokens or usage.completion_tokens, found %q", number)

@@ -78,11 +78,13 @@ func TestTurnsOfOneConversationShareGroup(t *testing.T) {
 
 func TestLogErrorsNameLineAndCause(t *testing.T) {
 	for line, expected := range map[string]string{
-		`{"prompt": "a"}`:                            "output_tokens",
-		`{"prompt": "a", "output_tokens": -1}`:       `found "-1"`,
-		`{"output_tokens": 1}`:                       "prompt",
-		`{"prompt": "a", "source": 1}`:               "field source must not be a JSON number",
-		`prompt,output_tokens`:                       "expected one JSON object per line",
+		`{"prompt": "a"}`:                         "output_tokens",
+		`{"prompt": "a", "output_tokens": -1}`:    `found "-1"`,
+		`{"prompt": "a", "output_tokens": "n/a"}`: `integer in output_tokens or usage.completion_tokens, found "n/a"`,
+		`[`:                            "found an array",
+		`{"output_tokens": 1}`:         "prompt",
+		`{"prompt": "a", "source": 1}`: "field source must not be a JSON number",
+		`prompt,output_tokens`:         "expected one JSON object per line",
 		strings.Repeat("x", textfile.MaxLineBytes+1): "exceeds the limit",
 	} {
 		_, err := ReadLog(t.Context(), writeLog(t, validLine+line))

@@ -8,8 +8,7 @@ import (
 )
 
 const (
-	// conversationRequestCount is the number of requests in one conversation.
-	conversationRequestCount = 16
+	maxConversationRequestCount = 16
 	// meanRequestInterval is the mean time between two requests of one conversation.
 	meanRequestInterval = 20 * time.Second
 	// MaxMeanPromptByteCount bounds Options.MeanPromptByteCount.
@@ -27,21 +26,33 @@ type conversation struct {
 	firstTurnIndex    int32
 	documentByteCount int
 	// prompts[i] is the prompt of request i. An element is written once, before its arrival is returned.
-	prompts      [conversationRequestCount]string
+	prompts      [maxConversationRequestCount]string
 	requestCount int
 	// inputTokenCount is the size of the last request that was returned.
 	inputTokenCount int
 }
 
-// conversationSet holds the open conversations of a workload with Options.MeanPromptByteCount.
+// conversationShape describes the conversations of an open-loop workload.
+type conversationShape struct {
+	// arrivalRate is the number of requests a second that belong to a conversation.
+	arrivalRate         float64
+	meanPromptByteCount int
+	// requestCount is the number of requests in one conversation, up to maxConversationRequestCount.
+	requestCount int
+	// sizeSpread is the largest relative deviation of a conversation's documents from their mean size.
+	sizeSpread float64
+}
+
+// conversationSet holds the open conversations of a workload.
 type conversationSet struct {
+	shape         conversationShape
 	conversations []*conversation
 	// documentSource is text of the corpus's words in random order. Documents consist of random
 	// pieces of it, so two documents share no long substring and compress no better than prose.
 	documentSource string
 }
 
-func newConversationSet(corpus *Corpus, arrivalRate float64, random *rand.Rand) *conversationSet {
+func newConversationSet(corpus *Corpus, shape conversationShape, random *rand.Rand) *conversationSet {
 	var words []string
 	for range 4096 {
 		words = append(words, strings.Fields(drawElement(random, corpus.medium))...)
@@ -53,7 +64,8 @@ func newConversationSet(corpus *Corpus, arrivalRate float64, random *rand.Rand) 
 		source.WriteString(strings.Map(replaceNonASCII, drawElement(random, words)) + " ")
 	}
 	return &conversationSet{
-		conversations:  make([]*conversation, max(1, int(arrivalRate*meanRequestInterval.Seconds()))),
+		shape:          shape,
+		conversations:  make([]*conversation, max(1, int(shape.arrivalRate*meanRequestInterval.Seconds()))),
 		documentSource: source.String(),
 	}
 }
@@ -68,12 +80,12 @@ func replaceNonASCII(character rune) rune {
 // continueConversation makes the arrival the next request of a random conversation.
 func (generator *Generator) continueConversation(arrival *Arrival) {
 	random, conversations := generator.optionRandom, generator.conversationSet.conversations
-	index := random.IntN(len(conversations))
-	if previous := conversations[index]; previous == nil || previous.requestCount == conversationRequestCount {
+	index, requestCount := random.IntN(len(conversations)), generator.conversationSet.shape.requestCount
+	if previous := conversations[index]; previous == nil || previous.requestCount == requestCount {
 		conversations[index] = generator.startConversation(arrival.UserIndex)
 		if previous == nil {
 			// The first conversations are already in progress, so the mean size holds from the start of the run.
-			for range random.IntN(conversationRequestCount) {
+			for range random.IntN(requestCount) {
 				conversations[index].appendPrompt(drawElement(random, generator.options.Corpus.short))
 			}
 		}
@@ -94,14 +106,14 @@ func (generator *Generator) continueConversation(arrival *Arrival) {
 }
 
 func (generator *Generator) startConversation(userIndex int) *conversation {
-	const meanRequestCount = (conversationRequestCount + 1) / 2.0
-	random := generator.optionRandom
+	random, shape := generator.optionRandom, &generator.conversationSet.shape
+	meanRequestCount := float64(shape.requestCount+1) / 2
 	// Besides its document, a request adds about one prompt and two assistant messages.
 	meanTurnByteCount := float64(generator.transcript.byteOffsets[transcriptTurnCount]) / transcriptTurnCount
-	meanDocumentByteCount := float64(generator.options.MeanPromptByteCount)/meanRequestCount - 1.5*meanTurnByteCount
+	meanDocumentByteCount := float64(shape.meanPromptByteCount)/meanRequestCount - 1.5*meanTurnByteCount
 	return &conversation{
 		seed: random.Uint64(), userIndex: userIndex, firstTurnIndex: random.Int32N(transcriptTurnCount / 2),
-		documentByteCount: max(1, int(meanDocumentByteCount*(0.25+1.5*random.Float64()))),
+		documentByteCount: max(1, int(meanDocumentByteCount*(1-shape.sizeSpread+2*shape.sizeSpread*random.Float64()))),
 	}
 }
 

@@ -50,7 +50,7 @@ type Arrival struct {
 	// dialogue is nil in an open-loop workload.
 	dialogue *dialogue
 	history  turnRange
-	// conversation is nil without Options.MeanPromptByteCount.
+	// conversation is nil for a request whose history no other request repeats.
 	conversation *conversation
 }
 
@@ -88,8 +88,15 @@ func NewGenerator(options Options) (*Generator, error) {
 
 		optionRandom: rand.New(rand.NewPCG(options.Seed, 3)),
 	}
-	if options.MeanPromptByteCount > 0 || IsClosedLoop(options.Name) {
-		generator.conversationSet = newConversationSet(options.Corpus, generator.phases[PhasePeak].arrivalRate, generator.optionRandom)
+	shape := conversationShape{
+		arrivalRate: generator.phases[PhasePeak].arrivalRate, meanPromptByteCount: options.MeanPromptByteCount,
+		requestCount: maxConversationRequestCount, sizeSpread: 0.75,
+	}
+	if options.Name == Production {
+		shape = buildAgentShape(shape.arrivalRate)
+	}
+	if shape.meanPromptByteCount > 0 || IsClosedLoop(options.Name) {
+		generator.conversationSet = newConversationSet(options.Corpus, shape, generator.optionRandom)
 	}
 	return generator, nil
 }
@@ -125,7 +132,9 @@ func (generator *Generator) Next() (Arrival, bool) {
 	generator.drawReply(generator.random, generator.phase, &arrival)
 	generator.options.Kinds.drawKind(generator.optionRandom, &arrival)
 	generator.drawHistory(&arrival)
-	if generator.conversationSet != nil {
+	if generator.options.Name == Production {
+		generator.drawProductionClass(&arrival)
+	} else if generator.conversationSet != nil {
 		generator.continueConversation(&arrival)
 	}
 	generator.index++

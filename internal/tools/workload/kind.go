@@ -51,8 +51,7 @@ func (shares KindShares) validate() error {
 func (shares KindShares) drawKind(random *rand.Rand, arrival *Arrival) {
 	switch value := random.Float64(); {
 	case value < shares.Reasoning:
-		fraction := minReasoningFraction + random.Float64()*(maxReasoningFraction-minReasoningFraction)
-		arrival.Kind, arrival.ReasoningTokenCount = KindReasoning, int(fraction*float64(arrival.OutputTokenCount))
+		arrival.drawReasoning(random)
 	case value < shares.Reasoning+shares.ToolCall:
 		arrival.Kind = KindToolCall
 		arrival.CallTokenCount = min(arrival.OutputTokenCount, drawInteger(random, minShortTokenCount, maxShortTokenCount))
@@ -60,4 +59,10 @@ func (shares KindShares) drawKind(random *rand.Rand, arrival *Arrival) {
 	case value < shares.Reasoning+shares.ToolCall+shares.Schema:
 		arrival.Kind = KindSchema
 	}
+}
+
+// drawReasoning makes the first part of the reply reasoning.
+func (arrival *Arrival) drawReasoning(random *rand.Rand) {
+	fraction := minReasoningFraction + random.Float64()*(maxReasoningFraction-minReasoningFraction)
+	arrival.Kind, arrival.ReasoningTokenCount = KindReasoning, int(fraction*float64(arrival.OutputTokenCount))
 }

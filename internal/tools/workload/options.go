@@ -35,6 +35,7 @@ const (
 	Replay      = "replay"       // Options.Trace once, as recorded
 	Herd        = "herd"         // the arrivals of Burst; the caller delays load views and adds servers
 	Faults      = "faults"       // the arrivals of Burst; the caller injects faults
+	Production  = "production"   // chat, reasoning replies and agent turns, with a burst of reports
 
 	// The closed-loop workloads have LoadFactor sessions per slot, and are meant for caching servers.
 	Agents       = "agents"        // long conversations with short replies
@@ -44,7 +45,7 @@ const (
 
 // Names lists every workload.
 var Names = []string{
-	Steady, Burst, Mixed, Mispredict, Overload, OverloadAll, Trace, Replay, Herd, Faults,
+	Steady, Burst, Mixed, Mispredict, Overload, OverloadAll, Trace, Replay, Herd, Faults, Production,
 	Agents, SharedPrefix, AgentsBurst,
 }
 
@@ -131,6 +132,11 @@ func (options Options) validateMix() error {
 	if options.MeanPromptByteCount > 0 && IsClosedLoop(options.Name) {
 		return fmt.Errorf("mean prompt size=%d bytes, expected 0, because workload %q has its own conversations",
 			options.MeanPromptByteCount, options.Name)
+	}
+	if hasOwnMix := options.Name == Production; hasOwnMix &&
+		(options.MeanPromptByteCount > 0 || options.MediumShare > 0 || options.Kinds != KindShares{}) {
+		return fmt.Errorf("mean prompt size=%d bytes, medium share=%g and kind shares=%+v, expected 0 for each, because "+
+			"workload %q has its own mix", options.MeanPromptByteCount, options.MediumShare, options.Kinds, options.Name)
 	}
 	return options.Kinds.validate()
 }

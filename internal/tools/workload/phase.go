@@ -44,6 +44,9 @@ func buildPhases(options Options) [phaseCount]phaseMix {
 	if options.Name == Agents || options.Name == SharedPrefix {
 		usual.reportShare = 0
 	}
+	if options.Name == Production {
+		usual.reportShare = productionReportShare
+	}
 	if IsClosedLoop(options.Name) {
 		usual.arrivalRate = 0
 	}
@@ -53,6 +56,8 @@ func buildPhases(options Options) [phaseCount]phaseMix {
 	switch options.Name {
 	case Burst, Mixed, Herd, Faults, Trace, AgentsBurst:
 		peak.duration, peak.reportShare, recovery.duration = time.Minute, burstReportShare, 3*time.Minute
+	case Production:
+		peak.duration, peak.reportShare, recovery.duration = time.Minute, productionBurstReportShare, 3*time.Minute
 	case Mispredict:
 		peak.overrunShare = mispredictShare
 	case Overload:

@@ -12,24 +12,24 @@
   test: TestSaturatedReplicaRefusesOnlyNewRequests
   mutations:
     - file: internal/executor/shedding.go
-      original: 'if len(found.Id) > 0 {'
-      replacement: 'if false {'
+      original: 'if len(status.Id) > 0 ||'
+      replacement: 'if'
 - name: key-batch-confirms-leadership
   rule: A leader reports a key as unused only after it has confirmed its leadership.
   package: test/simulation
   test: TestSaturatedDeposedLeaderDoesNotRefuseStoredKey
   mutations:
-    - file: internal/executor/key_lookup.go
-      original: 'if leader.confirmLeadership(ctx) == nil {'
-      replacement: 'if leader != nil {'
+    - file: internal/router/key_lookup.go
+      original: '&& !answer.terms.IsConfirmedBy(shard, reports) {'
+      replacement: '&& shard < 0 {'
 - name: pending-key-is-not-unused
   rule: A key whose submission awaits its commit is not reported as unused.
   package: test/simulation
   test: TestSaturatedReplicaDoesNotRefusePendingKey
   mutations:
-    - file: internal/executor/key_lookup.go
-      original: 'state != keyUndecided {'
-      replacement: 'state == keyUndecided { return true, nil } else {'
+    - file: internal/router/key_lookup.go
+      original: 'state != executor.KeyUndecided {'
+      replacement: 'state == executor.KeyUndecided { return true, nil } else {'
 - name: live-requests-have-a-budget
   rule: The live requests of the shards that a replica leads count against limits.max_live_bytes.
   package: test/simulation
@@ -47,29 +47,43 @@
       original: 'if !call.resizeReader(view, (*overload.Reservation).TryResize) {'
       replacement: 'if call.countReader(view); false {'
 - name: unreachable-replica-may-hold-a-request
-  rule: A keyless retry takes no request while a replica that may ignore its claim does not answer.
-  package: internal/executor/delivery
-  test: TestRetryTakesRequestOfSilentReplicaOnlyIfClaimsAreBinding
+  rule: A keyless retry takes no request while its first try may still wait on a replica that does not answer.
+  package: test/simulation
+  test: TestKeylessRetryLeavesCallOfUnreachableReplicaAlone
   mutations:
-    - file: internal/executor/delivery/tracker.go
-      original: 'isComplete = false'
-      replacement: 'isComplete = true'
+    - file: internal/router/delivery/tracker.go
+      original: 'answers.hasSilentPeer = true'
+      replacement: 'answers.hasSilentPeer = false'
+- name: unreachable-replica-may-hold-a-retry
+  rule: A keyless retry takes no request from a silent replica once another retry has taken it.
+  package: test/simulation
+  test: TestKeylessRetryLeavesRetryOfUnreachableReplicaAlone
+  mutations:
+    - file: internal/request/transition.go
+      original: 'record.IsFirst &&'
+      replacement: 'false &&'
 - name: abandoned-request-is-handed-over-once
   rule: Only one keyless retry takes an abandoned request.
   package: test/simulation
   test: TestAbandonedRequestGoesToOneKeylessRetry
   mutations:
-    - file: internal/executor/delivery/tracker.go
+    - file: internal/router/delivery/tracker.go
       original: 'err != nil || len(reply) == 0 {'
       replacement: 'err != nil && len(reply) == 0 {'
+    - file: internal/router/delivery/tracker.go
+      original: 'tracker.recordRetry(ctx, spec.Caller, selected.id)'
+      replacement: ''
 - name: finished-request-is-no-orphan
   rule: After a replica's crash, a keyless retry takes no finished request, which that replica may have delivered.
   package: test/simulation
   test: TestKeylessRetryDoesNotRepeatDeliveryOfCrashedReplica
   mutations:
-    - file: internal/executor/delivery/tracker.go
-      original: 'isComplete && tracker.index.isSilentUntilEnd(id)'
-      replacement: 'isComplete'
-    - file: internal/executor/retries.go
+    - file: internal/router/delivery/tracker.go
+      original: 'tracker.isEveryCallKnown(answers, id) && tracker.index.isSilentUntilEnd(id)'
+      replacement: 'tracker.isEveryCallKnown(answers, id)'
+    - file: internal/router/retries.go
       original: 'err == nil && !view.IsFinished()'
       replacement: 'err == nil || view.IsFinished()'
+    - file: internal/router/retries.go
+      original: 'err != nil || view.IsFinished()'
+      replacement: 'err != nil'

@@ -20,15 +20,15 @@
   test: TestReplicaStopsIfItsStateContradictsTheLog
   mutations:
     - file: internal/cluster/replication/applier.go
-      original: "state.term != 0 && entry"
+      original: "state.Term != 0 && entry"
       replacement: "false && entry"
 - name: restart-token-is-single-use
   rule: A peer confirms a restart token only to the first start that it sees.
   package: internal/cluster/replication
   test: TestCopyWithUsedTokenGetsNoConfirmation
   mutations:
-    - file: internal/cluster/replication/restart_token.go
-      original: "t.incarnationCount > 1"
+    - file: internal/cluster/recovery/token.go
+      original: "m.tokens[peerID].incarnationCount > 1"
       replacement: "false"
 - name: restart-token-is-last-record
   rule: A restart token reaches the disk only after the last vote and acknowledgement.
@@ -43,25 +43,25 @@
   package: internal/cluster/replication
   test: TestTokenNeedsAllHolders
   mutations:
-    - file: internal/cluster/replication/restart_token.go
-      original: "!= n.restart.stored.Value {\n\t\t\treturn false"
-      replacement: "!= n.restart.stored.Value {\n\t\t\tcontinue"
+    - file: internal/cluster/recovery/token.go
+      original: "!view.hasOwnMembership(report) {\n\t\t\treturn false"
+      replacement: "!view.hasOwnMembership(report) {\n\t\t\tcontinue"
 - name: restart-token-needs-majority
   rule: The holders of a restart token must form a majority with its owner.
   package: internal/cluster/replication
   test: TestTokenOfMinorityIsNotUsed
   mutations:
-    - file: internal/cluster/replication/restart_token.go
-      original: "confirmingCount >= computeQuorum(len(own.CommittedVoters))"
-      replacement: "confirmingCount > 1"
+    - file: internal/cluster/recovery/token.go
+      original: "token.Holders)+1 >= ComputeQuorum(len(voters))"
+      replacement: "token.Holders) > 0"
 - name: restart-token-needs-same-membership
   rule: A membership change voids a restart token.
   package: internal/cluster/replication
   test: TestTokenEndsWithMembershipChange
   mutations:
-    - file: internal/cluster/replication/restart_token.go
-      original: "p.report.Membership.GetRevision() == n.members.Load().Revision &&"
-      replacement: ""
+    - file: internal/cluster/recovery/machine.go
+      original: "report.Revision == view.CommittedRevision &&"
+      replacement: "true &&"
 - name: finalization-needs-all-members
   rule: The cluster version rises only if every member is running a build that supports it.
   package: internal/cluster/replication

@@ -28,8 +28,8 @@
   test: TestDamagedChunkIsNotConfirmed
   mutations:
     - file: internal/cluster/bodystore/chunk_store.go
-      original: '_, _ = chunks.readRecord(received.getDigest())'
-      replacement: ''
+      original: 'chunks.visitIntact(digests, func([]byte) {})'
+      replacement: '_ = digests'
 - name: start-checks-log-before-writes
   rule: A start changes the state only after it has compared the state with the log.
   package: test/simulation

@@ -4,11 +4,11 @@
   test: TestKeySentToCutOffLeaderAndSuccessorStartsOnce
   mutations:
     - file: internal/executor/job_log.go
-      original: "accept.Runner, accept.ContextLength = job.prepareRunner(server), job.findContextLength(server)"
+      original: "accept.Runner = job.prepareRunner(effect.Server)"
       replacement: >-
-        accept.Runner, accept.ContextLength = job.prepareRunner(server), job.findContextLength(server);
+        accept.Runner = job.prepareRunner(effect.Server);
         leader.service.options.Runners.Start(&runner.Start{Spec: job.spec, Target: &runner.Target{Id: accept.Id,
-        AttemptNumber: 1, Term: leader.term, Model: job.spec.Model, Server: server}},
+        AttemptNumber: 1, Term: leader.term, Model: job.spec.Model, Server: effect.Server}},
         runner.Observer{OnUpdate: func(*runner.Update) {}, IsFull: &leader.proposer.isFull})
 - name: keyed-refusal-needs-barrier
   rule: A leader confirms its term before it refuses a keyed request, because a 429 claims that nothing is stored.
@@ -24,16 +24,16 @@
   test: TestRandomEventOrders
   mutations:
     - file: internal/executor/lifecycle/transition.go
-      original: "machine.interruptAttempt()\n\t\t}\n\tcase Waiting, Loading, Suspended:"
-      replacement: "machine.proceed(now)\n\t\t}\n\tcase Waiting, Loading, Suspended:"
+      original: "machine.interruptAttempt()\n\tcase Waiting, Loading, Suspended:"
+      replacement: "machine.proceed(now)\n\tcase Waiting, Loading, Suspended:"
 - name: pinned-output-is-not-continued
   rule: No attempt follows output that cannot be continued.
   package: internal/executor/lifecycle
   test: TestRandomEventOrders
   mutations:
     - file: internal/executor/lifecycle/attempt.go
-      original: "(view.Pinned || !machine.pool.CanResume(view.Spec, view.Output))"
-      replacement: "!machine.pool.CanResume(view.Spec, view.Output)"
+      original: "len(view.Output) > 0 && view.Pinned"
+      replacement: "false"
 - name: no-start-after-max-wait
   rule: A request that has not started by max_wait fails, even if a slot is granted at that moment.
   package: internal/executor/lifecycle
@@ -72,7 +72,7 @@
   test: TestKeptSlotsThatNoSuccessorAdoptsStayBlocked
   mutations:
     - file: internal/scheduling/cellservice/session_link.go
-      original: "host.holdOrphans(key.shard, message.Snapshot.listOrphans()...)"
+      original: "host.holdOrphans(key.shard, message.Snapshot.Orphans...)"
       replacement: ""
 - name: detached-attempts-keep-their-slots
   rule: A replica does not report a shard's slots as free while its runner has attempts that no leader follows.

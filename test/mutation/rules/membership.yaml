@@ -4,22 +4,22 @@
   test: TestEmptyFoundersDoNotTrustMemberThatMissedGrowth
   mutations:
     - file: internal/cluster/replication/recovery_evidence.go
-      original: "n.haveAllReported(listNames(n.configured)) && "
-      replacement: ""
+      original: "append(n.configured.ListNames(), "
+      replacement: "append([]string{}, "
 - name: unproven-membership-awaits-reported-members
   rule: A recovery keeps the newest membership that it has seen, also after its reporter has stopped.
   package: internal/cluster/replication
   test: TestReportedMembersAreAwaitedAfterTheReporterStops
   mutations:
     - file: internal/cluster/replication/recovery_evidence.go
-      original: " && n.haveAllReported(listNames(n.newestMembership.Load()))"
-      replacement: ""
+      original: ", n.newestMembership.Load().ListNames()...)"
+      replacement: ")"
 - name: recovery-needs-surviving-voter
   rule: A cluster whose voters have all lost their disks does not continue from a removed replica.
   package: internal/cluster/replication
   test: TestEmptySoleMemberDoesNotContinueFromRemovedReplica
   mutations:
-    - file: internal/cluster/replication/recovery_evidence.go
+    - file: internal/cluster/recovery/evidence.go
       original: "initializedCount > 0"
       replacement: "initializedCount >= 0"
 - name: sole-voter-token-delays-promotion
@@ -62,54 +62,22 @@
     - file: internal/cluster/replication/restart_notice.go
       original: "n.discardAcknowledgements(p)"
       replacement: ""
-- name: empty-replica-needs-recovered-witnesses
-  rule: An empty replica does not count a peer whose own recovery has not ended.
-  package: internal/cluster/replication
-  test: TestEmptyDiskDoesNotRelyOnOldDisk
-  mutations:
-    - file: internal/cluster/replication/recovery_evidence.go
-      original: " && (s.log.initialized || !report.Recovering)"
-      replacement: ""
 - name: report-without-voters-is-insufficient
   rule: An empty list of voters never counts as the current membership.
   package: internal/cluster/replication
   test: TestReportWithoutVotersIsInsufficient
   mutations:
-    - file: internal/cluster/replication/recovery_evidence.go
+    - file: internal/cluster/recovery/evidence.go
       original: "len(voters) == 0"
       replacement: "false"
-- name: copy-relies-on-no-other-copy
-  rule: A replica on a copied data directory does not count a recovering peer on another copy.
-  package: internal/cluster/replication
-  test: TestTwoCopiedDirectoriesKeepCommittedEntries
-  mutations:
-    - file: internal/cluster/replication/recovery_evidence.go
-      original: "p.report.HasCopiedFiles"
-      replacement: "false"
-- name: replaced-directory-counts-as-copy
-  rule: A data directory counts as a copy if a peer knows that its replica has since run on another.
-  package: internal/cluster/replication
-  test: TestTwoReplacedDirectoriesKeepCommittedEntries
-  mutations:
-    - file: internal/cluster/replication/recovery_number.go
-      original: "return recoveryNumber < n.recoveryNumbers.highest[name]"
-      replacement: "return false"
-- name: recovery-number-is-synced-before-report
-  rule: A replica reports a recovery number only once it is synced.
-  package: internal/cluster/replication
-  test: TestRecoveryNumberIsReportedAfterItsSync
-  mutations:
-    - file: internal/cluster/replication/recovery_number.go
-      original: "err == nil && n.waitUntilSynced()"
-      replacement: "err == nil"
 - name: sole-founder-awaits-former-peers
   rule: A replica without configured peers founds no cluster before former peers could reach it.
   package: internal/cluster/replication
   test: TestEmptyFounderWithoutConfiguredPeersRejoins
   mutations:
-    - file: internal/cluster/replication/identity.go
-      original: "n.mayHearFormerPeer()"
-      replacement: "false"
+    - file: internal/cluster/replication/founding.go
+      original: "> 1 || !n.mayHearFormerPeer()"
+      replacement: "> 0"
 - name: second-cluster-stops-serving
   rule: A sole founder stops serving once another cluster reports it as a member.
   package: internal/cluster/replication

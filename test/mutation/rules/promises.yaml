@@ -3,7 +3,7 @@
   package: test/simulation
   test: TestResultAndKeyExpireOnIdleShard
   mutations:
-    - file: internal/executor/client.go
+    - file: internal/router/submitter.go
       original: 'if idempotencyKey == "" {'
       replacement: 'if idempotencyKey = ""; idempotencyKey == "" {'
 - name: closed-attempt-is-fenced
@@ -27,23 +27,23 @@
   package: test/simulation
   test: TestCutOffReplicaDoesNotReturnDeletedResult
   mutations:
-    - file: internal/executor/client.go
-      original: "may have been deleted.\n\tif err := service.waitForBarrier(ctx, id.Shard()); err != nil {"
+    - file: internal/router/client.go
+      original: "may have been deleted.\n\tif err := router.options.Executor.WaitForBarrier(ctx, id.Shard()); err != nil {"
       replacement: "may have been deleted.\n\tif err := ctx.Err(); err != nil {"
 - name: absence-needs-barrier
   rule: A replica answers 404 only after a read barrier, because absence from a lagging copy proves nothing.
   package: test/simulation
   test: TestCutOffReplicaDoesNotDenyAcceptedRequest
   mutations:
-    - file: internal/executor/client.go
-      original: 'if err = service.waitForBarrier(ctx, id.Shard()); err == nil {'
+    - file: internal/router/client.go
+      original: 'if err = router.options.Executor.WaitForBarrier(ctx, id.Shard()); err == nil {'
       replacement: 'if err = ctx.Err(); err == nil {'
 - name: refusal-needs-no-pending-copy
   rule: A replica passes on no 429 while the leader may still accept an unanswered copy of the same command.
   package: test/simulation
   test: TestRefusalAfterUnansweredCommandIsIndeterminate
   mutations:
-    - file: internal/executor/route.go
+    - file: internal/router/repeat.go
       original: 'if command.Term == indeterminateTerm {'
       replacement: 'if command.Term == indeterminateTerm && false {'
 - name: old-disk-waits-for-peers
@@ -51,7 +51,7 @@
   package: internal/cluster/replication
   test: TestOldDiskKeepsCommittedEntriesWithRecoveryRule
   mutations:
-    - file: internal/cluster/replication/recovery.go
+    - file: internal/cluster/recovery/machine.go
       original: 'if !isSufficient {'
       replacement: 'if !isSufficient && false {'
 - name: log-records-are-synced
@@ -91,6 +91,6 @@
   package: test/simulation
   test: TestDeposedLeaderDoesNotReplayDeletedResult
   mutations:
-    - file: internal/executor/client.go
-      original: '_, err = service.Get(ctx, spec.Caller, existingID)'
+    - file: internal/router/submitter.go
+      original: '_, err = destination.Get(ctx, accept.Spec.Caller, existingID)'
       replacement: ''

@@ -126,3 +126,11 @@
     - file: internal/base/httpserver/connection.go
       original: 'tracked.mayBeUndici.Store(matchesUndici(request.Header))'
       replacement: 'tracked.mayBeUndici.Store(false)'
+- name: release-survives-leader-change
+  rule: A stream whose client has left a proxy is cancelled without a reader, also by a later leader.
+  package: test/simulation
+  test: TestStreamBehindProxyResumesAfterPageReload
+  mutations:
+    - file: internal/request/transition.go
+      original: 'view.IsReleased = true'
+      replacement: 'view.IsReleased = false'

@@ -59,9 +59,9 @@
   package: internal/runner
   test: TestPinAndPreemptionExcludeEachOther
   mutations:
-    - file: internal/runner/attempt.go
-      original: 'if state.isPinned || state.refusesPreemption ||'
-      replacement: 'if state.refusesPreemption ||'
+    - file: internal/runner/policy.go
+      original: 'case state.isPinned:'
+      replacement: 'case false:'
 - name: preempted-reply-is-not-pinned
   rule: Output that would pin a reply is discarded once its preemption has begun.
   package: internal/runner
@@ -70,14 +70,17 @@
     - file: internal/runner/attempt.go
       original: 'if pinned && !attempt.state.isPinned && attempt.isStopping {'
       replacement: 'if false {'
-- name: withheld-output-is-discarded-once
-  rule: A preemption discards withheld output at most once per request, so that every tool call finishes.
+- name: withheld-output-is-not-preempted
+  rule: A preemption discards no withheld output, because the model could then decide otherwise.
   package: internal/runner
-  test: TestPreemptionDiscardsWithheldOutputOnceAndOnlyLittle
+  test: TestWithheldOutputIsNeverPreempted
   mutations:
+    - file: internal/runner/policy.go
+      original: ', state.withheldTokenCount > 0:'
+      replacement: ':'
     - file: internal/runner/attempt.go
-      original: 'int(state.withheldTokenCount), attempt.hasDiscarded)'
-      replacement: 'int(state.withheldTokenCount), false)'
+      original: 'if attempt.preemption.Request() {'
+      replacement: 'if true {'
 - name: detached-attempt-expires
   rule: An attempt without a leader stops after the detach timeout, so a lost leader keeps no slot.
   package: internal/runner
@@ -212,8 +215,8 @@
   test: TestStartThatItsLeaderHasGivenUpNeverReachesTheEngine
   mutations:
     - file: internal/runner/start_confirmation.go
-      original: 'case call.RunnerClock == 0:'
-      replacement: 'case age >= 0:'
+      original: 'case age <= lease:'
+      replacement: "case age >= 0:\n\t\tconfirmation.extendLocked(1 << 62)\n\tcase age < 0:"
 - name: confirmation-precedes-each-write
   rule: A runner confirms an attempt's leader again after the dial, directly before it writes the request.
   package: test/simulation
@@ -235,7 +238,7 @@
   package: test/simulation
   test: TestKeylessCallsShareNoRequestWhilePeerConnectionsAreRefused
   mutations:
-    - file: internal/executor/readers.go
+    - file: internal/router/readers.go
       original: 'subscription.isDelivery &&'
       replacement: 'false &&'
 - name: staged-output-is-invisible-and-revocable
@@ -254,3 +257,11 @@
     - file: internal/cluster/store/live_queries.go
       original: 'shard.appliedTerm > startTerm'
       replacement: 'shard.appliedTerm >= startTerm'
+- name: leader-keeps-granted-lease
+  rule: No silence ends an attempt during a lease that its leader has granted.
+  package: internal/runner
+  test: TestCongestedLinkStartsNoAttemptThatItsLeaderHasGivenUp
+  mutations:
+    - file: internal/runner/link.go
+      original: 'stream.tickCount < stream.leaseEndTickCount'
+      replacement: 'false'

@@ -19,24 +19,40 @@
   package: internal/scheduling/cellservice
   test: TestChoicesTakeSlotsOfOneServer
   mutations:
-    - file: internal/scheduling/cellservice/routing.go
-      original: "count > layout.maxSlotCount"
-      replacement: "count < 0"
+    - file: internal/scheduling/cellservice/admission.go
+      original: "choiceCount > layout.maxSlotCount"
+      replacement: "choiceCount < 0"
 - name: context-length-restricts-placement
-  rule: A request or a continuation goes to a server with a shorter context only if it fits there.
-  package: internal/scheduling/scheduler
-  test: TestScenarios/context_length
+  rule: A request goes to a server with a shorter context only if it fits there.
+  package: internal/scheduling/fit
+  test: TestRankByContext
   mutations:
-    - file: internal/scheduling/scheduler/context_length.go
-      original: "return safetyFactor*promptTokenCount+outputTokenCount > contextLength"
-      replacement: "return outputTokenCount < 0"
-- name: reply-leaves-before-context-ends
-  rule: A reply is preempted before it reaches the end of a context that is shorter than that of another server.
-  package: internal/scheduling/scheduler
-  test: TestScenarios/context_length
+    - file: internal/scheduling/fit/fit.go
+      original: "return tokenLimit <= room"
+      replacement: "return true"
+- name: bound-reply-stays-in-its-profile
+  rule: A reply with output gets no slot of another profile.
+  package: internal/scheduling/cellservice
+  test: TestBoundReplyWaitsForItsProfileAndBlocksNoSlot
   mutations:
-    - file: internal/scheduling/scheduler/dispatch.go
-      original: "\tscheduler.preemptOutgrownJobs()\n"
+    - file: internal/scheduling/fit/fit.go
+      original: "case option == nil, candidate.IsBound && candidate.Profile != id:"
+      replacement: "case option == nil:"
+- name: stale-cell-stops-granting
+  rule: A cell with an earlier catalog grants no server that a session reports to another cell.
+  package: internal/scheduling/cellservice
+  test: TestRandomFaultsNeitherLeakNorDuplicateSlots
+  mutations:
+    - file: internal/scheduling/cellservice/ownership.go
+      original: "link.assignment.GetVersion() > host.layout.version"
+      replacement: "false"
+- name: moved-server-awaits-all-sessions
+  rule: A cell grants a server only once every session reports its attempts on that server there.
+  package: internal/scheduling/cellservice
+  test: TestMovedServerAwaitsLaggingSession
+  mutations:
+    - file: internal/scheduling/cellservice/ownership.go
+      original: " || getOwnershipVersion(server) > configuration.version"
       replacement: ""
 - name: discarded-attempt-ends-no-pause
   rule: An attempt that delivers no token does not restart the max_pause deadline.
@@ -46,14 +62,14 @@
     - file: internal/scheduling/scheduler/scheduler.go
       original: "if job.tokenCount > ended.startTokenCount {"
       replacement: "if ended.hasProgressed {"
-- name: pause-starts-at-last-delivered-token
-  rule: The time of withheld and discarded tokens counts toward max_pause.
+- name: withheld-tokens-are-not-preempted
+  rule: A reply is not preempted while that would discard tokens.
   package: internal/scheduling/scheduler
-  test: TestScenarios/max_pause
+  test: TestScenarios/victims
   mutations:
-    - file: internal/scheduling/scheduler/scheduler.go
-      original: "job.waitStartTime = ended.withholdTime"
-      replacement: "job.waitStartTime = scheduler.now"
+    - file: internal/scheduling/scheduler/low_priority.go
+      original: " && job.attempt.withheldTokenCount == 0"
+      replacement: ""
 - name: pause-includes-prefill
   rule: A resumption precedes max_pause by the time of its prefill.
   package: internal/scheduling/scheduler
@@ -121,14 +137,30 @@
     - file: internal/scheduling/cellservice/lease.go
       original: 'link.awaitsProbe || '
       replacement: ''
-- name: slow-prefill-closes-no-large-pool
-  rule: One slow prefill makes a large pool refuse no short queue, because refused turns would repeat their prefills elsewhere.
+- name: stream-needs-its-own-victim
+  rule: A stream is accepted without a slot only if one preemption would start it.
   package: internal/scheduling/scheduler
-  test: TestScenarios/max_wait
+  test: TestScenarios/acceptance
   mutations:
-    - file: internal/scheduling/scheduler/admission.go
-      original: 'scaleDuration(prefill.Upper-prefill.Mean, observedFraction)'
-      replacement: '(prefill.Upper - prefill.Mean)'
+    - file: internal/scheduling/scheduler/arrivals.go
+      original: 'return aheadCount < scheduler.countAssuredSlots()'
+      replacement: 'return aheadCount >= 0'
+- name: doubt-suspends-arrivals
+  rule: After starts have failed everywhere, no request is accepted before a server has produced a token.
+  package: test/simulation
+  test: TestPoolThatBeginsToFailAcceptsNoRequest
+  mutations:
+    - file: internal/scheduling/cell/start_doubt.go
+      original: 'cell.scheduler.SuspendArrivals(isInDoubt)'
+      replacement: ''
+- name: copies-share-a-refusal
+  rule: Concurrent copies of a key wait once, and get one verdict.
+  package: test/simulation
+  test: TestConcurrentCopiesShareOneRefusal
+  mutations:
+    - file: internal/executor/key_lock.go
+      original: 'holder.refusal != nil &&'
+      replacement: 'false &&'
 - name: late-reply-completes-its-quantum
   rule: An arrival with slack does not preempt a quantum that max_slowdown requires.
   package: internal/scheduling/scheduler
@@ -170,34 +202,50 @@
       original: "cell.requestDueGeneration(server)"
       replacement: ""
 - name: request-keeps-bound-of-its-cell
-  rule: A leader enforces the max_wait by which the cell admitted a request.
+  rule: After the acceptance, a leader enforces the max_wait of the cell, and no shorter one of the submission.
   package: test/simulation
-  test: TestReplicasWithDifferentMaxWaitDropNoRequest
+  test: TestOwnDeadlineEndsAtAcceptance
   mutations:
     - file: internal/executor/commands.go
       original: "spec.MaxWait = reservation.GetMaxWait().Microseconds()"
       replacement: "_ = spec"
+- name: lease-keeps-bound-of-submission
+  rule: A request that starts in a leased slot has the pool's max_wait, and no shorter one of the submission.
+  package: internal/scheduling/cellservice
+  test: TestLeasedStartHasMaxWaitOfPool
+  mutations:
+    - file: internal/scheduling/cellservice/lease.go
+      original: "reservation.maxWait = max(reservation.maxWait,"
+      replacement: "reservation.maxWait = min(reservation.maxWait,"
 - name: admission-ignores-ends-of-pinned-replies
   rule: With the default max_wait, no accepted request depends on the speed of a pinned reply.
-  package: test/simulation
-  test: TestRequestBehindSlowedPinnedRepliesIsRefused
+  package: internal/scheduling/scheduler
+  test: TestScenarios/acceptance
   mutations:
-    - file: internal/scheduling/scheduler/demand.go
-      original: 'horizon-pinnedWaitMargin'
-      replacement: 'horizon'
+    - file: internal/scheduling/scheduler/arrivals.go
+      original: 'forecastMargin = DefaultMaxWait'
+      replacement: 'forecastMargin = 0'
 - name: critical-starts-try-blocked-slots
   rule: A request that is about to miss max_wait tries the blocked slots before their backoff ends.
-  package: test/simulation
-  test: TestFullQueueSurvivesLossOfServerAndCellHostOnSlowLinks
+  package: internal/scheduling/cell
+  test: TestScenarios/limit
   mutations:
     - file: internal/scheduling/cell/shortage.go
       original: 'cell.criticalStartCount == 0'
       replacement: 'cell.criticalStartCount >= 0'
 - name: pinned-stream-keeps-context-margin
   rule: A request that cannot move after an overflow does not fall back to a shorter context.
-  package: test/simulation
-  test: TestPinnedStreamDoesNotFallBackToShorterContext
+  package: internal/scheduling/fit
+  test: TestRankByContext
   mutations:
-    - file: internal/scheduling/scheduler/context_length.go
-      original: '!job.SurvivesOverflow || job.acceptsShortContext'
-      replacement: 'job.acceptsShortContext'
+    - file: internal/scheduling/fit/fit.go
+      original: "policy == interruption.Continue && isLikelyToFit(room)"
+      replacement: "isLikelyToFit(room)"
+- name: fallback-gets-its-own-verdict
+  rule: A copy of a key that has moved on to a fallback does not share another pool's refusal.
+  package: test/simulation
+  test: TestCopyAtFallbackIgnoresRefusalOfFirstPool
+  mutations:
+    - file: internal/executor/key_lock.go
+      original: 'holder.model != lock.model'
+      replacement: 'false'

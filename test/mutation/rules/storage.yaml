@@ -52,14 +52,14 @@
   test: TestDiskReplacedBeforeCommitIsFilledAgain
   mutations:
     - file: internal/cluster/bodystore/upload.go
-      original: 'propose(logged); err != nil {'
-      replacement: 'propose(logged); true {'
+      original: 'propose(); err != nil {'
+      replacement: 'propose(); true {'
 - name: body-is-on-majority-of-remaining-voters
   rule: A body needs a majority of the voters that remain after the pending removals.
   package: internal/cluster/bodystore
   test: TestBodyNeedsMajorityOfRemainingVoters
   mutations:
-    - file: internal/cluster/bodystore/upload.go
+    - file: internal/cluster/bodystore/majority.go
       original: ' || 2*remainingCount <= len(remaining); {'
       replacement: '; {'
 - name: unread-body-is-not-lost
@@ -70,3 +70,27 @@
     - file: internal/cluster/bodystore/scan.go
       original: 'failed = append(failed, file)'
       replacement: ''
+- name: delta-refers-to-confirmed-chunks
+  rule: The log gets a delta only once a majority has verified the chunks that it refers to.
+  package: internal/cluster/bodystore
+  test: TestTurnReplacesDamagedChunkOnMajority
+  mutations:
+    - file: internal/cluster/bodystore/upload.go
+      original: 'logged, chunks := store.buildLoggedSpec(spec)'
+      replacement: 'logged, chunks := store.buildLoggedSpec(spec); if logged.IsBodyDelta { chunks = nil }'
+- name: replay-postpones-no-erasure
+  rule: A replica that catches up copies no chunk from the log to its body store.
+  package: internal/cluster/bodystore
+  test: TestCopiesOfDeltasAreErasedAndNotRenewedByReplay
+  mutations:
+    - file: internal/cluster/bodystore/delta.go
+      original: ' && store.isRepaired.Load()'
+      replacement: ''
+- name: remembered-chunk-is-compared
+  rule: A chunk gets a remembered digest only if its whole content is that of the remembered chunk.
+  package: internal/cluster/bodystore
+  test: TestRememberedChunksChangeNoResult
+  mutations:
+    - file: internal/cluster/bodystore/splitter.go
+      original: ' || computeTag(remainder[:chunk.size]) != chunk.tag {'
+      replacement: ' {'

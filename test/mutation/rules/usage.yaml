@@ -6,14 +6,22 @@
     - file: internal/cluster/store/apply.go
       original: 'FinishedCount: shard.lastSerial - uint64(len(shard.live)),'
       replacement: 'FinishedCount: view.Serial,'
-- name: first-check-defers-refusal
-  rule: A request is not refused while an added server that may take it awaits its first health check.
+- name: pending-server-defers-refusal
+  rule: A request is not refused while the only servers that may take it await their description.
   package: internal/gateway
   test: TestReplacingAllServersRefusesNothing
   mutations:
-    - file: internal/scheduling/cell/first_check.go
-      original: 'if uncheckedCount == 0 ||'
-      replacement: 'if uncheckedCount >= 0 ||'
+    - file: internal/scheduling/cellservice/admission.go
+      original: "case !layout.expectsServers():"
+      replacement: "case layout.servers != nil:"
+- name: unread-source-defers-refusal
+  rule: A request is not refused while the sources of a new pool are first read.
+  package: internal/gateway
+  test: TestNewPoolRefusesNothingBeforeItsSourceIsRead
+  mutations:
+    - file: internal/scheduling/cellservice/layout.go
+      original: "layout.serverCount == 0 && time.Since"
+      replacement: "false && time.Since"
 - name: alias-keeps-conversation-on-one-model
   rule: The turns of a conversation resolve an alias to the same target.
   package: internal/gateway
@@ -22,11 +30,3 @@
     - file: internal/openai/model.go
       original: 'parsed.prompt.firstUserText)'
       replacement: 'parsed.prompt.firstUserText, parsed.prompt.systemText)'
-- name: adapter-name-needs-cluster-version-3
-  rule: A response names an adapter only once every replica would render that name.
-  package: internal/api
-  test: TestResponseNamesAdapterOnlyFromClusterVersion3
-  mutations:
-    - file: internal/api/model_routing.go
-      original: 'call.backend.GetClusterVersion() >= 3'
-      replacement: 'call.backend.GetClusterVersion() >= 2'

@@ -26,3 +26,4 @@ function formatWithUnit(value, units) {
 
 export const formatDuration = (milliseconds) => formatWithUnit(milliseconds, [[1, "ms"], [1e3, "s"], [6e4, "min", 2], [36e5, "h"], [864e5, "d"]]);
 export const formatBytes = (byteCount) => formatWithUnit(byteCount, ["B", "KiB", "MiB", "GiB", "TiB"].map((name, index) => [1024 ** index, name]));
+export const formatQuantile = (quantiles, name) => (quantiles.count > 0 ? formatDuration(quantiles[name]) : "–");

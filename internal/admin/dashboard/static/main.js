@@ -1,9 +1,13 @@
 // Polls the cluster status and renders every panel.
 import { fetchStatus } from "./api.js";
+import { renderBatches } from "./batches.js";
 import { renderCharts } from "./charts.js";
 import { renderConnection } from "./connection.js";
+import { renderFrontends } from "./frontends.js";
 import { listSamples, recordSamples, saveSamples } from "./history.js";
+import { renderPartitions } from "./partitions.js";
 import { renderPredictions } from "./predictions.js";
+import { renderProfiles } from "./profiles.js";
 import { renderReplicas } from "./replicas.js";
 import { renderRequests } from "./requests.js";
 import { readRoute } from "./route.js";
@@ -26,12 +30,16 @@ function renderPage() {
   if (pool) renderSummary(status, pool); // It sets the title, which a hidden tab also shows.
   renderConnection(state);
   if (!pool || document.hidden) return;
+  renderPartitions(status.partitions, pool.model);
   renderCharts(listSamples(pool.model));
   renderSlotMap(pool);
+  renderProfiles(pool.profiles);
   renderPredictions(pool.last_minute);
   renderRequests(pool);
+  renderBatches(status.batches);
   renderSlowServers(pool.servers);
   renderReplicas(status.replicas);
+  renderFrontends(status.frontends);
   renderTooltip();
   performance.clearMeasures("render");
   performance.measure("render", { start: startTime });

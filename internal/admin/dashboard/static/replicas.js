@@ -1,16 +1,17 @@
 // The table of replicas.
 import { createBadge, createNote, createTable } from "./components.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatIdentifier, formatPercent } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatIdentifier, formatPercent, formatQuantile } from "./format.js";
 import { sumValues } from "./pool.js";
 
 const SEVERITY_BY_STATE = { ready: "good", not_ready: "warning" };
 
 const hasAnswered = (replica) => replica.state === "ready" || replica.state === "not_ready";
-const formatQuantile = (quantiles, name) => (quantiles.count > 0 ? formatDuration(quantiles[name]) : "–");
 
 /** A replica that did not answer has no figures. */
 const defineFigure = (title, renderValue) => ({ title, isRightAligned: true, renderCell: (replica) => (hasAnswered(replica) ? renderValue(replica) : "–") });
+
+const PARTITION_COLUMN = { title: "Partition", renderCell: (replica) => replica.partition };
 
 const COLUMNS = [
   { title: "Replica", renderCell: createDashboardLink },
@@ -29,7 +30,8 @@ const COLUMNS = [
 ];
 
 export function renderReplicas(replicas) {
-  renderChildren(getElement("replicas"), createTable(COLUMNS, replicas));
+  const columns = replicas.some((replica) => replica.partition) ? [PARTITION_COLUMN, ...COLUMNS] : COLUMNS;
+  renderChildren(getElement("replicas"), createTable(columns, replicas));
 }
 
 /** An admin address that binds every interface takes the host of the peer address. */

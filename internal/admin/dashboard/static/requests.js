@@ -1,6 +1,6 @@
 // The lists of slow and of paused requests, and the selection and loading of a timeline.
 import { fetchPaused, fetchTimeline } from "./api.js";
-import { createEmptyState, createNote, createTable } from "./components.js";
+import { createEmptyState, createNote, createTable, renderCodeSpans } from "./components.js";
 import { createElement, getElement, readRadioValue, renderChildren } from "./dom.js";
 import { formatCount, formatDuration, formatIdentifier } from "./format.js";
 import { buildFragment, readRoute } from "./route.js";
@@ -8,14 +8,24 @@ import { createTimeline } from "./timeline.js";
 
 const PERMANENT_ERROR_STATUSES = [400, 404, 410];
 const MAX_PAUSED_ROW_COUNT = 8;
+const MAX_LISTED_ID_COUNT = 10_000;
 
 // needsFetch is false while a fetch is in flight and once the response is final.
 let selection = {};
 
+// The IDs that the lists have recently shown, oldest first.
+const listedIDs = new Set();
+
+/** Returns the listed ID for a shortened one, with or without its prefix, and any other text as it is. */
+function expandID(text) {
+  const suffix = text.match(/^(?:req_)?(?:…|\.{3})?([0-9a-f]{8})$/i)?.[1].toLowerCase();
+  return (suffix && [...listedIDs].findLast((id) => id.endsWith(suffix))) || text;
+}
+
 getElement("request-form").addEventListener("submit", (event) => {
   event.preventDefault();
   selection = {};
-  location.hash = buildFragment({ request: getElement("request-id").value.trim() });
+  location.hash = buildFragment({ request: expandID(getElement("request-id").value.trim()) });
 });
 
 /** Shows the timeline of the request in the URL fragment, or else of the slowest one. */
@@ -53,13 +63,14 @@ async function loadPaused(model, selectedID) {
       { title: "Reason", isRightAligned: true, renderCell: (request) => formatIdentifier(request.stop_reason) },
     ], requests.slice(0, MAX_PAUSED_ROW_COUNT)),
     createNote(`${formatCount(count)} paused, the longest pause first.`),
-    requests.some((request) => request.stop_reason === "client_disconnected")
+    requests.some((request) => ["client_disconnected", "replica_unreachable"].includes(request.stop_reason))
       && createNote(" The figure above omits those that wait for a disconnected client."),
   ]), (error) => createElement("p", { class: "error-text" }, `Cannot load the list: ${error.message}.`));
   if (readRadioValue("list") === "paused") renderChildren(getElement("slowest"), content);
 }
 
 function createRequestLink(id, isSelected) {
+  if (listedIDs.add(id).size > MAX_LISTED_ID_COUNT) listedIDs.delete(listedIDs.values().next().value);
   return createElement("a", { href: buildFragment({ request: id }), title: id, "aria-current": isSelected }, createElement("code", {}, `req_…${id.slice(-8)}`));
 }
 
@@ -73,7 +84,7 @@ async function loadTimeline(target) {
     content = createTimeline(timeline);
   } catch (error) {
     target.needsFetch = !PERMANENT_ERROR_STATUSES.includes(error.status);
-    content = [createElement("code", {}, target.id), createElement("p", { class: "error-text" }, `Cannot load the timeline: ${error.message}.`)];
+    content = [createElement("code", {}, target.id), createElement("p", { class: "error-text" }, renderCodeSpans(`Cannot load the timeline: ${error.message}.`))];
   }
   if (target !== selection) return;
   renderChildren(getElement("timeline"), content);

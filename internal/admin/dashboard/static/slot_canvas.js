@@ -6,8 +6,8 @@ import { LABEL_HEIGHT } from "./slot_layout.js";
 const DOWN_INDEX = SLOT_KINDS.indexOf("down");
 const MARKER_SIZE = 5;
 
-/** palette is {slots, label, background}, where slots is indexed like SLOT_KINDS. */
-export function drawServers(canvas, servers, layout, palette) {
+/** palette is {slots, label, selection, background}, where slots is indexed like SLOT_KINDS. */
+export function drawServers(canvas, servers, layout, selectedIndex, palette) {
   canvas.style.height = `${layout.height}px`;
   canvas.width = Math.round(canvas.clientWidth * devicePixelRatio);
   canvas.height = Math.round(layout.height * devicePixelRatio);
@@ -15,10 +15,12 @@ export function drawServers(canvas, servers, layout, palette) {
   context.scale(devicePixelRatio, devicePixelRatio);
   context.font = `12px ${getComputedStyle(canvas).fontFamily}`;
   context.strokeStyle = palette.background;
-  servers.forEach((server, index) => {
-    const x = (index % layout.columnCount) * layout.pitchX, y = Math.floor(index / layout.columnCount) * layout.pitchY;
-    drawServer(context, server, x, y, layout, palette);
-  });
+  const computePosition = (index) => [(index % layout.columnCount) * layout.pitchX, Math.floor(index / layout.columnCount) * layout.pitchY];
+  servers.forEach((server, index) => drawServer(context, server, ...computePosition(index), layout, palette));
+  if (selectedIndex < 0) return;
+  const [x, y] = computePosition(selectedIndex);
+  [context.strokeStyle, context.lineWidth] = [palette.selection, 2];
+  context.strokeRect(x - 2, y - 2, layout.pitchX - layout.gapX + 4, layout.pitchY - layout.gapY + 4);
 }
 
 function drawLabelledServer(context, server, left, top, { pitchX, gapX, slotColumnCount, slotPitch }, palette) {

@@ -8,7 +8,7 @@ const MAX_ROW_COUNT = 4;
 /** A time is 0 without samples. */
 export const formatSample = (milliseconds) => (milliseconds > 0 ? formatDuration(milliseconds) : "–");
 
-function computeMedian(values) {
+export function computeMedian(values) {
   const sorted = Float64Array.from(values.filter((value) => value > 0)).sort();
   return sorted[(sorted.length - 1) >> 1] ?? 0;
 }

@@ -16,7 +16,7 @@ export function createTimeline(timeline) {
     `Received ${formatClockTime(timeline.receive_time_ms)}`,
     `model ${timeline.model}`,
     timeline.caller && `caller ${timeline.caller}`,
-    formatQuantity(timeline.prompt_token_count, "prompt token"),
+    `about ${formatQuantity(timeline.prompt_token_count, "prompt token")}`,
     `predicted ${formatCount(p50)} (p10 ${formatCount(p10)}, p90 ${formatCount(p90)})`,
     !timeline.is_continuable && "not continuable",
     timeline.traceparent && `traceparent ${timeline.traceparent}`,
@@ -40,6 +40,9 @@ function createBreakdown(breakdown) {
         formatDuration(breakdown[`${kind}_ms`]))));
 }
 
+const describeStop = ({ stop_reason: reason = "running", unreachable_replica: replica }) =>
+  (replica ? `replica ${replica} unreachable` : formatIdentifier(reason));
+
 function createPhaseRow(phase, { duration_ms: totalDuration, first_token_ms: firstToken, silences }) {
   const formatShare = (milliseconds) => `${100 * milliseconds / (totalDuration || 1)}%`;
   const createBar = (kind, start, end) =>
@@ -48,7 +51,7 @@ function createPhaseRow(phase, { duration_ms: totalDuration, first_token_ms: fir
     });
   const { start_ms: start, end_ms: end } = phase, prefillEnd = Math.min(end, firstToken ?? end);
   const label = PHASE_LABELS[phase.kind] ??
-    [`Attempt ${phase.attempt_number} `, createNote(`${formatServerURL(phase.server ?? "")} · ${formatIdentifier(phase.stop_reason ?? "running")}`)];
+    [`Attempt ${phase.attempt_number} `, createNote(`${formatServerURL(phase.server ?? "")} · ${describeStop(phase)}`)];
   const bars = [
     createBar(phase.kind, start, end),
     phase.kind === "attempt" && prefillEnd > start && createBar("prefill", start, prefillEnd),

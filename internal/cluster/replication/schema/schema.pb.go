@@ -178,6 +178,10 @@ type Identity struct {
 	FoundingClusterId uint64 `protobuf:"fixed64,5,opt,name=founding_cluster_id,json=foundingClusterId,proto3" json:"founding_cluster_id,omitempty"`
 	// The survivors that agreed on the latest forced membership change.
 	ForcedMembers []string `protobuf:"bytes,6,rep,name=forced_members,json=forcedMembers,proto3" json:"forced_members,omitempty"`
+	// The runs that were empty at the founding. A forced membership change drops them.
+	FoundingIncarnations []uint64 `protobuf:"fixed64,7,rep,packed,name=founding_incarnations,json=foundingIncarnations,proto3" json:"founding_incarnations,omitempty"`
+	// Options.Partition of the founder.
+	Partition     string `protobuf:"bytes,8,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +258,20 @@ func (x *Identity) GetForcedMembers() []string {
 	return nil
 }
 
+func (x *Identity) GetFoundingIncarnations() []uint64 {
+	if x != nil {
+		return x.FoundingIncarnations
+	}
+	return nil
+}
+
+func (x *Identity) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
 // ReplicaRecord describes the owner of a log.
 type ReplicaRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -264,12 +282,11 @@ type ReplicaRecord struct {
 	ForcedMembers []string `protobuf:"bytes,4,rep,name=forced_members,json=forcedMembers,proto3" json:"forced_members,omitempty"`
 	// Only in the last record of an orderly stop.
 	RestartToken *RestartToken `protobuf:"bytes,5,opt,name=restart_token,json=restartToken,proto3" json:"restart_token,omitempty"`
-	// From cluster version 4 on, the owner raises recovery_number after each recovery.
-	RecoveryNumber uint64 `protobuf:"varint,6,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	// The highest recovery_number of each member that the owner has seen in a report.
-	HighestRecoveryNumbers map[string]uint64 `protobuf:"bytes,7,rep,name=highest_recovery_numbers,json=highestRecoveryNumbers,proto3" json:"highest_recovery_numbers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The run that wrote this record, and the run whose sync marker it found to match the log, or 0.
+	Incarnation          uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	ContinuedIncarnation uint64 `protobuf:"fixed64,9,opt,name=continued_incarnation,json=continuedIncarnation,proto3" json:"continued_incarnation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
@@ -337,18 +354,18 @@ func (x *ReplicaRecord) GetRestartToken() *RestartToken {
 	return nil
 }
 
-func (x *ReplicaRecord) GetRecoveryNumber() uint64 {
+func (x *ReplicaRecord) GetIncarnation() uint64 {
 	if x != nil {
-		return x.RecoveryNumber
+		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *ReplicaRecord) GetHighestRecoveryNumbers() map[string]uint64 {
+func (x *ReplicaRecord) GetContinuedIncarnation() uint64 {
 	if x != nil {
-		return x.HighestRecoveryNumbers
+		return x.ContinuedIncarnation
 	}
-	return nil
+	return 0
 }
 
 // RestartToken is a random value that peers hold in memory while its owner restarts.
@@ -569,7 +586,70 @@ func (x *ShardRecord) GetDiscardsEntries() bool {
 	return false
 }
 
-// Report answers the poll of a replica that has just started.
+// Poll asks for a Report.
+type Poll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value of the sender's RestartToken, if it is about to stop.
+	RestartToken uint64 `protobuf:"fixed64,1,opt,name=restart_token,json=restartToken,proto3" json:"restart_token,omitempty"`
+	LineageId    uint64 `protobuf:"fixed64,2,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// True once the sender has recovered in all shards and synced the entries of that recovery.
+	IsRecovered   bool `protobuf:"varint,3,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Poll) Reset() {
+	*x = Poll{}
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Poll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Poll) ProtoMessage() {}
+
+func (x *Poll) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Poll.ProtoReflect.Descriptor instead.
+func (*Poll) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Poll) GetRestartToken() uint64 {
+	if x != nil {
+		return x.RestartToken
+	}
+	return 0
+}
+
+func (x *Poll) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
+func (x *Poll) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
+}
+
+// Report answers a Poll.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the sender belongs to no cluster yet.
@@ -584,18 +664,17 @@ type Report struct {
 	// Options.ForceMembers of the sender, and whether it still waits for the new identity.
 	ForcedMembers  []string `protobuf:"bytes,6,rep,name=forced_members,json=forcedMembers,proto3" json:"forced_members,omitempty"`
 	IsForcePending bool     `protobuf:"varint,7,opt,name=is_force_pending,json=isForcePending,proto3" json:"is_force_pending,omitempty"`
-	// True if the sender has started on a copy of its files.
-	HasCopiedFiles bool `protobuf:"varint,8,opt,name=has_copied_files,json=hasCopiedFiles,proto3" json:"has_copied_files,omitempty"`
-	// The fields of the sender's ReplicaRecord. Its recovery_number is synced.
-	RecoveryNumber         uint64            `protobuf:"varint,9,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	HighestRecoveryNumbers map[string]uint64 `protobuf:"bytes,10,rep,name=highest_recovery_numbers,json=highestRecoveryNumbers,proto3" json:"highest_recovery_numbers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The recipient's lineage that the sender holds.
+	LineageId uint64 `protobuf:"fixed64,11,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// True while the sender, which belongs to no cluster, handles an operator's call to found one.
+	RequestsFounding bool `protobuf:"varint,12,opt,name=requests_founding,json=requestsFounding,proto3" json:"requests_founding,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +686,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +699,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetIdentity() *Identity {
@@ -672,25 +751,18 @@ func (x *Report) GetIsForcePending() bool {
 	return false
 }
 
-func (x *Report) GetHasCopiedFiles() bool {
+func (x *Report) GetLineageId() uint64 {
 	if x != nil {
-		return x.HasCopiedFiles
-	}
-	return false
-}
-
-func (x *Report) GetRecoveryNumber() uint64 {
-	if x != nil {
-		return x.RecoveryNumber
+		return x.LineageId
 	}
 	return 0
 }
 
-func (x *Report) GetHighestRecoveryNumbers() map[string]uint64 {
+func (x *Report) GetRequestsFounding() bool {
 	if x != nil {
-		return x.HighestRecoveryNumbers
+		return x.RequestsFounding
 	}
-	return nil
+	return false
 }
 
 type ShardReport struct {
@@ -702,7 +774,7 @@ type ShardReport struct {
 	Initialized     bool                   `protobuf:"varint,5,opt,name=initialized,proto3" json:"initialized,omitempty"`
 	CommittedVoters []uint64               `protobuf:"fixed64,6,rep,packed,name=committed_voters,json=committedVoters,proto3" json:"committed_voters,omitempty"`
 	LatestVoters    []uint64               `protobuf:"fixed64,7,rep,packed,name=latest_voters,json=latestVoters,proto3" json:"latest_voters,omitempty"`
-	// True until the sender's own recovery has ended. Earlier releases omit it.
+	// True until the sender's own recovery has ended.
 	Recovering bool `protobuf:"varint,11,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// The remaining fields are set only with forced members.
 	// The commit index of the log.
@@ -717,7 +789,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +801,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +814,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardReport) GetTerm() uint64 {
@@ -832,7 +904,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +916,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +929,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -887,7 +959,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[10]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +971,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[10]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +984,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetClusterId() uint64 {
@@ -953,7 +1025,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1037,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_cluster_replication_schema_schema_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1050,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_replication_schema_schema_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MembershipChange) GetMember() *Member {
@@ -1010,7 +1082,7 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"\n" +
 	"Membership\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x128\n" +
-	"\amembers\x18\x02 \x03(\v2\x1e.lengthwise.replication.MemberR\amembers\"\x90\x02\n" +
+	"\amembers\x18\x02 \x03(\v2\x1e.lengthwise.replication.MemberR\amembers\"\xe3\x02\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12>\n" +
@@ -1020,19 +1092,18 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"generation\x12.\n" +
 	"\x13previous_cluster_id\x18\x04 \x01(\x06R\x11previousClusterId\x12.\n" +
 	"\x13founding_cluster_id\x18\x05 \x01(\x06R\x11foundingClusterId\x12%\n" +
-	"\x0eforced_members\x18\x06 \x03(\tR\rforcedMembers\"\xe5\x03\n" +
+	"\x0eforced_members\x18\x06 \x03(\tR\rforcedMembers\x123\n" +
+	"\x15founding_incarnations\x18\a \x03(\x06R\x14foundingIncarnations\x12\x1c\n" +
+	"\tpartition\x18\b \x01(\tR\tpartition\"\xd7\x02\n" +
 	"\rReplicaRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12<\n" +
 	"\bidentity\x18\x03 \x01(\v2 .lengthwise.replication.IdentityR\bidentity\x12%\n" +
 	"\x0eforced_members\x18\x04 \x03(\tR\rforcedMembers\x12I\n" +
-	"\rrestart_token\x18\x05 \x01(\v2$.lengthwise.replication.RestartTokenR\frestartToken\x12'\n" +
-	"\x0frecovery_number\x18\x06 \x01(\x04R\x0erecoveryNumber\x12{\n" +
-	"\x18highest_recovery_numbers\x18\a \x03(\v2A.lengthwise.replication.ReplicaRecord.HighestRecoveryNumbersEntryR\x16highestRecoveryNumbers\x1aI\n" +
-	"\x1bHighestRecoveryNumbersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"[\n" +
+	"\rrestart_token\x18\x05 \x01(\v2$.lengthwise.replication.RestartTokenR\frestartToken\x12 \n" +
+	"\vincarnation\x18\b \x01(\x06R\vincarnation\x123\n" +
+	"\x15continued_incarnation\x18\t \x01(\x06R\x14continuedIncarnationJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"[\n" +
 	"\fRestartToken\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x06R\x05value\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\x06R\aholders\x12\x1b\n" +
@@ -1050,7 +1121,12 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x120\n" +
 	"\x04base\x18\x05 \x01(\v2\x1c.lengthwise.replication.BaseR\x04base\x12 \n" +
 	"\vinitialized\x18\x06 \x01(\bR\vinitialized\x12)\n" +
-	"\x10discards_entries\x18\a \x01(\bR\x0fdiscardsEntries\"\xff\x04\n" +
+	"\x10discards_entries\x18\a \x01(\bR\x0fdiscardsEntries\"m\n" +
+	"\x04Poll\x12#\n" +
+	"\rrestart_token\x18\x01 \x01(\x06R\frestartToken\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x02 \x01(\x06R\tlineageId\x12!\n" +
+	"\fis_recovered\x18\x03 \x01(\bR\visRecovered\"\xc9\x03\n" +
 	"\x06Report\x12<\n" +
 	"\bidentity\x18\x01 \x01(\v2 .lengthwise.replication.IdentityR\bidentity\x12B\n" +
 	"\n" +
@@ -1060,14 +1136,12 @@ const file_internal_cluster_replication_schema_schema_proto_rawDesc = "" +
 	"\x12has_discarded_data\x18\x04 \x01(\bR\x10hasDiscardedData\x12#\n" +
 	"\rrestart_token\x18\x05 \x01(\x06R\frestartToken\x12%\n" +
 	"\x0eforced_members\x18\x06 \x03(\tR\rforcedMembers\x12(\n" +
-	"\x10is_force_pending\x18\a \x01(\bR\x0eisForcePending\x12(\n" +
-	"\x10has_copied_files\x18\b \x01(\bR\x0ehasCopiedFiles\x12'\n" +
-	"\x0frecovery_number\x18\t \x01(\x04R\x0erecoveryNumber\x12t\n" +
-	"\x18highest_recovery_numbers\x18\n" +
-	" \x03(\v2:.lengthwise.replication.Report.HighestRecoveryNumbersEntryR\x16highestRecoveryNumbers\x1aI\n" +
-	"\x1bHighestRecoveryNumbersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x03\n" +
+	"\x10is_force_pending\x18\a \x01(\bR\x0eisForcePending\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\v \x01(\x06R\tlineageId\x12+\n" +
+	"\x11requests_founding\x18\f \x01(\bR\x10requestsFoundingJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"\xaf\x03\n" +
 	"\vShardReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1111,7 +1185,7 @@ func file_internal_cluster_replication_schema_schema_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_replication_schema_schema_proto_rawDescData
 }
 
-var file_internal_cluster_replication_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_cluster_replication_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_replication_schema_schema_proto_goTypes = []any{
 	(*Member)(nil),           // 0: lengthwise.replication.Member
 	(*Membership)(nil),       // 1: lengthwise.replication.Membership
@@ -1120,35 +1194,32 @@ var file_internal_cluster_replication_schema_schema_proto_goTypes = []any{
 	(*RestartToken)(nil),     // 4: lengthwise.replication.RestartToken
 	(*Base)(nil),             // 5: lengthwise.replication.Base
 	(*ShardRecord)(nil),      // 6: lengthwise.replication.ShardRecord
-	(*Report)(nil),           // 7: lengthwise.replication.Report
-	(*ShardReport)(nil),      // 8: lengthwise.replication.ShardReport
-	(*Position)(nil),         // 9: lengthwise.replication.Position
-	(*SnapshotHeader)(nil),   // 10: lengthwise.replication.SnapshotHeader
-	(*MembershipChange)(nil), // 11: lengthwise.replication.MembershipChange
-	nil,                      // 12: lengthwise.replication.ReplicaRecord.HighestRecoveryNumbersEntry
-	nil,                      // 13: lengthwise.replication.Report.HighestRecoveryNumbersEntry
+	(*Poll)(nil),             // 7: lengthwise.replication.Poll
+	(*Report)(nil),           // 8: lengthwise.replication.Report
+	(*ShardReport)(nil),      // 9: lengthwise.replication.ShardReport
+	(*Position)(nil),         // 10: lengthwise.replication.Position
+	(*SnapshotHeader)(nil),   // 11: lengthwise.replication.SnapshotHeader
+	(*MembershipChange)(nil), // 12: lengthwise.replication.MembershipChange
 }
 var file_internal_cluster_replication_schema_schema_proto_depIdxs = []int32{
 	0,  // 0: lengthwise.replication.Membership.members:type_name -> lengthwise.replication.Member
 	1,  // 1: lengthwise.replication.Identity.founders:type_name -> lengthwise.replication.Membership
 	2,  // 2: lengthwise.replication.ReplicaRecord.identity:type_name -> lengthwise.replication.Identity
 	4,  // 3: lengthwise.replication.ReplicaRecord.restart_token:type_name -> lengthwise.replication.RestartToken
-	12, // 4: lengthwise.replication.ReplicaRecord.highest_recovery_numbers:type_name -> lengthwise.replication.ReplicaRecord.HighestRecoveryNumbersEntry
-	1,  // 5: lengthwise.replication.Base.membership:type_name -> lengthwise.replication.Membership
-	5,  // 6: lengthwise.replication.ShardRecord.base:type_name -> lengthwise.replication.Base
-	2,  // 7: lengthwise.replication.Report.identity:type_name -> lengthwise.replication.Identity
-	1,  // 8: lengthwise.replication.Report.membership:type_name -> lengthwise.replication.Membership
-	8,  // 9: lengthwise.replication.Report.shards:type_name -> lengthwise.replication.ShardReport
-	13, // 10: lengthwise.replication.Report.highest_recovery_numbers:type_name -> lengthwise.replication.Report.HighestRecoveryNumbersEntry
-	9,  // 11: lengthwise.replication.ShardReport.committed:type_name -> lengthwise.replication.Position
-	9,  // 12: lengthwise.replication.ShardReport.term_starts:type_name -> lengthwise.replication.Position
-	5,  // 13: lengthwise.replication.SnapshotHeader.base:type_name -> lengthwise.replication.Base
-	0,  // 14: lengthwise.replication.MembershipChange.member:type_name -> lengthwise.replication.Member
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	1,  // 4: lengthwise.replication.Base.membership:type_name -> lengthwise.replication.Membership
+	5,  // 5: lengthwise.replication.ShardRecord.base:type_name -> lengthwise.replication.Base
+	2,  // 6: lengthwise.replication.Report.identity:type_name -> lengthwise.replication.Identity
+	1,  // 7: lengthwise.replication.Report.membership:type_name -> lengthwise.replication.Membership
+	9,  // 8: lengthwise.replication.Report.shards:type_name -> lengthwise.replication.ShardReport
+	10, // 9: lengthwise.replication.ShardReport.committed:type_name -> lengthwise.replication.Position
+	10, // 10: lengthwise.replication.ShardReport.term_starts:type_name -> lengthwise.replication.Position
+	5,  // 11: lengthwise.replication.SnapshotHeader.base:type_name -> lengthwise.replication.Base
+	0,  // 12: lengthwise.replication.MembershipChange.member:type_name -> lengthwise.replication.Member
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_replication_schema_schema_proto_init() }
@@ -1162,7 +1233,7 @@ func file_internal_cluster_replication_schema_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_replication_schema_schema_proto_rawDesc), len(file_internal_cluster_replication_schema_schema_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
