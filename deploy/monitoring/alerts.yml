@@ -5,11 +5,17 @@ groups:
       - alert: LengthwiseMajorityLost
         expr: |
           2 * (1 + max by (job) (lengthwise_peers_connected)) <= max by (job) (lengthwise_members)
-          or max by (job) (up{job=~"lengthwise.*"}) == 0
+          or max by (job) (up{job=~"lengthwise.*", component!="frontend"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: No replica reaches a majority, so no request is accepted.
+      - alert: LengthwisePartitionDown
+        expr: max by (job, partition) (lengthwise_partition_serving) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The partition has no majority, so its requests and servers are unavailable.
       - alert: LengthwiseRequestsFailing
         expr: |
           sum by (job, model) (rate(lengthwise_requests_total{outcome="failed"}[5m]))
@@ -28,7 +34,7 @@ groups:
           summary: More than 1% of the short replies wait over 100 ms for a slot.
       - alert: LengthwiseRefusingRequests
         expr: |
-          sum by (job, model) (rate(lengthwise_refusals_total[5m]))
+          sum by (job, model) (rate(lengthwise_refusals_total{cause!="no_spare_slot"}[5m]))
             > 0.01 * sum by (job, model) (rate(lengthwise_requests_total[5m]))
         for: 10m
         labels: {severity: warning}

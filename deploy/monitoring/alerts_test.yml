@@ -13,6 +13,28 @@ tests:
         exp_alerts:
           - exp_labels: {job: lengthwise, severity: critical}
             exp_annotations: {summary: "No replica reaches a majority, so no request is accepted."}
+  - name: MajorityLostBehindFrontends
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lengthwise",instance="gw1"}', values: 1x10 0x60}
+      - {series: 'up{job="lengthwise",instance="fe1",component="frontend"}', values: 1x70}
+    alert_rule_test:
+      - alertname: LengthwiseMajorityLost
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, severity: critical}
+            exp_annotations: {summary: "No replica reaches a majority, so no request is accepted."}
+  - name: PartitionDown
+    interval: 1m
+    input_series:
+      - {series: 'lengthwise_partition_serving{job="lengthwise",instance="gw1",partition="b"}', values: 1x10 0x60}
+    promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
+    alert_rule_test:
+      - alertname: LengthwisePartitionDown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: lengthwise, partition: b, severity: critical}
+            exp_annotations: {summary: "The partition has no majority, so its requests and servers are unavailable."}
   - name: RequestsFailing
     interval: 1m
     input_series:
@@ -41,6 +63,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'lengthwise_refusals_total{job="lengthwise",instance="gw1",model="sim"}', values: 0+5x10 150+100x60}
+      - {series: 'lengthwise_refusals_total{job="lengthwise",instance="gw1",model="sim",cause="no_spare_slot"}', values: 0+1000x70}
       - {series: 'lengthwise_requests_total{job="lengthwise",instance="gw1",model="sim",outcome="completed"}', values: 0+1000x70}
     promql_expr_test: [{expr: ALERTS, eval_time: 10m, exp_samples: []}]
     alert_rule_test:

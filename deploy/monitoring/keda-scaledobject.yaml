@@ -1,12 +1,12 @@
 # Scales the generation servers of one model to lengthwise:servers_desired, from autoscaling.yml. Needs KEDA 2.
-# The pool finds the pods through servers_dns.
 apiVersion: keda.sh/v1alpha1
 kind: ScaledObject
 metadata:
   name: my-model-servers
 spec:
+  # The Deployment of deploy/examples/vllm.yaml.
   scaleTargetRef:
-    name: my-model-servers
+    name: my-model-server
   # A pool without servers has no figure, because the size of a server is unknown.
   minReplicaCount: 2
   maxReplicaCount: 100

@@ -1,3 +1,4 @@
+# An application with `lengthwise proxy` in each pod. Enter your images. See docs/proxy.md.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -21,7 +22,7 @@ spec:
       initContainers:
         # With restartPolicy, this container starts before the application and is stopped after it.
         - name: proxy
-          image: lengthwise
+          image: registry.example.com/lengthwise:v0.5.0
           restartPolicy: Always
           args:
             - proxy
@@ -50,7 +51,7 @@ spec:
           configMap: {name: lengthwise-ca}
       containers:
         - name: application
-          image: my-application
+          image: registry.example.com/my-application:v1.0.0
           env:
             - {name: OPENAI_BASE_URL, value: "http://127.0.0.1:8080/v1"}
             - {name: ANTHROPIC_BASE_URL, value: "http://127.0.0.1:8080"}
