@@ -1,6 +1,6 @@
 # Admission
 
-[scheduling-model.md](scheduling-model.md) replaced most of these rules, and some of these flags no longer exist.
+[scheduling-model.md](scheduling-model.md) and [waiting-before-acceptance.md](waiting-before-acceptance.md) replaced most of these rules, and some of these flags no longer exist.
 
 **Problem.** `max_wait` and `max_pause` must hold with every prediction wrong. `burst` at 1.25 times the peak must see no refusal, while `overload` must refuse enough to keep the report p99 slowdown within 3. At their peaks the two have nearly the same backlog.
 

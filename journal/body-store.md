@@ -6,6 +6,8 @@ Every replica wrote each prompt to the log's write-ahead file, to a log table an
 and its compactions. Prompts also shared the peer connections with heartbeats. Offered twice the byte rate that they could store, three
 replicas held 18 elections, answered 4,599 of 9,834 requests with 503, and took 7.8 s (p99) to say 429.
 
+[The cost of a turn](turn-cost.md) has the later changes: deltas in the log, another chunker and cheaper confirmations.
+
 Timings are from a shared 32-core AMD EPYC VM at a load average of 20 to 115, so counts matter more than times.
 
 ## Design

@@ -1,5 +1,7 @@
 # Brief overloads
 
+[standing-queue.md](standing-queue.md) replaced the rules for the length of the queue. Those for paused replies remain.
+
 **Problem.** An overload of 156% for 25 s on 32 slots refused 15 to 22% of the requests, although none waited over 6.1 s of its 10.
 [scheduling-model.md](scheduling-model.md) had kept a safety factor of two and a share for due replies, because a lasting overload needs them.
 

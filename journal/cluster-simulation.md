@@ -49,7 +49,7 @@ Five tests were changed after they had failed. Each change was then examined sep
 | One-minute timeouts in `test/engine/generate_test.go` | Yes. It compared text but ended at the first stall, which a gateway retries. That was an implicit timing assertion. | Yes. No assertion changed, and `gateway_test.go` runs the same engine with adaptive timeouts, though with `max_attempts: 20`. | No. A starved engine costs an attempt, as designed. |
 
 With EIO injected into only the state database's table syncs, Pebble retried 16,403 times in 3 s, and the store reported
-no failure. A [failed flush](bug-failing-flush-spins.md) now stops the replica, and failing disks include those syncs.
+no failure. A [failed flush](bugs/failing-flush-spins.md) now stops the replica, and failing disks include those syncs.
 
 ## Remaining limits
 

@@ -31,8 +31,18 @@ record of a few hundred bytes. Neither variant was timed.
 
 ## Discarding a log or an index
 
-The first idea was to discard once a quorum is initialized and not recovering. That deadlocks after a full outage: of three replicas, the two intact ones end their
-recovery only when the third has reported, and the damaged one cannot report. So the test is the recovery rule's own: initialized peers that intersect every majority.
+A replica discards its data once recovered peers without damage intersect every majority. By the invariant of
+`sync-marker.md`, one of them then has every committed entry. After a full outage this waits: of three replicas, the two
+undamaged ones recover only when the third has reported, and it cannot. `lengthwise replica release` ends that wait.
+
+| Peers that count | Result |
+| --- | --- |
+| All that have data, also recovering ones | Release 0.4, which chose it to avoid the wait. A lagging peer and an old snapshot let the third replica discard the only copy of a request, which then answered 404. |
+| Those, unless the sync marker shows an old copy | A reboot deletes the marker, so the same request was lost (`TestOldCopyPermitsNoDiscardOfDamagedData/reboot`). |
+| Recovering ones whose log continues their marker | Not built. A marker proves nothing until recovered peers confirm it, and a power loss leaves none. |
+| Recovered ones, while a replica with a damaged index reports from its intact log | Not built. It would avoid the wait if the peers reach that log's end, but needs a replica that runs without its state, and does not help a damaged log. |
+| **Recovered ones** | Chosen. |
+
 A replica reports its own damage before it asks, so the last of several damaged replicas to ask sees all the others as damaged.
 
 The question goes over a transport that only dials. A listening one would have looked alive to the peers, and delayed their elections.

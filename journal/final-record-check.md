@@ -10,7 +10,7 @@ keyed retries and resumptions.
 | With 20 replicas | 10 | 16,830 | 769 | 18 |
 
 No request was lost, no token was wrong, and no key started twice. The check found two bugs, which are in
-bug-cancellation-on-cut-off-leader.md and bug-status-counts-all-choices.md.
+bugs/cancellation-on-cut-off-leader.md and bugs/status-counts-all-choices.md.
 
 It also showed two known issues: 276 unread requests were cancelled late because leaders changed, and 4 pinned streams on
 plain servers ended in `server_lost`. Four requests started after `max_wait` while all replicas were down, and one ended

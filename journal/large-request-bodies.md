@@ -4,6 +4,9 @@
 
 A 2 MB prompt must pass without delaying other requests. The API validates, parses and fingerprints every body before it is submitted.
 
+The figures below precede [the one-pass parser](request-parsing.md), and `BenchmarkPromptCost` has replaced the benchmark
+that took `-prompt-files`.
+
 ## Each endpoint alone
 
 ```sh

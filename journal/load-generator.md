@@ -69,3 +69,41 @@ unless they fail, and count toward the short slowdown guard.
 Ranges of one shared transcript would have been free, but its 512 prompts repeat, so any compressor or content-addressed store would
 look far better than on real traffic. Each conversation's documents are instead 128-byte pieces from random offsets of 4 MiB of shuffled
 words, rebuilt from a seed for each request.
+
+## Loading five replicas to 2.5 times the peak on one machine
+
+The tools needed more cores than the gateway. With a token per write, a server cost 23.5 µs a token, a sidecar 19.4 and
+the generator 4.7, against 18.7 for three replicas (one run of 2,000 streams on five shared cores). At 843,000 tokens a
+second that is 40 cores. Two thirds of a server's time was the write, which on loopback includes the reception, and two
+thirds of a sidecar's was polling. Both are dominated by cache misses, because each socket is touched only every 30 ms.
+
+The runs below use the steady trace on a quiet 32-core VM, with five replicas of 0.4 and three alternating runs. The
+first row of each group has the tools of 0.4.
+
+| Scale | Tools | Servers and sidecars, cores | Servers' p99 lateness, ms | Short p99 wait, ms | p99 between early chunks, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 4 tokens per chunk | 5.6 + 6.6, 5.6 + 6.0, 5.7 + 6.1 | 5.8, 2.6, 2.4 | 34, 20, 17 | 160, 150, 150 |
+| 1 | 3 tokens per write, later 6 | 3.9 + 6.9, 3.7 + 6.4, 3.8 + 6.6 | 2.1, 1.8, 1.9 | 20, 16, 59 | 140, 140, 140 |
+| 2.5, 15 cores for them | 4 tokens per chunk | 7.2 + 7.4, 6.8 + 8.0, 6.9 + 7.8 | 164, 128, 139 | refusals, 549, 759 | 520, 380, 410 |
+| 2.5, 15 cores | 3 per write, later 6 | 5.5 + 9.2, 5.5 + 9.3, 5.6 + 9.1 | 34, 31, 40 | 626, 411, 448 | 300, 270, 320 |
+| 2.5, 13 cores | 4 tokens per chunk | 6.6 + 5.9, 7.2 + 5.5, 7.2 + 5.5 | 251, 272, 322 | 2,270, 2,270, 2,320 | 680, 810, 780 |
+| 2.5, 13 cores | 3 per write, later 6, built-in sidecars | 11.5, 11.5, 11.6 | 11, 15, 11 | 172, 225, 203 | 210, 240, 230 |
+
+At scale 2.5 the servers' cores were saturated in all but the last row, so those CPU figures are limits and not costs.
+The replicas used 13.2 to 13.4 of their 15 cores in the last row, and refused 0.9 to 2.2%. Most of the wait that 0.4's
+tools reported at that scale was their own.
+
+- **Waking only to write** saves a third of a server's CPU. Before, it woke for each token even if four shared a chunk.
+- **Writes of 3 and 6 tokens** were chosen because a busy sidecar batches for 80 and 180 ms. Writes of 4 broke the guard
+  on the time between early chunks, at 170 ms, without any fault of the gateway.
+- **Built-in sidecars** read their servers through memory. That took servers and sidecars from about 25 to 17 µs a token
+  in single runs on shared cores. A quarter of what remains is the sidecars' packets to the replicas.
+- **The runtime's settings gained nothing.** These are single runs on a noisier host, in µs a token and ms of p99
+  lateness: 100 servers a process, 15.2 and 24; with one processor each, 12.6 and 27; with two and `GOGC=400`, 13.2 and
+  29; 500 servers on three processors, 13.0 and 159; 2,000 in one process, 15.3 and 1,160. The guess had been that idle
+  processors spin. Limiting each generator to two processors raised its p99 lag from 11 to over 80 ms.
+
+What remains: at scale 2.5 the generator's p99 lag is 24 to 32 ms on four cores, and the servers' lateness 11 to 15 ms.
+So one such machine shows a p99 of 200 ms, but cannot confirm one of 50 ms until the replicas leave it more cores. A real
+sidecar reads each stream every 20 ms, although it sends only every 80 or 180 ms. Reading once per batch is the next
+gain, and changes the product's token path.

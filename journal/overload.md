@@ -10,6 +10,8 @@ behind it, and peers looked silent.
 Memory had no bound either. 300 running requests with an 8 MiB image took 2.0 GiB on each replica, and 300 blocked readers of a Response
 with 8 MiB of `metadata` took 2.5 GiB.
 
+[Long replies](stream-admission.md), [retry storms](retry-storm.md) and [priorities](overload-priorities.md) later extended the gate.
+
 ## The gate
 
 | Option | Verdict |

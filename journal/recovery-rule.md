@@ -1,5 +1,7 @@
 # Recovery rule
 
+`sync-marker.md` has two later changes: a recovering peer is no witness, and a replica can prove its log after a crash.
+
 ## Problem
 
 Raft assumes that a disk never forgets. Ours may come back empty, torn or restored from a copy, with no operator. A replica that has

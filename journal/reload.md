@@ -21,7 +21,7 @@ while the rest applies. Refusing the whole file instead would block a key rotati
 An empty key file is an error even on loopback: a file is briefly empty while it is rewritten, and no keys would mean no authentication.
 
 At first a replica failed an inherited request for a model that it did not know, and the manual said to reload everywhere first.
-It now [leaves such a request to its peers](bug-replica-without-model.md).
+It now [leaves such a request to its peers](bugs/replica-without-model.md).
 
 ## From a short secret to a long one
 

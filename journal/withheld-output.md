@@ -23,7 +23,8 @@ Three details followed from it:
 - Withheld tokens count as progress, and an empty fragment records the first token's time. Otherwise the start deadline and the
   cell would take a working server for a silent one.
 - A preemption discards at most 64 withheld tokens, and only once per request. Always discarding lets a long call be preempted for
-  ever. Never discarding makes a short request wait for a call that has only just begun.
+  ever. Never discarding makes a short request wait for a call that has only just begun. That rule made calls less likely, so
+  since 0.5 a preemption discards nothing; see `interruption-policy.md`.
 
 ## Sampling that depends on the output
 

@@ -1,0 +1,50 @@
+# A shorter and more reliable CI
+
+## Problem
+
+A full run took 45 minutes on 32 cores, and two runs in a row failed in one or two tests by chance. The end of the
+output held replicas' logs instead of the failed assertions.
+
+## Where the time went
+
+| Phase | Seconds | What ended last |
+| --- | --: | --- |
+| CPU-bound | 1,080 | The race step ran the simulation's tests after all others. The test step ran them on one core, for 15 minutes. |
+| Real time | 1,100 | vLLM started eleventh, and then spent about 3 of its 14 minutes on its installation. |
+| Capacity | 500 | It must run alone. |
+
+| Change | Effect |
+| --- | --- |
+| The longest steps of a phase start first. | vLLM starts at once instead of after about 4 minutes. |
+| A step installs its software in the first phase. | The engines and SDKs start without that wait, and the fault suites no longer run beside `pip` and `npm`. |
+| The simulation's tests are two steps of their own, which start at once. | Neither waits for other tests, and the one on a single core may outlast its phase. |
+| Safety rules share their unmutated binary and run. | About 35 links instead of 261. |
+| **Not kept:** a higher `GOGC` for the simulation | None: 15.0 against 14.8 s of CPU for one test. Its profile is flat. |
+| **Not tried:** the engines beside the CPU-bound steps | Their tests depend on stall timeouts of 2 s. |
+
+## Chance failures
+
+**A partition was never founded.** The development cluster called `init` 2 ms after the first replica's start, before
+that had a link to the other partition. The call founded the local partition and failed. The harness repeated it only
+while `/readyz` asked for `init`, and that now said that it waited for the other partition. The command itself did
+repeat the call, so the first guess, that a successful `init` had missed a partition, was wrong. An operator whose
+`init` had timed out would have been misled by the same message. Now every replica names a partition that is not founded.
+
+Letting a founded partition found the others was rejected: a new partition would then refound one that has lost its disks.
+
+**Two budgets of 2% added up.** The polling for a reply's end and the deferral of its result were each designed to cost
+2%, and both reached that at an age of 3 s. With 1% for the start, the p99 slowdown of short replies was 1.031 to 1.052
+against a limit of 1.05. A table of the delay by reply length showed a step of 50 ms at 96 tokens. Results are now
+deferred from 4 s on, which costs an urgent record for each reply of 3 to 4 s.
+
+## Finding tests near their limits
+
+Repetition alone finds a failure rate of 1% only after hundreds of runs. So a temporary overlay logged every value
+that `testutil.ExpectInRange` checks, and ranked the checks by their distance from the limit in standard deviations.
+Twelve runs suffice for that.
+
+The p99 later gap looked worst, because it often equals its limit of 250 ms. It has a structural bound there: in 72 runs,
+at most 2 of about 880 gaps were longer, and a failure needs 9.
+
+The fault suites need about 7 cores on average. Confined to 8 cores beside other work, they break promises 4 and 5,
+because a stall of all replicas is an outage that the harness has not recorded.
