@@ -15,6 +15,13 @@ Short runs of the steady trace come first, because a whole workload holds the ma
 The loss of a zone collapsed one partition. On one busy machine, the simulated servers lacked CPU before the replicas did,
 so the question of which change ends that collapse went to one partition's share of the machines, with slowed replicas.
 
+Those runs left further questions, which one machine cannot answer either:
+
+4. How much of the tail belongs to the simulated servers and the clients? Their machines get 8 cores instead of 4.
+5. Does promise 3 hold in `production` now that a start has a lease, and what did the fewer claims gain?
+6. Do placement by speed and the front ends' new gate shorten the tail and end the refusals?
+7. What do the final code and release 0.4 measure on the same machines?
+
 ## Method
 
 `scripts/benchmark-machine` ran each machine's part, with the phase trace of [where the time goes](time-breakdown.md#method).
