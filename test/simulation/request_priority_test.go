@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,25 +26,38 @@ func TestOwnDeadlineBoundsWaitForSlot(t *testing.T) {
 	})
 }
 
-// Some of the last calls start on servers that have just died, and must move.
+// Some of the last calls start on servers that have just died, and must move. After two failed starts the cell admits
+// nothing until a token arrives, so it must refuse a later call whose deadline ends before that.
 func TestOwnDeadlineEndsAtAcceptance(t *testing.T) {
+	const callCount = 7
 	runConfiguredScript(t, 12, func(*cluster) {}, func(c *cluster) {
-		sendCalls := func() {
-			for index := range 6 {
+		countRefusals := func() int {
+			var refusedCount atomic.Int64
+			for index := range callCount {
 				c.clients.Go(func() {
 					call := c.replicas[index%len(c.replicas)].buildChatCall("deadline", "")
 					call.maxWait = time.Millisecond
 					reply := c.readTimedReply(call)
+					if reply.statusCode == http.StatusTooManyRequests {
+						refusedCount.Add(1)
+						testutil.ExpectEqual(t, "message of the refusal",
+							"The request was refused and nothing was stored: no generation server is available.",
+							gjson.GetBytes(reply.body, "error.message").Str)
+						return
+					}
 					testutil.ExpectEqual(t, "status with body "+string(reply.body), http.StatusOK, reply.statusCode)
 				})
 			}
 			c.clients.Wait()
+			return int(refusedCount.Load())
 		}
-		sendCalls()
+		testutil.ExpectEqual(t, "refusals before the fault", 0, countRefusals())
 		for index := range len(c.servers) / 2 {
 			c.servers[2*index].killProcess()
 		}
-		sendCalls()
+		testutil.ExpectInRange(t, "refusals after the fault", 0, callCount-1, countRefusals())
+		time.Sleep(5 * time.Second)
+		testutil.ExpectEqual(t, "refusals after the health checks", 0, countRefusals())
 	})
 }
 
