@@ -20,7 +20,8 @@ var (
 	logsCells     = flag.Bool("log-cells", false, "with -seed: log the slots and queues of every cell twice a second")
 	focusedFaults = flag.String("focus", "", "comma-separated fault kinds that make up three quarters of the faults")
 	frontendCount = flag.Int("frontends", 0, "number of front ends, which take most calls and one fault in each round")
-	seedTimeout   = flag.Duration("seed-timeout", 5*time.Minute, "real time after which a seed counts as deadlocked")
+	// A seed needs up to a minute of CPU time, and the CI gives it as little as a sixth of a core.
+	seedTimeout = flag.Duration("seed-timeout", 15*time.Minute, "real time after which a seed counts as deadlocked")
 )
 
 var summaryPattern = regexp.MustCompile(`summary: .*`)
