@@ -33,6 +33,9 @@ func (server *Server) foundPartitions(call *http.Request) (Founding, error) {
 	defer cancel()
 	partitions := server.options.Partitions
 	partitions.Poll(ctx)
+	if err := partitions.CheckMemberData(); err != nil {
+		return Founding{}, newError(http.StatusGatewayTimeout, "%v", err)
+	}
 	names := slices.DeleteFunc(partitions.ListConfiguredNames(), partitions.IsFounded)
 	replies := callPartitions[Founding](ctx, server, names, newForwardedCall(http.MethodPost, "init", nil))
 	if findFirstError(replies) != nil {

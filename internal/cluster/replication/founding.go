@@ -39,7 +39,9 @@ func (n *Node) FoundCluster(ctx context.Context) (isNew bool, err error) {
 	defer n.postFunction(func() { n.founding.callCount-- })
 	for isComplete := false; err == nil; {
 		err = n.callOnLoop(func() error {
-			n.advanceRecovery()
+			if n.advanceRecovery(); n.awaitsLostHistory() {
+				return nil // The cluster is neither usable nor founded again, and the wait reason has the remedy.
+			}
 			isComplete = n.identity != nil && n.syncedSequence >= n.founding.adoptionSequence
 			return n.checkFounding()
 		})
@@ -51,6 +53,12 @@ func (n *Node) FoundCluster(ctx context.Context) (isNew bool, err error) {
 		}
 	}
 	return isNew && err == nil, err
+}
+
+// awaitsLostHistory is false for the run that has founded the cluster, because it has lost nothing.
+func (n *Node) awaitsLostHistory() bool {
+	reason := n.waitReason.Load()
+	return reason != nil && reason.isHistoryLost && !slices.Contains(n.identity.FoundingIncarnations, n.incarnation)
 }
 
 func (n *Node) checkFounding() error {

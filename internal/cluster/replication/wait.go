@@ -26,7 +26,9 @@ const (
 type waitReason struct {
 	level slog.Level
 	// isFatal stops the node if the wait lasts for waitLogInterval.
-	isFatal         bool
+	isFatal bool
+	// isHistoryLost is set if all members have reported, and none has the entries that were committed.
+	isHistoryLost   bool
 	message, remedy string
 	replicas        []string
 }
@@ -70,7 +72,7 @@ func (n *Node) describeWait() *waitReason {
 		return n.describeBlockedFounding(missing)
 	case len(missing) == 0:
 		return &waitReason{
-			level: slog.LevelError, message: "every member has lost its data",
+			level: slog.LevelError, message: "every member has lost its data", isHistoryLost: true,
 			replicas: n.newestMembership.Load().ListNames(),
 			remedy: "restore a member's data directory, continue from the remaining data with --force-members, " +
 				"or stop all replicas, empty their data directories and found a new cluster",

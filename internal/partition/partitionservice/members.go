@@ -102,9 +102,21 @@ func (service *Service) CheckCandidate(name string) error {
 	return errors.New("it waits for its number; every replica's configuration must list the same partitions")
 }
 
-// CheckAllMembers returns the first error of CheckCandidate.
+// CheckMemberData returns an error if the replicas of a member have answered the last poll, and none had data.
+func (service *Service) CheckMemberData() error {
+	for _, member := range service.GetView().Layout.ListMembers() {
+		if summary, _ := service.findSummary(member.Name); summary != nil && summary.ClusterID == "" && !member.HasLeft() {
+			return fmt.Errorf("partition %s was founded, but its running replicas have no data; start one that has it, "+
+				"restore a backup, or run `lengthwise partition fence %[1]s` if it is lost", member.Name)
+		}
+	}
+	return nil
+}
+
+// CheckAllMembers returns the first error of CheckCandidate. The local partition goes first, because no other has a
+// number in its view until it has one itself.
 func (service *Service) CheckAllMembers() error {
-	for _, name := range service.ListConfiguredNames() {
+	for _, name := range append([]string{service.GetName()}, service.ListConfiguredNames()...) {
 		if err := service.CheckCandidate(name); err != nil {
 			return fmt.Errorf("partition %s has not joined: %w", name, err)
 		}
