@@ -88,3 +88,39 @@ func TestKeyThatNamesItsHomeStaysThereUntilThatDrains(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyOfLostHomeIsSearchedInEveryOtherMember(t *testing.T) {
+	var layout KeyLayout
+	for partition := range uint8(4) {
+		layout = layout.WithState(partition, MemberActive)
+	}
+	layout = layout.WithState(2, MemberLost)
+	for index := range 100 {
+		homes := layout.PlanKey(DigestKey("caller", FormatHomeKey(2, strconv.Itoa(index)))).ListHomes()
+		if slices.Sort(homes); !slices.Equal(homes, []uint8{0, 1, 3}) {
+			t.Fatalf("homes of key %d: expected [0 1 3], actual %v", index, homes)
+		}
+	}
+}
+
+func TestOnlyNewOrNewlyLostMemberDisplacesKeys(t *testing.T) {
+	active := KeyLayout("").WithState(1, MemberActive)
+	draining, lost := active.WithState(1, MemberDraining), active.WithState(1, MemberLost)
+	testCases := []struct {
+		name           string
+		older, current KeyLayout
+		expected       bool
+	}{
+		{"member joins", active, active.WithState(2, MemberJoining), true},
+		{"active member is lost", active, lost, true},
+		{"draining member is lost", draining, lost, true},
+		{"member drains", active, draining, false},
+		{"member was lost before", lost, lost, false},
+		{"lost member retires", lost, lost.WithState(1, MemberRetired), false},
+	}
+	for _, testCase := range testCases {
+		if actual := testCase.current.HasDisplacedKeys(testCase.older); actual != testCase.expected {
+			t.Errorf("%s: expected %t, actual %t", testCase.name, testCase.expected, actual)
+		}
+	}
+}

@@ -74,3 +74,29 @@ func TestMovedServerAwaitsLaggingSession(t *testing.T) {
 		cluster.expectNoOverflow()
 	})
 }
+
+// A session with the later catalog reports its attempts on a moved server to the new cell, so their slots look free to
+// the lagging one, whose own session would accept the grants.
+func TestLaggingCellGrantsNoMovedServer(t *testing.T) {
+	const serverCount, grownCount, slotCount = 12, 18, 2
+	runCluster(t, clusterOptions{serverCount: serverCount, slotCount: slotCount, serversPerCell: serverCount}, func(t *testing.T, cluster *testCluster) {
+		for range serverCount * slotCount {
+			cluster.submitRequest(cluster.getCellShard(1), &testRequest{length: 200})
+		}
+		time.Sleep(100 * time.Millisecond)
+		next := cluster.buildCatalog(grownCount, slotCount)
+		for _, index := range []int{1, 2} {
+			cluster.replicas[cluster.getCellShard(index)].service.SetCatalog(next)
+		}
+		time.Sleep(100 * time.Millisecond)
+		for range serverCount * slotCount {
+			cluster.submitRequest(cluster.getCellShard(0), &testRequest{length: 40})
+		}
+		time.Sleep(300 * time.Millisecond)
+		cluster.expectNoOverflow()
+		cluster.applyCatalog(next)
+		cluster.serverCount = grownCount
+		cluster.expectQuiescence()
+		cluster.expectNoOverflow()
+	})
+}

@@ -56,16 +56,16 @@
       replacement: 'progress != nil'
 - name: lost-claims-are-replaced-by-a-search
   rule: A key whose home is fenced is searched in all other partitions.
-  package: internal/partition/routing
-  test: TestKeysOfSurvivingRequestsHoldAfterAFence
+  package: internal/request
+  test: TestKeyOfLostHomeIsSearchedInEveryOtherMember
   mutations:
     - file: internal/request/key_layout.go
       original: 'isClaimLost = true'
       replacement: 'isClaimLost = false'
 - name: lost-member-retires-after-older-keys
   rule: That search lasts until the keys from before the fence have expired.
-  package: internal/partition/routing
-  test: TestKeysOfSurvivingRequestsHoldAfterAFence
+  package: internal/request
+  test: TestOnlyNewOrNewlyLostMemberDisplacesKeys
   mutations:
     - file: internal/request/key_layout.go
       original: '== MemberLost && !older.HasLeft(uint8(partition)) {'

@@ -41,7 +41,7 @@
 - name: stale-cell-stops-granting
   rule: A cell with an earlier catalog grants no server that a session reports to another cell.
   package: internal/scheduling/cellservice
-  test: TestRandomFaultsNeitherLeakNorDuplicateSlots
+  test: TestLaggingCellGrantsNoMovedServer
   mutations:
     - file: internal/scheduling/cellservice/ownership.go
       original: "link.assignment.GetVersion() > host.layout.version"
