@@ -51,7 +51,8 @@ type health struct {
 	slowDisk, pauses, slowCommits hysteresis
 
 	pausingUntil time.Duration
-	latency      time.Duration
+	// latency is this replica's moving average, and medianLatency that of the leaders.
+	latency, medianLatency time.Duration
 	// eligibleTime is when the replica was last eligible.
 	eligibleTime time.Duration
 }
@@ -81,6 +82,7 @@ func (p *Planner) RecordSample(view *View, sample Sample) {
 	lacksCPU := view.Now < h.pausingUntil && 2*pausingCount > max(1+len(view.Peers), len(p.layout.Voters)/2+1)
 	h.recordLateness(view, sample.Lateness, lacksCPU)
 	h.recordCommitLatency(view, sample.CommitLatency, sample.IsSaturated, lacksCPU)
+	p.transfers.endOutdatedHold(view.Now, h.medianLatency)
 }
 
 // IsDiskSlow reports whether slow syncs keep leadership off the replica.
@@ -105,13 +107,17 @@ func (h *health) recordCommitLatency(view *View, sample time.Duration, isSaturat
 		return
 	}
 	h.latency = (3*cmp.Or(h.latency, sample) + sample) / 4
-	median := h.computeMedianLatency(view)
-	isSlow := sample > median+minLatencyExcess && float64(sample) > slowLatencyRatio*float64(median)
+	h.medianLatency = h.computeMedianLatency(view)
+	isSlow := isLatencySlow(sample, h.medianLatency) && !lacksCPU
 	interval := SampleInterval
-	if isSlow = isSlow && !lacksCPU; isSlow && isSaturated {
+	if isSlow && isSaturated {
 		interval /= saturatedEvidenceFactor
 	}
 	h.slowCommits.recordInterval(view.Now, interval, isSlow)
+}
+
+func isLatencySlow(latency, reference time.Duration) bool {
+	return latency > reference+minLatencyExcess && float64(latency) > slowLatencyRatio*float64(reference)
 }
 
 // computeMedianLatency returns the lower median of this replica and the other leaders. An idle replica's estimate

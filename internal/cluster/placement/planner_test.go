@@ -81,6 +81,26 @@ func TestHoldAfterSheddingBacksOffExponentially(t *testing.T) {
 	}
 }
 
+func TestHoldEndsOnceTheRemainingLeadersAreSlow(t *testing.T) {
+	p := newTestPlanner()
+	shedShard := func(median time.Duration) {
+		p.addPeers(median)
+		p.recordSamples(2*EvidenceDuration, Sample{CommitLatency: 2 * median})
+		p.RecordTransfer(p.view.Now, Transfer{SuccessorID: 20, Reason: Latency})
+	}
+	isHoldingAfter := func(duration, median time.Duration) bool {
+		p.addPeers(median)
+		return p.recordSamples(duration, Sample{CommitLatency: 5 * time.Millisecond}).IsHolding
+	}
+	shedShard(10 * time.Millisecond)
+	testutil.ExpectEqual(t, "holding beside slightly slower leaders", true, isHoldingAfter(time.Minute, 14*time.Millisecond))
+	testutil.ExpectEqual(t, "holding after a brief delay", true, isHoldingAfter(reliefEvidenceDuration/2, time.Second))
+	testutil.ExpectEqual(t, "holding after their recovery", true, isHoldingAfter(time.Minute, 10*time.Millisecond))
+	testutil.ExpectEqual(t, "holding beside slow leaders", false, isHoldingAfter(reliefEvidenceDuration, 20*time.Millisecond))
+	shedShard(20 * time.Millisecond)
+	testutil.ExpectEqual(t, "holding after a relapse", true, isHoldingAfter(2*MinShedHold-time.Second, 20*time.Millisecond))
+}
+
 func TestOnlyRepeatedStallsEndEligibility(t *testing.T) {
 	for _, testCase := range []struct {
 		name             string

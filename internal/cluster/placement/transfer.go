@@ -23,6 +23,8 @@ const (
 	// takes none: the shard may have been the cause of its latency.
 	MinShedHold = 5 * time.Minute
 	maxShedHold = 80 * time.Minute
+	// reliefEvidenceDuration is how long the remaining leaders must be slow before a hold ends early.
+	reliefEvidenceDuration = 10 * time.Second
 	// replicasPerShedder bounds the replicas on hold, to two at least: a shard may slow down any replica that gets it.
 	replicasPerShedder = 3
 )
@@ -59,6 +61,9 @@ type transferState struct {
 	preferences                     []preference // by shard
 	rebalanceTime, leaderChangeTime time.Duration
 	hold, holdUntil                 time.Duration
+	// shedMedian is the leaders' median latency when this replica last shed a shard.
+	shedMedian  time.Duration
+	slowLeaders hysteresis
 }
 
 // RecordLeaderChange notes that a shard has a new leader.
@@ -119,8 +124,20 @@ func (p *Planner) RecordTransfer(now time.Duration, transfer Transfer) {
 			t.hold = min(2*t.hold, maxShedHold)
 		}
 		t.holdUntil, t.leaderChangeTime = now+t.hold, now
+		t.shedMedian, t.slowLeaders = p.health.medianLatency, hysteresis{threshold: reliefEvidenceDuration, hold: SampleInterval}
 		p.health.slowCommits.reset()
 	case Evacuation, Departure:
+	}
+}
+
+// endOutdatedHold ends the hold once the remaining leaders are slow by the measure that made this replica shed.
+// They then need its capacity. Each relapse raises shedMedian, so this cannot repeat at a constant load.
+func (t *transferState) endOutdatedHold(now, median time.Duration) {
+	if now >= t.holdUntil {
+		return
+	}
+	if t.slowLeaders.recordInterval(now, SampleInterval, isLatencySlow(median, t.shedMedian)); t.slowLeaders.isActive(now) {
+		t.holdUntil = now
 	}
 }
 
