@@ -47,7 +47,7 @@ Unlike the client count, latency depends on leadership, so it can oscillate. A r
 relapse. A receiver passes on the extra shard before its own, and shedding stops once a fifth of the replicas, or two, are on hold. Each rule has a test in virtual
 time, where the transfer follows within 3 s.
 
-That hold outlived its reason at ten times the peak. In `production`, two of five replicas in three partitions, and one in the fourth, shed all their shards in the first minute, most of
+That hold outlived its reason at ten times the peak. In `production`, two of the five replicas of each partition shed shards in the first minute, 25 in all, and 14 of
 them before the first request. For the next five minutes the other leaders used 3 to 3.7 cores and 30,000 packets a second, and
 filled their memory budgets, while a replica on a quiet host was 72% idle. A hold now ends once the leaders' median has for 10 s been slow, by the same
 measure, against the median at the time of the shed. A shorter first hold was rejected, because a shard that slows every receiver would then move ten times as often.
