@@ -19,9 +19,11 @@ import (
 	"lengthwise/internal/testing/testutil"
 )
 
-// renderedChart holds the pod templates by the kind of their controller, and the network policies.
+// renderedChart holds the pod templates by the kind of their controller, the one of the sidecar's patch, and the
+// network policies.
 type renderedChart struct {
 	podByKind map[string]corev1.PodTemplateSpec
+	serverPod corev1.PodTemplateSpec
 	policies  []networkingv1.NetworkPolicySpec
 }
 
@@ -30,20 +32,25 @@ func renderChart(t *testing.T) renderedChart {
 		t.Skip("run .ci/steps/50-kubernetes")
 	}
 	output := runScript(t, t.TempDir(), nil, fmt.Sprintf(`helm template gateway %q --set image.repository=unused \
-		--set 'frontends.enabled=true,config.pools[0].model=unused'`, requireValue(filepath.Abs("../../deploy/helm"))(t)))
+		--set 'frontends.enabled=true,config.pools[0].model=unused,config.pools[0].sources[0].deployment.name=vllm'`, requireValue(filepath.Abs("../../deploy/helm"))(t)))
 	chart := renderedChart{podByKind: map[string]corev1.PodTemplateSpec{}}
 	for document := range strings.SplitSeq(output, "\n---\n") {
 		var object struct {
 			Kind string
+			Data struct{ Patch string }
 			Spec struct {
 				Template *corev1.PodTemplateSpec
 				networkingv1.NetworkPolicySpec
 			}
 		}
 		testutil.RequireNoError(t, yaml.Unmarshal([]byte(document), &object))
-		if object.Spec.Template != nil {
+		switch {
+		case object.Data.Patch != "":
+			testutil.RequireNoError(t, yaml.Unmarshal([]byte(object.Data.Patch), &object))
+			chart.serverPod = *object.Spec.Template
+		case object.Spec.Template != nil:
 			chart.podByKind[object.Kind] = *object.Spec.Template
-		} else if object.Kind == "NetworkPolicy" {
+		case object.Kind == "NetworkPolicy":
 			chart.policies = append(chart.policies, object.Spec.NetworkPolicySpec)
 		}
 	}
@@ -91,6 +98,19 @@ func TestNetworkPoliciesAdmitOnlyThePodsThatNeedAPort(t *testing.T) {
 		"StatefulSet client": "[StatefulSet Deployment Job other]", "StatefulSet peer": "[StatefulSet Deployment]",
 		"StatefulSet admin": "[StatefulSet Job]", "Deployment client": "[StatefulSet Deployment Job other]",
 	}), fmt.Sprint(actual))
+}
+
+func TestNetworkPoliciesAdmitOnlyReplicasToServers(t *testing.T) {
+	chart := renderChart(t)
+	var actual []string
+	for _, port := range []int32{7100, 7101, 8000} {
+		for _, source := range []string{"StatefulSet", "Deployment", "Job", "other"} {
+			if chart.admitsConnection(chart.podByKind[source].Labels, chart.serverPod.Labels, port) {
+				actual = append(actual, fmt.Sprint(source, " to ", port))
+			}
+		}
+	}
+	testutil.ExpectEqual(t, "admitted connections", "[StatefulSet to 7100]", fmt.Sprint(actual))
 }
 
 // The other keys of the Secret would give a front end full control of the cluster.

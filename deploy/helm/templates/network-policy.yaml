@@ -23,6 +23,25 @@ spec:
         - podSelector: {matchLabels: {app.kubernetes.io/name: {{ $name }}-init}}
         - namespaceSelector: {{ toJson $prometheus }}
       {{- end }}
+{{- if include "lengthwise.listSources" (dict "root" . "kind" "deployment") | fromJsonArray }}
+---
+# The engine's own port is not listed, because the scheduler assumes that it owns the slots.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: {{ $name }}-sidecar
+  labels: {{- include "lengthwise.labels" . | nindent 4 }}
+spec:
+  podSelector: {matchLabels: {lengthwise/release: {{ $name }}}}
+  policyTypes: [Ingress]
+  ingress:
+    - ports: [{port: 7100}]
+      from:
+        - podSelector: {matchLabels: {app.kubernetes.io/name: {{ $name }}}}
+    - ports: [{port: 7101}]
+      from:
+        - namespaceSelector: {{ toJson $prometheus }}
+{{- end }}
 {{- if .Values.frontends.enabled }}
 ---
 apiVersion: networking.k8s.io/v1
