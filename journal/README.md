@@ -66,6 +66,7 @@ report for each bug, with its cause and its fix.
 - [Herding and prefix affinity](placement.md)
 - [Scheduling for the prefix cache](prefix-cache.md)
 - [Home servers](home-servers.md)
+- [Placement by speed](placement-by-speed.md)
 - [Starting on a server that is already connected](connection-placement.md)
 - [One latency model](latency-model.md)
 - [The length predictor](length-predictor.md)

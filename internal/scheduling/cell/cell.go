@@ -65,6 +65,11 @@ type Cell struct {
 	hasStableServer bool
 	// medianTokenInterval is that of the servers in service, or 0.
 	medianTokenInterval time.Duration
+	// medianStallTime is the median stallState.recentTime of the servers in service.
+	medianStallTime time.Duration
+	// areDelaysStale is set from a change of a server's delay until publishDelays.
+	areDelaysStale bool
+	sampling       speedSampling
 	// probeDispatchDelay is the time, beyond its prefill, from the grant to the first token of the last job that was
 	// moved as a silent probe. Slow commits cause that delay on every server.
 	probeDispatchDelay time.Duration
@@ -104,6 +109,7 @@ func (cell *Cell) Step(now time.Time, inputs ...Input) *Output {
 	}
 	cell.output.WakeTime = cell.tickTime
 	if cell.isStarted {
+		cell.publishDelays()
 		cell.submitArrivals()
 		cell.resolveDoubt()
 		cell.decideLeases()
@@ -164,6 +170,7 @@ func (cell *Cell) runTick() {
 		cell.freeSlotForDescription(server)
 		cell.publishServer(server)
 	}
+	cell.refreshDelays()
 	cell.endBackoffsWithoutCapacity()
 	cell.retryBlockedSlots()
 }

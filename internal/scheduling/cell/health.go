@@ -29,6 +29,7 @@ func (cell *Cell) initializeHealth(server *server) {
 	server.needsIdentity, server.outage, server.loadSource, server.tokenBudget = true, outageNone, "", 0
 	server.capacity.ResetBreaker()
 	server.generation.reset()
+	server.speed, server.stall = speedState{}, stallState{}
 }
 
 // applyTo keeps a new cell from granting the free slots of a failed server to its most urgent jobs.

@@ -14,8 +14,8 @@ type Input interface{ applyTo(cell *Cell) }
 type Server struct {
 	URL   string
 	Slots int
-	// Zone is empty if it is unknown.
-	Zone string
+	// Zone and Host are empty if they are unknown. Servers with one Host share their stalls.
+	Zone, Host string
 	// Epoch changes whenever the server has been described again. That ends the evidence against it.
 	Epoch uint64
 	// A server with IsDraining or IsOutOfService finishes its attempts and gets no grants.
@@ -71,7 +71,7 @@ type AdoptRelease struct {
 	Age    time.Duration
 }
 
-// Progress reports the token counts of running jobs. Send it every TickInterval, and after an attempt's first token.
+// Progress reports the token counts of running jobs, changed or not. Send it every TickInterval, and after an attempt's first token.
 type Progress []JobProgress
 
 // JobProgress is one job's token count over all attempts. An interruption would discard WithheldTokenCount of them.

@@ -40,6 +40,8 @@ type job struct {
 	minTokenInterval time.Duration
 	// slowdownReportCount counts the attempt's consecutive reports that were slow compared with minTokenInterval.
 	slowdownReportCount int
+	// lastReportTokenCount is the number of new tokens in the attempt's last report that had any.
+	lastReportTokenCount int
 	// noticeTime is the time of the last decision about the silence of the attempt.
 	noticeTime time.Time
 }
@@ -84,6 +86,9 @@ func (input Progress) applyTo(cell *Cell) {
 	for _, progress := range input {
 		cell.currentJobID = progress.Job
 		if job := cell.jobs[progress.Job]; job != nil && job.server != nil {
+			if progress.TokenCount <= job.tokenCount {
+				cell.recordMissedReport(job)
+			}
 			cell.recordProgress(job, progress.TokenCount)
 			cell.setWithheldTokenCount(job, progress.WithheldTokenCount)
 		}
@@ -138,6 +143,8 @@ func (cell *Cell) occupySlot(job *job, server *server) {
 	}
 	server.prefillEndTime = server.prefillEndTime.Add(cell.computePrefillTimeout(job))
 	job.slowReportCount, job.slowdownReportCount, server.jobs = 0, 0, append(server.jobs, job)
+	job.lastReportTokenCount = 0
+	cell.recordSpeedGrant(server)
 	cell.publishServer(server)
 }
 
@@ -148,6 +155,9 @@ func (cell *Cell) vacateSlot(job *job, end AttemptEnd) {
 	index := slices.Index(server.jobs, job)
 	server.jobs = slices.Delete(server.jobs, index, index+1)
 	job.server, job.isEvictionPending = nil, false
+	if len(server.jobs) == 0 {
+		cell.endStall(server)
+	}
 	cell.publishServer(server)
 }
 
@@ -169,7 +179,10 @@ func (cell *Cell) recordProgress(job *job, tokenCount int) {
 	}
 	cell.scheduler.ReportProgress(job.ID, tokenCount, cell.now)
 	cell.checkSlowdown(job, tokenCount)
-	cell.recordServerProgress(job, tokenCount-job.tokenCount)
+	job.lastReportTokenCount = tokenCount - job.tokenCount
+	cell.recordSpeedSample(job, job.lastReportTokenCount)
+	cell.endStall(job.server)
+	cell.recordServerProgress(job, job.lastReportTokenCount)
 	cell.overflows.recordToken(job)
 	job.tokenCount = tokenCount
 }

@@ -70,7 +70,7 @@ func (cell *Cell) decideLeases() {
 
 func (server *server) canLease() bool {
 	return server.isActive() && server.state == capacity.StateClosed && !server.capacity.IsSuspect() &&
-		server.capacity.GetRunningCount()+server.leasedCount <= server.capacity.GetLimit()
+		!server.stall.isStalled() && server.capacity.GetRunningCount()+server.leasedCount <= server.capacity.GetLimit()
 }
 
 // revokeLeases asks for the return of the leases that the cell would no longer give.

@@ -142,6 +142,8 @@ func (run *scenario) applyJobCommand(command string, id scheduler.JobID, argumen
 		run.step(Progress{{Job: id, TokenCount: run.tokenCounts[id]}})
 	case "generate": // generate JOBS TOKEN_INTERVAL
 		run.tokenIntervals[id], run.tokenTimes[id] = run.parseDuration(arguments[0]), run.now
+	case "mute": // mute JOBS, which are then not reported
+		delete(run.tokenIntervals, id)
 	case "end": // end JOBS ATTEMPT_END
 		delete(run.tokenIntervals, id)
 		run.step(EndAttempt{id, attemptEnds[arguments[0]], run.tokenCounts[id]})
@@ -161,6 +163,9 @@ func (run *scenario) buildConfigure(servers []string) Configure {
 			URL: url, Slots: run.slotCount, IsDraining: attribute == "draining", IsPreemptible: attribute == "preemptible",
 			IsOutOfService: attribute == "pending" || attribute == "down", NeedsFreeSlot: attribute == "pending",
 			NeedsNewEpoch: attribute == "labelled",
+		}
+		if host, _, hasHost := strings.Cut(url, "/"); hasHost {
+			server.Host = host
 		}
 		if attribute == "described" {
 			server.Epoch = 1

@@ -19,8 +19,10 @@ type server struct {
 	jobs        []*job
 	leasedCount int
 
-	ping pingState
-	idle idleState
+	ping  pingState
+	idle  idleState
+	speed speedState
+	stall stallState
 
 	checkTime, lastCheckTime time.Time
 	// isVerified is set once the server has passed a health check in this epoch.
@@ -51,10 +53,10 @@ type server struct {
 	loadSource    string
 
 	// These fields hold the last values passed to the scheduler and the log.
-	isListed  bool
-	limit     int
-	placement scheduler.Placement
-	state     capacity.State
+	isListed, hasDelay bool
+	limit              int
+	placement          scheduler.Placement
+	state              capacity.State
 	// lastResortLimit takes the place of limit while IsLastResort is set. It attracts no new job.
 	lastResortLimit int
 }

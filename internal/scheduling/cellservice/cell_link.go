@@ -111,7 +111,8 @@ func (link *cellLink) runTick(isIdleTick bool) {
 	}
 }
 
-// sendHeartbeat reports all changed token counts in one message. The cell answers with its load.
+// sendHeartbeat reports all token counts in one message, because an unchanged one shows a stall of the server.
+// The cell answers with its load.
 func (link *cellLink) sendHeartbeat(urgency urgency) {
 	message, hasWithheldTokens := &SessionMessage{CatalogVersion: link.pool.layout.version}, false
 	for serial, reservation := range link.reservations {
@@ -119,12 +120,10 @@ func (link *cellLink) sendHeartbeat(urgency urgency) {
 			continue
 		}
 		tokenCount, withheldCount := reservation.claimant.GetTokenCount(), reservation.getWithheldTokenCount()
-		if tokenCount != reservation.reportedTokenCount {
-			reservation.reportedTokenCount, hasWithheldTokens = tokenCount, hasWithheldTokens || withheldCount > 0
-			message.ProgressSerials = append(message.ProgressSerials, serial)
-			message.ProgressTokenCounts = append(message.ProgressTokenCounts, uint32(tokenCount))
-			message.ProgressWithheldCounts = append(message.ProgressWithheldCounts, uint32(withheldCount))
-		}
+		hasWithheldTokens = hasWithheldTokens || withheldCount > 0
+		message.ProgressSerials = append(message.ProgressSerials, serial)
+		message.ProgressTokenCounts = append(message.ProgressTokenCounts, uint32(tokenCount))
+		message.ProgressWithheldCounts = append(message.ProgressWithheldCounts, uint32(withheldCount))
 	}
 	if !hasWithheldTokens {
 		message.ProgressWithheldCounts = nil

@@ -2,6 +2,7 @@ package cellservice
 
 import (
 	"math"
+	"net/url"
 	"slices"
 	"time"
 
@@ -117,7 +118,7 @@ func (configuration *cellConfiguration) buildInput(laterAssignments []*Assignmen
 			return !isListed
 		})
 		input.Servers = append(input.Servers, cell.Server{
-			URL: server.URL, Slots: server.Slots, Zone: server.Zone, Epoch: server.Epoch,
+			URL: server.URL, Slots: server.Slots, Zone: server.Zone, Host: parseHost(server.URL), Epoch: server.Epoch,
 			IsDraining: isDraining, IsPreemptible: server.IsPreemptible,
 			IsLastResort: !configuration.canContinue && server.IsLastResort() &&
 				(configuration.usesDrainingServers || server.HasNotice()),
@@ -166,4 +167,13 @@ func (link *cellLink) ownsServer(url string, hostVersion uint64) bool {
 	server := layout.servers.FindServer(url)
 	return server != nil && server.State == catalog.InService && (!server.IsLeaving || layout.isLastResort(server)) &&
 		layout.getServerCell(server) == link.key && getOwnershipVersion(server) <= hostVersion
+}
+
+// parseHost returns the host name in serverURL, or "".
+func parseHost(serverURL string) string {
+	parsed, err := url.Parse(serverURL)
+	if err != nil {
+		return ""
+	}
+	return parsed.Hostname()
 }

@@ -102,7 +102,6 @@ type SlotReservation struct {
 	cachedFraction *float32
 	// grantTokenCount is the token count at the start of the attempt.
 	grantTokenCount                     int
-	reportedTokenCount                  int
 	isPinned, isLowPriority, hasStarted bool
 	// isInterrupted is set if a failure, not a preemption, ended the last attempt.
 	isInterrupted bool

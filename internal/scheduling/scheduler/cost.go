@@ -6,7 +6,7 @@ import (
 )
 
 // The cost of a job on a server is the time that it and the server's other jobs lose: its wait for a slot, the prefills
-// before its own, its uncached prefill, and the same time again for each job that this prefill delays.
+// before its own, its uncached prefill, the same time again for each job that this prefill delays, and the server's delay.
 // journal/prefix-cache.md has the measurements of each term, and of those that were left out.
 
 // serverOutlook summarizes what a job would meet on a server.
@@ -148,6 +148,10 @@ func (model *costModel) computeChoice(server *serverRecord, cachedTokenCount int
 	}
 	if job.risksReclamation(server) {
 		choice.cost += model.turn
+	}
+	// Moving a conversation to a faster server would repeat its prefill, and delay the jobs there.
+	if job.avoidsDelay() && !isHit(job.getInputTokenCount(), cachedTokenCount) {
+		choice.cost += server.delay.Seconds()
 	}
 	return choice
 }

@@ -10,6 +10,7 @@ import (
 // No slot is spare while a server awaits a probe, which only a submitted job can run.
 func (scheduler *Scheduler) TakeSpareServer(source string) (name string, maxTokenCount int) {
 	server := cmp.Or(scheduler.findHomeServer(source), scheduler.availableServers.getFirst())
+	server = scheduler.findFasterServer(server, source, func(other *serverRecord) bool { return other.UnprovenSlotCount == 0 })
 	if server == nil || server.freeCount <= server.UnprovenSlotCount || scheduler.AwaitsProbe() ||
 		scheduler.freeCount <= scheduler.arrivals.Len()+scheduler.starts.Len()+scheduler.continuations.Len() {
 		return "", 0

@@ -133,15 +133,24 @@ func (server *serverRecord) canHoldBeside(minTier tier, total occupancy) bool {
 
 // selectServer returns the first of these that is free for job: a server under probe, the server that holds the job's prefix,
 // a home server of its source, and the least-loaded one. Otherwise it scans for the best fitness.
+// A faster server replaces either of the last two.
 func (scheduler *Scheduler) selectServer(job *jobRecord) (*serverRecord, fitness) {
-	candidates := [...]*serverRecord{
-		scheduler.probeServers.getFirst(), scheduler.findFreeHolder(job), scheduler.findHomeServer(job.Source),
-		scheduler.availableServers.getFirst(),
+	isFree := func(server *serverRecord) bool {
+		return server != nil && scheduler.computeFitness(job, server) == fitnessFree
 	}
-	for _, server := range candidates {
-		if server != nil && scheduler.computeFitness(job, server) == fitnessFree {
+	for _, server := range [...]*serverRecord{scheduler.probeServers.getFirst(), scheduler.findFreeHolder(job)} {
+		if isFree(server) {
 			return server, fitnessFree
 		}
+	}
+	for _, server := range [...]*serverRecord{scheduler.findHomeServer(job.Source), scheduler.availableServers.getFirst()} {
+		if !isFree(server) {
+			continue
+		}
+		if job.avoidsDelay() {
+			server = scheduler.findFasterServer(server, job.Source, isFree)
+		}
+		return server, fitnessFree
 	}
 	var best *serverRecord
 	bestFitness := fitnessExcluded

@@ -49,6 +49,8 @@ type serverRecord struct {
 	fullTime time.Duration
 	// selectionCount is that of the last selectByCost call that has considered the server.
 	selectionCount uint64
+	// delay is set by SetDelay. lastGrantTime is the time at which a job last took a slot.
+	delay, lastGrantTime time.Duration
 }
 
 // slotRelease is a slot that the server may still hold after an attempt.
@@ -164,7 +166,7 @@ func (scheduler *Scheduler) occupySlot(job *jobRecord, server *serverRecord, sta
 	if state == stateReserved {
 		server.reservedCount++
 	}
-	server.jobs = append(server.jobs, job)
+	server.jobs, server.lastGrantTime = append(server.jobs, job), scheduler.now
 	server.prefills.addAttempts(1, scheduler.now)
 	server.tierOccupancies[job.attempt.tier].slotCount += job.ChoiceCount
 	server.occupiedCount += job.ChoiceCount

@@ -218,7 +218,7 @@ func (job *job) recordOutput(attempt *attempt) {
 	job.lastTokenTime = attempt.lastTokenTime
 }
 
-func (simulation *simulation) completeJob(job *job) {
+func (simulation *simulation) completeJob(job *job, server *server) {
 	if job.isBatch {
 		job.host.finishJob(job)
 		delete(simulation.jobs, job.id)
@@ -228,6 +228,9 @@ func (simulation *simulation) completeJob(job *job) {
 	simulation.collector.Add(job.sample)
 	if job.arrival.Phase != workload.PhaseWarmUp && job.sample.OutputTokenCount <= report.MaxShortTokenCount {
 		simulation.servedWaits = append(simulation.servedWaits, job.sample.FirstToken-job.sample.IdleFirstToken)
+		if server.isSlow {
+			simulation.result.SlowShortCount++
+		}
 	}
 	if job.host != nil {
 		job.host.finishJob(job)

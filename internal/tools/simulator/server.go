@@ -42,6 +42,8 @@ type server struct {
 	// batch is nil on a plain server. It replaces the token clock on a caching one.
 	batch    *simserver.Batch
 	isInStep bool
+	// isSlow is set for the servers of ServerOptions.SlowFraction.
+	isSlow bool
 }
 
 func (server *server) countOpenRequests() int { return server.busyCount + len(server.queue) }
@@ -178,7 +180,7 @@ func (server *server) completeNextAttempt() {
 func (server *server) completeAttempt(attempt *attempt) {
 	server.removeAttempt(attempt, attempt.job.sample.OutputTokenCount)
 	server.releaseSlot()
-	server.simulation.completeJob(attempt.job)
+	server.simulation.completeJob(attempt.job, server)
 }
 
 // closeAttempt models a disconnect: the attempt stops now, and its slot is freed later.

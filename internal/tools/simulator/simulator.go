@@ -45,6 +45,8 @@ type Result struct {
 	PrefixCacheHitShare float64 `json:"prefix_cache_hit_share"`
 	// PeakCacheShare is the highest sampled use of a server's KV cache, relative to ServerOptions.TokenCapacity.
 	PeakCacheShare float64 `json:"peak_cache_share,omitempty"`
+	// SlowShortCount counts the measured period's short replies that ended on a server of ServerOptions.SlowFraction.
+	SlowShortCount int `json:"slow_short_count,omitempty"`
 	// Batch is nil without BatchOptions.IsEnabled.
 	Batch *BatchResult `json:"batch,omitempty"`
 	// RetriedCount counts the requests that were refused and sent again, and RetryAdmittedCount those then admitted.
@@ -197,7 +199,7 @@ func (simulation *simulation) addServer() *cellHost {
 		slotCount: options.SlotCount, tokenCapacity: options.TokenCapacity,
 		cache: simserver.NewPrefixCache(options.PrefixCacheTokenCount),
 	}
-	if float64(index) < options.SlowFraction*float64(options.Count) {
+	if server.isSlow = float64(index) < options.SlowFraction*float64(options.Count); server.isSlow {
 		server.cost.PerOutputToken *= 2
 		server.slotCount = max(1, server.slotCount/2)
 	}

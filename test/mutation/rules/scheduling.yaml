@@ -249,3 +249,19 @@
     - file: internal/executor/key_lock.go
       original: 'holder.model != lock.model'
       replacement: 'false'
+- name: new-request-avoids-slow-server
+  rule: A new request takes a free slot of a fast server before one of a slow server.
+  package: internal/scheduling/cell
+  test: TestScenarios/delay
+  mutations:
+    - file: internal/scheduling/cell/speed.go
+      original: "delay += server.speed.delay"
+      replacement: "delay += 0"
+- name: heartbeat-shows-stall
+  rule: A server whose replies have stopped is avoided before any timeout.
+  package: internal/scheduling/cell
+  test: TestScenarios/delay
+  mutations:
+    - file: internal/scheduling/cell/stall.go
+      original: "server.stall.missedReportCount++"
+      replacement: "server.stall.missedReportCount += 0"
