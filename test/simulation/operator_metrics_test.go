@@ -25,7 +25,6 @@ func TestDisconnectIsNotCountedAsPreemption(t *testing.T) {
 }
 
 func TestNeededServerCountFollowsOfferedLoadInSlowdown(t *testing.T) {
-	var offeredLoads []float64
 	for _, slowdownFactor := range []float64{1, 4} {
 		runScript(t, func(c *cluster, _, _ *replica) {
 			c.setFaultsOfAllServers(simserver.Faults{SlowdownFactor: slowdownFactor})
@@ -35,8 +34,9 @@ func TestNeededServerCountFollowsOfferedLoadInSlowdown(t *testing.T) {
 			offeredLoad := demand.Get("offered_slot_count").Float()
 			testutil.ExpectEqual(c.t, "needed_server_count", math.Ceil(offeredLoad/0.8/demand.Get("slots_per_server").Float()),
 				demand.Get("needed_server_count").Float())
-			offeredLoads = append(offeredLoads, offeredLoad)
+			// There are 8 arrivals a second, of 90 tokens at 30 ms. The estimate is higher while few replies have ended.
+			trueLoad := 8 * 90 * 0.03 * slowdownFactor
+			testutil.ExpectInRange(t, "offered_slot_count", 0.8*trueLoad, 1.5*trueLoad, offeredLoad)
 		})
 	}
-	testutil.ExpectInRange(t, "growth of the offered load", 2, 6, offeredLoads[1]/offeredLoads[0])
 }
