@@ -4,6 +4,9 @@ Each file records one decision: the problem, the options with their numbers, the
 the code of its time, so the [manual](../README.md#manual) is the reference for today's behavior. [bugs/](bugs/) has one
 report for each bug, with its cause and its fix.
 
+The commits between releases 0.4 and 0.5 were squashed. The hashes that the journal gives for those builds only tell them
+apart, and cannot be checked out.
+
 ## Replication and storage
 
 - [Replication: structure, elections and membership](replication.md)
