@@ -32,7 +32,12 @@ const (
 	yieldingLimitPerCore, minYieldingLimit = 24, 8
 	// A sample within the target adds 1 and a growthDivisor-th to the limit.
 	growthDivisor = 64
-	// A sample above it keeps a share of what is in progress. A long delay keeps less, because samples are then rare.
+	// The process is idle from the second consecutive sample within idleDelay. A single one also occurs at saturation.
+	idleDelay, minIdleSampleCount = 2 * time.Millisecond, 2
+	// Each sample of an idle process makes room for idleAdmissionsPerProcessor waiters, which take a quarter of its
+	// interval. A stall therefore lowers the limit only until the process has caught up.
+	idleAdmissionsPerProcessor = 4
+	// A sample above targetDelay keeps a share of what is in progress. A long delay keeps less, because samples are then rare.
 	minKeptShare, maxKeptShare = 0.5, 0.9
 	// A standing queue holds a queueDivisor-th of the limit, which replaces the submissions that end together.
 	queueDivisor = 2
@@ -57,8 +62,14 @@ const (
 	// overload does not look impaired and lose its shards.
 	saturationHoldTime = 5 * time.Second
 	// A queue of maxBurstFactor times the limit is standing at once. It would not empty within burstDuration, and each
-	// waiter holds a connection, here and in a proxy. minBurstSize may wait at any limit.
-	maxBurstFactor, minBurstSize = 8, 512
+	// waiter holds a connection, here and in a proxy. minBurstSizePerProcessor may wait at any limit.
+	maxBurstFactor, minBurstSizePerProcessor = 8, 512
+	// minRetryBurstSize replaces that minimum for saturationHoldTime after a refusal. A burst then consists of retries,
+	// and refusing it a second later would prolong the overload by that second.
+	minRetryBurstSize = 256
+	// A Client queue below shrinkingShare of its peak ages at a shrinkingAgeDivisor-th of the rate. It will probably
+	// empty, whereas its refused calls would return together, as the next burst.
+	shrinkingShare, shrinkingAgeDivisor = 0.75, 3
 	// maxRefusalsPerSample spreads the refusals of the queue that a burst has left.
 	maxRefusalsPerSample = 256
 	// maxClockStep is the most that one sample adds to the gate's clock, so that a pause of the process expires nothing.
@@ -97,6 +108,8 @@ type queue struct {
 	backlogAge  time.Duration
 	isStanding  bool
 	refusalTime time.Duration
+	// peakCount is the most waiters at a sample since backlogAge was 0.
+	peakCount int
 }
 
 // Gate admits new submissions. A nil Gate admits all.
@@ -111,6 +124,8 @@ type Gate struct {
 	limit  int
 	queues [2]queue
 	intake intake
+	// idleSampleCount counts the consecutive samples within idleDelay.
+	idleSampleCount int
 	// intakeWait is the longest wait in the intake at the last sample.
 	intakeWait time.Duration
 	streams    streamLimit
@@ -182,6 +197,10 @@ func (gate *Gate) RefuseEarly() bool {
 
 func (gate *Gate) refuseIfFull(origin Origin) bool {
 	queue := &gate.queues[origin]
+	minBurstSize := minBurstSizePerProcessor * gate.streams.processorCount
+	if origin == Client && queue.hasRefused(gate.now) {
+		minBurstSize = minRetryBurstSize
+	}
 	if queue.waiters.Len() >= max(maxBurstFactor*gate.limit, minBurstSize) {
 		queue.backlogAge, queue.isStanding = burstDuration, true
 	}
@@ -216,7 +235,7 @@ func (gate *Gate) Leave(origin Origin) {
 func (gate *Gate) IsSaturated() bool { return gate != nil && gate.isSaturated.Load() }
 
 // IsShortOfCPU reports whether goroutines have recently queued behind the process's own work. It does not block.
-func (gate *Gate) IsShortOfCPU() bool { return gate.isShortOfCPU.Load() }
+func (gate *Gate) IsShortOfCPU() bool { return gate != nil && gate.isShortOfCPU.Load() }
 
 // GetAllowance returns the time that a saturated process's own load may add to an exchange with a peer, or 0 if it is
 // not saturated. Timeouts grow by it, because what follows their expiry would add to that load. It does not block.
@@ -270,9 +289,13 @@ func (gate *Gate) addSample(sample sample) bool {
 	keptShare := math.Exp(-clockStep.Seconds() / delayMemory.Seconds())
 	ownDelay := min(sample.delay, maxDelayPerCPUTime*sample.cpuTime)
 	gate.recentDelay.Store(max(int64(keptShare*float64(gate.recentDelay.Load())), int64(ownDelay)))
+	if gate.idleSampleCount++; sample.delay > idleDelay {
+		gate.idleSampleCount = 0
+	}
+	sample.idleSampleCount = gate.idleSampleCount
 	gate.streams.addSample(sample)
 	gate.retries.advanceClock(gate.now)
-	gate.adaptLimit(sample.delay)
+	gate.adaptLimit(sample)
 	gate.intakeWait = gate.intake.getLongestWait()
 	credit := relaxedCredit
 	if gate.isShortOfCPU.Store(gate.streams.isShortOfCPU()); gate.isShortOfCPU.Load() {
@@ -285,13 +308,13 @@ func (gate *Gate) addSample(sample sample) bool {
 		if gate.queues[origin].waiters.Len() > 0 {
 			gate.lastWaitTime = gate.now
 		}
-		gate.queues[origin].updateBacklog(gate.now, clockStep)
+		gate.queues[origin].updateBacklog(Origin(origin), gate.now, clockStep)
 		gate.queues[origin].refuseOverdue(gate.now)
 	}
 	if gate.intake.hasWaiters() {
 		gate.lastWaitTime = gate.now
 	}
-	hasRefused := gate.queues[Client].refusalTime > 0 && gate.now-gate.queues[Client].refusalTime < saturationHoldTime
+	hasRefused := gate.queues[Client].hasRefused(gate.now)
 	gate.isSaturated.Store(gate.now-gate.lastWaitTime < burstDuration || hasRefused || gate.streams.isBusy())
 	if gate.countActive() > 0 || gate.intake.hasWaiters() || gate.lastWaitTime == gate.now {
 		gate.lastUseTime = gate.now
@@ -307,15 +330,18 @@ func (gate *Gate) addSample(sample sample) bool {
 	return gate.isInUse()
 }
 
-func (gate *Gate) adaptLimit(delay time.Duration) {
+func (gate *Gate) adaptLimit(sample sample) {
 	switch activeCount := gate.countActive(); {
-	case delay <= targetDelay:
+	case sample.delay <= targetDelay:
 		gate.limit = min(gate.limit+1+gate.limit/growthDivisor, maxLimit)
 	case activeCount > gate.getMinLimit():
-		share := min(max(math.Sqrt(float64(targetDelay)/float64(delay)), minKeptShare), maxKeptShare)
+		share := min(max(math.Sqrt(float64(targetDelay)/float64(sample.delay)), minKeptShare), maxKeptShare)
 		gate.limit = int(share * float64(min(gate.limit, activeCount)))
 	}
 	gate.limit = max(gate.limit, gate.getMinLimit())
+	if sample.idleSampleCount >= minIdleSampleCount { // The submissions in progress are waiting for other processes.
+		gate.limit = max(gate.limit, gate.countActive()+idleAdmissionsPerProcessor*gate.streams.processorCount)
+	}
 }
 
 func (gate *Gate) getMinLimit() int {
@@ -379,10 +405,22 @@ func (gate *Gate) admitWaiters() {
 	}
 }
 
-// updateBacklog follows a step of the gate's clock to now.
-func (queue *queue) updateBacklog(now, clockStep time.Duration) {
+// hasRefused reports a refusal within saturationHoldTime before now.
+func (queue *queue) hasRefused(now time.Duration) bool {
+	return queue.refusalTime > 0 && now-queue.refusalTime < saturationHoldTime
+}
+
+// updateBacklog follows a step of the gate's clock to now. A Peer submission has a timeout, so it gets no extra time.
+func (queue *queue) updateBacklog(origin Origin, now, clockStep time.Duration) {
+	waiterCount := queue.waiters.Len()
+	if queue.peakCount = max(queue.peakCount, waiterCount); queue.backlogAge == 0 {
+		queue.peakCount = waiterCount
+	}
+	isShrinking := waiterCount > 0 && float64(waiterCount) < shrinkingShare*float64(queue.peakCount)
 	switch {
-	case queue.waiters.Len() > 0 || queue.isStanding && queue.refusalTime >= now-clockStep:
+	case origin == Client && isShrinking && !queue.isStanding:
+		queue.backlogAge = min(queue.backlogAge+clockStep/shrinkingAgeDivisor, burstDuration)
+	case waiterCount > 0 || queue.isStanding && queue.refusalTime >= now-clockStep:
 		queue.backlogAge = min(queue.backlogAge+clockStep, burstDuration)
 	case queue.isStanding:
 		queue.backlogAge = max(queue.backlogAge-drainFactor*clockStep, 0)

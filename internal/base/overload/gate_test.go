@@ -41,6 +41,7 @@ func runModel(t *testing.T, test func(*model)) {
 			time.Sleep(sampleInterval + delay)
 			return delay + m.useProcessor(0)
 		}, m.readCPUTime)
+		m.gate.streams.processorCount = 1
 		var runner sync.WaitGroup
 		ctx, cancel := context.WithCancel(t.Context())
 		runner.Go(func() { m.gate.Run(ctx) })
@@ -211,13 +212,40 @@ func TestOversizedBurstIsRefusedWithoutWait(t *testing.T) {
 		defer m.fillGate(Peer)()
 		var clients sync.WaitGroup
 		defer clients.Wait()
-		for range minBurstSize + 10 {
+		for range minBurstSizePerProcessor + 10 {
 			clients.Go(m.submit)
 		}
 		synctest.Wait()
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		testutil.ExpectEqual(m.t, "immediate refusals", 10, m.refusalCount)
+	})
+}
+
+func TestBurstOfRetriesIsRefusedWithoutWait(t *testing.T) {
+	runModel(t, func(m *model) {
+		defer m.fillGate(Peer)()
+		testutil.ExpectEqual(t, "result", ErrSaturated, m.gate.Enter(m.t.Context(), Client))
+		time.Sleep(burstDuration) // The empty queue is normal again.
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range minRetryBurstSize + 10 {
+			clients.Go(m.submit)
+		}
+		synctest.Wait()
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		testutil.ExpectEqual(m.t, "immediate refusals", 10, m.refusalCount)
+	})
+}
+
+// The limit admits 32 submissions every 100 ms, so the burst takes longer than burstDuration.
+func TestShrinkingQueueRefusesNothing(t *testing.T) {
+	runModel(t, func(m *model) {
+		m.fillGate(Peer)()
+		m.commitLatency = 100 * time.Millisecond
+		m.submitAtOnce(450)
+		testutil.ExpectEqual(t, "refusals", 0, m.refusalCount)
 	})
 }
 
@@ -293,6 +321,34 @@ func TestStallsOfOneCoreRefuseNothing(t *testing.T) {
 		testutil.ExpectEqual(t, "refusals", 0, m.refusalCount)
 	})
 	testutil.ExpectEqual(t, "delay in the run queue", time.Second, combineDelays(0, time.Second, coreCount))
+}
+
+// The host withholds a third of the time, and each submission waits for other processes far longer than it computes.
+func TestRepeatedStallsOfIdleProcessRefuseNothing(t *testing.T) {
+	for _, stallDuration := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond} {
+		runModel(t, func(m *model) {
+			m.commitLatency = 400 * time.Millisecond
+			var load sync.WaitGroup
+			load.Go(func() { m.offerLoad(0.3, 10*time.Second) })
+			for endTime := time.Now().Add(10 * time.Second); time.Now().Before(endTime); time.Sleep(3 * stallDuration) {
+				m.pause.Store(int64(stallDuration))
+			}
+			load.Wait()
+			testutil.ExpectEqual(t, "refusals with stalls of "+stallDuration.String(), 0, m.refusalCount)
+		})
+	}
+}
+
+func TestOnlyConsecutiveIdleSamplesMakeRoom(t *testing.T) {
+	const activeCount = 1000
+	gate := NewGate(nil, nil)
+	gate.streams.processorCount, gate.queues[Client].activeCount, gate.limit = 2, activeCount, minLimit
+	for _, delay := range []time.Duration{0, 2 * idleDelay, 0} {
+		gate.addSample(sample{delay: delay})
+		testutil.ExpectEqual(t, "room after a delay of "+delay.String(), false, gate.countActive() < gate.limit)
+	}
+	gate.addSample(sample{delay: idleDelay})
+	testutil.ExpectEqual(t, "room of an idle process", 2*idleAdmissionsPerProcessor, gate.limit-activeCount)
 }
 
 // Each burst exceeds a standing queue, but not a normal one.

@@ -17,6 +17,10 @@ const (
 	// A delay counts in full only if the process used minBusyCoreCount cores meanwhile, and otherwise in proportion. The
 	// rest is a pause or the work of other processes, which fewer streams would not shorten.
 	minBusyCoreCount = 0.2
+	// From the longIdleSampleCount-th consecutive sample of an idle process, each has idleWeightFactor times the weight in
+	// the mean delay. The process has caught up, so the delays before were a stall, and not the cost of its streams.
+	// Shorter idle periods also occur between the batches of a full replica.
+	longIdleSampleCount, idleWeightFactor = 8, 4
 	// streamsPerCore is the room for further streams, for each core in use, at half of targetStreamDelay.
 	streamsPerCore = 2000
 	// maxStreamsPerProcessor bounds that room, because a low delay shows nothing about a load several times as high.
@@ -37,6 +41,8 @@ type StreamLoad struct {
 type sample struct {
 	// delay is the scheduling delay. elapsed includes it, and cpuTime was used during elapsed.
 	delay, elapsed, cpuTime time.Duration
+	// idleSampleCount is Gate.idleSampleCount.
+	idleSampleCount int
 }
 
 func (sample sample) getCoreCount() float64 {
@@ -63,7 +69,11 @@ func (limit *streamLimit) addSample(sample sample) {
 	ownShare := min(coreCount/minBusyCoreCount, 1)
 	// A pause must not replace the means.
 	weight := 1 - math.Exp(-min(elapsed, max(ownShare*elapsed, maxClockStep.Seconds()))/averagingTime.Seconds())
-	limit.meanDelay += weight * (ownShare*min(sample.delay, maxCountedDelay).Seconds() - limit.meanDelay)
+	delayWeight := weight
+	if sample.idleSampleCount >= longIdleSampleCount {
+		delayWeight = min(idleWeightFactor*weight, 1)
+	}
+	limit.meanDelay += delayWeight * (ownShare*min(sample.delay, maxCountedDelay).Seconds() - limit.meanDelay)
 	limit.meanCoreCount += weight * (coreCount - limit.meanCoreCount)
 	limit.meanCount += weight * (float64(max(limit.load.Count-limit.load.PrefillCount, 0)) - limit.meanCount)
 }

@@ -128,6 +128,13 @@ func TestStreamsWithinCapacityAreNotRefused(t *testing.T) {
 		"spike of own work": {0.5, disturbFor(2*time.Second, func(changed *sample) {
 			*changed = sample{delay: 500 * time.Millisecond, elapsed: 500 * time.Millisecond, cpuTime: time.Second}
 		})},
+		"stalls of the host between idle periods": {0.5, func(now time.Duration, changed *sample) {
+			if now%(500*time.Millisecond) < 200*time.Millisecond {
+				*changed = sample{elapsed: sampleInterval, cpuTime: sampleInterval, idleSampleCount: longIdleSampleCount}
+			} else {
+				*changed = sample{delay: 100 * time.Millisecond, elapsed: 100 * time.Millisecond, cpuTime: 50 * time.Millisecond}
+			}
+		}},
 		"idle streams on a busy machine": {0.8, disturbFor(time.Minute, func(changed *sample) {
 			*changed = sample{delay: time.Second / 10, elapsed: time.Second / 10, cpuTime: 4 * time.Millisecond}
 		})},
