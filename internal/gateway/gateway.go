@@ -104,7 +104,7 @@ func Run(ctx context.Context, options Options) error {
 		defer openSyncMarker(&options)()
 	}
 	options.Replication.FoundsWithoutInit = hasOnlyLoopbackPeers(options.Config)
-	options.Replication.GetAllowance = options.Gate.GetAllowance
+	options.Replication.GetAllowance, options.Replication.IsShortOfCPU = options.Gate.GetAllowance, options.Gate.IsShortOfCPU
 	directory := dataDirectory{fs: options.FS, path: options.DataDirectory, isDamaged: new(atomic.Bool)}
 	if err := directory.checkFence(); err != nil {
 		return err

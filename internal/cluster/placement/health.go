@@ -44,6 +44,9 @@ type Sample struct {
 	CommitLatency time.Duration
 	// IsSaturated reports that new requests wait for CPU time.
 	IsSaturated bool
+	// IsMajorityShortOfCPU reports that this replica and most others have recently had no spare CPU time. It starts
+	// before their saturation and outlasts it.
+	IsMajorityShortOfCPU bool
 }
 
 // health detects a replica that delays its shards but answers within every timeout.
@@ -79,7 +82,8 @@ func (p *Planner) RecordSample(view *View, sample Sample) {
 	}
 	// If most reachable replicas pause or are saturated, the cluster lacks CPU, and fewer leaders would add to that.
 	pausingCount := 1 + view.countPeers(func(r Report) bool { return r.IsPausing })
-	lacksCPU := view.Now < h.pausingUntil && 2*pausingCount > max(1+len(view.Peers), len(p.layout.Voters)/2+1)
+	lacksCPU := sample.IsMajorityShortOfCPU ||
+		view.Now < h.pausingUntil && 2*pausingCount > max(1+len(view.Peers), len(p.layout.Voters)/2+1)
 	h.recordLateness(view, sample.Lateness, lacksCPU)
 	h.recordCommitLatency(view, sample.CommitLatency, sample.IsSaturated, lacksCPU)
 	p.transfers.endOutdatedHold(view.Now, h.medianLatency)

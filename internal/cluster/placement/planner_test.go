@@ -110,6 +110,8 @@ func TestOnlyRepeatedStallsEndEligibility(t *testing.T) {
 	}{
 		{"one long pause", SampleInterval, Sample{Lateness: time.Minute}, true},
 		{"three pauses", 3 * SampleInterval, Sample{Lateness: 400 * time.Millisecond}, false},
+		{"pauses without spare CPU", time.Minute, Sample{Lateness: 400 * time.Millisecond, IsMajorityShortOfCPU: true}, true},
+		{"slow disk without spare CPU", EvidenceDuration, Sample{SyncDuration: time.Second, IsMajorityShortOfCPU: true}, false},
 		{"briefly slow disk", EvidenceDuration / 2, Sample{SyncDuration: time.Second}, true},
 		{"slow disk", EvidenceDuration, Sample{SyncDuration: minStallDuration}, false},
 		{"fast disk", time.Minute, Sample{SyncDuration: minStallDuration / 2}, true},

@@ -118,6 +118,8 @@ type Options struct {
 	Logger        *slog.Logger
 	// GetAllowance, if set, is overload.Gate.GetAllowance.
 	GetAllowance func() time.Duration
+	// IsShortOfCPU, if set, is overload.Gate.IsShortOfCPU.
+	IsShortOfCPU func() bool
 
 	// SyncMarker lets the replica prove its log after a crash of its process. The default is lost with the Node.
 	SyncMarker MarkerStore

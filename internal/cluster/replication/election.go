@@ -130,7 +130,11 @@ func (s *shard) checkLeaderTimeout() {
 // It never holds after this replica's own pause, when the peers' confirmations return one by one.
 func (s *shard) isCongestedLeader(p *peer) bool {
 	now := s.node.now
-	return p != nil && now-p.confirmTime > electionTimeout && now-s.freshness.timelyMessageTime <= electionTimeout &&
+	if p == nil || now-p.confirmTime <= electionTimeout {
+		return false
+	}
+	timeout := electionTimeout + s.computeAllowance()
+	return now-p.confirmTime > timeout && now-s.freshness.timelyMessageTime <= timeout &&
 		!s.node.placement.report.IsPausing && len(s.voters) > 0 && now-s.computeQuorumContactTime() <= electionTimeout/2
 }
 

@@ -148,6 +148,7 @@ func (n *Node) requestTick() { n.tickTime = min(n.tickTime, n.now+tickInterval) 
 
 func (n *Node) handleTick() {
 	isHeartbeatTick := n.now >= n.heartbeatTime
+	n.recordCPUShortages()
 	n.updatePlacement(isHeartbeatTick)
 	if isHeartbeatTick {
 		n.heartbeatTime = n.computeHeartbeatTime()

@@ -12,6 +12,8 @@ import (
 
 // freshnessState decides the value of IsCurrent.
 type freshnessState struct {
+	// lastLeader is the latest leader, even after its timeout, or nil if that is this replica.
+	lastLeader *peer
 	// messageTime is when a leader's message last arrived. contactTime is when a
 	// leader, or for a leader a majority, was last known to hear this replica.
 	messageTime, contactTime time.Duration
@@ -32,7 +34,7 @@ func (s *shard) recordLeaderContact(p *peer, message *raftpb.Message) {
 		if f.messageTime = s.node.now; f.messageTime-p.confirmTime <= electionTimeout {
 			f.timelyMessageTime = f.messageTime
 		}
-		f.contactTime = max(f.contactTime, p.confirmTime)
+		f.lastLeader, f.contactTime = p, max(f.contactTime, p.confirmTime)
 		if commit := (recovery.Position{Term: message.GetTerm(), Index: message.GetCommit()}); f.leaderCommit.IsBehind(commit) {
 			f.leaderCommit = commit
 		}
@@ -76,7 +78,7 @@ func (s *shard) isInMinority() bool {
 func (s *shard) updateFreshness() {
 	f := &s.freshness
 	if s.leadership != nil {
-		f.contactTime = max(f.contactTime, s.computeQuorumContactTime())
+		f.lastLeader, f.contactTime = nil, max(f.contactTime, s.computeQuorumContactTime())
 	}
 	if s.log.coversCommit(s.applier.appliedIndex.Load(), f.target) {
 		f.target, f.targetTime = f.leaderCommit, s.node.now

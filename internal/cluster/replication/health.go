@@ -65,8 +65,9 @@ func (n *Node) recordHealthSample(lateness time.Duration) {
 		latency = roundTrip + 2*n.diskMonitor.getLastDuration() // A sync often waits for the previous one.
 	}
 	sample := placement.Sample{
-		Lateness: lateness, SyncDuration: n.diskMonitor.takeLongestDuration(n.now),
+		Lateness: lateness, SyncDuration: n.subtractSchedulingDelay(n.diskMonitor.takeLongestDuration(n.now)),
 		CommitLatency: min(latency, maxEnvelopeDuration), IsSaturated: n.placement.isSaturated.Load(),
+		IsMajorityShortOfCPU: n.isMajorityShortOfCPU(),
 	}
 	n.placement.planner.RecordSample(&n.placement.view, sample)
 	n.placement.isDiskSlow.Store(n.placement.planner.IsDiskSlow(n.now))

@@ -94,6 +94,8 @@ type Node struct {
 	force          forceState
 	founding       foundingState
 	waitLogTime    time.Duration
+	// shortageEndTime is shortageHoldTime after this replica was last short of CPU time.
+	shortageEndTime time.Duration
 }
 
 // Open reads the log and registers the node's handlers on the transport. It

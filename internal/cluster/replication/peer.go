@@ -23,6 +23,8 @@ type peer struct {
 	roundTrip time.Duration
 	// currentTime is the last tick at which the peer was reachable and current.
 	currentTime time.Duration
+	// shortageEndTime is shortageHoldTime after the peer last reported flagShortOfCPU.
+	shortageEndTime time.Duration
 	// restartTime is when the peer's incarnation was first seen.
 	restartTime time.Duration
 	// confirmTime is when that incarnation was last known to be running. The

@@ -140,7 +140,7 @@ func (n *Node) computeAvailability() placement.Availability {
 
 func (n *Node) computeFlags() uint64 {
 	isCurrent := !slices.ContainsFunc(n.shards, func(s *shard) bool { return !s.published.current.Load() })
-	return encodeReport(n.placement.report) |
+	return encodeReport(n.placement.report) | encodeFlag(flagShortOfCPU, n.isShortOfCPU()) |
 		encodeFlag(flagReadyForRemoval, n.isReadyForRemoval()) | encodeFlag(flagCurrent, isCurrent)
 }
 

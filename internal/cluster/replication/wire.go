@@ -33,6 +33,7 @@ const (
 	flagSlow                        // placement.Report.IsSlow, or without flagEligible, IsFallback
 	flagReadyForRemoval             // the sender's removal would end no reply
 	flagHolding                     // the sender has shed a shard because it was slow, and takes none
+	flagShortOfCPU                  // Options.IsShortOfCPU
 )
 
 // The higher bits of envelope.flags hold numbers.
