@@ -9,12 +9,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"log"
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path"
 	"regexp"
@@ -109,14 +106,10 @@ type differentialTest struct {
 
 func startDifferentialTest(t *testing.T) *differentialTest {
 	test := &differentialTest{engineName: os.Getenv("ENGINE_NAME"), engineURL: os.Getenv("ENGINE_URL")}
-	target, err := url.Parse(test.engineURL)
-	data, readError := os.ReadFile("replies.json")
-	testutil.RequireNoError(t, errors.Join(err, readError, json.Unmarshal(data, &test.replies)))
-	handler := &httputil.ReverseProxy{
-		Rewrite: func(call *httputil.ProxyRequest) { call.SetURL(target) }, FlushInterval: -1,
-		ModifyResponse: test.proxy.cutResponse, ErrorLog: log.New(io.Discard, "", 0),
-		Transport: &http.Transport{DisableKeepAlives: true},
-	}
+	data, err := os.ReadFile("replies.json")
+	testutil.RequireNoError(t, errors.Join(err, json.Unmarshal(data, &test.replies)))
+	handler := newEngineProxy(t, test.engineURL)
+	handler.ModifyResponse = test.proxy.cutResponse
 	var serverURLs []string
 	for range proxyCount {
 		server := httptest.NewServer(handler)

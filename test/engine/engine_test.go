@@ -9,14 +9,15 @@ package engine
 
 import (
 	"encoding/json"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"lengthwise/internal/testing/testutil"
+	"lengthwise/internal/tools/devcluster"
 )
 
 const (
@@ -74,12 +75,11 @@ type llamaServer struct {
 
 func startLlamaServer(t *testing.T) *llamaServer {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := &llamaServer{url: "http://" + listener.Addr().String(), port: strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)}
-	_ = listener.Close()
+	address, release, err := devcluster.ReserveAddress()
+	testutil.RequireNoError(t, err)
+	t.Cleanup(release)
+	_, port, _ := strings.Cut(address, ":")
+	server := &llamaServer{url: "http://" + address, port: port}
 	server.startProcess(t)
 	return server
 }

@@ -6,11 +6,8 @@ import (
 	"bufio"
 	"bytes"
 	"io"
-	"log"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,7 +19,6 @@ import (
 
 	"lengthwise/internal/config"
 	"lengthwise/internal/testing/devclustertest"
-	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
 )
 
@@ -98,19 +94,15 @@ func (body *eventBody) Read(buffer []byte) (count int, err error) {
 // startEventProxy returns the URL of a proxy that passes the events of each attempt on server to an eventBody. A test
 // can thus act at a fixed position of a reply, however far its client lags behind the engine.
 func startEventProxy(t *testing.T, server *llamaServer, beforeEvent func(eventNumber int) error) string {
-	target, err := url.Parse(server.url)
-	testutil.RequireNoError(t, err)
-	proxy := httptest.NewServer(&httputil.ReverseProxy{
-		Rewrite: func(call *httputil.ProxyRequest) { call.SetURL(target) }, FlushInterval: -1,
-		Transport: &http.Transport{DisableKeepAlives: true}, ErrorLog: log.New(io.Discard, "", 0),
-		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
-		ModifyResponse: func(response *http.Response) error {
-			if response.Request.Header.Get("X-Lengthwise-Attempt") != "" {
-				response.Body = &eventBody{Closer: response.Body, reader: bufio.NewReader(response.Body), beforeEvent: beforeEvent}
-			}
-			return nil
-		},
-	})
+	handler := newEngineProxy(t, server.url)
+	handler.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	handler.ModifyResponse = func(response *http.Response) error {
+		if response.Request.Header.Get("X-Lengthwise-Attempt") != "" {
+			response.Body = &eventBody{Closer: response.Body, reader: bufio.NewReader(response.Body), beforeEvent: beforeEvent}
+		}
+		return nil
+	}
+	proxy := httptest.NewServer(handler)
 	t.Cleanup(proxy.Close)
 	return proxy.URL
 }

@@ -5,8 +5,6 @@ package engine
 import (
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -32,10 +30,7 @@ func describeEngine(t *testing.T, options probe.Options, serverURL string) profi
 
 // startReverseProxy returns the URL of a proxy for ENGINE_URL that answers 404 for the paths that it does not pass.
 func startReverseProxy(t *testing.T, passesPath func(string) bool) string {
-	target, err := url.Parse(os.Getenv("ENGINE_URL"))
-	testutil.RequireNoError(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.Transport = &http.Transport{DisableKeepAlives: true} // llama.cpp closes a connection after a stream.
+	proxy := newEngineProxy(t, os.Getenv("ENGINE_URL"))
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if passesPath(request.URL.Path) {
 			proxy.ServeHTTP(writer, request)

@@ -60,7 +60,7 @@ func (f fixture) startPrometheus() (countSeries func(query string) int) {
 	} {
 		testutil.RequireNoError(f.t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
-	address := findFreeAddress(f.t)
+	address := reserveAddress(f.t)
 	command := exec.CommandContext(f.t.Context(), "prometheus",
 		"--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address, "--log.level=warn")
 	command.Dir, command.Stderr = directory, f.t.Output()

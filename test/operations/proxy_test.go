@@ -58,11 +58,11 @@ func runWithEachProxy(t *testing.T, test func(*testing.T, proxy)) {
 	}
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func reserveAddress(t *testing.T) string {
+	address, release, err := devcluster.ReserveAddress()
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, listener.Close())
-	return listener.Addr().String()
+	t.Cleanup(release)
+	return address
 }
 
 // startProcess runs the shipped example with other addresses, and returns its URL.
@@ -74,7 +74,7 @@ func (p proxy) startProcess(t *testing.T, replicaURLs []string) string {
 	}
 	example, err := exec.Command("sed", "-E", script, p.examplePath).Output()
 	testutil.RequireNoError(t, err)
-	address, directory := findFreeAddress(t), t.TempDir()
+	address, directory := reserveAddress(t), t.TempDir()
 	replacements := []string{"bind :8080", "bind " + address, "listen 8080", "listen " + address, "\nglobal\n", "\nglobal\n    nbthread 1\n"}
 	replacements = append(replacements, p.replacements...)
 	for index, url := range replicaURLs {
@@ -227,7 +227,7 @@ func TestProxyPassesLargeBodyToLiveReplica(t *testing.T) {
 			byteCount, _ := io.Copy(io.Discard, request.Body)
 			fmt.Fprint(writer, byteCount)
 		})
-		f, url := fixture{t: t}, p.startProcess(t, []string{"http://" + findFreeAddress(t), live, "http://" + findFreeAddress(t)})
+		f, url := fixture{t: t}, p.startProcess(t, []string{"http://" + reserveAddress(t), live, "http://" + reserveAddress(t)})
 		for _, byteCount := range []int{2, 2, 2, 32 << 20} {
 			result := f.sendRequest(http.MethodPost, url, apiKey, strings.Repeat("x", byteCount), nil)
 			testutil.ExpectEqual(t, "response", fmt.Sprint(byteCount), result.Raw)

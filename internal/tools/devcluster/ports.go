@@ -21,6 +21,13 @@ const (
 // number. That excludes other clusters, also those of other processes.
 type portReservations []net.PacketConn
 
+// ReserveAddress returns a free loopback address, which no cluster and no outgoing connection takes before release.
+func ReserveAddress() (address string, release func(), err error) {
+	var ports portReservations
+	port, err := ports.reservePort(0)
+	return formatAddress(loopbackHost, port), ports.releasePorts, err
+}
+
 // reservePort returns preferredPort if it is nonzero and free, and otherwise a random free port.
 func (r *portReservations) reservePort(preferredPort int) (int, error) {
 	if preferredPort != 0 && r.tryPort(preferredPort) == nil {
