@@ -131,7 +131,8 @@ func (cell *Cell) publishDelays() {
 		if stall := &server.stall; stall.missedReportCount < minMissedReportCount && !isHostStalled[server.Host] {
 			stall.startTime = time.Time{}
 		} else if !stall.isStalled() {
-			stall.startTime, stall.recentTime = cell.now, stall.recentTime+TickInterval // The silence began a tick ago.
+			stall.startTime = cell.now
+			stall.countTick() // The silence began a tick ago.
 		}
 		delay := cell.computeStallDelay(server)
 		if server != cell.sampling.server {

@@ -31,6 +31,9 @@ const (
 type stallState struct {
 	// missedReportCount counts the reports without a due token since the server's last token.
 	missedReportCount int
+	// isFirstTokenLate tells that all of those reports are of attempts without a token. A slow commit or a cache miss
+	// can explain that too, so such a stall does not add to recentTime.
+	isFirstTokenLate bool
 	// startTime is the time at which the current stall of the server or of its host was detected, or zero.
 	startTime time.Time
 	// recentTime is the exponentially decaying sum of the time in stalls.
@@ -38,6 +41,13 @@ type stallState struct {
 }
 
 func (stall *stallState) isStalled() bool { return !stall.startTime.IsZero() }
+
+// countTick adds one tick of the current stall, if any, to recentTime.
+func (stall *stallState) countTick() {
+	if stall.isStalled() && !stall.isFirstTokenLate {
+		stall.recentTime += TickInterval
+	}
+}
 
 // recordMissedReport follows a report without new tokens of job.
 func (cell *Cell) recordMissedReport(job *job) {
@@ -48,6 +58,7 @@ func (cell *Cell) recordMissedReport(job *job) {
 		cell.now.Before(server.prefillEndTime) && (!job.attempt.HasProgressed() || cell.hasBlockingPrefill(server)) {
 		return
 	}
+	server.stall.isFirstTokenLate = !job.attempt.HasProgressed() && (server.stall.isFirstTokenLate || server.stall.missedReportCount == 0)
 	server.stall.missedReportCount++
 	cell.areDelaysStale = cell.areDelaysStale || server.stall.missedReportCount == minMissedReportCount
 }
@@ -61,7 +72,7 @@ func (cell *Cell) hasBlockingPrefill(server *server) bool {
 
 // endStall follows a token of server, or the end of its last attempt.
 func (cell *Cell) endStall(server *server) {
-	server.stall.missedReportCount = 0
+	server.stall.missedReportCount, server.stall.isFirstTokenLate = 0, false
 	cell.areDelaysStale = cell.areDelaysStale || server.stall.isStalled()
 }
 
@@ -93,9 +104,7 @@ func (cell *Cell) advanceRecentStalls() {
 	for _, server := range cell.servers {
 		stall := &server.stall
 		stall.recentTime -= stall.recentTime / (stallMemory / TickInterval)
-		if stall.isStalled() {
-			stall.recentTime += TickInterval
-		}
+		stall.countTick()
 		switch stall.recentTime = min(stall.recentTime, maxStallTime); {
 		case !server.isComparable():
 		case stall.recentTime < time.Millisecond:

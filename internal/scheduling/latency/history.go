@@ -43,14 +43,15 @@ func (history *History) decay(now time.Duration) {
 	}
 }
 
-// AddTokens records that a stream produced tokenCount more tokens in elapsed.
-func (history *History) AddTokens(now, elapsed time.Duration, tokenCount int) {
+// AddTokens records that one of streamCount streams produced tokenCount more tokens in elapsed. Each moment has the
+// same weight, so the few replies of a server that has become slow, and is now avoided, outweigh its busy past.
+func (history *History) AddTokens(now, elapsed time.Duration, tokenCount, streamCount int) {
 	history.decay(now)
 	if history.tokenCount == 0 {
 		history.startTime = now
 	}
-	history.decodingTime += float64(elapsed)
-	history.tokenCount += float64(tokenCount)
+	history.decodingTime += float64(elapsed) / float64(streamCount)
+	history.tokenCount += float64(tokenCount) / float64(streamCount)
 }
 
 // AddPrefill records a prefill that took actual, for which the pool's estimate was expected.

@@ -11,7 +11,7 @@ func TestHistoryFollowsOnlyLastingSlowness(t *testing.T) {
 	var now time.Duration
 	generate := func(duration, tokenInterval, prefill time.Duration) Summary {
 		for end := now + duration; now < end; now += step {
-			history.AddTokens(now, step, int(step/tokenInterval))
+			history.AddTokens(now, step, int(step/tokenInterval), 1)
 			history.AddPrefill(now, prefill, usualPrefill)
 		}
 		return history.ComputeSummary()
@@ -24,5 +24,20 @@ func TestHistoryFollowsOnlyLastingSlowness(t *testing.T) {
 	lasting := generate(30*time.Second, step, time.Second)
 	if lasting.TokenInterval < 60*time.Millisecond || lasting.LatePrefillShare < 0.7 {
 		t.Errorf("after 30 s more: expected over 60 ms per token and 70%% late prefills, actual %+v", lasting)
+	}
+}
+
+func TestHistoryFollowsServerWithFewerStreams(t *testing.T) {
+	var history History
+	for now := time.Second; now <= 10*time.Second; now += time.Second {
+		for range 16 {
+			history.AddTokens(now, time.Second, 30, 16)
+		}
+	}
+	for now := 11 * time.Second; now <= 30*time.Second; now += time.Second {
+		history.AddTokens(now, time.Second, 10, 1)
+	}
+	if actual := history.ComputeSummary().TokenInterval; actual < 67*time.Millisecond {
+		t.Errorf("token interval is %s after 20 s at 100 ms, expected at least twice the earlier 33 ms", actual)
 	}
 }

@@ -95,7 +95,7 @@ func (scheduler *Scheduler) learnLatency(job *jobRecord, addedCount int) {
 		scheduler.hasTestedRelease = scheduler.hasTestedRelease || attempt.isTestingRelease
 	case job.state != statePreempting: // The last report of a preempted attempt covers too short a time, and would bias the mean.
 		scheduler.learnTokenInterval(attempt, tokenSample{elapsed, addedCount})
-		server.History.AddTokens(scheduler.now, elapsed, addedCount)
+		server.History.AddTokens(scheduler.now, elapsed, addedCount, len(attempt.server.jobs))
 	}
 	attempt.progressTime, attempt.isAdopted = scheduler.now, false
 }
