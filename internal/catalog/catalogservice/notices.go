@@ -10,7 +10,8 @@ import (
 )
 
 // ReceiveNotice passes on that the sidecar at url is shutting down, and does not block. isNeeded tells that unfinished
-// replies can run only on leaving servers such as this one. Without either result, the catalog lacks the notice.
+// replies can run only on leaving servers such as this one. Without either result, the catalog lacks the notice, or
+// the absence of such replies has yet to be confirmed.
 func (service *Service) ReceiveNotice(url string) (isNeeded, mayLeave bool) {
 	mayLeave = true
 	for pool := range service.GetCatalog().ListPools() {
@@ -22,10 +23,12 @@ func (service *Service) ReceiveNotice(url string) (isNeeded, mayLeave bool) {
 			key := controller.ServerKey{Model: pool.Model, URL: url}
 			service.outages.addNotice(controller.Notice{ServerKey: key, Epoch: server.Epoch})
 		}
-		hasDependentReplies := pool.FindProfile(server.Profile).ServerCount == 0 &&
-			service.load.GetLoad().LiveProfiles[controller.ProfileKey{Model: pool.Model, ID: server.Profile}]
+		profileKey := controller.ProfileKey{Model: pool.Model, ID: server.Profile}
+		isReplaceable := pool.FindProfile(server.Profile).ServerCount > 0
+		hasDependentReplies := !isReplaceable && service.load.GetLoad().LiveProfiles[profileKey]
 		isNeeded = isNeeded || hasDependentReplies && server.IsLastResort()
-		mayLeave = mayLeave && !hasDependentReplies && !server.IsActive()
+		mayLeave = mayLeave && !hasDependentReplies && !server.IsActive() &&
+			(isReplaceable || service.isProfileUnused(profileKey))
 	}
 	return isNeeded, mayLeave
 }

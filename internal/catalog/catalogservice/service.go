@@ -52,6 +52,9 @@ type Service struct {
 	term    atomic.Pointer[leaderTerm]
 	outages outageQueue
 	load    controller.LoadCache
+	// currentLoad is the last result of measureCurrentLoad, or nil. loadRequested asks for another.
+	currentLoad   atomic.Pointer[currentLoad]
+	loadRequested chan struct{}
 }
 
 // leaderTerm is one term of this replica as the leader of Shard.
@@ -65,7 +68,7 @@ type leaderTerm struct {
 // New loads the stored catalog, and registers the Service's handlers. The caller must call SetPools before this replica
 // can lead, and finally Close.
 func New(options Options) (*Service, error) {
-	service := &Service{options: options, changed: make(chan struct{}, 1)}
+	service := &Service{options: options, changed: make(chan struct{}, 1), loadRequested: make(chan struct{}, 1)}
 	if err := options.Store.GetShards()[Shard].WatchCatalog(service.applyRows); err != nil {
 		return nil, err
 	}
@@ -75,6 +78,7 @@ func New(options Options) (*Service, error) {
 	options.Transport.HandleCall(transport.KindCatalogCommand, service.handleCommand)
 	options.Transport.HandleCall(transport.KindCellReport, service.handleCellReport)
 	service.goroutines.Go(service.sendOutages)
+	service.goroutines.Go(service.serveLoadRequests)
 	return service, nil
 }
 
