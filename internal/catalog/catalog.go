@@ -228,19 +228,33 @@ func (pool *Pool) FindContextLength() (length int) {
 }
 
 // DiffServers iterates over the servers that differ between two snapshots of a pool, with nil for an absent one.
-// It visits only the cells that have changed.
+// It visits only the cells that have changed, and looks up only their changed servers.
 func DiffServers(before, after *Pool) iter.Seq2[*Server, *Server] {
 	return func(yield func(*Server, *Server) bool) {
-		for cell := range listChangedCells(after, before) {
-			for _, server := range cell.Servers {
-				if previous := before.FindServer(server.URL); previous != server && !yield(previous, server) {
-					return
-				}
+		for server := range listUnsharedServers(after, before) {
+			if previous := before.FindServer(server.URL); previous != server && !yield(previous, server) {
+				return
 			}
 		}
-		for cell := range listChangedCells(before, after) {
+		for server := range listUnsharedServers(before, after) {
+			if after.FindServer(server.URL) == nil && !yield(server, nil) {
+				return
+			}
+		}
+	}
+}
+
+// listUnsharedServers iterates over the servers of pool that other does not have in the same cell.
+func listUnsharedServers(pool, other *Pool) iter.Seq[*Server] {
+	return func(yield func(*Server) bool) {
+		for cell, otherServers := range listChangedCells(pool, other) {
 			for _, server := range cell.Servers {
-				if after.FindServer(server.URL) == nil && !yield(server, nil) {
+				for len(otherServers) > 0 && otherServers[0] != server && otherServers[0].URL <= server.URL {
+					otherServers = otherServers[1:]
+				}
+				if len(otherServers) > 0 && otherServers[0] == server {
+					otherServers = otherServers[1:]
+				} else if !yield(server) {
 					return
 				}
 			}
@@ -248,12 +262,16 @@ func DiffServers(before, after *Pool) iter.Seq2[*Server, *Server] {
 	}
 }
 
-// listChangedCells iterates over the cells of pool that other does not share.
-func listChangedCells(pool, other *Pool) iter.Seq[*Cell] {
-	return func(yield func(*Cell) bool) {
+// listChangedCells iterates over the cells of pool that other does not share, each with the servers that it has in other.
+func listChangedCells(pool, other *Pool) iter.Seq2[*Cell, []*Server] {
+	return func(yield func(*Cell, []*Server) bool) {
 		otherCells := other.getCells()
 		for index, cell := range pool.getCells() {
-			if (index >= len(otherCells) || otherCells[index] != cell) && !yield(cell) {
+			otherCell := &Cell{}
+			if index < len(otherCells) {
+				otherCell = otherCells[index]
+			}
+			if otherCell != cell && !yield(cell, otherCell.Servers) {
 				return
 			}
 		}

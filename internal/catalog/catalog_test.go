@@ -69,7 +69,7 @@ func TestReplacementChangesOnlyItsOwnRowsAndCell(t *testing.T) {
 	after := before.Apply(delta)
 	testutil.ExpectEqual(t, "rows", 2, len(delta.EncodeRows()))
 	testutil.ExpectEqual(t, "other pool", before.FindPool("other"), after.FindPool("other"))
-	changedCells := slices.Collect(listChangedCells(after.FindPool(testModel), before.FindPool(testModel)))
+	changedCells := maps.Collect(listChangedCells(after.FindPool(testModel), before.FindPool(testModel)))
 	testutil.ExpectEqual(t, "changed cells", 1, len(changedCells))
 	testutil.ExpectEqual(t, "earlier snapshot has the server", true,
 		before.FindPool(testModel).FindServer(formatURL(17)) != nil)
@@ -223,5 +223,24 @@ func BenchmarkReplaceServer(b *testing.B) {
 				current = current.Apply(replaceServer(current, index, serverCount+index))
 			}
 		})
+	}
+}
+
+// Each shard that a replica leads compares every two consecutive snapshots, and a starting fleet changes all cells at once.
+func BenchmarkDiffServersWithChangeInEveryCell(b *testing.B) {
+	before := Build(buildSpec(8000))
+	editor := before.NewEditor()
+	for _, cell := range before.FindPool(testModel).Cells {
+		server := *cell.Servers[len(cell.Servers)/2]
+		server.Slots++
+		editor.EditPool(testModel).SetEntry(server)
+	}
+	after := before.Apply(editor.BuildDelta())
+	for b.Loop() {
+		changedCount := 0
+		for range DiffServers(before.FindPool(testModel), after.FindPool(testModel)) {
+			changedCount++
+		}
+		testutil.ExpectEqual(b, "changed servers", len(after.FindPool(testModel).Cells), changedCount)
 	}
 }
