@@ -82,16 +82,29 @@ func (object *Object) FindChunks(start, end uint64) (digests []byte, offset uint
 	return object.Chunks[first*digestSize : (last+1)*digestSize], offset
 }
 
-// SelectPage returns the result of a listing from candidates, which it reorders.
+// SelectPage returns the result of a listing from candidates, which it overwrites.
 func (query *ObjectQuery) SelectPage(candidates []*Object) []*Object {
 	compareIDs := bytes.Compare
 	if query.IsDescending {
 		compareIDs = func(left, right []byte) int { return bytes.Compare(right, left) }
 	}
-	selected := slices.DeleteFunc(candidates, func(object *Object) bool {
-		return object.Caller != query.Caller || !slices.Contains(query.Kinds, object.Kind) ||
-			len(query.AfterId) > 0 && compareIDs(object.Id, query.AfterId) <= 0
-	})
-	slices.SortFunc(selected, func(left, right *Object) int { return compareIDs(left.Id, right.Id) })
-	return selected[:min(len(selected), int(query.Limit))]
+	// selected shares the array of candidates. Once it has been cut to a page, only IDs before lastID can enter it.
+	selected, limit := candidates[:0], int(query.Limit)
+	var lastID []byte
+	cutToPage := func() {
+		slices.SortFunc(selected, func(left, right *Object) int { return compareIDs(left.Id, right.Id) })
+		selected = selected[:min(len(selected), limit)]
+	}
+	for _, object := range candidates {
+		if lastID != nil && compareIDs(object.Id, lastID) > 0 || len(query.AfterId) > 0 && compareIDs(object.Id, query.AfterId) <= 0 ||
+			object.Caller != query.Caller || !slices.Contains(query.Kinds, object.Kind) {
+			continue
+		}
+		if selected = append(selected, object); len(selected) == 2*limit {
+			cutToPage()
+			lastID = selected[limit-1].Id
+		}
+	}
+	cutToPage()
+	return selected
 }
