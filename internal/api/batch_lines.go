@@ -16,8 +16,8 @@ var protocolsByEndpoint = map[string]Protocol{
 	batch.EndpointResponses:   responsesProtocol{},
 }
 
-// BuildLineSpec implements batchservice.Translator, through a call that has no client.
-func (server *Server) BuildLineSpec(ctx context.Context, caller, endpoint string, body []byte) (*request.Spec, error) {
+// openLineCall returns a call that has no client. After a success, the caller must release its body.
+func (server *Server) openLineCall(ctx context.Context, caller, endpoint string, body []byte) (*call, error) {
 	call := &call{
 		server: server, backend: server.options.Backend, protocol: protocolsByEndpoint[endpoint],
 		request:     (&http.Request{}).WithContext(ctx),
@@ -27,10 +27,34 @@ func (server *Server) BuildLineSpec(ctx context.Context, caller, endpoint string
 	if int64(len(body)) > server.options.Limits.MaxBodyBytes {
 		return nil, call.newBodySizeError()
 	}
-	defer call.releaseBody()
-	if err := call.reserveBodyBytes(int64(len(body))); err != nil {
+	return call, call.reserveBodyBytes(int64(len(body)))
+}
+
+// InspectLine implements batchservice.Translator.
+func (server *Server) InspectLine(ctx context.Context, caller, endpoint string, body []byte) (*request.Spec, error) {
+	call, err := server.openLineCall(ctx, caller, endpoint, body)
+	if err != nil {
 		return nil, err
 	}
+	defer call.releaseBody()
+	submitted, err := call.parseSubmission("", body)
+	if err != nil {
+		return nil, err
+	}
+	target, _, err := call.selectTarget(submitted.Chat)
+	if err != nil {
+		return nil, err
+	}
+	return call.buildTargetSpec(submitted.Chat, target), nil
+}
+
+// BuildLineSpec implements batchservice.Translator.
+func (server *Server) BuildLineSpec(ctx context.Context, caller, endpoint string, body []byte) (*request.Spec, error) {
+	call, err := server.openLineCall(ctx, caller, endpoint, body)
+	if err != nil {
+		return nil, err
+	}
+	defer call.releaseBody()
 	spec, _, err := call.parseSpec(ctx, "", body) // A line waits for its pool instead of overflowing.
 	if err != nil {
 		return nil, err

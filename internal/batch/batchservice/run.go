@@ -114,7 +114,7 @@ func (run *run) buildPlan(ctx context.Context, state *batch.Batch) (*batch.Plan,
 	return batch.BuildPlan(&contentReader{ctx: ctx, client: run.client, file: input}, batch.PlanOptions{
 		Endpoint: state.Endpoint, IsValidated: state.LineCount > 0,
 		BuildSpec: func(body []byte) (*request.Spec, error) {
-			return run.service.options.Translator.BuildLineSpec(ctx, run.client.Caller, state.Endpoint, body)
+			return run.service.options.Translator.InspectLine(ctx, run.client.Caller, state.Endpoint, body)
 		},
 	})
 }

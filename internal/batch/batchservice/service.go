@@ -46,6 +46,8 @@ type Requests interface {
 type Translator interface {
 	// BuildLineSpec parses a body as a call of endpoint would. An *openai.Error below 429 is final.
 	BuildLineSpec(ctx context.Context, caller, endpoint string, body []byte) (*request.Spec, error)
+	// InspectLine is BuildLineSpec for a plan: it neither predicts a length nor asks a server for the prompt's size.
+	InspectLine(ctx context.Context, caller, endpoint string, body []byte) (*request.Spec, error)
 	// EncodeLineResult returns the response to that call for a completed request.
 	EncodeLineResult(endpoint string, id request.ID, view request.View) []byte
 }

@@ -145,6 +145,10 @@ func (*fakePartition) BuildLineSpec(context.Context, string, string, []byte) (*r
 	return &request.Spec{}, nil
 }
 
+func (*fakePartition) InspectLine(context.Context, string, string, []byte) (*request.Spec, error) {
+	return &request.Spec{}, nil
+}
+
 func (*fakePartition) EncodeLineResult(string, request.ID, request.View) []byte { return []byte("{}") }
 
 // runBatch returns the custom IDs in the output file of a batch whose window is a minute.
