@@ -149,6 +149,7 @@ apart, and cannot be checked out.
 - [The baseline, and the gain over it](baseline.md)
 - [Comparison with HAProxy, the SGLang router and LiteLLM](peer-comparison.md)
 - [A load generator that can measure 10 ms](load-generator.md)
+- [Timing every feature at ten times its size](feature-timing.md)
 - [A workload with today's prompts](production-workload.md)
 - [A server model in which placement matters](caching-server-model.md)
 - [Self-verifying text and the simulated server](self-verifying-text.md)

@@ -46,7 +46,7 @@ Sorting by the scheduler's prefix hashes is a walk of the prefix tree. It needs 
 | One pass for each 16 MiB of sorted lines | 2.6 GB |
 | **Store each chunk's size, and read the one or two chunks of a line** | About 1 GB, of which 0.2 for the validation |
 
-No index is stored. Each driver reads the file again, which took 6 s for 50,000 lines on a busy machine.
+No index is stored. Each driver reads the file again, which [takes 3 s](feature-timing.md) for 50,000 lines.
 
 ## Aging
 
