@@ -1,6 +1,6 @@
 // Package api serves the client API over HTTP/1.1 and HTTP/2. It holds no
 // request state: every response is rendered from a Backend's committed state, so
-// any replica can answer any call and resume any stream.
+// any replica or front end can answer any call and resume any stream.
 package api
 
 import (

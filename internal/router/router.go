@@ -1,5 +1,5 @@
 // Package router serves the client operations of one replica. It sends each write to the executor that leads its shard,
-// reads from the local store, and tells the leaders which requests have readers.
+// reads from the local store, and tells the leaders which requests have readers. Package remote shares its Submitter.
 package router
 
 import (
