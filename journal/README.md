@@ -162,3 +162,4 @@ apart, and cannot be checked out.
 - [Independent check of the five promises](promise-check.md)
 - [The record check of commit 5846e29](final-record-check.md)
 - [A check of partitions and front ends](partition-check.md)
+- [The check of release 0.5](release-check.md)

@@ -55,6 +55,7 @@ and the changing one had not ended after 150 s instead of 95 s. Its output was l
 `resume_timeout` would explain that, and the last two wrong guesses above are such causes. Both were fixed after the runs
 on 2,000 servers, whose refusals were not traced. The runs on 40 servers refused for lack of CPU, and in the fixed one a
 request waited 17 s for its start. The full load on 2,000 servers takes 22 minutes of about 26 cores, and has not been run.
+[A later check](release-check.md#what-was-wrong) found a third such cause, and traced the refusals and the late start.
 
 `--idle` ran with `--groups 40 --group-size 200 --replicas 3` on the busy machine, under a profiler. The replicas used
 0.02, 0.08 and 0.16 cores with plain servers, and 0.10, 0.13 and 0.18 with sidecars. No single cost stands in the way:
