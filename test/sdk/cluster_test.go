@@ -15,6 +15,7 @@ import (
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 	"lengthwise/internal/tools/simtext"
 )
 
@@ -32,6 +33,17 @@ func startCluster(t *testing.T) (context.Context, *devcluster.Cluster) {
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, cluster.Close()) })
 	return ctx, cluster
+}
+
+// throttled makes longReply take a minute, so that replies stay in progress however slow their client is.
+var throttled = simserver.Faults{SlowdownFactor: 20}
+
+func setServerFaults(ctx context.Context, t *testing.T, cluster *devcluster.Cluster, faults simserver.Faults) {
+	for _, server := range cluster.Servers {
+		if err := server.SetFaults(ctx, faults); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func buildClientCommand(ctx context.Context, t *testing.T, cluster *devcluster.Cluster, arguments ...string) *exec.Cmd {

@@ -15,19 +15,9 @@ import (
 	"lengthwise/internal/tools/simserver"
 )
 
-// crashSlowdownFactor makes longReply take a minute.
-const crashSlowdownFactor = 20
-
 // startCrashControl returns the base URL of the steps with which a test script keeps its replies in progress across
 // the crash of the first gateway, however slow the script is. A retry without a key attaches only to such a reply.
 func startCrashControl(t *testing.T, cluster *devcluster.Cluster, requestCount int) string {
-	setFaults := func(ctx context.Context, faults simserver.Faults) {
-		for _, server := range cluster.Servers {
-			if err := server.SetFaults(ctx, faults); err != nil {
-				t.Error(err)
-			}
-		}
-	}
 	pollUntil := func(ctx context.Context, condition func() bool) {
 		for isActive := true; isActive && !condition(); {
 			isActive = timing.Sleep(ctx, 20*time.Millisecond)
@@ -35,7 +25,7 @@ func startCrashControl(t *testing.T, cluster *devcluster.Cluster, requestCount i
 	}
 	router := http.NewServeMux()
 	router.HandleFunc("POST /throttle", func(_ http.ResponseWriter, call *http.Request) {
-		setFaults(call.Context(), simserver.Faults{SlowdownFactor: crashSlowdownFactor})
+		setServerFaults(call.Context(), t, cluster, throttled)
 	})
 	router.HandleFunc("POST /await-requests", func(_ http.ResponseWriter, call *http.Request) {
 		pollUntil(call.Context(), func() bool {
@@ -45,7 +35,7 @@ func startCrashControl(t *testing.T, cluster *devcluster.Cluster, requestCount i
 	})
 	router.HandleFunc("POST /restore", func(_ http.ResponseWriter, call *http.Request) {
 		pollUntil(call.Context(), func() bool { return hasFailedOver(call.Context(), cluster) })
-		setFaults(call.Context(), simserver.Faults{})
+		setServerFaults(call.Context(), t, cluster, simserver.Faults{})
 	})
 	server := httptest.NewServer(router)
 	t.Cleanup(server.Close)

@@ -17,6 +17,7 @@ import (
 
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 	"lengthwise/internal/tools/simtext"
 )
 
@@ -171,10 +172,12 @@ func (s suite) testGatewayCrash(t *testing.T) {
 	withKey := option.WithHeader("Idempotency-Key", "crash")
 	var chat chatReader
 	var response responseReader
+	setServerFaults(s.ctx, t, s.cluster, throttled)
 	chatStream := s.first.Chat.Completions.NewStreaming(s.ctx, chatParams, withLongReply, withKey)
 	responseStream := s.first.Responses.NewStreaming(s.ctx, responseParams, withLongReply, option.WithJSONSet("background", true))
 	testutil.RequireNoError(t, errors.Join(chat.readChunks(chatStream, 10), response.readEvents(responseStream, 10)))
 	s.cluster.Gateways[0].Kill()
+	setServerFaults(s.ctx, t, s.cluster, simserver.Faults{})
 	if chat.readChunks(chatStream, -1) == nil || response.readEvents(responseStream, -1) == nil {
 		t.Fatal("expected both streams to report the crash")
 	}

@@ -21,6 +21,7 @@ import (
 	"lengthwise/internal/request"
 	"lengthwise/internal/testing/testutil"
 	"lengthwise/internal/tools/devcluster"
+	"lengthwise/internal/tools/simserver"
 	"lengthwise/internal/tools/simtext"
 )
 
@@ -114,8 +115,8 @@ func (cluster *proxiedCluster) getProxyStatus() (status proxy.Status) {
 	return status
 }
 
-// disruptAllCalls fails one replica after another, once all callCount calls have arrived. The first replica that
-// fails has the most calls. A replica recovers only after the proxy has moved its calls.
+// disruptAllCalls ends the servers' throttling once all callCount calls have arrived, and fails one replica after
+// another. The first one has the most calls. A replica recovers only after the proxy has moved its calls.
 func (cluster *proxiedCluster) disruptAllCalls(callCount int, inject func(index int) (repair func())) {
 	t, busiestIndex := cluster.t, 0
 	testutil.WaitUntil(t, "all calls are open", func() bool {
@@ -127,6 +128,7 @@ func (cluster *proxiedCluster) disruptAllCalls(callCount int, inject func(index 
 		}
 		return openCount == callCount
 	})
+	setServerFaults(cluster.ctx, t, cluster.Cluster, simserver.Faults{})
 	for step := range cluster.Gateways {
 		index := (busiestIndex + step) % len(cluster.Gateways)
 		func() {
@@ -165,6 +167,7 @@ func verifyClientsThroughProxy(t *testing.T, callCount int, startClients func(*p
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startProxiedCluster(t)
+			setServerFaults(cluster.ctx, t, cluster.Cluster, throttled)
 			waitForTexts := startClients(cluster)
 			cluster.disruptAllCalls(callCount, func(index int) func() { return inject(cluster, index) })
 			texts := waitForTexts()
