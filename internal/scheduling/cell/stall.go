@@ -124,7 +124,7 @@ func (cell *Cell) advanceRecentStalls() {
 func (cell *Cell) computeStallDelay(server *server) time.Duration {
 	switch stall := &server.stall; {
 	case stall.isStalled():
-		return min(2*TickInterval+cell.now.Sub(stall.startTime), maxStallTime)
+		return min(TickInterval+cell.now.Sub(stall.startTime), maxStallTime)
 	case stall.recentTime > minRecentStallTime+2*cell.medianStallTime:
 		return stall.recentTime / recentStallDivisor
 	default:

@@ -8,8 +8,13 @@ import (
 // A server's delay matters only to jobs without a token, most of which are short. Paused jobs ignore it, so in a full
 // pool they take the slots that those leave. journal/placement-by-speed.md has the figures.
 
-// delayResolution is the upper bound of the lowest delayClass above 0. Each further class doubles the bound.
-const delayResolution = 100 * time.Millisecond
+const (
+	// delayResolution is the upper bound of the lowest delay class above 0. Each further class doubles the bound.
+	delayResolution = 100 * time.Millisecond
+	// minAwayDelay is the delay below which only a home server replaces a server.
+	// Any other may need a new connection, and then costs packets for as long as the reply runs.
+	minAwayDelay = 500 * time.Millisecond
+)
 
 // SetDelay sets the time that a short reply is expected to lose on a server, compared with the best ones.
 // The caller applies a dead band, because any positive delay overrides the order by load.
@@ -36,7 +41,11 @@ func (scheduler *Scheduler) findFasterServer(selected *serverRecord, source stri
 		return selected
 	}
 	best, bestLoad := selected, 0.0
-	for _, node := range scheduler.availableServers.nodes {
+	candidates := &scheduler.availableServers
+	if homeServers := scheduler.availableServersByHome[source]; homeServers != nil && selected.delay < minAwayDelay {
+		candidates = homeServers
+	}
+	for _, node := range candidates.nodes {
 		server, load := node.item, node.key
 		if 2*server.delay >= selected.delay || server.Preference == PreferenceFailing || server.isSegregated {
 			continue
