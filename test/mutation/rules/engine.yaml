@@ -193,8 +193,8 @@
       replacement: 'false:'
 - name: last-attempt-awaits-end-of-losses
   rule: A reply does not spend its last attempt during a wave of lost servers.
-  package: test/simulation
-  test: TestServersReclaimedInTurnAreNotBlamedOnPrompts
+  package: internal/executor/lifecycle
+  test: TestScenarios/server_loss
   mutations:
     - file: internal/executor/lifecycle/server_loss.go
       original: "return machine.history.isServerLost && "
