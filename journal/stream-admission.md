@@ -56,6 +56,7 @@ low priority on a machine with a load average of 176 on 32 cores. Its peak saw n
 - A delay counts in proportion to the CPU time that the process used meanwhile, in full from a fifth of a core. The first version
   bounded it by five times that CPU time instead, which let 100 ms on a busy machine count for a replica that used 4% of a core.
 - A sample counts as at most twice the target. At three times, one spike at half the capacity left room for only 18 streams.
+- Long idle periods [weigh more](overload-stalls.md#an-idle-process-admits), so that a stall of the host is soon forgotten.
 - A submission without room waits in the gate's queue, so nothing is refused in the first second.
 
 ## Other replicas
