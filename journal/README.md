@@ -158,6 +158,7 @@ apart, and cannot be checked out.
 - [Faults that the simulation could not inject, and tests that could not fail](simulated-faults.md)
 - [The real-process fault suite](fault-suite.md)
 - [A shorter and more reliable CI](continuous-integration.md)
+- [Tests that failed by chance](flaky-tests.md)
 - [Testing against real engines without a GPU](engines-on-cpu.md)
 - [Independent check of the five promises](promise-check.md)
 - [The record check of commit 5846e29](final-record-check.md)
