@@ -48,3 +48,19 @@ at most 2 of about 880 gaps were longer, and a failure needs 9.
 
 The fault suites need about 7 cores on average. Confined to 8 cores beside other work, they break promises 4 and 5,
 because a stall of all replicas is an outage that the harness has not recorded.
+
+## The simulation's tests
+
+| Test | Symptom | Cause |
+| --- | --- | --- |
+| `TestOwnDeadlineEndsAtAcceptance` | 429 `no_servers` beside 6 healthy servers, in 4 of about 200 runs | The test. After failed starts on two servers a cell admits nothing until a token arrives, and a deadline of 1 ms ends first. |
+| `TestNeededServerCountFollowsOfferedLoadInSlowdown` | No failure, but a ratio of 5.82 to 5.98 against a limit of 6 | The test divided two estimates with different biases, 0.92 and 1.36 times the true load. It now checks each against that load. |
+| `TestFaultSchedules` | No failure, but an estimated 220 s of a seed's 300 s of real time | A seed needs 50 s of CPU time under the race detector, and gets a third of a core or less. The timeout only ends a deadlock, and is now 15 minutes. |
+
+The race detector makes a run about 10 times as expensive. Its order of goroutines is available without that cost, through
+`go test -overlay` with a copy of `runtime/proc.go` that sets `randomizeScheduler`. A `forcePreemptNS` of 100 µs, with a
+sleep of `sysmon` of at most 200 µs, also imitates a starved process. **Wrong guess:** that these orders would expose
+further tests. They found none, and the one real failure was no more frequent in them.
+
+The ranking by standard deviations found the second row after 6 runs. It overrates values with a structural bound:
+the p99 later gap was 210 to 250 ms in all of 153 runs, and `TestZoneLoss` stayed below 80% of each limit.
