@@ -59,9 +59,20 @@ process for 0.1 to 2 s. Figures are the short p99 wait in ms for seeds 1 to 3. I
 
 - **The gain is the memory's.** Detection takes 0.2 to 0.4 s, and the requests that precede it have the longest waits.
 - **A short memory did harm.** A stalled server loses its replies, so it was the emptiest when the memory ended, and got three times its share.
-- **Wrong guess: any other server will do.** On separate machines at ten times the peak, the third rule was worse in three of
-  three pairs: the short p99 rose from 65, 83 and 133 ms to 125, 116 and 265 ms, and the packets of a server's machine by 5 to 25%.
-  We suspect the new links to servers away from home, which led to the fourth rule.
+- **Wrong guess: any other server will do.** The third rule lost on separate machines. We suspect the new links to servers away
+  from home, which led to the fourth rule.
+
+Those runs had the steady trace at ten times the peak, on 32 machines with 250 servers each. Each series alternated two builds.
+
+| Series | Build | Short p99 wait, ms | p99 from leader to server and back, ms | Packets of a server's machine |
+| --- | --- | --- | --- | --- |
+| 1 | Before | 65, 83, 133 | 36, 38, 98 | 4,560; 4,200; 4,330 |
+| 1 | Third rule | 125, 116, 265 | 84, 86, 121 | 4,780; 5,270; 5,340 |
+| 2 | Before | 149, 200, 133 | 130, 73, 62 | 4,250; 4,760; 4,570 |
+| 2 | Fourth rule (chosen) | 129, 103, 92 | 82, 47, 66 | 5,510; 4,140; 4,160 |
+
+The fourth rule won all three pairs. But the earlier build ranged from 65 to 200 ms over both series, so **that gain is within
+the noise of the hosts.**
 
 ## Data-parallel ranks
 
