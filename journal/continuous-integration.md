@@ -53,7 +53,7 @@ because a stall of all replicas is an outage that the harness has not recorded.
 
 | Test | Symptom | Cause |
 | --- | --- | --- |
-| `TestOwnDeadlineEndsAtAcceptance` | 429 `no_servers` beside 6 healthy servers, in 4 of about 200 runs | The test. After failed starts on two servers a cell admits nothing until a token arrives, and a deadline of 1 ms ends first. |
+| `TestOwnDeadlineEndsAtAcceptance` | 429 `no_servers` beside 6 healthy servers, in 4 of 152 runs | The test. After failed starts on two servers a cell admits nothing until a token arrives, and a deadline of 1 ms ends first. |
 | `TestNeededServerCountFollowsOfferedLoadInSlowdown` | No failure, but a ratio of 5.82 to 5.98 against a limit of 6 | The test divided two estimates with different biases, 0.92 and 1.36 times the true load. It now checks each against that load. |
 | `TestFaultSchedules` | No failure, but an estimated 220 s of a seed's 300 s of real time | A seed needs 50 s of CPU time under the race detector, and gets a third of a core or less. The timeout only ends a deadlock, and is now 15 minutes. |
 
