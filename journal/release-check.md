@@ -53,6 +53,9 @@ In one overload, 71% of the flex calls, 22% of the normal ones and none of 91 wi
 Two controls show that the check can fail. Servers that repeat a token in each continuation caused 19 violations. A build without the
 start lease began 13 attempts after their successors under 60 pauses, against none under 111 with it.
 
+After both fixes below and the release's other late changes, every scenario ran once more. No promise was broken in 17,461 accepted
+requests under 270 faults. Four pinned streams ended in `server_lost`, and one keyless request whose client had been stopped was cancelled.
+
 ## What was wrong
 
 1. **A lagging replica released the last sidecars of a revision.** This is one cause of a churn run that does not end, which recurred with
@@ -82,7 +85,7 @@ start lease began 13 attempts after their successors under 60 pauses, against no
 - A hosted provider that has failed gets the gateway's own prompt for one token, also with `continuation: none`.
 
 Not covered: separate machines, a lost zone, the loss of unsynced writes, TLS, the proxy, real engines and real SDKs. `server remove`
-reads the same local copy as the first bug, on the catalog's leader. No run has shown a failure there.
+reads the same local copy as the first bug, on the catalog's leader. In a simulation that leader gave up the catalog 2 s after the cut, and nothing failed.
 
 ## The earlier reproductions
 
