@@ -69,7 +69,7 @@ The steady trace had 101,000 streams.
 - **Promise 3 failed** for 1 request in the first run and for 4 of 2.7 million in `production`. In the four cases that we traced, the
   first attempt reached its server 0.4 to 0.6 s after the second had started elsewhere. The client got one reply.
 
-## The main job: commit 8d9d837
+## The main job, before placement by speed
 
 This is all of `burst` at scale 10 with seed 42, through front ends, with eight HTTP/2 connections from each client machine.
 
@@ -104,6 +104,57 @@ requests to a full server. The times for half and 90% of the machines are missin
 **A failed run.** Before this one, three of the 20 generators exited because their front ends did not listen yet, so `check` rejected the run.
 Each of the others had one HTTP/2 connection. One fell behind from 5,400 streams on, waited up to 70 s and failed 3,416 requests, although
 its front end refused and logged nothing. Another waited 37 s at p99. We suspect that single connection, but have no profile of either end.
+
+## More cores for the servers and clients
+
+With 8 cores on their machines too, the steady trace had no refusal, and 58 / 359 ms. But the hosts then withheld 17 to 27% of the CPU time,
+so that each commit took 16 ms. With 4 cores on quieter hosts, the same build had 20 to 24 / 65 to 200 ms in six runs.
+**The hosts' load decides the tail, and more cores do not shorten it.**
+
+`production` on those busy hosts had 145 ms / 5.0 s and 0.4% refusals. Promise 3 held. It showed two faults of ours:
+
+- Two replicas of each partition had [shed their shards](leadership.md#replicas-that-are-busy-or-slow) early, so the others filled their memory
+  budgets, which caused 96% of the refusals. That is fixed.
+- One reply of 6,651 tokens ended in `attempts_exhausted`, which broke promise 4. Its servers' hosts had frozen again and again, and each freeze counts as a
+  crash that the reply may have caused. Not counting silent losses would let a prompt that does hang its host pass through the whole pool.
+  The fix needs the sidecar's return as evidence, and is not built.
+
+## Release 0.5
+
+These runs have 4 cores for each server and client machine, front ends, [placement by speed](placement-by-speed.md), and
+[a gate that admits while its process is idle](overload-stalls.md#an-idle-process-admits). They are single runs with new seeds or on other hosts, so they do not divide the gain among those changes.
+
+| | Limit | All of `burst`, seed 43 | `production`, 120 s after 200 |
+| --- | --: | --: | --: |
+| **Added wait of accepted short replies, ms: p50 / p99 (mean of the slowest 1%)** | 8 | **29 / 209** (424) | **79 / 676** (1,559) |
+| The load generator sends late | 0 | 0.1 / 5 (2) | 0.1 / 41 (50) |
+| Client to its front end on the same machine, and back | 0.1 | 0.7 / 14 (6) | 0.9 / 166 (187) |
+| Read, parse and predict | 0.05 | 0.1 / 1 (0) | 0.1 / 19 (63) |
+| Front end to leader, and back | 2 | 3.4 / 30 (78) | 7.5 / 103 (124) |
+| Key lookup and admission | 0 | 0.2 / 5 (22) | 1.2 / 163 (59) |
+| Commit the request | 2.3 | 8.6 / 68 (127) | 34 / 248 (100) |
+| Leader to server, and back | 2 | 4.6 / 71 (99) | 7.4 / 205 (933) |
+| Commit the first token | 2.3 | 8.1 / 51 (87) | 17 / 115 (41) |
+| The last short reply, and the last report, s | 486; 720 | 486.3; 787.2 | 331.5; abandoned |
+| A replica's machine, %: computing; system calls and interrupts; disk; withheld by the host (worst); idle | | 21; 24; 4; 9 (29); 42 | 25; 27; 4; 11 (36); 32 |
+| A server's machine, likewise | | 31; 21; 0; 4 (14); 44 | 35; 26; 0; 7 (29); 32 |
+| Packets into one replica, thousands a second: mean (most) | | 16 (24) | 25 (32) |
+| Cores of the replicas; of the front ends; of the servers with their sidecars | | 43; 15; 45 | 51; 17; 50 |
+| Refused | 0 | 0 | 0.06% |
+
+The five promises held in both. The times for half and 90% of the machines are still missing, because all front ends had the same URL.
+
+- **The median of `burst` is 3.6 times its limit.** Without the burst, the steady trace has 20 to 26 ms. Each of the four round trips takes about twice its idle time.
+- **The tail has moved to the replicas.** In 60% of the slowest 1% the longest phase is a commit, and in 24% the server's, which was 52%. Three leaders of one
+  partition had 65% of them, with 16% of the requests, and two periods of 20 s had 61%. We have no trace of that partition's machines in those periods.
+- **What stands in the way** is that a new request goes to its partition even while that partition's commits are slow. Moving leaders inside it, as happened 81 times, cannot help
+  if its majority is slow. A request without a key and without a cached prefix could choose its partition by commit latency. That is untried.
+- **`production` waits for the tunnel and for full servers.** A replica receives 29 MB a second and writes 50. 77% of the input was cached, against 59 to 64% before and 79% in `simulate`.
+
+With a zone killed, the next minute had a p99 of 860 ms and a longest stall of 3.1 s, and 97% of the slowest 1% arrived within 2 s of the loss. For 55% of them the longest
+phase was admission. With a zone cut off for 30 s it was 610 ms and 4.5 s. Neither run had a refusal, an error or a broken promise.
+
+Release 0.4 ran the steady trace once on the same machines, with 20 voters, separate sidecars and no front ends. It refused 2.2%, had a median of 291 ms, and used 77 cores against 38.
 
 ## Losing a zone
 
