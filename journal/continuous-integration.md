@@ -47,7 +47,9 @@ The p99 later gap looked worst, because it often equals its limit of 250 ms. It 
 at most 2 of about 880 gaps were longer, and a failure needs 9.
 
 The fault suites need about 7 cores on average. Confined to 8 cores beside other work, they break promises 4 and 5,
-because a stall of all replicas is an outage that the harness has not recorded.
+because a stall of all replicas is an outage that the harness has not recorded. In their first two minutes they use
+12 to 16 cores. Beside the start of vLLM and SGLang, a quiet machine then had 120 to 210 runnable threads and a fifth of its time
+idle, which leaves a slower machine no margin. So the suites run alone, at a cost of under five minutes.
 
 ## The simulation's tests
 
