@@ -146,6 +146,7 @@ apart, and cannot be checked out.
 
 ## Measurement and testing
 
+- [Benchmarks of releases and of builds between them](release-benchmarks.md)
 - [The baseline, and the gain over it](baseline.md)
 - [Comparison with HAProxy, the SGLang router and LiteLLM](peer-comparison.md)
 - [A load generator that can measure 10 ms](load-generator.md)

@@ -6,7 +6,7 @@ Sidecars were expected to bring the short wait at scale 1 to 15 ms at p50 and 30
 receives a packet per token. The first build with them measured 41 and 112 ms, which was worse than f307751.
 
 All runs below use the steady trace, a token per chunk and 20 replicas on the VMs of
-[the benchmarks](../docs/benchmarks.md#separate-machines). Each figure is one run of 12 to 20 measured seconds, and
+[the benchmarks](release-benchmarks.md#release-03-on-separate-machines). Each figure is one run of 12 to 20 measured seconds, and
 rows compare only within one set of VMs. The five promises held in every run.
 
 ## Changes, one at a time
