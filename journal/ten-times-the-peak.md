@@ -156,6 +156,9 @@ phase was admission. With a zone cut off for 30 s it was 610 ms and 4.5 s. Neith
 
 Release 0.4 ran the steady trace once on the same machines, with 20 voters, separate sidecars and no front ends. It refused 2.2%, had a median of 291 ms, and used 77 cores against 38.
 
+At scale 1, five replicas had 32 / 125 ms in the whole `burst`, where 20 of release 0.3 once had 25 / 46 on other hosts. The server's leg was the longest phase
+for 56% of the slowest 1%, on machines of 2 cores that each ran 40 servers and sidecars. The two releases have not run on the same hosts, so a regression is not ruled out.
+
 ## Losing a zone
 
 These runs of the steady trace used front ends, and lost 6 or 7 replicas and 31 or 34% of the servers after 42 to 44 s. The
